@@ -1,0 +1,64 @@
+# Compiler options that every target shares.
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers)
+add_compile_definitions(BLOBPOOL_VERSION="${PROJECT_VERSION}")
+if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
+  add_compile_options(-gline-tables-only -fno-omit-frame-pointer)
+  add_link_options(-fuse-ld=lld)
+endif()
+if(BLOBPOOL_SANITIZERS)
+  add_compile_options(-fsanitize=${BLOBPOOL_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${BLOBPOOL_SANITIZERS})
+endif()
+
+# Compiles `target` with the precompiled header of src/base.
+function(blobpool_use_precompiled_header target)
+  target_precompile_headers(${target} REUSE_FROM blobpool_base)
+endfunction()
+
+# Defines the static library blobpool_<name> from the sources under the current directory, except
+# files named *main.cc. The remaining arguments are the libraries that it links.
+function(blobpool_add_module name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  list(FILTER sources EXCLUDE REGEX "main\\.cc$")
+  add_library(blobpool_${name} STATIC ${sources})
+  target_link_libraries(blobpool_${name} PUBLIC ${ARGN})
+  if(NOT name STREQUAL "base")
+    blobpool_use_precompiled_header(blobpool_${name})
+  endif()
+endfunction()
+
+# Defines the program `name` from one source file. The remaining arguments are libraries.
+function(blobpool_add_program name source)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  blobpool_use_precompiled_header(${name})
+endfunction()
+
+# Defines the GoogleTest program <name>_test from the sources in the current directory.
+function(blobpool_add_unit_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE blobpool_test_support GTest::gmock_main ${ARGN})
+  blobpool_use_precompiled_header(${name}_test)
+  add_test(NAME ${name}_test COMMAND ${name}_test)
+  set_tests_properties(${name}_test PROPERTIES ENVIRONMENT
+    "AWS_EC2_METADATA_DISABLED=true;AWS_ACCESS_KEY_ID=test;AWS_SECRET_ACCESS_KEY=test-secret")
+endfunction()
+
+# Adds the code generated from the current directory's .proto files to `target`. Include it by its
+# path under src/, as in "format/log.pb.h".
+function(blobpool_add_protos target)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  set(output_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${output_directory})
+  foreach(proto ${protos})
+    file(RELATIVE_PATH stem ${PROJECT_SOURCE_DIR}/src ${proto})
+    string(REGEX REPLACE "\\.proto$" "" stem ${stem})
+    set(outputs ${output_directory}/${stem}.pb.cc ${output_directory}/${stem}.pb.h)
+    add_custom_command(OUTPUT ${outputs} DEPENDS ${protos}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${proto})
+    set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w SKIP_PRECOMPILE_HEADERS ON)
+    target_sources(${target} PRIVATE ${outputs})
+  endforeach()
+  target_include_directories(${target} SYSTEM PUBLIC $<BUILD_INTERFACE:${output_directory}>)
+endfunction()

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "blobpool/maintenance.h"
+#include "blobpool/options.h"
+#include "blobpool/part.h"
+#include "blobpool/statistics.h"
+#include "blobpool/transaction.h"
+
+namespace blobpool {
+
+enum class MemberState : std::uint8_t {
+  mounting,
+  live,  ///< Holds the lease, has loaded every table and has caught up with its sources.
+  lapsed,
+  standby,  ///< Another process holds the lease.
+};
+
+std::string_view get_member_state_name(MemberState state);
+
+struct MemberStatus {
+  std::string name;
+  MemberState state = MemberState::mounting;
+  std::uint64_t epoch = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t lease_lapse_count = 0;
+  std::uint64_t table_count = 0;
+  std::uint64_t part_count = 0;
+  std::uint64_t byte_count = 0;
+  bool is_gc_leader = false;
+  std::vector<FollowRule> follow_rules;
+  /// Why the member is not live, if an error is the reason.
+  std::optional<Error> mount_error;
+  /// The member has given up: the prefix holds no pool, the store ignores conditions, a format is
+  /// too new, or the member was dropped.
+  bool has_failed = false;
+  MemberStatistics statistics;
+};
+
+struct ReadOptions {
+  /// A position from this member or from one that it follows. The read waits until that write is
+  /// applied here, or fails with a transient error.
+  std::string min_position;
+};
+
+struct ListOptions {
+  std::string min_position;
+  std::string prefix;
+  /// Exclusive.
+  std::string start_after;
+  std::size_t limit = std::numeric_limits<std::size_t>::max();
+};
+
+struct SnapshotInfo {
+  std::string name;
+  std::uint64_t table_count = 0;
+  std::uint64_t part_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+/// One server's namespace in a pool.
+///
+/// Thread-safe: every Task may be awaited on any executor. The member must outlive its pending
+/// calls and the objects that it returns. While it is not live, calls fail at once with
+/// `not_mounted`; an outage never looks like `not_found` or an empty list.
+class Member {
+ public:
+  /// Starts the member's threads and returns at once. The member mounts in the background, retries
+  /// for as long as storage is unreachable, and remounts after a lapse.
+  static Result<std::unique_ptr<Member>> open(const StoreOptions& store_options,
+                                              const MemberOptions& options);
+
+  /// Stops without releasing the lease. Must not run on one of the member's own threads.
+  virtual ~Member() = default;
+
+  virtual Task<MemberStatus> get_status() = 0;
+  /// Fails with the mount error if the member gives up, and with `not_mounted` after `timeout`.
+  virtual Task<Status> wait_until_live(Duration timeout) = 0;
+
+  virtual Task<Result<std::shared_ptr<PartWriter>>> begin_part() = 0;
+
+  /// On success the transaction is durable. After `outcome_unknown` it may be; after any other
+  /// error it had no effect. Transactions that name the same part apply in the order of the calls.
+  virtual Task<Result<CommitResult>> commit(CommitRequest request) = 0;
+
+  /// Each list is sorted by name, and is one consistent snapshot.
+  virtual Task<Result<std::vector<TableInfo>>> list_tables(ListOptions options) = 0;
+  virtual Task<Result<std::vector<PartInfo>>> list_parts(std::string table,
+                                                         ListOptions options) = 0;
+  /// Needs no request to the store, unlike open_part().
+  virtual Task<Result<PartInfo>> find_part(std::string table, std::string part,
+                                           ReadOptions options) = 0;
+  virtual Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table,
+                                                                    std::string part,
+                                                                    ReadOptions options) = 0;
+
+  /// Returns this namespace's durable transactions after a position, waiting up to `timeout` for
+  /// the first. An empty `after_position` returns the current position at once. Fails with
+  /// `not_found` if the log no longer reaches back that far.
+  virtual Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) = 0;
+
+  /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
+  /// bytes. Restoring it makes its tables equal to it, atomically.
+  virtual Task<Result<CommitResult>> create_snapshot(std::string name, std::string table) = 0;
+  virtual Task<Result<CommitResult>> restore_snapshot(std::string name) = 0;
+  virtual Task<Result<CommitResult>> delete_snapshot(std::string name) = 0;
+  virtual Task<Result<std::vector<SnapshotInfo>>> list_snapshots() = 0;
+
+  /// Replaces the rules until the process ends. Parts that were relinked stay.
+  virtual Task<Status> set_follow_rules(std::vector<FollowRule> rules) = 0;
+
+  /// The pool-wide operations. They work in any state once the pool has been opened.
+  virtual Task<Result<Maintenance*>> get_maintenance() = 0;
+
+  /// Answers the body of a POST to `<advertised_url>/_peer`. The message authenticates itself; the
+  /// error is `unauthorized` or `not_mounted`.
+  virtual Task<Result<Bytes>> handle_peer_message(Bytes message) = 0;
+
+  /// Commits what is queued and releases the lease, so that a standby takes over at once. The
+  /// member never mounts again.
+  virtual Task<Status> release(Duration timeout) = 0;
+};
+
+}  // namespace blobpool

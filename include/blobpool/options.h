@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "blobpool/bytes.h"
+#include "blobpool/time.h"
+
+namespace blobpool {
+
+/// Where a pool is. Credentials come from the standard AWS chain.
+struct StoreOptions {
+  /// s3://BUCKET/PREFIX
+  std::string pool_url;
+  /// The URL of a store other than Amazon S3. It implies path-style addressing.
+  std::string endpoint;
+  /// Defaults to AWS_REGION, the profile's region, then us-east-1.
+  std::string region;
+  /// Overrides the addressing style.
+  std::optional<bool> use_virtual_host;
+  /// A PEM file that replaces the system's trusted certificates.
+  std::string tls_ca_file;
+  /// Contact the instance metadata service even with `endpoint` or AWS_EC2_METADATA_DISABLED.
+  bool use_instance_metadata = false;
+  /// AES256, aws:kms or aws:kms:dsse. Empty for the bucket's default.
+  std::string server_side_encryption;
+  std::string kms_key_id;
+};
+
+/// Fixed when the pool is created.
+struct PoolSettings {
+  /// At least 5 s; 20 s by default.
+  std::optional<Duration> lease_ttl;
+  /// At least 1 s; 5 min by default.
+  std::optional<Duration> gc_grace;
+};
+
+/// Replicates the tables of `member` whose names match `table_pattern`, a shell glob.
+struct FollowRule {
+  std::string member;
+  std::string table_pattern = "*";
+
+  friend bool operator==(const FollowRule&, const FollowRule&) = default;
+};
+
+struct MemberOptions {
+  std::string name;
+  /// The URL at which other members reach this one's peer endpoint. Without it they read this
+  /// member's changes from the bucket.
+  std::string advertised_url;
+  /// Holds the disk cache and the lock that lets a restart skip the lease's remaining time. Its
+  /// loss loses no data.
+  std::filesystem::path state_directory;
+  std::vector<FollowRule> follow_rules;
+  std::uint64_t cache_size = 10 * kGiB;
+  std::uint64_t memory_limit = 2 * kGiB;
+  /// Whether the member competes for the collector's lease.
+  bool is_gc_enabled = true;
+  /// A PEM file with the certificates to trust for peers whose URL is https.
+  std::string peer_ca_file;
+};
+
+}  // namespace blobpool

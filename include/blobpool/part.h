@@ -1,0 +1,89 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "blobpool/bytes.h"
+#include "blobpool/hash.h"
+
+namespace blobpool {
+
+/// Table, part and file names are non-empty UTF-8 without NUL, of at most this many bytes. A file
+/// path is relative, and has no empty, "." or ".." component.
+inline constexpr std::size_t kMaxNameSize = 1024;
+inline constexpr std::size_t kMaxFilesPerPart = 100'000;
+inline constexpr std::size_t kMaxAttributesSize = 4096;
+
+struct TableInfo {
+  std::string name;
+  std::uint64_t part_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+struct PartInfo {
+  std::string name;
+  std::uint64_t byte_count = 0;
+  /// Covers paths and contents.
+  Hash content_hash;
+  /// What the part's InsertOperation gave.
+  std::string attributes;
+};
+
+struct FileInfo {
+  std::string path;
+  std::uint64_t size = 0;
+};
+
+/// One version of a part. If the part is dropped it stays readable for at least a grace window.
+/// Thread-safe.
+class PartReader {
+ public:
+  virtual ~PartReader() = default;
+
+  [[nodiscard]] virtual const PartInfo& get_info() const = 0;
+  /// Sorted by path.
+  [[nodiscard]] virtual std::vector<FileInfo> list_files() const = 0;
+  /// Fails with `not_found`.
+  [[nodiscard]] virtual Result<FileInfo> find_file(std::string_view path) const = 0;
+
+  /// Streams verified bytes. Fails with `not_found`, or with `invalid_range` unless the range lies
+  /// inside the file. The stream may outlive the reader.
+  [[nodiscard]] virtual Result<std::shared_ptr<ByteSource>> read_file(std::string_view path,
+                                                                      ByteRange range) const = 0;
+};
+
+/// Uploaded files that no ref names yet. They are safe from the collector for as long as this
+/// object lives, and can be committed until the member's lease lapses. Thread-safe.
+class StagedPart {
+ public:
+  virtual ~StagedPart() = default;
+
+  [[nodiscard]] virtual const Hash& get_content_hash() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_byte_count() const = 0;
+};
+
+/// Streams the files of a new part to the pool. Usable from any executor, one call at a time.
+/// After an error, or to abandon the part, destroy it.
+class PartWriter {
+ public:
+  virtual ~PartWriter() = default;
+
+  /// Ends the previous file and begins another. A duplicate or invalid path is `invalid_argument`.
+  virtual Task<Status> begin_file(std::string path) = 0;
+  virtual Task<Status> append_bytes(Bytes bytes) = 0;
+  /// Appends all files of `part` to the current file, without copying bytes.
+  virtual Task<Status> append_staged_part(std::shared_ptr<const StagedPart> part) = 0;
+  /// Appends a file of a committed part to the current file, without copying bytes.
+  virtual Task<Status> append_stored_file(std::string table, std::string part,
+                                          std::string path) = 0;
+  /// Adds, without copying bytes, each file of a committed part that has not been written and is
+  /// not in `removed_paths`. Call it last. Fails with `not_found` if the part is absent.
+  virtual Task<Status> keep_files(std::string table, std::string part,
+                                  std::vector<std::string> removed_paths) = 0;
+
+  virtual Task<Result<std::shared_ptr<const StagedPart>>> finish() = 0;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "blobpool/time.h"
+
+// Counts are totals since the process started, unless they describe a queue or a size.
+
+namespace blobpool {
+
+struct RequestClassStatistics {
+  std::string name;
+  std::uint64_t attempt_count = 0;
+  std::uint64_t throttled_count = 0;
+  std::uint64_t failed_count = 0;
+  std::uint64_t hedge_count = 0;
+  std::uint64_t queued_count = 0;
+};
+
+struct StoreStatistics {
+  std::vector<RequestClassStatistics> classes;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t bytes_received = 0;
+};
+
+struct BlobStatistics {
+  /// File bytes that callers wrote.
+  std::uint64_t written_bytes = 0;
+  /// Those of them that were already stored.
+  std::uint64_t deduplicated_bytes = 0;
+  std::uint64_t uploaded_blob_count = 0;
+  std::uint64_t read_bytes = 0;
+  std::uint64_t cache_hit_bytes = 0;
+  std::uint64_t buffered_bytes = 0;
+};
+
+struct NamespaceStatistics {
+  /// Time until the lease lapses; zero without a lease.
+  Duration lease_margin{};
+  std::uint64_t lane_depth = 0;
+  std::uint64_t head_write_count = 0;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t head_size = 0;
+};
+
+struct FollowStatistics {
+  std::string source;
+  /// Time since this member last knew that it had every transaction of the source. Zero while a
+  /// peer connection is waiting for the next one.
+  Duration lag{};
+  std::uint64_t applied_sequence = 0;
+  bool is_peer_connected = false;
+};
+
+struct ReplicationStatistics {
+  std::vector<FollowStatistics> sources;
+  std::uint64_t proof_count = 0;
+  std::uint64_t unproven_count = 0;
+  /// Relinked parts whose name already had other content.
+  std::uint64_t conflict_count = 0;
+  std::uint64_t resynchronization_count = 0;
+};
+
+struct MemberStatistics {
+  StoreStatistics store;
+  BlobStatistics blobs;
+  NamespaceStatistics refs;
+  ReplicationStatistics replication;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,60 @@
+#include "blobpool/bytes.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace blobpool {
+
+Bytes::Bytes(std::string content) {
+  auto owner = std::make_shared<const std::string>(std::move(content));
+  view_ = *owner;
+  owner_ = std::move(owner);
+}
+
+MutableBuffer::MutableBuffer(std::size_t size) : size_(size) {
+  auto storage = std::make_shared_for_overwrite<char[]>(size);
+  storage_ = std::shared_ptr<char>(storage, storage.get());
+}
+
+void ByteChain::append(Bytes bytes) {
+  if (bytes.empty()) return;
+  size_ += bytes.size();
+  segments_.push_back(std::move(bytes));
+}
+
+void ByteChain::append(const ByteChain& chain) {
+  for (const Bytes& segment : chain.segments_) append(segment);
+}
+
+ByteChain ByteChain::get_slice(std::size_t offset, std::size_t length) const {
+  ByteChain slice;
+  for (const Bytes& segment : segments_) {
+    if (slice.size() == length) break;
+    if (offset < segment.size()) slice.append(segment.get_slice(offset, length - slice.size()));
+    offset -= std::min(offset, segment.size());
+  }
+  return slice;
+}
+
+Bytes ByteChain::flatten() const {
+  if (segments_.size() <= 1) return segments_.empty() ? Bytes() : segments_.front();
+  const MutableBuffer buffer(size_);
+  char* output = buffer.data();
+  for (const Bytes& segment : segments_) output = std::ranges::copy(segment.get_view(), output).out;
+  return buffer.share_range(0, size_);
+}
+
+Task<Result<ByteChain>> read_all(ByteSource& source, std::uint64_t max_size) {
+  ByteChain content;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
+    if (bytes.empty()) co_return content;
+    content.append(std::move(bytes));
+    if (content.size() > max_size) {
+      co_return make_error(ErrorCode::too_large, "the body exceeds max_size={} bytes", max_size);
+    }
+  }
+}
+
+}  // namespace blobpool

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "blobpool/statistics.h"
+#include "blobs/chunk_locator.h"
+#include "blobs/write_pin.h"
+#include "format/manifest.h"
+#include "store/object_store.h"
+
+namespace blobpool {
+
+/// A part whose blobs are stored or deferred, and pinned: a ref may name it while `pin` lives.
+struct UploadedPart {
+  ManifestId manifest_id;
+  std::shared_ptr<const Manifest> manifest;
+  Hash content_hash;
+  std::uint64_t byte_count = 0;
+  std::shared_ptr<WritePin> pin;
+};
+
+/// Streams the files of one part into blobs, in bounded memory. One call may be pending at a time.
+/// It may be destroyed between calls, which abandons the part.
+class PartUploader {
+ public:
+  virtual ~PartUploader() = default;
+
+  /// Ends the previous file and begins another. A duplicate path is `invalid_argument`.
+  virtual Status begin_file(std::string path) = 0;
+  /// Waits while the memory budget is exhausted.
+  virtual Task<Status> append_bytes(ByteChain bytes) = 0;
+  /// Appends a stored file to the current file by reference. A committed ref named it in
+  /// generation `evidence`, or a live pin protects it; fails with `unproven` if that is too old.
+  virtual Task<Status> append_stored_file(ManifestFile file, Generation evidence) = 0;
+  [[nodiscard]] virtual bool has_file(std::string_view path) const = 0;
+
+  virtual Task<Result<UploadedPart>> finish() = 0;
+};
+
+struct BlobStoreOptions {
+  /// For upload buffers, read buffers and the memory caches together.
+  std::uint64_t memory_limit = kGiB;
+  /// The disk cache is off if either is empty or zero.
+  std::filesystem::path cache_directory;
+  std::uint64_t cache_size = 0;
+  /// Sizes that tests and the simulator shrink. Zero selects the default.
+  std::uint32_t chunk_size = 0;
+  std::uint32_t pack_size = 0;
+  /// How long one request may be retried before its operation fails with a transient error.
+  Duration request_timeout = 10s;
+  /// Returns a blob that a head carries and that may not be in the bucket yet.
+  std::function<std::optional<Bytes>(const BlobKey&)> find_carried_blob;
+  /// Asked in order for the chunks that this member's own recent parts lack. Not owned.
+  std::vector<ChunkLocator*> chunk_locators;
+};
+
+/// Uploads, deduplicates, reads and caches parts. Use it, and destroy what it returns, on the
+/// runtime's executor. As a ChunkLocator it answers from this member's own recent parts.
+class BlobStore : public ChunkLocator {
+ public:
+  static std::unique_ptr<BlobStore> create(Runtime& runtime, ObjectStore& store,
+                                           BlobStoreOptions options);
+
+  /// Fails with `overloaded` if too many uploads are in progress.
+  virtual Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) = 0;
+
+  /// Offers a part's chunks for deduplication. Call it once a ref to the part is committed, in
+  /// generation `evidence`, and every deferred upload of the part is confirmed.
+  virtual void publish_part(const UploadedPart& part, Generation evidence) = 0;
+
+  /// A blob that is absent is `not_found`, here and in read_file(): the caller decides whether the
+  /// ref was dropped meanwhile or the pool is damaged.
+  virtual Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ManifestId id) = 0;
+
+  /// Streams a range that lies inside `manifest->files[file_index]`, verified, with read-ahead.
+  virtual std::unique_ptr<ByteSource> read_file(std::shared_ptr<const Manifest> manifest,
+                                                std::size_t file_index, ByteRange range) = 0;
+
+  [[nodiscard]] virtual BlobStatistics get_statistics() const = 0;
+};
+
+/// Reads and verifies a manifest without a cache.
+Task<Result<Manifest>> fetch_manifest(ObjectStore& store, ManifestId id, RequestOptions options);
+
+}  // namespace blobpool

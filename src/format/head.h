@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "blobpool/bytes.h"
+#include "blobpool/time.h"
+#include "format/keys.h"
+
+namespace blobpool {
+
+/// Immutable content that a head holds inline, or names by its key under logs/.
+struct LogObject {
+  std::optional<ContentKey> key;
+  Bytes inline_content;
+  std::uint64_t size = 0;
+
+  friend bool operator==(const LogObject&, const LogObject&) = default;
+};
+
+/// Consecutive batches, as a segment.
+struct LogEntry {
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
+  /// Of the newest batch.
+  Generation generation = 0;
+  std::uint64_t chain_checksum = 0;
+  LogObject segment;
+};
+
+struct CheckpointShard {
+  /// The shard holds the names from this one up to the first name of the next shard.
+  std::string first_table;
+  std::string first_part;
+  std::uint64_t ref_count = 0;
+  LogObject content;
+};
+
+/// The exact state after transaction `sequence`, which is the last of a log entry.
+struct Checkpoint {
+  Sequence sequence = 0;
+  std::uint64_t chain_checksum = 0;
+  std::vector<CheckpointShard> shards;
+  /// Absent while `sequence` is 0.
+  std::optional<LogObject> summary;
+};
+
+/// A small blob whose PUT was not confirmed when a ref first named it. It counts as stored while a
+/// head carries it, and leaves the head only after a confirmed PUT.
+struct CarriedBlob {
+  /// The first transaction that names the blob.
+  Sequence sequence = 0;
+  BlobKey key;
+  Bytes content;
+};
+
+enum class HeadState : std::uint8_t { released, mounted, fenced, retired };
+
+std::string_view get_head_state_name(HeadState state);
+
+struct Holder {
+  /// Random per process.
+  std::uint64_t instance_id = 0;
+  /// The URL of its peer endpoint.
+  std::string address;
+  /// Identifies a lock that the process holds until it dies. Empty if there is none.
+  std::string lock_identity;
+};
+
+/// A namespace's one mutable object: its lease, fence and commit point.
+struct Head {
+  std::uint64_t write_id = 0;
+  NamespaceId namespace_id{};
+  /// The bucket and prefix at which this version was written.
+  std::string location;
+  std::uint64_t epoch = 0;
+  HeadState state = HeadState::released;
+  Holder holder;
+  Generation generation = 0;
+  WallTime lease_expires_at;
+  /// When the previous lease lapses. If this version landed later, its renewal and the
+  /// transactions after `confirmed_sequence` are void. Absent from a mount, release or fence.
+  std::optional<WallTime> commit_deadline;
+  Sequence confirmed_sequence = 0;
+  Checkpoint checkpoint;
+  /// Consecutive. Holds every transaction after the checkpoint, and may start before it.
+  std::vector<LogEntry> log;
+  std::vector<CarriedBlob> carried_blobs;
+
+  [[nodiscard]] Sequence get_sequence() const;
+  [[nodiscard]] std::uint64_t get_chain_checksum() const;
+  /// True if `log` holds every transaction after `sequence`.
+  [[nodiscard]] bool has_log_after(Sequence sequence) const;
+  /// The keys under logs/<namespace_id>/ that this version names.
+  [[nodiscard]] std::vector<ContentKey> get_log_keys() const;
+};
+
+Bytes encode_head(const Head& head);
+/// Returns the head as written. Only refs/head_store.h knows its effective state.
+Result<Head> decode_head(const Bytes& object);
+
+}  // namespace blobpool

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "blobpool/hash.h"
+
+namespace blobpool {
+
+/// The pool-wide counter that the collector advances.
+using Generation = std::uint64_t;
+
+/// A head at generation g accepts evidence of generation g - kEvidenceWindow or later, and round G
+/// frees only what was last seen before G - kEvidenceWindow.
+inline constexpr Generation kEvidenceWindow = 2;
+
+constexpr bool is_in_window(Generation evidence, Generation generation) {
+  return evidence + kEvidenceWindow >= generation;
+}
+
+/// Numbers the transactions of one namespace, from 1.
+using Sequence = std::uint64_t;
+
+/// Random, and never reused.
+enum class NamespaceId : std::uint64_t {};
+
+/// 16 hexadecimal digits.
+std::string format_as(NamespaceId id);
+std::optional<NamespaceId> parse_namespace_id(std::string_view text);
+
+/// Identifies an immutable object: the generation of its upload and the hash of its bytes.
+struct ContentKey {
+  Generation generation = 0;
+  Hash hash;
+
+  friend auto operator<=>(const ContentKey&, const ContentKey&) = default;
+  template <typename State>
+  friend State AbslHashValue(State state, const ContentKey& key) {
+    return State::combine(std::move(state), key.generation, key.hash);
+  }
+};
+
+using BlobKey = ContentKey;
+
+inline constexpr std::string_view kPoolConfigKey = "pool/config";
+inline constexpr std::string_view kPoolStateKey = "pool/state";
+inline constexpr std::string_view kCollectorLeaseKey = "pool/gc-lease";
+
+/// heads/<namespace id>
+std::string make_head_key(NamespaceId id);
+/// blobs/<first hexadecimal digit of the hash>/<generation>/<hash>
+std::string make_blob_key(const BlobKey& key);
+/// logs/<namespace id>/<generation>/<hash>
+std::string make_log_key(NamespaceId id, const ContentKey& key);
+/// index/<generation>/<hash>
+std::string make_index_key(const ContentKey& key);
+
+/// Ten decimal digits, so that keys sort by generation.
+std::string format_generation(Generation generation);
+/// Parses the last two components of a blob, log or index key.
+std::optional<ContentKey> parse_content_key(std::string_view object_key);
+
+}  // namespace blobpool

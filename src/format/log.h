@@ -1,0 +1,122 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "blobpool/bytes.h"
+#include "format/manifest_id.h"
+
+namespace blobpool {
+
+/// The transaction that created a ref. A replica keeps the version of the ref that it relinks.
+struct Version {
+  NamespaceId origin{};
+  Sequence sequence = 0;
+
+  friend auto operator<=>(const Version&, const Version&) = default;
+};
+
+struct Ref {
+  ManifestId manifest;
+  Hash content_hash;
+  std::uint64_t byte_count = 0;
+  Version version;
+  /// Opaque to the pool.
+  std::string attributes;
+
+  friend bool operator==(const Ref&, const Ref&) = default;
+};
+
+/// Tables whose name starts with this character belong to named snapshots. They are never listed
+/// or followed.
+inline constexpr char kHiddenTablePrefix = '\0';
+
+/// (table, part, ref.version) is unique in a namespace.
+struct NamedRef {
+  std::string table;
+  std::string part;
+  Ref ref;
+
+  friend bool operator==(const NamedRef&, const NamedRef&) = default;
+};
+
+/// The newest version of one origin that a namespace has ever had in a table.
+struct TableVersion {
+  std::string table;
+  Version version;
+};
+
+/// How far a follower has applied a source's log.
+struct FollowCursor {
+  NamespaceId source{};
+  Sequence sequence = 0;
+  /// Identifies the table patterns with which the log was filtered.
+  std::uint64_t filter_checksum = 0;
+};
+
+struct IdempotencyRecord {
+  std::uint64_t key_high = 0;  ///< With `key_low`, 128 bits of the key's hash.
+  std::uint64_t key_low = 0;
+  std::uint64_t request_checksum = 0;
+  Sequence sequence = 0;
+};
+
+/// An atomic change, fully resolved: every drop removes a ref that exists, and every put adds one
+/// that does not. Drops apply before puts.
+struct Transaction {
+  Sequence sequence = 0;
+  std::vector<NamedRef> drops;
+  std::vector<NamedRef> puts;
+  /// Blobs of writes in progress, named in the batch's generation as if by a ref that is dropped
+  /// at once. They need not exist, and the manifests inside them are not named.
+  std::vector<BlobKey> touched_blobs;
+  std::optional<IdempotencyRecord> idempotency;
+  std::optional<FollowCursor> cursor;
+  /// The result of a comparison with a source's whole state, instead of one of its transactions.
+  bool is_resynchronization = false;
+  /// Versions that a resynchronization has skipped.
+  std::vector<TableVersion> skipped_versions;
+};
+
+/// The transactions of one head write. Their sequences are consecutive.
+struct Batch {
+  /// Every ref that the batch puts or drops, and every blob that it touches, was named in this
+  /// generation.
+  Generation generation = 0;
+  /// The chain checksum of the previous batch: see get_chain_checksum().
+  std::uint64_t previous_checksum = 0;
+  std::vector<Transaction> transactions;
+
+  [[nodiscard]] Sequence get_first_sequence() const { return transactions.front().sequence; }
+  [[nodiscard]] Sequence get_last_sequence() const { return transactions.back().sequence; }
+};
+
+Bytes encode_batch(const Batch& batch);
+Result<Batch> decode_batch(const Bytes& encoded_batch);
+/// Covers the batch and, through `previous_checksum`, the whole log before it.
+std::uint64_t get_chain_checksum(const Bytes& encoded_batch);
+
+/// A segment is a sequence of encoded batches.
+Bytes encode_segment(std::span<const Bytes> encoded_batches);
+Result<std::vector<Bytes>> decode_segment(const Bytes& segment);
+
+/// A checkpoint shard: refs sorted by table and part, and within one name in the order of their
+/// puts.
+Bytes encode_ref_shard(std::span<const NamedRef> refs);
+Result<std::vector<NamedRef>> decode_ref_shard(const Bytes& shard);
+
+/// The state of a namespace other than its refs.
+struct SummaryRecords {
+  std::vector<TableVersion> table_versions;
+  std::vector<FollowCursor> cursors;
+  std::vector<IdempotencyRecord> idempotency_records;  ///< Oldest first.
+};
+
+Bytes encode_summary(const SummaryRecords& records);
+Result<SummaryRecords> decode_summary(const Bytes& summary);
+
+}  // namespace blobpool

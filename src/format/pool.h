@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "blobpool/bytes.h"
+#include "blobpool/time.h"
+#include "format/keys.h"
+
+namespace blobpool {
+
+/// pool/config, which never changes.
+struct PoolConfig {
+  std::uint64_t pool_id = 0;
+  Duration lease_ttl{};
+  Duration gc_grace{};
+  std::string peer_secret;
+
+  /// 3 s at the default TTL of 20 s.
+  [[nodiscard]] Duration get_renewal_interval() const { return lease_ttl * 3 / 20; }
+};
+
+struct Registration {
+  std::string name;
+  NamespaceId namespace_id{};
+  /// The pool's generation at the registration. The member mounts at no less.
+  Generation generation = 0;
+  /// The published round has read the log up to here. The head retains everything after it.
+  Sequence collected_sequence = 0;
+};
+
+/// pool/state, which changes only by compare-and-swap.
+struct PoolState {
+  std::uint64_t write_id = 0;
+  Generation generation = 0;
+  /// Oldest first. A name repeats only if the heads of its earlier registrations are retired.
+  std::vector<Registration> registrations;
+  /// The published round, in a format of the collector. Empty before the first round.
+  Bytes collector_state;
+
+  /// Both return nullptr if there is no match. The first returns the newest registration.
+  [[nodiscard]] const Registration* find_registration(std::string_view name) const;
+  [[nodiscard]] const Registration* find_registration(NamespaceId namespace_id) const;
+};
+
+Bytes encode_pool_config(const PoolConfig& config);
+Result<PoolConfig> decode_pool_config(const Bytes& object);
+Bytes encode_pool_state(const PoolState& state);
+Result<PoolState> decode_pool_state(const Bytes& object);
+
+}  // namespace blobpool

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/io_threads.h"
+#include "blobpool/time.h"
+#include "http/message.h"
+
+namespace blobpool::http {
+
+struct ServerRequest {
+  std::string method;
+  /// Path and query as received, still percent-encoded.
+  std::string target;
+  Headers headers;
+  std::optional<std::uint64_t> content_length;
+  bool is_from_loopback = false;
+  /// Valid until the handler returns; read it on the handler's executor. The first read answers
+  /// `Expect: 100-continue`. A body that is cut short fails with `invalid_argument`.
+  ByteSource* body = nullptr;
+};
+
+struct ServerResponse {
+  int status = 200;
+  /// The server adds Date, unless it is present, and the framing headers.
+  Headers headers;
+  Body body;
+  /// Closes the connection without sending a reply.
+  bool is_dropped = false;
+};
+
+/// Runs on the connection's I/O thread, concurrently with the handlers of other connections. It
+/// runs to its end even if the client disconnects.
+using Handler = std::function<Task<ServerResponse>(ServerRequest&)>;
+
+struct ServerOptions {
+  /// HOST:PORT. Port 0 selects a free port.
+  std::string listen_address;
+  /// PEM files. TLS is enabled if they are set.
+  std::string tls_certificate_file;
+  std::string tls_key_file;
+  /// A connection above the limit gets an immediate 503.
+  std::size_t max_connection_count = 16384;
+  /// Closes a connection on which a pending read or write makes no progress for this long.
+  Duration idle_timeout = 120s;
+};
+
+/// An HTTP/1.1 server. Thread-safe.
+class Server {
+ public:
+  /// Binds with SO_REUSEADDR and starts to accept. `threads` must outlive the server.
+  static Result<std::unique_ptr<Server>> start(IoThreads& threads, const ServerOptions& options,
+                                               Handler handler);
+  virtual ~Server() = default;
+
+  [[nodiscard]] virtual std::uint16_t get_port() const = 0;
+  [[nodiscard]] virtual std::size_t get_connection_count() const = 0;
+
+  /// Stops accepting, closes idle connections, gives the others `drain_timeout` to finish their
+  /// request, closes them, and blocks until every handler has returned. Not for an I/O thread.
+  virtual void stop(Duration drain_timeout) = 0;
+};
+
+}  // namespace blobpool::http

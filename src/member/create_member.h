@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/runtime.h"
+#include "blobpool/member.h"
+#include "replication/peer_transport.h"
+#include "store/object_store.h"
+
+namespace blobpool {
+
+/// Sizes that the simulator shrinks, to reach rare paths in short runs.
+struct MemberTuning {
+  /// Zero selects the default.
+  std::uint32_t chunk_size = 0;
+  std::uint32_t pack_size = 0;
+  /// Divides the size limits of heads, segments, checkpoint shards and the log kept for followers.
+  std::uint32_t log_size_divisor = 1;
+};
+
+/// Everything through which a member reaches the outside. It all must outlive the runtime's tasks.
+struct MemberEnvironment {
+  Runtime& runtime;
+  /// Makes one attempt per call. The member adds its RequestScheduler.
+  ObjectStore& store;
+  PeerTransport& peer_transport;
+  /// Identifies the store's bucket and prefix.
+  std::string location;
+  /// Identifies a lock that this process holds until it dies, so that no two live processes have
+  /// the same value. Empty if there is none.
+  std::string lock_identity;
+  MemberTuning tuning;
+};
+
+/// Starts a member on the environment's runtime. Member::open() and the simulator both use this.
+/// Stop the runtime, and let its tasks end, before destroying the member.
+Result<std::unique_ptr<Member>> create_member(MemberEnvironment environment, MemberOptions options);
+
+}  // namespace blobpool

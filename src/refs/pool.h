@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/runtime.h"
+#include "blobpool/options.h"
+#include "format/pool.h"
+#include "store/object_store.h"
+
+namespace blobpool {
+
+/// An open pool: its configuration, the newest state that this process has seen, and the means to
+/// reach it. Use it from the runtime's executor.
+class Pool {
+ public:
+  /// Creates the pool's objects unless they exist, and probes the store. Fails with `conflict` if
+  /// an existing pool has other values for the settings that are given.
+  static Task<Result<std::unique_ptr<Pool>>> initialize(Runtime& runtime, ObjectStore& store,
+                                                        std::string location, PoolSettings settings,
+                                                        TimePoint deadline);
+
+  /// Reads the configuration and state. Fails with `not_found` if the prefix holds no pool.
+  /// `store` is a RequestScheduler; `location` identifies its bucket and prefix.
+  static Task<Result<std::unique_ptr<Pool>>> open(Runtime& runtime, ObjectStore& store,
+                                                  std::string location, TimePoint deadline);
+
+  Pool(Runtime& runtime, ObjectStore& store, std::string location, PoolConfig config,
+       GetReply config_reply);
+
+  [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
+  [[nodiscard]] ObjectStore& get_store() const { return store_; }
+  [[nodiscard]] const std::string& get_location() const { return location_; }
+  [[nodiscard]] const PoolConfig& get_config() const { return config_; }
+
+  /// Fails with `unsupported` if the store ignores conditions.
+  Task<Status> probe_store(TimePoint deadline);
+
+  /// A member refreshes it about once per renewal interval. Its generation never decreases.
+  [[nodiscard]] std::shared_ptr<const PoolState> get_cached_state() const { return state_; }
+  /// Notified when the cached state changes.
+  Condition& get_state_changed() { return state_changed_; }
+
+  /// Returns a state that was current at some moment during the call.
+  Task<Result<PoolState>> read_state(RequestOptions options);
+
+  /// Changes `state` and returns true, or returns false if no change is needed.
+  using StateMutation = std::function<Result<bool>(PoolState& state)>;
+
+  /// Applies `mutate` by compare-and-swap, and returns the resulting state. After a conflict or an
+  /// unknown outcome it calls `mutate` again on the newer state, which may already include the
+  /// change. After a transient error the change may still land.
+  Task<Result<PoolState>> update_state(StateMutation mutate, RequestOptions options);
+
+ private:
+  Task<Result<std::pair<PoolState, std::string>>> read_state_and_etag(RequestOptions options);
+  void cache_state(const PoolState& state, TimePoint observed_after);
+
+  Runtime& runtime_;
+  ObjectStore& store_;
+  std::string location_;
+  PoolConfig config_;
+  GetReply config_reply_;
+  std::shared_ptr<const PoolState> state_;
+  TimePoint state_observed_after_ = TimePoint::min();
+  Condition state_changed_;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <type_traits>
+
+#include "base/errors.h"
+#include "base/runtime.h"
+#include "store/object_store.h"
+
+namespace blobpool {
+
+/// Gets an object and returns `co_await decode(reply)`, a Result. If that is `corrupt`, the GET is
+/// repeated, because a body can be damaged in transit. The error is `corrupt` only if the store
+/// returns the same damaged bytes every time; differing damage is `storage_unavailable`.
+template <typename Decode>
+auto get_verified(ObjectStore& store, GetRequest request, RequestOptions options, Decode decode)
+    -> std::invoke_result_t<Decode, const GetReply&> {
+  constexpr int kMaxAttemptCount = 4;
+  Bytes first_body;
+  bool is_damage_constant = true;
+  for (int attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(const GetReply reply, co_await store.get_object(request, options));
+    auto decoded = co_await decode(reply);
+    if (!has_error(decoded, ErrorCode::corrupt)) co_return decoded;
+    if (attempt_count == 1) first_body = reply.body;
+    is_damage_constant = is_damage_constant && reply.body == first_body;
+    if (attempt_count == kMaxAttemptCount) {
+      co_return make_error(is_damage_constant ? ErrorCode::corrupt : ErrorCode::storage_unavailable,
+                           "key={}: {}", request.key, decoded.error().message);
+    }
+  }
+}
+
+}  // namespace blobpool

@@ -1,0 +1,2 @@
+blobpool_add_module(test_support blobpool_base)
+target_include_directories(blobpool_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
