@@ -1,13 +1,56 @@
+# Every target installs what it needs from conda-forge, into .toolchain and .test-tools.
+
 TOOLCHAIN := $(CURDIR)/.toolchain
+TEST_TOOLS := $(CURDIR)/.test-tools
 BUILD_DIRECTORY ?= build
+CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O2
+JOBS ?= $(shell nproc)
 
-.PHONY: build configure
-configure: $(BUILD_DIRECTORY)/build.ninja
+export PATH := $(TOOLCHAIN)/bin:$(TEST_TOOLS)/bin:$(PATH)
 
-$(BUILD_DIRECTORY)/build.ninja:
-	PATH="$(TOOLCHAIN)/bin:$$PATH" cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
-	  -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_FLAGS_RELEASE=-O2 -DCMAKE_PREFIX_PATH=$(TOOLCHAIN) \
-	  -DCMAKE_CXX_COMPILER=$(TOOLCHAIN)/bin/clang++ -DCMAKE_C_COMPILER=$(TOOLCHAIN)/bin/clang
+# The files that `format` and `lint` process: all by default, or `make lint FILES="src/gc a.py"`.
+FILES ?= $(wildcard include src tests examples bench clients tools spec)
+find_files = $(shell find $(FILES) -name node_modules -prune -o -type f -name '*.$(1)' -print)
+CXX_SOURCES = $(call find_files,cc)
+CXX_FILES = $(CXX_SOURCES) $(call find_files,h)
+PYTHON_FILES = $(call find_files,py)
+TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
+
+.PHONY: build configure toolchain test-tools format lint lint-format lint-python lint-cpp
 
 build: configure
-	PATH="$(TOOLCHAIN)/bin:$$PATH" cmake --build $(BUILD_DIRECTORY) $(if $(TARGETS),--target $(TARGETS))
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) $(if $(TARGETS),--target $(TARGETS))
+
+configure: $(BUILD_DIRECTORY)/build.ninja
+
+$(BUILD_DIRECTORY)/build.ninja: | toolchain
+	cmake -S . -B $(BUILD_DIRECTORY) -G Ninja -DCMAKE_BUILD_TYPE=Release \
+	  -DCMAKE_PREFIX_PATH=$(TOOLCHAIN) -DCMAKE_CXX_COMPILER=$(TOOLCHAIN)/bin/clang++ \
+	  -DCMAKE_C_COMPILER=$(TOOLCHAIN)/bin/clang -DCMAKE_IGNORE_PREFIX_PATH=$(TEST_TOOLS) \
+	  $(CMAKE_OPTIONS)
+
+toolchain:
+	@scripts/ensure-environment.sh $(TOOLCHAIN) environment/toolchain.txt
+
+test-tools:
+	@scripts/ensure-environment.sh $(TEST_TOOLS) environment/test-tools.txt
+
+format: toolchain test-tools
+	@$(if $(strip $(CXX_FILES)),clang-format -i $(CXX_FILES))
+	@$(if $(PYTHON_FILES),ruff check --quiet --fix-only $(PYTHON_FILES))
+	@$(if $(PYTHON_FILES),ruff format --quiet $(PYTHON_FILES))
+
+lint: lint-format lint-python lint-cpp
+
+lint-format: toolchain
+	@$(if $(strip $(CXX_FILES)),clang-format --dry-run --Werror $(CXX_FILES))
+
+lint-python: test-tools
+	@$(if $(PYTHON_FILES),ruff format --check $(PYTHON_FILES))
+	@$(if $(PYTHON_FILES),ruff check $(PYTHON_FILES))
+	@$(if $(TYPED_PYTHON_FILES),mypy $(TYPED_PYTHON_FILES))
+
+# clang-tidy reads the precompiled header and the generated code. It takes about 10 s per source.
+lint-cpp: configure
+	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target generated_sources
+	@printf '%s\n' $(CXX_SOURCES) | xargs -r -n 1 -P $(JOBS) clang-tidy --quiet -p $(BUILD_DIRECTORY)

@@ -10,6 +10,10 @@ if(BLOBPOOL_SANITIZERS)
   add_link_options(-fsanitize=${BLOBPOOL_SANITIZERS})
 endif()
 
+# Builds everything that clang-tidy reads apart from the sources.
+add_custom_target(generated_sources)
+add_dependencies(generated_sources blobpool_base)
+
 # Compiles `target` with the precompiled header of src/base.
 function(blobpool_use_precompiled_header target)
   target_precompile_headers(${target} REUSE_FROM blobpool_base)
@@ -59,6 +63,10 @@ function(blobpool_add_protos target)
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${output_directory} ${proto})
     set_source_files_properties(${outputs} PROPERTIES COMPILE_OPTIONS -w SKIP_PRECOMPILE_HEADERS ON)
     target_sources(${target} PRIVATE ${outputs})
+    list(APPEND all_outputs ${outputs})
   endforeach()
+  add_custom_target(${target}_protos DEPENDS ${all_outputs})
+  add_dependencies(${target} ${target}_protos)
+  add_dependencies(generated_sources ${target}_protos)
   target_include_directories(${target} SYSTEM PUBLIC $<BUILD_INTERFACE:${output_directory}>)
 endfunction()
