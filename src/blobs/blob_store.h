@@ -9,6 +9,7 @@
 #include "base/runtime.h"
 #include "blobpool/statistics.h"
 #include "blobs/chunk_locator.h"
+#include "blobs/fetch.h"
 #include "blobs/write_pin.h"
 #include "format/manifest.h"
 #include "store/object_store.h"
@@ -37,6 +38,8 @@ class PartUploader {
   /// Appends a stored file to the current file by reference. A committed ref named it in
   /// generation `evidence`, or a live pin protects it; fails with `unproven` if that is too old.
   virtual Task<Status> append_stored_file(ManifestFile file, Generation evidence) = 0;
+  /// Appends an earlier file of this part to the current file by reference. Fails with `not_found`.
+  virtual Task<Status> append_written_file(std::string path) = 0;
   [[nodiscard]] virtual bool has_file(std::string_view path) const = 0;
 
   virtual Task<Result<UploadedPart>> finish() = 0;
@@ -83,8 +86,5 @@ class BlobStore : public ChunkLocator {
 
   [[nodiscard]] virtual BlobStatistics get_statistics() const = 0;
 };
-
-/// Reads and verifies a manifest without a cache.
-Task<Result<Manifest>> fetch_manifest(ObjectStore& store, ManifestId id, RequestOptions options);
 
 }  // namespace blobpool

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "blobpool/bytes.h"
@@ -25,24 +26,40 @@ struct Chunk {
   Hash hash;
   std::uint32_t size = 0;
   ChunkLocation location;
-  /// One per block of the chunk.
+  /// The CRC-32C of each block of get_block_size(size) bytes.
   std::vector<std::uint32_t> block_checksums;
+
+  friend bool operator==(const Chunk&, const Chunk&) = default;
 };
 
 struct ManifestFile {
   std::string path;
   std::uint64_t size = 0;
   std::vector<Chunk> chunks;
+
+  friend bool operator==(const ManifestFile&, const ManifestFile&) = default;
 };
 
 /// A part's file list.
 struct Manifest {
   /// Sorted by path.
   std::vector<ManifestFile> files;
+
+  /// Returns nullptr if there is no such file.
+  [[nodiscard]] const ManifestFile* find_file(std::string_view path) const;
+  friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 
+/// The unit in which a chunk is verified and cached.
+std::uint32_t get_block_size(std::uint32_t chunk_size);
+std::uint32_t get_block_count(std::uint32_t chunk_size);
+
+/// Covers the paths and the chunks' hashes, but no location.
+Hash compute_content_hash(const Manifest& manifest);
+
 /// A chunk in the blob that will also hold the manifest has a default-constructed `location.blob`,
-/// because that blob's hash depends on the manifest.
+/// because that blob's hash depends on the manifest. The manifest must directly follow the last
+/// such chunk, and their offsets may count from any earlier position in the blob.
 Bytes encode_manifest(const Manifest& manifest);
 
 /// Verifies `encoded` against `id`, and resolves the locations inside the manifest's own blob.

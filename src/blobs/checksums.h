@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "blobpool/bytes.h"
+#include "format/manifest.h"
+
+namespace blobpool {
+
+std::uint32_t compute_crc32c(const ByteChain& content);
+
+/// Returns the chunk that `content` forms, without a location.
+Chunk digest_chunk(const ByteChain& content);
+
+/// Consecutive blocks of one chunk, which must outlive this object.
+struct BlockRun {
+  const Chunk* chunk = nullptr;
+  std::uint32_t first_block = 0;
+  std::uint32_t block_count = 0;
+
+  /// Returns the blocks that overlap `range`, which counts from the start of `chunk`.
+  static BlockRun cover_range(const Chunk& chunk, ByteRange range);
+
+  /// From the start of the chunk.
+  [[nodiscard]] ByteRange get_range() const;
+  /// Returns the run's `index`-th block.
+  [[nodiscard]] BlockRun get_block(std::uint32_t index) const {
+    return {chunk, first_block + index, 1};
+  }
+  /// Fails with `corrupt` unless `content` has the blocks' checksums.
+  [[nodiscard]] Status verify_content(std::string_view content) const;
+};
+
+}  // namespace blobpool
