@@ -1,0 +1,167 @@
+#include "store/request_limiter.h"
+
+#include <algorithm>
+
+namespace blobpool {
+namespace {
+
+// A saturated store fails a third or more of the attempts, so it rarely yields such a run.
+constexpr std::uint64_t kRecoverySuccessCount = 8;
+// After such a run, the limit grows fourfold per round trip.
+constexpr double kRecoveryGain = 3;
+// Enough for a remount and the first operations; the successes supply the rest.
+constexpr double kCreditCountAfterStall = 16;
+constexpr double kSpareCreditCount = 4;
+
+// 4 GB/s at 250 ms per transfer.
+constexpr double kMaxInFlightByteCount = kGiB;
+constexpr double kByteCreditCountAfterStall = 64 * kMiB;
+// Byte credits per second while no large transfer is in flight.
+constexpr double kIdleByteRefillRate = 64 * kMiB;
+// The share of its bytes that a late transfer returns.
+constexpr double kLateTransferRefund = 0.5;
+
+bool is_large(std::uint64_t transfer_size) { return transfer_size > kMaxSmallTransferSize; }
+
+}  // namespace
+
+RequestLimiter::Waiter::Waiter(RequestLimiter& limiter, Condition& condition,
+                               std::uint64_t transfer_size, bool is_urgent)
+    : limiter_(limiter),
+      condition_(condition),
+      arrival_index_(is_urgent ? 0 : ++limiter.arrival_count_),
+      queue_(is_large(transfer_size) && !is_urgent ? limiter.large_queue_ : limiter.small_queue_),
+      position_(queue_.insert(is_urgent ? queue_.begin() : queue_.end(), this)) {}
+
+RequestLimiter::Waiter::~Waiter() {
+  queue_.erase(position_);
+  limiter_.notify_next_waiter();
+}
+
+TimePoint RequestLimiter::Waiter::get_admission_time() const {
+  if (limiter_.find_next_waiter() != this ||
+      limiter_.in_flight_credit_count_ + 1 > limiter_.limits_.max_concurrency) {
+    return kNoDeadline;
+  }
+  const double missing_credit_count = std::max(0.0, 1 - limiter_.credit_count_);
+  return limiter_.refilled_at_ + from_seconds(missing_credit_count / limiter_.limits_.refill_rate);
+}
+
+RequestLimiter::RequestLimiter(Runtime& runtime, RequestLimits limits)
+    : runtime_(runtime),
+      limits_(limits),
+      credit_count_(limits.max_concurrency),
+      byte_credit_count_(kMaxInFlightByteCount),
+      refilled_at_(runtime.get_time()) {}
+
+bool RequestLimiter::has_spare_capacity(std::uint64_t transfer_size) const {
+  return get_waiter_count() == 0 && get_credit_count() >= kSpareCreditCount &&
+         (!is_large(transfer_size) || (has_byte_credits() && !is_bandwidth_limited_));
+}
+
+double RequestLimiter::get_credit_count() const {
+  const double refill = limits_.refill_rate * to_seconds(runtime_.get_time() - refilled_at_);
+  return std::min(credit_count_ + refill, limits_.max_concurrency - in_flight_credit_count_);
+}
+
+std::size_t RequestLimiter::get_waiter_count() const {
+  return small_queue_.size() + large_queue_.size();
+}
+
+RequestLimiter::Permit RequestLimiter::acquire(double credit_count, std::uint64_t transfer_size) {
+  refill_credits();
+  const double byte_count = is_large(transfer_size) ? static_cast<double>(transfer_size) : 0;
+  credit_count_ -= credit_count;
+  in_flight_credit_count_ += credit_count;
+  byte_credit_count_ -= byte_count;
+  in_flight_byte_count_ += byte_count;
+  return {credit_count, byte_count, reset_count_};
+}
+
+void RequestLimiter::release(const Permit& permit, AttemptOutcome outcome) {
+  if (permit.reset_count != reset_count_) return;
+  refill_credits();
+  release_credits(permit.credit_count, outcome);
+  if (permit.byte_count > 0) release_bytes(permit.byte_count, outcome);
+  notify_next_waiter();
+}
+
+void RequestLimiter::release_credits(double credit_count, AttemptOutcome outcome) {
+  in_flight_credit_count_ -= credit_count;
+  if (outcome == AttemptOutcome::failed || outcome == AttemptOutcome::timed_out) {
+    reduce_limits(/*is_overdue=*/false);
+    return;
+  }
+  credit_count_ += credit_count;
+  if (outcome == AttemptOutcome::inconclusive || runtime_.get_time() < growth_resumes_at_) return;
+  const bool has_recovered = ++consecutive_success_count_ >= kRecoverySuccessCount;
+  credit_count_ += credit_count * (has_recovered ? kRecoveryGain : limits_.success_gain);
+}
+
+void RequestLimiter::release_bytes(double byte_count, AttemptOutcome outcome) {
+  in_flight_byte_count_ -= byte_count;
+  switch (outcome) {
+    case AttemptOutcome::succeeded:
+      is_bandwidth_limited_ = false;
+      byte_credit_count_ += byte_count * (runtime_.get_time() < growth_resumes_at_ ? 1 : 3);
+      break;
+    case AttemptOutcome::succeeded_late:
+      is_bandwidth_limited_ = true;
+      byte_credit_count_ += byte_count * kLateTransferRefund;
+      break;
+    case AttemptOutcome::timed_out:
+      is_bandwidth_limited_ = true;
+      break;
+    case AttemptOutcome::failed:
+    case AttemptOutcome::inconclusive:
+      byte_credit_count_ += byte_count;
+      break;
+  }
+  if (in_flight_byte_count_ == 0) byte_credit_count_ = std::max(byte_credit_count_, 0.0);
+}
+
+void RequestLimiter::reduce_limits(bool is_overdue) {
+  refill_credits();
+  consecutive_success_count_ = 0;
+  // The last credit is kept, so that no other class can starve this one.
+  if (credit_count_ > 1) credit_count_ = std::max(1.0, credit_count_ / 2);
+  if (is_overdue && byte_credit_count_ > 0) byte_credit_count_ /= 2;
+}
+
+void RequestLimiter::reset_after_stall() {
+  refill_credits();
+  ++reset_count_;
+  in_flight_credit_count_ = 0;
+  in_flight_byte_count_ = 0;
+  credit_count_ = std::max(credit_count_, kCreditCountAfterStall);
+  byte_credit_count_ = std::max(byte_credit_count_, kByteCreditCountAfterStall);
+  is_bandwidth_limited_ = false;
+  notify_next_waiter();
+}
+
+void RequestLimiter::refill_credits() {
+  const TimePoint now = runtime_.get_time();
+  credit_count_ = get_credit_count();
+  if (in_flight_byte_count_ == 0) {
+    byte_credit_count_ += kIdleByteRefillRate * to_seconds(now - refilled_at_);
+  }
+  byte_credit_count_ = std::min(byte_credit_count_, kMaxInFlightByteCount - in_flight_byte_count_);
+  refilled_at_ = now;
+}
+
+bool RequestLimiter::has_byte_credits() const {
+  return in_flight_byte_count_ == 0 || byte_credit_count_ > 0;
+}
+
+RequestLimiter::Waiter* RequestLimiter::find_next_waiter() const {
+  Waiter* small = small_queue_.empty() ? nullptr : small_queue_.front();
+  Waiter* large = large_queue_.empty() || !has_byte_credits() ? nullptr : large_queue_.front();
+  if (small == nullptr || large == nullptr) return small == nullptr ? large : small;
+  return small->arrival_index_ < large->arrival_index_ ? small : large;
+}
+
+void RequestLimiter::notify_next_waiter() const {
+  if (Waiter* waiter = find_next_waiter()) waiter->condition_.notify_all();
+}
+
+}  // namespace blobpool
