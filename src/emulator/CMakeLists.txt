@@ -1,0 +1,1 @@
+blobpool_add_module(emulator blobpool_base)

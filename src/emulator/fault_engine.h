@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "emulator/fault_rule.h"
+#include "emulator/latency_profile.h"
+#include "emulator/request_plan.h"
+
+namespace blobpool::emulator {
+
+/// Decides each request's latency and faults. It has no clock, and the same seed and calls give
+/// the same plans. Thread-safe.
+class FaultEngine {
+ public:
+  FaultEngine(const LatencyProfile& latency, std::uint64_t seed)
+      : latency_(latency), random_(seed) {}
+
+  FaultId add_rule(FaultRule rule, TimePoint now);
+  /// Returns false if no rule ever had this id.
+  bool remove_rule(FaultId id);
+  void remove_all_rules();
+
+  RequestPlan plan_request(const RequestInfo& request, TimePoint now);
+  [[nodiscard]] const LatencyProfile& get_latency() const { return latency_; }
+
+ private:
+  struct ActiveRule {
+    FaultRule rule;
+    TimePoint end_time;
+    std::uint64_t match_count = 0;
+    std::uint64_t affected_count = 0;
+    /// The token bucket of a rate limit holds one second of requests.
+    double token_count = 0;
+    TimePoint refill_time;
+    std::shared_ptr<SharedLink> link;
+
+    bool take_tokens(std::size_t count, TimePoint now);
+  };
+
+  bool is_triggered(ActiveRule& active, const RequestInfo& request, TimePoint now);
+  void add_fault(const ActiveRule& active, RequestPlan& plan);
+
+  const LatencyProfile latency_;
+  std::mutex mutex_;
+  SeededRandomGenerator random_;
+  std::map<FaultId, ActiveRule> rules_;
+  FaultId next_id_ = 1;
+};
+
+}  // namespace blobpool::emulator

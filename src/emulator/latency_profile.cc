@@ -1,0 +1,24 @@
+#include "emulator/latency_profile.h"
+
+#include <cmath>
+
+namespace blobpool::emulator {
+
+Duration LatencyProfile::sample_latency(RequestKind kind, RandomGenerator& random) const {
+  constexpr double kStandardNormalP99 = 2.3263;
+  Percentiles percentiles = write;
+  if (kind == RequestKind::get || kind == RequestKind::head) percentiles = read;
+  if (kind == RequestKind::list) percentiles = list;
+  if (percentiles.p99 <= percentiles.p50) return percentiles.p50;
+
+  const double median = to_seconds(percentiles.p50);
+  const double sigma = std::log(to_seconds(percentiles.p99) / median) / kStandardNormalP99;
+  return from_seconds(std::lognormal_distribution(std::log(median), sigma)(random));
+}
+
+Duration LatencyProfile::get_transfer_time(std::uint64_t byte_count) const {
+  if (bytes_per_second == 0) return {};
+  return from_seconds(static_cast<double>(byte_count) / bytes_per_second);
+}
+
+}  // namespace blobpool::emulator

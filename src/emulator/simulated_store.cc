@@ -1,0 +1,61 @@
+#include "emulator/simulated_store.h"
+
+#include "base/concurrency.h"
+
+namespace blobpool::emulator {
+namespace {
+
+/// One network round trip. It also keeps a retry loop from spinning at one instant of virtual time.
+constexpr Duration kRefusalDelay = 1ms;
+
+template <typename Reply>
+Task<> deliver_reply(Task<Result<Reply>> server_task, Future<Result<Reply>> reply) {
+  reply.set_value(co_await std::move(server_task));
+}
+
+}  // namespace
+
+template <typename Reply>
+Task<Result<Reply>> SimulatedStore::send_request(Task<Result<Reply>> server_task, bool is_write,
+                                                 TimePoint deadline) {
+  if (runtime_.is_stopped()) throw RuntimeStopped();
+  const TimePoint sent_at = runtime_.get_time();
+  if (is_connection_refused_ || deadline <= sent_at) {
+    co_await runtime_.sleep_until(std::min(deadline, sent_at + kRefusalDelay));
+    co_return make_error(ErrorCode::storage_unavailable, "no connection to the store");
+  }
+
+  const Future<Result<Reply>> future(runtime_);
+  bucket_.get_runtime().spawn(deliver_reply(std::move(server_task), future));
+  if (!co_await future.wait(deadline)) {
+    co_return make_no_reply_error(is_write, "the request timed out");
+  }
+  Result<Reply> reply = std::move(future.get_value());
+  if constexpr (requires { reply->store_date; }) {
+    if (reply) reply->store_date.sent_at = sent_at;
+  }
+  co_return reply;
+}
+
+Task<Result<GetReply>> SimulatedStore::get_object(GetRequest request, RequestOptions options) {
+  return send_request(bucket_.serve_get(access_key_, std::move(request)), /*is_write=*/false,
+                      options.deadline);
+}
+
+Task<Result<PutReply>> SimulatedStore::put_object(PutRequest request, RequestOptions options) {
+  return send_request(bucket_.serve_put(access_key_, std::move(request)), /*is_write=*/true,
+                      options.deadline);
+}
+
+Task<Result<ListReply>> SimulatedStore::list_objects(ListRequest request, RequestOptions options) {
+  return send_request(bucket_.serve_list(access_key_, std::move(request)), /*is_write=*/false,
+                      options.deadline);
+}
+
+Task<Result<DeleteReply>> SimulatedStore::delete_objects(std::vector<std::string> keys,
+                                                         RequestOptions options) {
+  return send_request(bucket_.serve_delete(access_key_, std::move(keys)), /*is_write=*/true,
+                      options.deadline);
+}
+
+}  // namespace blobpool::emulator
