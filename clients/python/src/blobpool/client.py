@@ -1,0 +1,266 @@
+"""The client of one member's HTTP API."""
+
+import json
+import os
+import uuid
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
+from dataclasses import asdict, replace
+from typing import Any
+from urllib.parse import quote, urlencode
+
+from urllib3 import BaseHTTPResponse
+
+from blobpool import models
+from blobpool.errors import ConflictError, OutcomeUnknownError, TransientError
+from blobpool.tar_stream import PartFiles, TarStream
+from blobpool.transport import Backoff, Transport
+
+_POSITION_HEADER = "Blobpool-Position"
+_STREAM_READ_SIZE = 1 << 20
+
+
+class Client:
+    """A thread-safe client of the member at `url`.
+
+    A call retries transient errors for `retry_timeout` seconds; 0 disables retries. All attempts
+    of a write carry one idempotency key, so it takes effect at most once. `request_timeout` limits
+    each wait for the member's socket. `token` defaults to $BLOBPOOL_TOKEN.
+
+    A write returns a position. A read with that `min_position`, on the same member or on one that
+    follows it, waits until the write is applied there.
+    """
+
+    def __init__(
+        self,
+        url: str,
+        *,
+        token: str | None = None,
+        ca_file: str | None = None,
+        retry_timeout: float = 90,
+        request_timeout: float = 120,
+    ) -> None:
+        self.url = url
+        self._retry_timeout = retry_timeout
+        token = os.environ.get("BLOBPOOL_TOKEN") if token is None else token
+        self._transport = Transport(url, token, ca_file, request_timeout)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def insert_part(
+        self,
+        table: str,
+        part: str,
+        files: PartFiles,
+        *,
+        replace: Sequence[str] = (),
+        base: str | None = None,
+        remove: Sequence[str] = (),
+        idempotency_key: str | None = None,
+    ) -> models.InsertResult:
+        """Streams `files` to a new part, and returns when it is durable.
+
+        The parts in `replace` are dropped in the same transaction. Each file of part `base` that
+        is in neither `files` nor `remove` is kept, without copying bytes.
+        """
+        archive = TarStream(files)
+        response = self._send_write(
+            "PUT",
+            _make_target(_make_part_path(table, part), replace=replace, base=base, remove=remove),
+            idempotency_key,
+            {"Content-Type": "application/x-tar", "Content-Length": str(archive.size)},
+            archive,
+        )
+        return models.InsertResult(response.headers[_POSITION_HEADER], response.status == 201)
+
+    def drop_part(self, table: str, part: str, *, idempotency_key: str | None = None) -> str:
+        """An absent part is no error. Returns the position."""
+        response = self._send_write("DELETE", _make_part_path(table, part), idempotency_key, {})
+        return response.headers[_POSITION_HEADER]
+
+    def commit_transaction(
+        self, operations: Iterable[models.Operation], *, idempotency_key: str | None = None
+    ) -> str:
+        """Applies `operations` in order and atomically. Returns the position."""
+        body = json.dumps({"operations": [asdict(operation) for operation in operations]}).encode()
+        headers = {"Content-Type": "application/json"}
+        response = self._send_write("POST", "/v1/transactions", idempotency_key, headers, body)
+        return response.headers[_POSITION_HEADER]
+
+    def list_tables(self, *, min_position: str | None = None) -> list[models.TableInfo]:
+        document = self.request_json("GET", "/v1/tables", min_position=min_position)
+        return [models.parse_model(models.TableInfo, table) for table in document["tables"]]
+
+    def list_parts(self, table: str, *, min_position: str | None = None) -> list[models.PartInfo]:
+        """Returns one consistent snapshot, which is empty for an unknown table."""
+        document = self.request_json("GET", _make_parts_path(table), min_position=min_position)
+        return [models.parse_model(models.PartInfo, part) for part in document["parts"]]
+
+    def get_part(
+        self, table: str, part: str, *, min_position: str | None = None
+    ) -> models.PartDetails:
+        document = self.request_json("GET", _make_part_path(table, part), min_position=min_position)
+        files = [models.parse_model(models.FileInfo, file) for file in document["files"]]
+        return replace(models.parse_model(models.PartDetails, document), files=files)
+
+    def get_file_version(
+        self, table: str, part: str, path: str, *, min_position: str | None = None
+    ) -> models.FileVersion:
+        target = _make_target(_make_file_path(table, part, path), min_position=min_position)
+        headers = self._send_request("HEAD", target, {}).headers
+        return models.FileVersion(int(headers["Content-Length"]), headers["ETag"])
+
+    def stream_file(
+        self,
+        table: str,
+        part: str,
+        path: str,
+        *,
+        offset: int = 0,
+        length: int | None = None,
+        etag: str | None = None,
+        min_position: str | None = None,
+    ) -> Iterator[bytes]:
+        """Yields up to `length` bytes from `offset`, and resumes after a broken connection.
+
+        All bytes come from one version of the file. Raises ConflictError if the file is replaced
+        meanwhile, or differs from `etag`.
+        """
+        if offset < 0 or (length is not None and length < 0):
+            raise ValueError(f"the range must not be negative: offset={offset}, length={length}")
+        target = _make_target(_make_file_path(table, part, path), min_position=min_position)
+        end = None if length is None else offset + length
+        backoff = Backoff(self._retry_timeout)
+        while offset != end:
+            try:
+                response = self._transport.send_request(
+                    "GET", target, _make_range_header(offset, end), is_streamed=True
+                )
+                with closing(response), self._transport.translate_errors():
+                    etag = etag or response.headers["ETag"]
+                    if response.headers["ETag"] != etag:
+                        message = f"{table}/{part}/{path} was replaced: expected_etag={etag}"
+                        raise ConflictError("conflict", message)
+                    end = offset + int(response.headers["Content-Length"])
+                    for piece in response.stream(_STREAM_READ_SIZE):
+                        offset += len(piece)
+                        backoff = Backoff(self._retry_timeout)
+                        yield piece
+            except TransientError:
+                if not backoff.wait_for_retry():
+                    raise
+
+    def read_file(
+        self,
+        table: str,
+        part: str,
+        path: str,
+        *,
+        offset: int = 0,
+        length: int | None = None,
+        etag: str | None = None,
+        min_position: str | None = None,
+    ) -> bytes:
+        """Returns what stream_file() yields."""
+        return b"".join(
+            self.stream_file(
+                table,
+                part,
+                path,
+                offset=offset,
+                length=length,
+                etag=etag,
+                min_position=min_position,
+            )
+        )
+
+    def read_part(
+        self, table: str, part: str, *, min_position: str | None = None
+    ) -> dict[str, bytes]:
+        """Returns each file's content by path. Raises ConflictError if the part is replaced."""
+        details = self.get_part(table, part, min_position=min_position)
+        files = {file.path: self.read_file(table, part, file.path) for file in details.files}
+        if self.get_part(table, part).content_hash != details.content_hash:
+            raise ConflictError("conflict", f"{table}/{part} was replaced during the read")
+        return files
+
+    def get_status(self) -> models.MemberStatus:
+        return models.parse_model(models.MemberStatus, self.request_json("GET", "/v1/status"))
+
+    def collect_garbage(self) -> models.CollectionResult:
+        """Waits for the next generation, which can take a grace window, and runs its round."""
+        return models.parse_model(models.CollectionResult, self.request_json("POST", "/v1/gc"))
+
+    def request_json(
+        self, method: str, path: str, document: object = None, **query: str | None
+    ) -> Any:
+        """Calls a route that has no method here. The request must be safe to repeat."""
+        body = None if document is None else json.dumps(document).encode()
+        headers = {"Content-Type": "application/json"} if body else {}
+        response = self._send_request(method, _make_target(path, **query), headers, body)
+        return response.json() if response.data else None
+
+    def _send_write(
+        self,
+        method: str,
+        target: str,
+        idempotency_key: str | None,
+        headers: Mapping[str, str],
+        body: bytes | Iterable[bytes] | None = None,
+    ) -> BaseHTTPResponse:
+        key = idempotency_key or uuid.uuid4().hex
+        try:
+            return self._send_request(method, target, {**headers, "Idempotency-Key": key}, body)
+        except OutcomeUnknownError as error:
+            error.idempotency_key = key
+            raise
+
+    def _send_request(
+        self,
+        method: str,
+        target: str,
+        headers: Mapping[str, str],
+        body: bytes | Iterable[bytes] | None = None,
+    ) -> BaseHTTPResponse:
+        backoff = Backoff(self._retry_timeout)
+        unknown_outcome = None
+        while True:
+            try:
+                return self._transport.send_request(method, target, headers, body)
+            except TransientError as error:
+                # A later refusal does not show that an earlier attempt had no effect.
+                if isinstance(error, OutcomeUnknownError):
+                    unknown_outcome = error
+                if not backoff.wait_for_retry():
+                    raise unknown_outcome or error from None
+
+
+def _make_parts_path(table: str) -> str:
+    return f"/v1/tables/{quote(table, safe='')}/parts"
+
+
+def _make_part_path(table: str, part: str) -> str:
+    return f"{_make_parts_path(table)}/{quote(part, safe='')}"
+
+
+def _make_file_path(table: str, part: str, path: str) -> str:
+    return f"{_make_part_path(table, part)}/files/{quote(path)}"
+
+
+def _make_target(path: str, **query: str | Sequence[str] | None) -> str:
+    parameters = {name: value for name, value in query.items() if value is not None}
+    encoded_query = urlencode(parameters, doseq=True, quote_via=quote)
+    return f"{path}?{encoded_query}" if encoded_query else path
+
+
+def _make_range_header(offset: int, end: int | None) -> dict[str, str]:
+    if offset == 0 and end is None:
+        return {}
+    return {"Range": f"bytes={offset}-{'' if end is None else end - 1}"}

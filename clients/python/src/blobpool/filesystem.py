@@ -1,0 +1,129 @@
+"""An fsspec file system over one member's namespace."""
+
+import errno
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+
+from blobpool.client import Client
+from blobpool.errors import NotFoundError
+
+Entry = dict[str, Any]
+
+
+class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """A read-only view whose paths are TABLE/PART/FILE.
+
+    Parts are immutable and appear atomically, so write them with `client.insert_part()`. Listings
+    are never cached. `client_options` are passed to Client.
+    """
+
+    protocol = "blobpool"
+
+    def __init__(self, url: str, **client_options: Any) -> None:
+        super().__init__()
+        self.client = Client(url, **client_options)
+
+    def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Entry] | list[str]:
+        with _translate_not_found(path):
+            entries = self._list_entries(self._normalize_path(path))
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def info(self, path: str, **kwargs: Any) -> Entry:
+        path = self._normalize_path(path)
+        with _translate_not_found(path):
+            entries = self._list_entries(path)
+        files = (entry for entry in entries if entry["name"] == path)
+        return next(files, _make_directory_entry(path))
+
+    # The base class's versions of these three turn every exception, even an outage, into False.
+
+    def exists(self, path: str, **kwargs: Any) -> bool:
+        return self._get_entry_type(path) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._get_entry_type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._get_entry_type(path) == "directory"
+
+    def _get_entry_type(self, path: str) -> str | None:
+        try:
+            return str(self.info(path)["type"])
+        except FileNotFoundError:
+            return None
+
+    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> "BlobpoolFile":
+        if mode != "rb":
+            raise OSError(errno.EROFS, "write parts with Client.insert_part()", path)
+        return BlobpoolFile(self, self._normalize_path(path), **kwargs)
+
+    def _normalize_path(self, path: str) -> str:
+        return str(self._strip_protocol(path)).strip("/")
+
+    def _list_entries(self, path: str) -> list[Entry]:
+        if not path:
+            return [_make_directory_entry(table.name) for table in self.client.list_tables()]
+        if "/" in path:
+            entries = self._list_part_entries(path)
+        else:
+            parts = self.client.list_parts(path)
+            entries = [_make_directory_entry(f"{path}/{part.name}") for part in parts]
+        if not entries and path.count("/") != 1:  # Only a part can be an empty directory.
+            raise NotFoundError("not_found", path)
+        return entries
+
+    def _list_part_entries(self, path: str) -> list[Entry]:
+        table, part, *_ = path.split("/")
+        entries = {}
+        for file in self.client.get_part(table, part).files:
+            file_path = f"{table}/{part}/{file.path}"
+            if not f"{file_path}/".startswith(f"{path}/"):
+                continue
+            separator_index = file_path.find("/", len(path) + 1)
+            if separator_index < 0:
+                entries[file_path] = {"name": file_path, "type": "file", "size": file.size}
+            else:
+                directory = file_path[:separator_index]
+                entries[directory] = _make_directory_entry(directory)
+        return list(entries.values())
+
+
+class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
+    """Reads the version of a file that existed when it was opened, or raises an error."""
+
+    def __init__(self, file_system: BlobpoolFileSystem, path: str, **kwargs: Any) -> None:
+        if path.count("/") < 2:
+            raise IsADirectoryError(errno.EISDIR, "expected TABLE/PART/FILE", path)
+        self._client = file_system.client
+        self._table, self._part, self._file_path = path.split("/", 2)
+        with _translate_not_found(path):
+            self._version = self._client.get_file_version(self._table, self._part, self._file_path)
+        super().__init__(file_system, path, **{**kwargs, "size": self._version.size})
+
+    def _fetch_range(self, start: int, end: int) -> bytes:
+        length = max(0, min(end, self._version.size) - start)
+        with _translate_not_found(self.path):
+            return self._client.read_file(
+                self._table,
+                self._part,
+                self._file_path,
+                offset=start,
+                length=length,
+                etag=self._version.etag,
+            )
+
+
+def _make_directory_entry(path: str) -> Entry:
+    return {"name": path, "type": "directory", "size": 0}
+
+
+@contextmanager
+def _translate_not_found(path: str) -> Iterator[None]:
+    try:
+        yield
+    except NotFoundError as error:
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path) from error

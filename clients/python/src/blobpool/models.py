@@ -1,0 +1,97 @@
+"""The values that a Client accepts and returns."""
+
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, TypeVar
+
+
+@dataclass(frozen=True)
+class TableInfo:
+    name: str
+    part_count: int
+    bytes: int
+
+
+@dataclass(frozen=True)
+class PartInfo:
+    name: str
+    bytes: int
+    content_hash: str
+    """Covers paths and contents, so it is equal on every member."""
+
+
+@dataclass(frozen=True)
+class FileInfo:
+    path: str
+    size: int
+
+
+@dataclass(frozen=True)
+class PartDetails(PartInfo):
+    files: list[FileInfo]
+
+
+@dataclass(frozen=True)
+class FileVersion:
+    size: int
+    etag: str
+
+
+@dataclass(frozen=True)
+class InsertResult:
+    position: str
+    is_created: bool
+    """False if the part already had this content."""
+
+
+@dataclass(frozen=True)
+class MemberStatus:
+    member: str
+    state: Literal["mounting", "live", "lapsed", "standby"]
+    epoch: int
+    generation: int
+    lease_lapse_count: int
+    table_count: int
+    part_count: int
+    is_gc_leader: bool
+
+
+@dataclass(frozen=True)
+class CollectionResult:
+    generation: int
+    deleted_blob_count: int
+    deleted_bytes: int
+
+
+@dataclass(frozen=True)
+class Drop:
+    table: str
+    part: str
+    op: str = field(default="drop", init=False)
+
+
+@dataclass(frozen=True)
+class Rename:
+    table: str
+    part: str
+    to_table: str
+    to_part: str
+    op: str = field(default="rename", init=False)
+
+
+@dataclass(frozen=True)
+class Relink:
+    source: str
+    table: str
+    part: str
+    op: str = field(default="relink", init=False)
+
+
+Operation = Drop | Rename | Relink
+
+_Model = TypeVar("_Model")
+
+
+def parse_model(model_type: type[_Model], document: dict[str, Any]) -> _Model:
+    """Ignores keys that `model_type` lacks, which a newer member may send."""
+    names = [model_field.name for model_field in fields(model_type)]  # type: ignore[arg-type]
+    return model_type(**{name: document[name] for name in names})

@@ -1,0 +1,94 @@
+"""One `blobpool serve` process."""
+
+import shutil
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from blobpool import Client, MemberStatus, TransientError
+from harness.process import BIN_DIRECTORY, ReservedPort, ServerProcess
+from harness.stores import make_s3_client
+from harness.waiting import wait_until
+
+GATEWAY_ACCESS_KEY = "gateway"
+GATEWAY_SECRET_KEY = "gateway-secret-key"
+
+
+class Member(ServerProcess):
+    """`client` retries transient errors; make_client(retry_timeout=0) exposes them."""
+
+    def __init__(
+        self,
+        name: str,
+        state_directory: Path,
+        arguments: Sequence[str],
+        environment: Mapping[str, str],
+        has_gateway: bool,
+    ) -> None:
+        super().__init__(state_directory.with_name(f"{state_directory.name}.log"))
+        self.name = name
+        self.state_directory = state_directory
+        self.access_key = environment["AWS_ACCESS_KEY_ID"]
+        self._gateway_port = ReservedPort()
+        self.gateway_url = self._gateway_port.url
+        self.command = [
+            *(BIN_DIRECTORY / "blobpool", "serve"),
+            *("--member", name),
+            *("--listen", self.port.address),
+            *("--state-directory", state_directory),
+            *(("--gateway-listen", self._gateway_port.address) if has_gateway else ()),
+            *arguments,
+        ]
+        self.environment = {
+            "BLOBPOOL_GATEWAY_ACCESS_KEY": GATEWAY_ACCESS_KEY,
+            "BLOBPOOL_GATEWAY_SECRET_KEY": GATEWAY_SECRET_KEY,
+            **environment,
+        }
+        self.client = self.make_client()
+        self._status_client = self.make_client(retry_timeout=0, request_timeout=5)
+
+    def __repr__(self) -> str:
+        return f"Member({self.state_directory.name})"
+
+    def make_client(self, **options: Any) -> Client:
+        return Client(self.url, **{"token": self.environment.get("BLOBPOOL_TOKEN", ""), **options})
+
+    def make_gateway_client(self, **config: Any) -> Any:
+        """Returns a boto3 client of the S3 gateway."""
+        return make_s3_client(self.gateway_url, GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY, **config)
+
+    def poll_status(self) -> MemberStatus | None:
+        """Makes one attempt, and returns None if the process does not answer."""
+        try:
+            return self._status_client.get_status()
+        except TransientError:
+            return None
+
+    def wait_for_state(self, state: str, timeout: float = 90) -> MemberStatus:
+        def get_matching_status() -> MemberStatus | None:
+            self.require_running()
+            status = self.poll_status()
+            return status if status and status.state == state else None
+
+        return wait_until(get_matching_status, f"{self} is {state}", timeout=timeout, interval=0.02)
+
+    def wait_until_live(self, timeout: float = 90) -> MemberStatus:
+        return self.wait_for_state("live", timeout)
+
+    def erase_disk(self) -> None:
+        shutil.rmtree(self.state_directory, ignore_errors=True)
+
+    def restart(self, *, empty_disk: bool = False, wait: bool = True) -> None:
+        """Kills the process if it is running, and starts it on the same port."""
+        self.kill()
+        if empty_disk:
+            self.erase_disk()
+        self.start()
+        if wait:
+            self.wait_until_live()
+
+    def close(self) -> None:
+        super().close()
+        self._gateway_port.close()
+        self.client.close()
+        self._status_client.close()

@@ -1,0 +1,136 @@
+"""The S3 servers that a cluster can run on."""
+
+import json
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import urllib3
+
+from harness.process import BIN_DIRECTORY, ServerProcess
+from harness.waiting import wait_until
+
+BUCKET = "bucket"
+SECRET_KEY = "test-secret-key"
+ADMIN_ACCESS_KEY = "admin"
+
+
+def make_s3_client(url: str, access_key: str, secret_key: str, **config: Any) -> Any:
+    """Returns a path-style boto3 client without retries. `config` overrides botocore's Config."""
+    # Imported here because the demo runs without boto3.
+    import boto3
+    from botocore.config import Config
+
+    defaults = {"s3": {"addressing_style": "path"}, "retries": {"max_attempts": 0}, "proxies": {}}
+    session = boto3.Session(access_key, secret_key, region_name="us-east-1")
+    return session.client("s3", endpoint_url=url, config=Config(**(defaults | config)))
+
+
+class Store(ServerProcess):
+    """An S3 server with the bucket BUCKET."""
+
+    def get_credentials(self, access_key: str = ADMIN_ACCESS_KEY) -> dict[str, str]:
+        """Returns the environment variables of a client."""
+        return {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
+
+    def make_s3_client(self, **config: Any) -> Any:
+        return make_s3_client(self.url, ADMIN_ACCESS_KEY, SECRET_KEY, **config)
+
+    def list_objects(self, prefix: str = "") -> dict[str, int]:
+        """Returns each object's size by key."""
+        paginator = self.make_s3_client().get_paginator("list_objects_v2")
+        pages = paginator.paginate(Bucket=BUCKET, Prefix=prefix)
+        return {item["Key"]: item["Size"] for page in pages for item in page.get("Contents", [])}
+
+
+class Emulator(Store):
+    """s3-emulator. Without `data_directory`, a restart loses every object."""
+
+    def __init__(
+        self,
+        log_path: Path,
+        *,
+        latency: str = "none",
+        data_directory: Path | None = None,
+        arguments: Sequence[str] = (),
+    ) -> None:
+        super().__init__(log_path)
+        self.command = [
+            BIN_DIRECTORY / "s3-emulator",
+            *("--listen", self.port.address),
+            *("--secret-key", SECRET_KEY),
+            *("--bucket", BUCKET),
+            *("--latency", latency),
+            *(("--data-directory", str(data_directory)) if data_directory else ()),
+            *arguments,
+        ]
+
+    def start(self) -> None:
+        """Returns when the emulator accepts requests."""
+        super().start()
+        self.wait_until_listening()
+
+    def add_fault(self, kind: str, **rule: object) -> str:
+        """Returns the rule's id. docs/emulator.md lists the kinds and the keys of `rule`."""
+        return str(self.request_admin("POST", "faults", json={"kind": kind, **rule})["id"])
+
+    def remove_fault(self, fault_id: str) -> None:
+        self.request_admin("DELETE", f"faults/{fault_id}")
+
+    def clear_faults(self) -> None:
+        self.request_admin("DELETE", "faults")
+
+    @contextmanager
+    def inject_fault(self, kind: str, **rule: object) -> Iterator[None]:
+        """Applies a rule for the duration of the block, and fails unless a fault fired."""
+        initial_fault_count = self.get_statistics()["fault_count"]
+        fault_id = self.add_fault(kind, **rule)
+        try:
+            yield
+        finally:
+            self.remove_fault(fault_id)
+        if self.get_statistics()["fault_count"] == initial_fault_count:
+            raise AssertionError(f"the {kind} fault affected no request: rule={rule}")
+
+    def get_statistics(self, key_prefix: str | None = None) -> Any:
+        fields = {"key_prefix": key_prefix} if key_prefix else None
+        return self.request_admin("GET", "stats", fields=fields)
+
+    def request_admin(self, method: str, path: str, **options: Any) -> Any:
+        response = urllib3.request(method, f"{self.url}/_admin/{path}", timeout=60, **options)
+        if response.status >= 300:
+            raise RuntimeError(f"{method} /_admin/{path}: {response.status} {response.data!r}")
+        return json.loads(response.data or "null")
+
+
+class Minio(Store):
+    """MinIO, which must be in PATH. All clients share one access key."""
+
+    def __init__(self, log_path: Path, data_directory: Path) -> None:
+        super().__init__(log_path)
+        self.command = [
+            *("minio", "server", "--address", self.port.address),
+            *("--certs-dir", data_directory.with_name("minio-certs")),
+            data_directory,
+        ]
+        self.environment = {
+            "MINIO_ROOT_USER": ADMIN_ACCESS_KEY,
+            "MINIO_ROOT_PASSWORD": SECRET_KEY,
+            "MINIO_UPDATE": "off",
+            "MINIO_BROWSER": "off",
+            "MINIO_CALLHOME_ENABLE": "off",
+        }
+
+    def get_credentials(self, access_key: str = ADMIN_ACCESS_KEY) -> dict[str, str]:
+        return super().get_credentials(ADMIN_ACCESS_KEY)
+
+    def start(self) -> None:
+        """Returns when the bucket accepts requests."""
+        super().start()
+        self.wait_until_listening()
+        health_url = f"{self.url}/minio/health/cluster"
+        wait_until(lambda: urllib3.request("GET", health_url).status == 200, "MinIO is ready")
+        client = self.make_s3_client(retries={"max_attempts": 8})
+        if not client.list_buckets()["Buckets"]:
+            client.create_bucket(Bucket=BUCKET)
