@@ -1,0 +1,169 @@
+"""Checks the reads of one table against its writes.
+
+The writes that were not refused form a chain of versions, of which only the last can be
+unacknowledged. Each read must equal one version. Assigning to each read, in order of completion,
+the oldest version that fits it finds a valid assignment whenever one exists.
+"""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+
+from history.model import Query, QueryKind, Table, compute_answer
+from history.records import History, Outcome, Read, StatusSample, Write
+from history.violations import Promise, Violation
+
+
+class TableChecker:
+    def __init__(
+        self, history: History, table: Table, writes: Sequence[Write], reads: Sequence[Read]
+    ) -> None:
+        self._history = history
+        self._table = table
+        self._refused_writes = [write for write in writes if write.is_refused]
+        self._writes = [write for write in writes if not write.is_refused]
+        self._reads = sorted(reads, key=lambda read: read.exchange.ended_at)
+        self._states = list(
+            itertools.accumulate(
+                self._writes, lambda state, write: write.apply_to(state), initial={}
+            )
+        )
+        self._start_times = [write.attempts[0].started_at for write in self._writes]
+        self._acknowledgement_times = [
+            write.attempts[-1].ended_at for write in self._writes if write.is_acknowledged
+        ]
+        # By member, its valid reads with their versions, in order of completion.
+        self._observations: dict[str, list[tuple[Read, int]]] = defaultdict(list)
+        # By member, (completion time, newest version that it has shown by then).
+        self._shown_versions: dict[str, list[tuple[float, int]]] = defaultdict(lambda: [(0.0, 0)])
+
+    def find_violations(self) -> Iterator[Violation]:
+        for read in self._reads:
+            yield from self._check_read(read)
+        yield from self._check_final_reads()
+        if self._writes and not self._writes[-1].is_acknowledged:
+            yield from self._check_unacknowledged_write(self._writes[-1])
+
+    def _find_version(self, read: Read, first: int, last: int) -> int | None:
+        for version in range(first, last + 1):
+            if compute_answer(self._states[version], read.query) == read.answer:
+                return version
+        return None
+
+    def _check_read(self, read: Read) -> Iterator[Violation]:
+        exchange = read.exchange
+        durable_version = read.min_version
+        if exchange.member == self._table.origin or read.is_final:
+            durable_version = bisect.bisect_left(self._acknowledgement_times, exchange.started_at)
+        shown = self._shown_versions[exchange.member]
+        shown_version = shown[bisect.bisect_left(shown, (exchange.started_at, 0)) - 1][1]
+        sent_version = bisect.bisect_left(self._start_times, exchange.ended_at)
+
+        version = self._find_version(read, max(durable_version, shown_version), sent_version)
+        if version is not None:
+            self._observations[exchange.member].append((read, version))
+            shown.append((exchange.ended_at, max(version, shown[-1][1])))
+            return
+
+        if self._find_version(read, durable_version, sent_version) is not None:
+            promise = Promise.MONOTONIC_READS
+        elif self._find_version(read, 0, sent_version) is not None:
+            promise = Promise.DURABILITY
+        elif self._shows_refused_write(read):
+            promise = Promise.REFUSED_WRITE_HAS_NO_EFFECT
+        else:
+            promise = Promise.ATOMICITY
+        expected_answer = compute_answer(self._states[sent_version], read.query)
+        yield Violation(
+            promise,
+            f"{read} fits no allowed version: {durable_version=}, {shown_version=}, "
+            f"{sent_version=}, oldest_fitting_version={self._find_version(read, 0, sent_version)}, "
+            f"{expected_answer=}",
+        )
+
+    def _shows_refused_write(self, read: Read) -> bool:
+        return any(
+            compute_answer(write.apply_to(state), read.query) == read.answer
+            for write in self._refused_writes
+            for state in self._states
+        )
+
+    def _get_all_observations(self) -> list[tuple[Read, int]]:
+        return list(itertools.chain.from_iterable(self._observations.values()))
+
+    def _check_final_reads(self) -> Iterator[Violation]:
+        """Require of each replica the newest version that anyone has shown, read in full."""
+        final_version = max((version for _, version in self._get_all_observations()), default=0)
+        state = self._states[final_version]
+        required_queries = [Query(QueryKind.PARTS)] + [
+            Query(QueryKind.BYTES, name, path) for name, part in state.items() for path in part
+        ]
+        for member in self._history.replicas[self._table.origin]:
+            answers = {
+                read.query: read.answer
+                for read in self._reads
+                if read.is_final and read.exchange.member == member
+            }
+            for query in required_queries:
+                if query not in answers or answers[query] != compute_answer(state, query):
+                    yield Violation(
+                        Promise.COLD_RESTART,
+                        f"{member=} does not serve {final_version=} of {self._table}: {query}, "
+                        f"answer={answers.get(query, 'none was received')}",
+                    )
+                    break
+
+    def _check_unacknowledged_write(self, write: Write) -> Iterator[Violation]:
+        showing_reads = [
+            read for read, version in self._get_all_observations() if version == len(self._writes)
+        ]
+        if not showing_reads:
+            return
+        fence_time = self._find_fence_time(write)
+        for read, _ in self._observations[self._table.origin]:
+            if (
+                read.exchange.started_at > fence_time
+                and compute_answer(self._states[-1], read.query) != read.answer
+            ):
+                yield Violation(
+                    Promise.FENCING,
+                    f"{write} is absent in a later epoch in {read}, but {showing_reads[0]} shows it",
+                )
+                return
+
+    def _find_fence_time(self, write: Write) -> float:
+        """Return a time by which the origin was live in a later epoch than every attempt's."""
+        if any(attempt.outcome == Outcome.TIMED_OUT for attempt in write.attempts):
+            return math.inf
+        attempt = write.attempts[-1]
+        first_sample: StatusSample | None = None
+        for sample in self._history.status_samples:
+            exchange = sample.exchange
+            if exchange.member != attempt.member or exchange.started_at < attempt.ended_at:
+                continue
+            if exchange.process == attempt.process and first_sample is None:
+                first_sample = sample
+            elif sample.state == "live" and (
+                exchange.process != attempt.process
+                or (first_sample and (first_sample.state, first_sample.epoch) != ("live", sample.epoch))
+            ):
+                return exchange.ended_at
+        return math.inf
+
+    def find_held_write_violations(self) -> Iterator[Violation]:
+        """Check the writes all of whose head writes the store applied after the lease lapsed."""
+        for version, write in enumerate(self._writes, start=1):
+            is_held = any(
+                fault.held_member == self._table.origin
+                and fault.started_at < write.attempts[0].started_at
+                and write.attempts[-1].ended_at < fault.ended_at
+                and write.attempts[-1].outcome != Outcome.TIMED_OUT
+                for fault in self._history.faults
+            )
+            if is_held and (
+                write.is_acknowledged
+                or any(shown == version for _, shown in self._get_all_observations())
+            ):
+                yield Violation(Promise.LATE_WRITE_IS_VOID, f"{write} took effect")

@@ -1,0 +1,34 @@
+"""What the pool promises, in the form in which a history can contradict it."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+
+class Promise(Enum):
+    DURABILITY = (
+        "1: a read on the writer, or on a follower with min_position, reflects every acknowledged "
+        "write"
+    )
+    COLD_RESTART = (
+        "1, 3: after all members restart with empty disks, each serves every byte of everything "
+        "that was acknowledged or shown, although the collector has run"
+    )
+    FENCING = "2: a write that a later epoch lacks is never visible, on any member, at any time"
+    LATE_WRITE_IS_VOID = "2: a write that the store applies after the lease lapsed is never visible"
+    SINGLE_WRITER = "2: an epoch has one process, and none is live once a later epoch has been"
+    ATOMICITY = "3, 4: a read equals one version of the table: whole transactions, the right bytes"
+    MONOTONIC_READS = "3: a member never shows a version older than one that it has shown"
+    REFUSED_WRITE_HAS_NO_EFFECT = "4: a write refused with an error of no effect is never visible"
+    EXPLICIT_ERRORS = "4: a valid request fails only with a documented transient error"
+    RECOVERY = "4: within 30 s after faults end, every member is live and serves requests"
+    NO_RESTART = "4: no process exits"
+    COVERAGE = "the run is conclusive: each fault fired, and blobs were written, read and collected"
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: Promise
+    evidence: str
+
+    def __str__(self) -> str:
+        return f"{self.promise.name} ({self.promise.value}): {self.evidence}"

@@ -1,0 +1,161 @@
+"""Shows that each check of the history checker can fail: a valid history is altered in one way."""
+
+import dataclasses
+from collections.abc import Callable
+
+import pytest
+from history.checks import find_violations
+from history.model import Answer, Content, Query, QueryKind, Table, compute_digest
+from history.records import Exchange, Fault, History, Outcome, Read, StatusSample, Write
+from history.violations import Promise
+
+TABLE = Table("writer", "events")
+CONTENT = Content(seed=1, size=10)
+DIGEST = compute_digest(CONTENT.generate_bytes())
+LIST_PARTS = Query(QueryKind.PARTS)
+READ_MERGED_FILE = Query(QueryKind.BYTES, "merged", "data")
+
+
+def make_exchange(
+    member: str, time: float, outcome: Outcome = Outcome.OK, process: str = "first"
+) -> Exchange:
+    return Exchange(member, process, time, time + 0.5, outcome)
+
+
+def make_insert(part: str, time: float, outcome: Outcome, *removed_parts: str) -> Write:
+    attempts = [make_exchange("writer", time, outcome)]
+    return Write(TABLE, "insert", {part: {"data": CONTENT}}, removed_parts, attempts)
+
+
+def make_listing(member: str, time: float, *parts: str, **fields: int) -> Read:
+    answer = dict.fromkeys(parts, CONTENT.size)
+    return Read(TABLE, LIST_PARTS, make_exchange(member, time), answer, **fields)
+
+
+def make_file_read(member: str, time: float, answer: Answer, is_final: bool = False) -> Read:
+    return Read(TABLE, READ_MERGED_FILE, make_exchange(member, time), answer, is_final=is_final)
+
+
+def make_valid_history() -> History:
+    """Two inserts, a refused one, a merge, and an insert that a lapse of the lease voids."""
+    members = ("writer", "reader")
+    return History(
+        replicas={"writer": members},
+        writes=[
+            make_insert("a", 1, Outcome.OK),
+            make_insert("b", 3, Outcome.OK),
+            make_insert("refused", 5, Outcome.REFUSED),
+            make_insert("merged", 7, Outcome.OK, "a", "b"),
+            make_insert("void", 20, Outcome.UNKNOWN),
+        ],
+        reads=[
+            make_listing("reader", 2),
+            make_listing("writer", 4, "a", "b"),
+            make_listing("reader", 8, "a"),
+            make_listing("reader", 10, "merged"),
+            make_file_read("reader", 11, DIGEST),
+            *(make_listing(member, 50, "merged", is_final=True) for member in members),
+            *(make_file_read(member, 51, DIGEST, is_final=True) for member in members),
+        ],
+        status_samples=[
+            StatusSample(make_exchange("writer", 1), "live", 1),
+            StatusSample(make_exchange("reader", 1), "live", 1),
+            StatusSample(make_exchange("writer", 22), "lapsed", 1),
+            StatusSample(make_exchange("writer", 30), "live", 2),
+        ],
+        faults=[Fault("throttle", 0, 0.5, has_fired=True)],
+        recovery_start_times=[0.5],
+        deleted_blob_count=1,
+    )
+
+
+def add_read(read: Read) -> Callable[[History], None]:
+    return lambda history: history.reads.append(read)
+
+
+def add_status_sample(time: float, process: str, epoch: int) -> Callable[[History], None]:
+    sample = StatusSample(make_exchange("writer", time, process=process), "live", epoch)
+    return lambda history: history.status_samples.append(sample)
+
+
+def fail_final_file_read(history: History) -> None:
+    exchange = make_exchange("reader", 51, Outcome.REFUSED)
+    history.reads[-1] = dataclasses.replace(history.reads[-1], exchange=exchange, answer=None)
+
+
+def acknowledge_write_during_hold(history: History) -> None:
+    history.faults.append(Fault("hold", 6, 9, has_fired=True, held_member="writer"))
+
+
+ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
+    "writer_lacks_acknowledged_part": (add_read(make_listing("writer", 2)), Promise.DURABILITY),
+    "follower_ignores_min_position": (
+        add_read(make_listing("reader", 6, "a", min_version=2)),
+        Promise.DURABILITY,
+    ),
+    "outage_looks_like_not_found": (
+        add_read(make_file_read("writer", 9, None)),
+        Promise.DURABILITY,
+    ),
+    "blob_is_unreadable_after_cold_restart": (fail_final_file_read, Promise.COLD_RESTART),
+    "follower_shows_void_write": (
+        add_read(make_listing("reader", 52, "merged", "void")),
+        Promise.FENCING,
+    ),
+    "held_write_is_acknowledged": (acknowledge_write_during_hold, Promise.LATE_WRITE_IS_VOID),
+    "old_epoch_is_live_again": (add_status_sample(31, "first", 1), Promise.SINGLE_WRITER),
+    "two_processes_share_an_epoch": (add_status_sample(31, "second", 2), Promise.SINGLE_WRITER),
+    "merge_is_partly_visible": (
+        add_read(make_listing("reader", 9, "b", "merged")),
+        Promise.ATOMICITY,
+    ),
+    "file_has_wrong_bytes": (
+        add_read(make_file_read("reader", 12, compute_digest(b"wrong"))),
+        Promise.ATOMICITY,
+    ),
+    "part_is_visible_before_its_write": (
+        add_read(make_listing("reader", 2.1, "a", "b")),
+        Promise.ATOMICITY,
+    ),
+    "follower_loses_a_part": (add_read(make_listing("reader", 9)), Promise.MONOTONIC_READS),
+    "refused_write_is_visible": (
+        add_read(make_listing("writer", 6, "a", "b", "refused")),
+        Promise.REFUSED_WRITE_HAS_NO_EFFECT,
+    ),
+    "read_fails_permanently": (
+        add_read(Read(TABLE, LIST_PARTS, make_exchange("reader", 9, Outcome.UNEXPECTED))),
+        Promise.EXPLICIT_ERRORS,
+    ),
+    "member_never_recovers": (
+        lambda history: history.recovery_start_times.append(15),
+        Promise.RECOVERY,
+    ),
+    "process_exits": (
+        lambda history: history.unexpected_exits.append("writer: exit_status=-6"),
+        Promise.NO_RESTART,
+    ),
+    "fault_does_not_fire": (
+        lambda history: history.faults.append(Fault("stall", 1, 2, has_fired=False)),
+        Promise.COVERAGE,
+    ),
+    "collector_deletes_nothing": (
+        lambda history: setattr(history, "deleted_blob_count", 0),
+        Promise.COVERAGE,
+    ),
+}
+
+
+def test_valid_history_has_no_violation() -> None:
+    assert find_violations(make_valid_history()) == []
+
+
+@pytest.mark.parametrize("name", ALTERATIONS)
+def test_altered_history_violates_the_expected_promise(name: str) -> None:
+    alter_history, expected_promise = ALTERATIONS[name]
+    history = make_valid_history()
+    alter_history(history)
+    assert expected_promise in {violation.promise for violation in find_violations(history)}
+
+
+def test_every_promise_has_an_alteration() -> None:
+    assert {promise for _, promise in ALTERATIONS.values()} == set(Promise)
