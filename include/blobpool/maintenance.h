@@ -1,30 +1,208 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
+#include "blobpool/options.h"
 #include "blobpool/result.h"
 #include "blobpool/task.h"
+#include "blobpool/time.h"
 
 namespace blobpool {
 
+/// The current phase of a long operation.
+struct Progress {
+  std::string phase;
+  std::uint64_t done_count = 0;
+  /// Zero if unknown.
+  std::uint64_t total_count = 0;
+};
+
+/// Runs on one of the pool's threads, and must not block.
+using ProgressObserver = std::function<void(const Progress&)>;
+
 struct CollectionOptions {
+  /// Rebuilds the pool index from every ref and a complete listing.
   bool is_full = false;
+  /// Reports at once what the next round would delete, and changes nothing.
   bool is_dry_run = false;
+  ProgressObserver observe_progress;
 };
 
 struct CollectionResult {
   std::uint64_t generation = 0;
   std::uint64_t deleted_blob_count = 0;
   std::uint64_t deleted_bytes = 0;
+  bool is_full = false;
+};
+
+/// One round of the collector. Times are on the store's clock.
+struct RoundReport {
+  std::uint64_t generation = 0;
+  bool is_full = false;
+  WallTime started_at;
+  /// From the moment that every member had reached the generation until the publication.
+  Duration duration{};
+  std::uint64_t read_manifest_count = 0;
+  std::uint64_t dead_blob_count = 0;
+  std::uint64_t dead_bytes = 0;
+  std::uint64_t deleted_blob_count = 0;
+  std::uint64_t deleted_bytes = 0;
+  /// Not empty if the round met damage, and therefore freed nothing.
+  std::string error;
+};
+
+/// As stored in the bucket, and therefore the same on every member.
+struct CollectorStatus {
+  std::uint64_t generation = 0;
+  /// Empty if no member holds the collector's lease.
+  std::string leader;
+  bool is_paused = false;
+  /// In keys per second.
+  std::uint64_t delete_rate_limit = 0;
+  /// The phase is "idle" between rounds.
+  Progress progress;
+  /// The members whose heads have not reached `generation`, so that its round cannot start.
+  std::vector<std::string> lagging_members;
+  /// Dead objects that have not been deleted yet.
+  std::uint64_t backlog_key_count = 0;
+  std::uint64_t backlog_bytes = 0;
+  /// The blobs that were reachable at the last successful round, or within its window.
+  std::uint64_t indexed_blob_count = 0;
+  std::uint64_t indexed_bytes = 0;
+  /// The newest rounds, oldest first.
+  std::vector<RoundReport> rounds;
+};
+
+/// An absent field keeps its value. The settings are stored in the bucket, for the whole pool.
+struct CollectorSettings {
+  std::optional<bool> is_paused;
+  /// In keys per second. Zero restores the default.
+  std::optional<std::uint64_t> delete_rate_limit;
+};
+
+struct CheckOptions {
+  /// Downloads every reachable blob and compares its hash with its key.
+  bool is_deep = false;
+  ProgressObserver observe_progress;
+};
+
+struct Problem {
+  /// The damaged object, relative to the pool's prefix.
+  std::string key;
+  std::string message;
+  /// The affected refs, each as "member:table/part".
+  std::vector<std::string> refs;
+};
+
+struct CheckReport {
+  std::uint64_t member_count = 0;
+  std::uint64_t ref_count = 0;
+  std::uint64_t manifest_count = 0;
+  std::uint64_t blob_count = 0;
+  std::uint64_t blob_bytes = 0;
+  /// Blobs that no live ref reaches. They are no problem: the collector deletes them in time.
+  std::uint64_t unreferenced_blob_count = 0;
+  std::uint64_t unreferenced_bytes = 0;
+  /// Empty if the pool is intact.
+  std::vector<Problem> problems;
+  /// There are more problems than the report holds.
+  bool is_truncated = false;
+};
+
+struct Usage {
+  std::uint64_t part_count = 0;
+  /// The size of the parts' files.
+  std::uint64_t logical_bytes = 0;
+  /// The size of the distinct blobs that the parts reach.
+  std::uint64_t physical_bytes = 0;
+  /// The size of the blobs that nothing else reaches: what dropping these parts would free.
+  std::uint64_t reclaimable_bytes = 0;
+};
+
+struct TableUsage {
+  std::string name;
+  /// Not empty if the table belongs to a named snapshot.
+  std::string snapshot;
+  Usage usage;
+};
+
+struct MemberUsage {
+  std::string name;
+  Usage usage;
+  std::vector<TableUsage> tables;
+};
+
+struct PoolUsage {
+  /// Here `physical_bytes` covers every stored blob, and `reclaimable_bytes` those that no live ref
+  /// reaches.
+  Usage usage;
+  std::vector<MemberUsage> members;
+};
+
+struct MemberInfo {
+  std::string name;
+  std::string namespace_id;
+  /// "live", "expired", "released", "fenced", "retired" or "damaged".
+  std::string state;
+  /// The URL that the holder advertises.
+  std::string address;
+  std::uint64_t epoch = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t sequence = 0;
+  /// Zero unless the member is live.
+  Duration lease_remaining{};
+};
+
+/// What a member had when it was dropped.
+struct DroppedMember {
+  std::string name;
+  std::uint64_t table_count = 0;
+  std::uint64_t part_count = 0;
+  std::uint64_t logical_bytes = 0;
+  /// The namespace was unreadable, so the counts are incomplete.
+  bool was_damaged = false;
 };
 
 /// Operations on the whole pool. Thread-safe: every Task may be awaited on any executor.
 class Maintenance {
  public:
+  /// Opens a pool without joining it, on threads of its own. Blocks until the pool's configuration
+  /// is read. Fails with `not_found` if the prefix holds no pool.
+  static Result<std::unique_ptr<Maintenance>> open(const StoreOptions& store_options);
+
   virtual ~Maintenance() = default;
 
-  /// Waits for the next generation, and runs its round and its deletes.
+  /// Waits for the next generation, which takes up to one grace window, and then for its round and
+  /// its deletes. This process runs them unless another holds the collector's lease. Fails with
+  /// `conflict` while collection is paused, and with `corrupt` if the round meets damage.
   virtual Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) = 0;
+
+  virtual Task<Result<CollectorStatus>> get_collector_status() = 0;
+  /// The status as this process last saw it, without any request and so without
+  /// `lagging_members`: for metrics.
+  virtual Task<Result<CollectorStatus>> get_cached_collector_status() = 0;
+  /// A call that pauses collection returns once the leader has stopped sending deletes.
+  virtual Task<Status> configure_collector(CollectorSettings settings) = 0;
+
+  /// Verifies every head, log, manifest and index object, and that every reachable blob exists.
+  /// Safe beside writers and the collector, and writes nothing to the bucket.
+  virtual Task<Result<CheckReport>> check_pool(CheckOptions options) = 0;
+  /// Reads every live manifest, and lists every blob.
+  virtual Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) = 0;
+
+  /// In the order of their registration.
+  virtual Task<Result<std::vector<MemberInfo>>> list_members() = 0;
+  /// Drops all refs of a member for good. Replicas keep theirs. Fails with `conflict` while the
+  /// member holds its lease, and with `not_found` if it is not registered.
+  virtual Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) = 0;
+
+  /// Decodes the object at `key`, relative to the pool's prefix, to JSON text without secrets.
+  virtual Task<Result<std::string>> inspect_object(std::string key) = 0;
 };
 
 }  // namespace blobpool

@@ -4,6 +4,7 @@
 
 #include "blobpool/maintenance.h"
 #include "blobs/chunk_locator.h"
+#include "gc/tuning.h"
 #include "refs/pool.h"
 
 namespace blobpool {
@@ -12,6 +13,7 @@ struct CollectorOptions {
   std::string member_name;
   /// Whether to compete for the collector's lease and run rounds in the background.
   bool is_enabled = true;
+  CollectorTuning tuning;
 };
 
 /// Reclaims what no ref reaches. It needs no mounted namespace.
@@ -20,10 +22,13 @@ class Collector : public Maintenance {
   /// Starts its background tasks on the pool's runtime.
   static std::unique_ptr<Collector> create(Pool& pool, CollectorOptions options);
 
-  /// These two are for the runtime's executor only.
+  // The remaining methods are for the runtime's executor only.
+
   [[nodiscard]] virtual bool is_leader() const = 0;
   /// Looks chunks up in the published pool index.
   virtual ChunkLocator& get_chunk_locator() = 0;
+  /// Stops competing for the collector's lease, and hands it over if this process holds it.
+  virtual Task<> resign(TimePoint deadline) = 0;
 };
 
 }  // namespace blobpool
