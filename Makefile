@@ -50,7 +50,13 @@ lint-python: test-tools
 	@$(if $(PYTHON_FILES),ruff check $(PYTHON_FILES))
 	@$(if $(TYPED_PYTHON_FILES),mypy $(TYPED_PYTHON_FILES))
 
-# clang-tidy reads the precompiled header and the generated code. It takes about 10 s per source.
-lint-cpp: configure
-	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) --target generated_sources
-	@printf '%s\n' $(CXX_SOURCES) | xargs -r -n 1 -P $(JOBS) clang-tidy --quiet -p $(BUILD_DIRECTORY)
+# clang-tidy 22 skips system headers, which makes it four times as fast as the compiler's version.
+# It cannot read that version's precompiled header, so it gets a compilation database without it.
+lint-cpp: configure test-tools
+	cmake --build $(BUILD_DIRECTORY) --target generated_sources
+	@mkdir -p $(BUILD_DIRECTORY)/lint
+	@sed -E 's/ -Xclang -include-pch -Xclang [^ ]+//' $(BUILD_DIRECTORY)/compile_commands.json \
+	  > $(BUILD_DIRECTORY)/lint/compile_commands.json
+	@printf '%s\n' $(CXX_SOURCES) | xargs -r -n 1 -P $(JOBS) $(TEST_TOOLS)/bin/clang-tidy --quiet \
+	  -p $(BUILD_DIRECTORY)/lint --extra-arg=-resource-dir=$$(clang -print-resource-dir) \
+	  --extra-arg=-fno-caret-diagnostics

@@ -12,7 +12,6 @@ endif()
 
 # Builds everything that clang-tidy reads apart from the sources.
 add_custom_target(generated_sources)
-add_dependencies(generated_sources blobpool_base)
 
 # Compiles `target` with the precompiled header of src/base.
 function(blobpool_use_precompiled_header target)
