@@ -15,6 +15,7 @@ struct ClientRequest {
   std::string target;
   /// The client adds Host, unless it is present, and the framing headers.
   Headers headers;
+  /// Its stream is read on the caller's executor, until the call returns.
   Body body;
   /// For the whole exchange, on the clock of get_boot_time().
   TimePoint deadline = kNoDeadline;
@@ -42,7 +43,9 @@ struct ClientOptions {
 /// on any executor, and its I/O runs on `threads`. A call makes one attempt.
 ///
 /// Errors: `storage_unavailable` if the request was not sent (no connection); `outcome_unknown`
-/// for every failure after that, a timeout and a truncated reply included.
+/// for every failure after that, a timeout and a truncated reply included. A failure of the
+/// request's body stream is passed on unchanged. A reply that arrives before the whole request has
+/// been sent ends the sending.
 class Client {
  public:
   /// `threads` must outlive the client.

@@ -45,6 +45,9 @@ struct ServerOptions {
   std::size_t max_connection_count = 16384;
   /// Closes a connection on which a pending read or write makes no progress for this long.
   Duration idle_timeout = 120s;
+  /// Gives the headers and body of the server's own error replies: `overloaded` (503),
+  /// `invalid_argument` (400), `too_large` (431) and `internal` (500). Plain text by default.
+  std::function<ServerResponse(const Error&)> format_error;
 };
 
 /// An HTTP/1.1 server. Thread-safe.

@@ -1,0 +1,1 @@
+blobpool_add_module(http blobpool_base Boost::url OpenSSL::SSL)

@@ -1,0 +1,241 @@
+#include "http/connection.h"
+
+#include <sys/socket.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/container/static_vector.hpp>
+
+#include "base/clock.h"
+#include "base/errors.h"
+
+namespace blobpool::http {
+namespace {
+
+namespace ssl = asio::ssl;
+using boost::system::error_code;
+
+constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
+
+// Asio passes at most this many buffers to one sendmsg.
+constexpr std::size_t kMaxWriteBufferCount = 64;
+
+template <typename Configure>
+Result<TlsContext> create_tls_context(ssl::context::method method, std::string_view files,
+                                      Configure configure) {
+  auto context = std::make_shared<ssl::context>(method);
+  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  try {
+    configure(*context);
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::invalid_argument, "cannot load {}: {}", files,
+                      error.code().message());
+  }
+  return context;
+}
+
+/// The library's default location is inside its installation prefix, which a package lacks.
+void load_system_certificates(ssl::context& context) {
+  context.set_default_verify_paths();
+  if (std::getenv("SSL_CERT_FILE") != nullptr) return;
+  for (const char* file :
+       {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt"}) {
+    if (std::filesystem::exists(file)) context.load_verify_file(file);
+  }
+}
+
+std::optional<asio::ip::address> parse_ip_address(const std::string& host) {
+  error_code error;
+  const auto address = asio::ip::make_address(host, error);
+  return error ? std::nullopt : std::optional(address);
+}
+
+void require_server_name(SSL* session, const std::string& name) {
+  if (parse_ip_address(name)) {
+    BLOBPOOL_ASSERT(X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), name.c_str()) == 1);
+    return;
+  }
+  BLOBPOOL_ASSERT(SSL_set1_host(session, name.c_str()) == 1);
+  SSL_set_tlsext_host_name(session, name.c_str());
+}
+
+}  // namespace
+
+Result<TlsContext> create_client_tls_context(const std::string& ca_file) {
+  return create_tls_context(ssl::context::tls_client, fmt::format("tls_ca_file={:?}", ca_file),
+                            [&](ssl::context& context) {
+                              context.set_verify_mode(ssl::verify_peer);
+                              if (ca_file.empty()) {
+                                load_system_certificates(context);
+                              } else {
+                                context.load_verify_file(ca_file);
+                              }
+                            });
+}
+
+Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
+                                             const std::string& key_file) {
+  return create_tls_context(
+      ssl::context::tls_server,
+      fmt::format("tls_certificate_file={:?} with tls_key_file={:?}", certificate_file, key_file),
+      [&](ssl::context& context) {
+        context.use_certificate_chain_file(certificate_file);
+        context.use_private_key_file(key_file, ssl::context::pem);
+      });
+}
+
+struct Connection::TlsStream {
+  TlsStream(Tcp::socket& socket, TlsContext shared_context)
+      : context(std::move(shared_context)), stream(socket, *context) {}
+
+  TlsContext context;
+  ssl::stream<Tcp::socket&> stream;
+};
+
+Connection::Connection(Tcp::socket socket)
+    : executor_(socket.get_executor()),
+      socket_(std::move(socket)),
+      resolve_timer_(executor_),
+      deadline_timer_(executor_) {}
+
+Connection::~Connection() = default;
+
+// getaddrinfo cannot be interrupted, so this waits on a timer that an abort can cancel.
+Task<Result<std::vector<Tcp::endpoint>>> Connection::resolve_address(HostPort address) {
+  if (const auto ip_address = parse_ip_address(address.host)) {
+    co_return std::vector{Tcp::endpoint(*ip_address, address.port)};
+  }
+  struct Resolution {
+    Tcp::resolver resolver;
+    error_code error = asio::error::operation_aborted;
+    Tcp::resolver::results_type entries;
+  };
+  const auto resolution = std::make_shared<Resolution>(Tcp::resolver(executor_));
+  resolve_timer_.expires_at(asio::steady_timer::time_point::max());
+  resolution->resolver.async_resolve(
+      address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
+      [resolution, weak_self = weak_from_this()](error_code error, auto entries) {
+        resolution->error = error;
+        resolution->entries = std::move(entries);
+        if (const auto self = weak_self.lock()) self->resolve_timer_.cancel();
+      });
+  co_await resolve_timer_.async_wait(kAsTuple);
+  if (resolution->error || !abort_reason_.empty()) {
+    resolution->resolver.cancel();
+    co_return make_io_error("name resolution", resolution->error);
+  }
+  co_return std::vector<Tcp::endpoint>(resolution->entries.begin(), resolution->entries.end());
+}
+
+Task<Status> Connection::connect_to_server(HostPort address, TlsContext tls_context) {
+  if (!abort_reason_.empty()) co_return make_io_error("connect", {});
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await resolve_address(address));
+  auto [error, endpoint] = co_await asio::async_connect(socket_, endpoints, kAsTuple);
+  if (!error) error = socket_.set_option(Tcp::no_delay(true), error);
+  if (error) co_return make_io_error("connect", error);
+  co_return co_await start_tls(std::move(tls_context), std::move(address.host));
+}
+
+Task<Status> Connection::accept_client(TlsContext tls_context) {
+  error_code error;
+  if (socket_.set_option(Tcp::no_delay(true), error)) co_return make_io_error("accept", error);
+  co_return co_await start_tls(std::move(tls_context), std::nullopt);
+}
+
+Task<Status> Connection::start_tls(TlsContext context, std::optional<std::string> server_name) {
+  if (!context) co_return Status();
+  tls_ = std::make_unique<TlsStream>(socket_, std::move(context));
+  if (server_name) require_server_name(tls_->stream.native_handle(), *server_name);
+  const auto [error] = co_await tls_->stream.async_handshake(
+      server_name ? ssl::stream_base::client : ssl::stream_base::server, kAsTuple);
+  if (!error) co_return Status();
+  const auto verification = SSL_get_verify_result(tls_->stream.native_handle());
+  if (verification == X509_V_OK) co_return make_io_error("TLS handshake", error);
+  co_return make_error(ErrorCode::storage_unavailable, "TLS certificate verification failed: {}",
+                       X509_verify_cert_error_string(verification));
+}
+
+Task<Result<std::size_t>> Connection::read_some(std::span<char> buffer) {
+  const asio::mutable_buffer output(buffer.data(), buffer.size());
+  start_idle_timeout();
+  const auto [error, size] = co_await (tls_ ? tls_->stream.async_read_some(output, kAsTuple)
+                                            : socket_.async_read_some(output, kAsTuple));
+  stop_idle_timeout();
+  if (error && error != asio::error::eof) co_return make_io_error("read", error);
+  co_return size;
+}
+
+Task<Status> Connection::write_all(ByteChain chain) {
+  std::span<const Bytes> segments = chain.get_segments();
+  std::size_t offset = 0;
+  while (!segments.empty()) {
+    boost::container::static_vector<asio::const_buffer, kMaxWriteBufferCount> buffers;
+    for (const Bytes& segment : segments | std::views::take(kMaxWriteBufferCount)) {
+      buffers.emplace_back(segment.data(), segment.size());
+    }
+    buffers.front() += offset;
+    const std::span<const asio::const_buffer> input(buffers.data(), buffers.size());
+    start_idle_timeout();
+    const auto [error, size] = co_await (tls_ ? tls_->stream.async_write_some(input, kAsTuple)
+                                              : socket_.async_write_some(input, kAsTuple));
+    stop_idle_timeout();
+    if (error) co_return make_io_error("write", error);
+    offset += size;
+    while (!segments.empty() && offset >= segments.front().size()) {
+      offset -= segments.front().size();
+      segments = segments.subspan(1);
+    }
+  }
+  co_return Status();
+}
+
+void Connection::set_deadline(TimePoint deadline) {
+  deadline_ = deadline;
+  if (deadline_ < timer_expiry_) start_timer();
+}
+
+void Connection::start_idle_timeout() {
+  if (idle_timeout_) set_deadline(get_boot_time() + *idle_timeout_);
+}
+
+void Connection::stop_idle_timeout() {
+  if (idle_timeout_) set_deadline(kNoDeadline);
+}
+
+void Connection::start_timer() {
+  timer_expiry_ = deadline_;
+  deadline_timer_.expires_after(deadline_ - get_boot_time());
+  deadline_timer_.async_wait([weak_self = weak_from_this()](error_code error) {
+    const auto self = weak_self.lock();
+    if (error || !self) return;
+    self->timer_expiry_ = kNoDeadline;
+    if (get_boot_time() >= self->deadline_) {
+      self->abort_operations("timeout");
+    } else {
+      self->set_deadline(self->deadline_);
+    }
+  });
+}
+
+void Connection::shut_down_sending() { ::shutdown(socket_.native_handle(), SHUT_WR); }
+
+void Connection::abort_operations(std::string_view reason) {
+  if (abort_reason_.empty()) abort_reason_ = reason;
+  resolve_timer_.cancel();
+  error_code error;
+  std::ignore = socket_.close(error);
+}
+
+bool Connection::is_stale() {
+  char byte = 0;
+  return ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) >= 0 || errno != EAGAIN;
+}
+
+std::unexpected<Error> Connection::make_io_error(std::string_view operation,
+                                                 const error_code& error) const {
+  return make_error(ErrorCode::storage_unavailable, "{} failed: {}", operation,
+                    abort_reason_.empty() ? error.message() : abort_reason_);
+}
+
+}  // namespace blobpool::http

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "blobpool/bytes.h"
+#include "blobpool/time.h"
+#include "http/url.h"
+
+namespace boost::asio::ssl {
+class context;
+}
+
+namespace blobpool::http {
+
+using Tcp = asio::ip::tcp;
+using TlsContext = std::shared_ptr<asio::ssl::context>;
+
+/// Trusts the certificates in `ca_file`, or the system's if it is empty.
+Result<TlsContext> create_client_tls_context(const std::string& ca_file);
+Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
+                                             const std::string& key_file);
+
+/// A TCP connection, with or without TLS. One read and one write may be pending. Use it on its
+/// executor, through a shared_ptr. Every failure is `storage_unavailable`.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  explicit Connection(Tcp::socket socket);
+  ~Connection();
+
+  [[nodiscard]] const Executor& get_executor() const { return executor_; }
+
+  /// Verifies that the server's certificate names `address.host` if `tls_context` is not null.
+  Task<Status> connect_to_server(HostPort address, TlsContext tls_context);
+  Task<Status> accept_client(TlsContext tls_context);
+
+  /// Returns 0 at the end of the stream.
+  Task<Result<std::size_t>> read_some(std::span<char> buffer);
+  Task<Status> write_all(ByteChain chain);
+
+  /// Aborts the connection at `deadline`.
+  void set_deadline(TimePoint deadline);
+  /// While set, each read and write replaces the deadline for its own duration.
+  void set_idle_timeout(std::optional<Duration> timeout) { idle_timeout_ = timeout; }
+
+  /// Ends the outgoing stream, and fails a pending write.
+  void shut_down_sending();
+  /// Fails every pending and future operation with `reason`.
+  void abort_operations(std::string_view reason);
+  /// True if the peer has closed the connection or sent unread bytes. Callable from any thread
+  /// while there is no pending operation and no deadline.
+  [[nodiscard]] bool is_stale();
+
+ private:
+  struct TlsStream;
+
+  Task<Result<std::vector<Tcp::endpoint>>> resolve_address(HostPort address);
+  Task<Status> start_tls(TlsContext context, std::optional<std::string> server_name);
+  void start_idle_timeout();
+  void stop_idle_timeout();
+  void start_timer();
+  [[nodiscard]] std::unexpected<Error> make_io_error(std::string_view operation,
+                                                     const boost::system::error_code& error) const;
+
+  Executor executor_;
+  Tcp::socket socket_;
+  std::unique_ptr<TlsStream> tls_;
+  asio::steady_timer resolve_timer_;
+  // The timer is restarted only for an earlier deadline, so most operations do not touch it.
+  asio::steady_timer deadline_timer_;
+  TimePoint timer_expiry_ = kNoDeadline;
+  TimePoint deadline_ = kNoDeadline;
+  std::optional<Duration> idle_timeout_;
+  std::string abort_reason_;
+};
+
+}  // namespace blobpool::http

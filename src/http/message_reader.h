@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "http/connection.h"
+#include "http/message.h"
+
+namespace blobpool::http {
+
+// A target may name many parts of 1,024 bytes each, percent-encoded.
+inline constexpr std::uint32_t kMaxHeaderSize = 256 * kKiB;
+
+struct MessageHeader {
+  /// Set for a request.
+  std::string method;
+  std::string target;
+  /// Set for a response.
+  int status = 0;
+  Headers headers;
+  std::optional<std::uint64_t> content_length;
+  bool is_keep_alive = false;
+};
+
+class MessageParser;
+
+/// Reads successive messages from a connection. A malformed message is `invalid_argument`, a
+/// header above kMaxHeaderSize is `too_large`, and other failures are `storage_unavailable`.
+class MessageReader {
+ public:
+  explicit MessageReader(Connection& connection);
+  ~MessageReader();
+
+  Task<Result<MessageHeader>> read_request_header();
+  /// Skips interim (1xx) responses.
+  Task<Result<MessageHeader>> read_response_header(bool is_head_request);
+
+  /// Returns the body bytes that have arrived, or empty Bytes at the body's end.
+  Task<Result<Bytes>> read_body_bytes();
+  /// Fails with `too_large` above `max_size` bytes.
+  Task<Result<Bytes>> read_whole_body(std::uint64_t max_size);
+
+  [[nodiscard]] bool is_body_complete() const;
+  /// Absent unless the message has a Content-Length.
+  [[nodiscard]] std::optional<std::uint64_t> get_remaining_size() const { return remaining_size_; }
+  [[nodiscard]] bool has_buffered_input() const { return input_.size() > 0; }
+
+ private:
+  Task<Result<MessageHeader>> read_header(std::unique_ptr<MessageParser> parser);
+  /// Returns false at the end of the stream.
+  Task<Result<bool>> fill_input(std::size_t max_size);
+  Task<Result<std::size_t>> read_sized_body(std::span<char> buffer);
+  Task<Result<Bytes>> read_delimited_body();
+
+  Connection& connection_;
+  boost::beast::flat_buffer input_;
+  std::unique_ptr<MessageParser> parser_;
+  // A body with a Content-Length bypasses the parser: the socket fills `body_buffer_` directly.
+  std::optional<std::uint64_t> remaining_size_;
+  MutableBuffer body_buffer_;
+  std::size_t body_buffer_offset_ = 0;
+};
+
+}  // namespace blobpool::http

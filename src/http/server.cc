@@ -1,0 +1,151 @@
+#include "http/server.h"
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/use_future.hpp>
+#include <condition_variable>
+#include <future>
+#include <mutex>
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "http/server_session.h"
+
+namespace blobpool::http {
+namespace {
+
+constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
+
+// Connections beyond the limit plus this many are closed without a reply.
+constexpr std::size_t kMaxRefusalCount = 1024;
+// An accept fails at once for as long as the process has no free file descriptor.
+constexpr Duration kAcceptRetryDelay = 20ms;
+
+Result<Tcp::acceptor> open_acceptor(const Executor& executor, const std::string& listen_address) {
+  ASSIGN_OR_RETURN(const HostPort address, parse_host_port(listen_address));
+  try {
+    const auto entries = Tcp::resolver(executor).resolve(address.host, std::to_string(address.port),
+                                                         Tcp::resolver::numeric_service);
+    const auto ipv4_entry = std::find_if(entries.begin(), entries.end(), [](const auto& entry) {
+      return entry.endpoint().address().is_v4();
+    });
+    const auto entry = ipv4_entry != entries.end() ? ipv4_entry : entries.begin();
+    return Tcp::acceptor(executor, entry->endpoint(), /*reuse_addr=*/true);
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::invalid_argument, "cannot listen on address={}: {}",
+                      listen_address, error.code().message());
+  }
+}
+
+class AcceptingServer final : public Server {
+ public:
+  AcceptingServer(IoThreads& threads, ServerContext context, Tcp::acceptor acceptor)
+      : threads_(threads),
+        context_(std::move(context)),
+        acceptor_(std::move(acceptor)),
+        port_(acceptor_.local_endpoint().port()),
+        accept_loop_(
+            asio::co_spawn(acceptor_.get_executor(), accept_connections(), asio::use_future)) {}
+  ~AcceptingServer() override { stop(0s); }
+
+  [[nodiscard]] std::uint16_t get_port() const override { return port_; }
+
+  [[nodiscard]] std::size_t get_connection_count() const override {
+    const std::scoped_lock lock(mutex_);
+    return sessions_.size() - refusal_count_;
+  }
+
+  void stop(Duration drain_timeout) override {
+    std::call_once(stop_flag_, [this] {
+      asio::post(acceptor_.get_executor(), asio::use_future([this] { acceptor_.close(); })).get();
+      accept_loop_.get();
+    });
+    std::unique_lock lock(mutex_);
+    const auto is_drained = [this] { return sessions_.empty(); };
+    post_to_sessions(&ServerSession::start_draining);
+    if (session_ended_.wait_for(lock, drain_timeout, is_drained)) return;
+    post_to_sessions(&ServerSession::close_connection);
+    session_ended_.wait(lock, is_drained);
+  }
+
+ private:
+  using SessionList = std::list<std::shared_ptr<ServerSession>>;
+
+  Task<> accept_connections() {
+    asio::steady_timer timer(acceptor_.get_executor());
+    while (acceptor_.is_open()) {
+      auto [error, socket] =
+          co_await acceptor_.async_accept(threads_.get_next_executor(), kAsTuple);
+      if (!error) {
+        start_session(std::move(socket));
+      } else if (acceptor_.is_open()) {
+        log_event(LogLevel::warning, "http_accept_failed", "port={} error={}", port_,
+                  error.message());
+        timer.expires_after(kAcceptRetryDelay);
+        co_await timer.async_wait(kAsTuple);
+      }
+    }
+  }
+
+  void start_session(Tcp::socket socket) {
+    const std::scoped_lock lock(mutex_);
+    const bool is_refused =
+        sessions_.size() - refusal_count_ >= context_.options.max_connection_count;
+    if (is_refused && refusal_count_ >= kMaxRefusalCount) return;
+    if (is_refused) ++refusal_count_;
+    sessions_.push_front(std::make_shared<ServerSession>(context_, std::move(socket)));
+    asio::post(sessions_.front()->get_executor(), [this, entry = sessions_.begin(), is_refused] {
+      asio::co_spawn((*entry)->get_executor(), run_session(entry, is_refused), asio::detached);
+    });
+  }
+
+  Task<> run_session(SessionList::iterator entry, bool is_refused) {
+    try {
+      co_await (is_refused ? (*entry)->refuse_request() : (*entry)->serve_requests());
+    } catch (const std::exception& exception) {
+      log_event(LogLevel::error, "http_connection_failed", "exception={}", exception.what());
+    }
+    (*entry)->close_connection();
+    const std::scoped_lock lock(mutex_);
+    sessions_.erase(entry);
+    if (is_refused) --refusal_count_;
+    session_ended_.notify_all();
+  }
+
+  /// Requires `mutex_`.
+  void post_to_sessions(void (ServerSession::*action)()) {
+    for (const auto& session : sessions_) {
+      asio::post(session->get_executor(), [weak_session = std::weak_ptr(session), action] {
+        if (const auto locked = weak_session.lock()) std::invoke(action, *locked);
+      });
+    }
+  }
+
+  IoThreads& threads_;
+  const ServerContext context_;
+  Tcp::acceptor acceptor_;
+  const std::uint16_t port_;
+  std::once_flag stop_flag_;
+  mutable std::mutex mutex_;
+  std::condition_variable session_ended_;
+  SessionList sessions_;
+  std::size_t refusal_count_ = 0;
+  // Last, because the loop starts at once on another thread.
+  std::future<void> accept_loop_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start(IoThreads& threads, const ServerOptions& options,
+                                              Handler handler) {
+  ServerContext context{.options = options, .handler = std::move(handler)};
+  if (!options.tls_certificate_file.empty() || !options.tls_key_file.empty()) {
+    ASSIGN_OR_RETURN(context.tls_context,
+                     create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
+  }
+  ASSIGN_OR_RETURN(Tcp::acceptor acceptor,
+                   open_acceptor(threads.get_next_executor(), options.listen_address));
+  return std::make_unique<AcceptingServer>(threads, std::move(context), std::move(acceptor));
+}
+
+}  // namespace blobpool::http

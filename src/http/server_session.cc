@@ -1,0 +1,179 @@
+#include "http/server_session.h"
+
+#include <absl/strings/match.h>
+
+#include "base/clock.h"
+#include "base/errors.h"
+#include "base/log.h"
+#include "http/fields.h"
+#include "http/message_writer.h"
+
+namespace blobpool::http {
+namespace {
+
+// After an early reply, receiving this much costs less than a new connection.
+constexpr std::uint64_t kMaxDiscardedBodySize = kMiB;
+// Many clients read the reply only after they have sent the whole body, and closing a socket with
+// unread input resets the connection. This is how long the server keeps discarding input.
+constexpr Duration kLingerTimeout = 30s;
+// A refused connection is not counted against the limit, so it must end soon.
+constexpr Duration kRefusalTimeout = 2s;
+constexpr std::size_t kDiscardBufferSize = 64 * kKiB;
+
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+
+bool is_peer_loopback(const Tcp::socket& socket) {
+  boost::system::error_code error;
+  asio::ip::address address = socket.remote_endpoint(error).address();
+  if (address.is_v6() && address.to_v6().is_v4_mapped()) {
+    address = asio::ip::make_address_v4(asio::ip::v4_mapped, address.to_v6());
+  }
+  return !error && address.is_loopback();
+}
+
+}  // namespace
+
+ServerSession::ServerSession(const ServerContext& context, Tcp::socket socket)
+    : context_(context),
+      is_from_loopback_(is_peer_loopback(socket)),
+      connection_(std::make_shared<Connection>(std::move(socket))),
+      reader_(*connection_) {}
+
+Task<> ServerSession::serve_requests() {
+  const Duration idle_timeout = context_.options.idle_timeout;
+  connection_->set_deadline(get_boot_time() + idle_timeout);
+  if (!co_await connection_->accept_client(context_.tls_context)) co_return;
+  while (!is_draining_) {
+    // One deadline for the whole header, so that a slow sender cannot hold the connection.
+    connection_->set_idle_timeout(std::nullopt);
+    connection_->set_deadline(get_boot_time() + idle_timeout);
+    Result<MessageHeader> header = co_await reader_.read_request_header();
+    if (has_error(header, ErrorCode::storage_unavailable)) co_return;
+    connection_->set_deadline(kNoDeadline);
+    connection_->set_idle_timeout(idle_timeout);
+    if (!header) {
+      const int status = has_error(header, ErrorCode::too_large) ? 431 : 400;
+      co_return co_await reply_with_error(status, std::move(header).error());
+    }
+    has_request_ = true;
+    if (!co_await serve_request(*std::move(header))) co_return;
+    has_request_ = false;
+  }
+}
+
+Task<> ServerSession::refuse_request() {
+  connection_->set_deadline(get_boot_time() + kRefusalTimeout);
+  if (!co_await connection_->accept_client(context_.tls_context)) co_return;
+  if (!co_await reader_.read_request_header()) co_return;
+  co_await reply_with_error(
+      503, {ErrorCode::overloaded, fmt::format("the server has reached max_connection_count={}",
+                                               context_.options.max_connection_count)});
+}
+
+void ServerSession::start_draining() {
+  is_draining_ = true;
+  if (!has_request_) close_connection();
+}
+
+Task<Result<Bytes>> ServerSession::read_next() {
+  Status status;
+  if (std::exchange(is_continue_expected_, false)) {
+    status = co_await connection_->write_all(Bytes(nullptr, kContinueResponse));
+  }
+  Result<Bytes> bytes =
+      status ? co_await reader_.read_body_bytes() : std::unexpected(status.error());
+  if (bytes) co_return bytes;
+  co_return make_error(ErrorCode::invalid_argument, "the request body is truncated: {}",
+                       bytes.error().message);
+}
+
+Task<bool> ServerSession::serve_request(MessageHeader header) {
+  const bool is_head_request = header.method == "HEAD";
+  const bool is_keep_alive = header.is_keep_alive;
+  is_continue_expected_ =
+      absl::EqualsIgnoreCase(header.headers.find("Expect").value_or(""), "100-continue");
+  ServerResponse response = co_await call_handler(std::move(header));
+  if (response.is_dropped) co_return false;
+
+  const bool can_discard_body =
+      reader_.is_body_complete() ||
+      (!is_continue_expected_ &&
+       reader_.get_remaining_size().value_or(UINT64_MAX) <= kMaxDiscardedBodySize);
+  const bool is_last = !is_keep_alive || is_draining_ || !can_discard_body;
+  if (!co_await write_response(std::move(response), is_head_request, is_last)) co_return false;
+  if (!is_last) co_return co_await discard_body();
+  if (!reader_.is_body_complete()) co_await close_gracefully();
+  co_return false;
+}
+
+Task<ServerResponse> ServerSession::call_handler(MessageHeader header) {
+  ServerRequest request{.method = std::move(header.method),
+                        .target = std::move(header.target),
+                        .headers = std::move(header.headers),
+                        .content_length = header.content_length,
+                        .is_from_loopback = is_from_loopback_,
+                        .body = this};
+  try {
+    co_return co_await context_.handler(request);
+  } catch (const std::exception& exception) {
+    log_event(LogLevel::error, "http_handler_failed", "method={} exception={}", request.method,
+              exception.what());
+    co_return make_error_response(500, {ErrorCode::internal, exception.what()});
+  }
+}
+
+Task<bool> ServerSession::write_response(ServerResponse response, bool is_head_request,
+                                         bool is_last) {
+  if (!response.headers.find("Date")) {
+    response.headers.add("Date", format_date(get_system_wall_time()));
+  }
+  if (is_last) response.headers.set("Connection", "close");
+  const bool has_body = response.status != 204 && response.status != 304;
+  Result<Bytes> header = format_header(format_status_line(response.status), response.headers,
+                                       has_body ? &response.body : nullptr);
+  if (!header) {
+    log_event(LogLevel::error, "http_response_invalid", "error={}", header.error());
+    co_return false;
+  }
+  if (is_head_request || !has_body) response.body = {};
+  const auto written =
+      co_await write_message(*connection_, *std::move(header), std::move(response.body));
+  co_return written.has_value();
+}
+
+Task<> ServerSession::reply_with_error(int status, Error error) {
+  if (co_await write_response(make_error_response(status, error), false, true)) {
+    co_await close_gracefully();
+  }
+}
+
+Task<bool> ServerSession::discard_body() {
+  while (!reader_.is_body_complete()) {
+    if (!co_await reader_.read_body_bytes()) co_return false;
+  }
+  co_return true;
+}
+
+Task<> ServerSession::close_gracefully() {
+  connection_->shut_down_sending();
+  connection_->set_idle_timeout(std::nullopt);
+  connection_->set_deadline(get_boot_time() + (has_request_ ? kLingerTimeout : kRefusalTimeout));
+  std::vector<char> buffer(kDiscardBufferSize);
+  while ((co_await connection_->read_some(buffer)).value_or(0) > 0) {
+  }
+}
+
+ServerResponse ServerSession::make_error_response(int status, const Error& error) const {
+  ServerResponse response;
+  if (context_.options.format_error) {
+    response = context_.options.format_error(error);
+  } else {
+    response.headers.add("Content-Type", "text/plain; charset=utf-8");
+    response.body.bytes = Bytes(error.message + "\n");
+  }
+  response.status = status;
+  if (error.is_transient()) response.headers.set("Retry-After", "1");
+  return response;
+}
+
+}  // namespace blobpool::http

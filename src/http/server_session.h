@@ -1,0 +1,55 @@
+#pragma once
+
+#include "http/connection.h"
+#include "http/message_reader.h"
+#include "http/server.h"
+
+namespace blobpool::http {
+
+/// What all sessions of a server share.
+struct ServerContext {
+  ServerOptions options;
+  Handler handler;
+  TlsContext tls_context;
+};
+
+/// The server's side of one connection. Use it on the connection's executor.
+class ServerSession final : private ByteSource {
+ public:
+  /// `context` must outlive serve_requests() and refuse_request().
+  ServerSession(const ServerContext& context, Tcp::socket socket);
+
+  [[nodiscard]] const Executor& get_executor() const { return connection_->get_executor(); }
+
+  /// Returns when the connection has ended.
+  Task<> serve_requests();
+  /// Answers the first request with `overloaded`.
+  Task<> refuse_request();
+
+  /// Closes the connection once it has no request in progress.
+  void start_draining();
+  void close_connection() { connection_->abort_operations("the server is stopping"); }
+
+ private:
+  Task<Result<Bytes>> read_next() override;
+
+  /// Returns true if the connection can carry another request.
+  Task<bool> serve_request(MessageHeader header);
+  Task<ServerResponse> call_handler(MessageHeader header);
+  /// Returns false if the connection must be closed.
+  Task<bool> write_response(ServerResponse response, bool is_head_request, bool is_last);
+  Task<> reply_with_error(int status, Error error);
+  Task<bool> discard_body();
+  Task<> close_gracefully();
+  [[nodiscard]] ServerResponse make_error_response(int status, const Error& error) const;
+
+  const ServerContext& context_;
+  bool is_from_loopback_;
+  std::shared_ptr<Connection> connection_;
+  MessageReader reader_;
+  bool has_request_ = false;
+  bool is_draining_ = false;
+  bool is_continue_expected_ = false;
+};
+
+}  // namespace blobpool::http
