@@ -49,6 +49,21 @@ Semaphore::Permit::~Permit() {
   semaphore_->notify_first_waiter();
 }
 
+Semaphore::Permit Semaphore::Permit::split(std::uint64_t units) {
+  Permit part;
+  part.semaphore_ = semaphore_;
+  part.units_ = std::min(units, get_units());
+  units_ -= part.units_;
+  return part;
+}
+
+void Semaphore::Permit::merge(Permit other) {
+  if (other.semaphore_ == nullptr) return;
+  BLOBPOOL_ASSERT(semaphore_ == nullptr || semaphore_ == other.semaphore_);
+  units_ = get_units() + other.units_;
+  semaphore_ = std::exchange(other.semaphore_, nullptr);
+}
+
 std::optional<Semaphore::Permit> Semaphore::try_acquire(std::uint64_t units) {
   if (!waiters_.empty() || !has_room(units)) return std::nullopt;
   return Permit(*this, units);

@@ -64,6 +64,12 @@ class Semaphore {
     }
     ~Permit();
 
+    [[nodiscard]] std::uint64_t get_units() const { return semaphore_ == nullptr ? 0 : units_; }
+    /// Moves up to `units` of this permit's units to a new permit.
+    Permit split(std::uint64_t units);
+    /// Takes over the units of `other`, which is empty or belongs to the same semaphore.
+    void merge(Permit other);
+
    private:
     friend class Semaphore;
     Permit(Semaphore& semaphore, std::uint64_t units);

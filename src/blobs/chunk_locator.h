@@ -13,6 +13,10 @@ namespace blobpool {
 struct StoredChunk {
   ChunkLocation location;
   Generation evidence = 0;
+  /// Nonzero if the hash is a part's content hash. `location` is then that of its manifest, and
+  /// `evidence` covers every blob of the part.
+  std::uint32_t manifest_length = 0;
+  std::uint64_t manifest_checksum = 0;
 };
 
 /// A source of deduplication candidates. A miss costs space, never correctness, so a failure or a

@@ -49,12 +49,15 @@ struct GetReply {
 struct PutRequest {
   std::string key;
   ByteChain body;
-  /// The SHA-256 of `body`, which the store verifies. The client computes it if it is absent.
+  /// The SHA-256 of `body`, which the store verifies. The client computes it if both it and
+  /// `body_crc32c` are absent.
   std::optional<Hash> body_hash;
   /// If-Match. An absent object fails the condition.
   std::optional<std::string> if_match;
   /// If-None-Match: *.
   bool if_absent = false;
+  /// The CRC-32C of `body`, which the store verifies instead of a SHA-256.
+  std::optional<std::uint32_t> body_crc32c;
 
   [[nodiscard]] bool is_conditional() const { return if_absent || if_match.has_value(); }
 };
