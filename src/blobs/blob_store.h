@@ -54,7 +54,8 @@ struct BlobStoreOptions {
   /// Sizes that tests and the simulator shrink. Zero selects the default.
   std::uint32_t chunk_size = 0;
   std::uint32_t pack_size = 0;
-  /// How long one request may be retried before its operation fails with a transient error.
+  /// How long one request may be retried before its operation fails with a transient error. A
+  /// transfer gets one more second per MiB.
   Duration request_timeout = 10s;
   /// Returns a blob that a head carries and that may not be in the bucket yet.
   std::function<std::optional<Bytes>(const BlobKey&)> find_carried_blob;

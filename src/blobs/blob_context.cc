@@ -1,0 +1,47 @@
+#include "blobs/blob_context.h"
+
+namespace blobpool {
+namespace {
+
+// Both sizes are measured in journal/pack-and-chunk-sizes.md. Content hashes depend on the first.
+constexpr std::uint32_t kDefaultChunkSize = 4 * kMiB;
+constexpr std::uint32_t kDefaultPackSize = 12 * kMiB;
+constexpr std::uint64_t kMaxUnreadableBlobCount = 4096;
+// In bytes per second: about 1% of what one connection to Amazon S3 delivers.
+constexpr double kMinTransferRate = kMiB;
+
+BlobStoreOptions apply_default_sizes(BlobStoreOptions options) {
+  if (options.chunk_size == 0) options.chunk_size = kDefaultChunkSize;
+  if (options.pack_size == 0) options.pack_size = kDefaultPackSize;
+  return options;
+}
+
+}  // namespace
+
+// Of 1 GiB, 448 MiB sustain about 1 GB/s of uploads at 0.4 s per pack, and 192 MiB hold the
+// read-ahead for more than 1 GB/s.
+MemoryBudget::MemoryBudget(std::uint64_t memory_limit)
+    : bulk_uploads(memory_limit / 16 * 7),
+      small_uploads(memory_limit / 16),
+      reads(memory_limit / 16 * 3),
+      disk_writes(memory_limit / 16),
+      block_cache(memory_limit / 16 * 2),
+      manifest_cache(memory_limit / 16),
+      chunk_index(memory_limit / 16) {}
+
+BlobContext::BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOptions store_options)
+    : runtime(owner),
+      store(object_store),
+      options(apply_default_sizes(std::move(store_options))),
+      budget(options.memory_limit),
+      bulk_upload_memory(runtime, budget.bulk_uploads),
+      small_upload_memory(runtime, budget.small_uploads),
+      read_memory(runtime, budget.reads),
+      unreadable_blobs(kMaxUnreadableBlobCount) {}
+
+TimePoint BlobContext::get_deadline(std::uint64_t byte_count) const {
+  return runtime.get_time() + options.request_timeout +
+         from_seconds(static_cast<double>(byte_count) / kMinTransferRate);
+}
+
+}  // namespace blobpool

@@ -1,0 +1,76 @@
+#pragma once
+
+#include "base/concurrency.h"
+#include "blobs/blob_range.h"
+#include "blobs/blob_store.h"
+#include "blobs/lru_cache.h"
+
+namespace blobpool {
+
+/// Divides BlobStoreOptions::memory_limit, in bytes.
+struct MemoryBudget {
+  explicit MemoryBudget(std::uint64_t memory_limit);
+
+  std::uint64_t bulk_uploads;
+  /// For the first bytes of each upload, so that a small part never waits behind large ones.
+  std::uint64_t small_uploads;
+  std::uint64_t reads;
+  std::uint64_t disk_writes;
+  std::uint64_t block_cache;
+  std::uint64_t manifest_cache;
+  std::uint64_t chunk_index;
+};
+
+/// The state that all components of one BlobStore share.
+struct BlobContext {
+  BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOptions store_options);
+
+  /// For an operation that begins now and transfers `byte_count` bytes.
+  [[nodiscard]] TimePoint get_deadline(std::uint64_t byte_count = 0) const;
+
+  /// Calls `function`, which processes `byte_count` bytes, on a worker thread unless the two
+  /// thread switches would cost more than the call.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> run_computation(std::uint64_t byte_count,
+                                                       Function function) {
+    constexpr std::uint64_t kMaxInlineSize = 16 * kKiB;
+    if (byte_count <= kMaxInlineSize) co_return function();
+    co_return co_await runtime.offload(std::move(function));
+  }
+
+  /// As get_blob_range(), but also finds a blob that a head carries.
+  template <typename Decode>
+  auto read_blob_range(BlobKey blob, ByteRange range, Decode decode)
+      -> std::invoke_result_t<Decode, Bytes> {
+    const std::optional<Bytes> carried =
+        options.find_carried_blob ? options.find_carried_blob(blob) : std::nullopt;
+    if (carried && range.get_end() <= carried->size()) {
+      runtime.record_probe("carried_blob_read");
+      co_return co_await decode(carried->get_slice(range.offset, range.length));
+    }
+    auto result = co_await get_blob_range(store, blob, range,
+                                          {RequestClass::read, get_deadline(range.length)}, decode);
+    if (has_error(result, ErrorCode::not_found) || has_error(result, ErrorCode::corrupt)) {
+      unreadable_blobs.insert_value(blob, {}, 1);
+    }
+    co_return result;
+  }
+
+  Runtime& runtime;
+  ObjectStore& store;
+  /// With the default sizes filled in.
+  BlobStoreOptions options;
+  MemoryBudget budget;
+  Semaphore bulk_upload_memory;
+  Semaphore small_upload_memory;
+  Semaphore read_memory;
+  /// The part of `bulk_upload_memory` that PUTs in progress will release.
+  std::uint64_t sending_bytes = 0;
+  std::uint64_t upload_count = 0;
+  /// Blobs that a read found absent or damaged. Deduplication avoids them, so that inserting the
+  /// same bytes again repairs the data.
+  LruCache<BlobKey, std::monostate> unreadable_blobs;
+  BlobStatistics statistics;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,78 @@
+#include "blobs/blob_store.h"
+
+#include <algorithm>
+
+#include "blobs/file_reader.h"
+#include "blobs/part_uploader.h"
+
+namespace blobpool {
+namespace {
+
+// An upload that waits for memory still holds its caller's buffer, of about this size.
+constexpr std::uint64_t kMemoryPerUpload = 128 * kKiB;
+// Above the parallel PUTs of one wide ClickHouse part.
+constexpr std::uint64_t kMinUploadLimit = 512;
+
+class PackingBlobStore final : public BlobStore {
+ public:
+  PackingBlobStore(Runtime& runtime, ObjectStore& store, BlobStoreOptions options)
+      : context_(runtime, store, std::move(options)),
+        blocks_(context_.budget.block_cache),
+        manifests_(context_, blocks_),
+        loader_(context_, blocks_),
+        deduplicator_(context_, manifests_),
+        combiner_(context_) {}
+
+  Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) override {
+    const std::uint64_t max_upload_count =
+        std::max(kMinUploadLimit, context_.options.memory_limit / kMemoryPerUpload);
+    if (context_.upload_count >= max_upload_count) {
+      return make_error(ErrorCode::overloaded, "max_upload_count={} uploads are in progress",
+                        max_upload_count);
+    }
+    return make_part_uploader({context_, deduplicator_, combiner_, manifests_}, std::move(pin));
+  }
+
+  void publish_part(const UploadedPart& part, Generation evidence) override {
+    deduplicator_.publish_part(part, evidence);
+  }
+
+  Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
+                                                            TimePoint deadline) override {
+    return deduplicator_.find_chunks(std::move(hashes), deadline);
+  }
+
+  Task<Result<std::shared_ptr<const Manifest>>> load_manifest(ManifestId id) override {
+    return manifests_.load_manifest(id);
+  }
+
+  std::unique_ptr<ByteSource> read_file(std::shared_ptr<const Manifest> manifest,
+                                        std::size_t file_index, ByteRange range) override {
+    return std::make_unique<FileReader>(context_, loader_, std::move(manifest), file_index, range);
+  }
+
+  [[nodiscard]] BlobStatistics get_statistics() const override {
+    BlobStatistics statistics = context_.statistics;
+    statistics.buffered_bytes = context_.bulk_upload_memory.get_used_units() +
+                                context_.small_upload_memory.get_used_units() +
+                                context_.read_memory.get_used_units();
+    return statistics;
+  }
+
+ private:
+  BlobContext context_;
+  BlockCache blocks_;
+  ManifestCache manifests_;
+  ExtentLoader loader_;
+  Deduplicator deduplicator_;
+  PackCombiner combiner_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlobStore> BlobStore::create(Runtime& runtime, ObjectStore& store,
+                                             BlobStoreOptions options) {
+  return std::make_unique<PackingBlobStore>(runtime, store, std::move(options));
+}
+
+}  // namespace blobpool

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <vector>
+
+#include "blobs/blob_context.h"
+
+namespace blobpool {
+
+/// Only a pack up to this size is named by the SHA-256 of its bytes, and offered to a head.
+inline constexpr std::uint64_t kMaxSmallPackSize = 256 * kKiB;
+
+/// The content of a blob: entries, which are chunks and manifests, concatenated without framing.
+struct Pack {
+  ByteChain content;
+  std::vector<Hash> entry_hashes;
+  /// Of BlobContext::bulk_upload_memory.
+  Semaphore::Permit memory;
+
+  /// Appends the entries of `other`, and returns their offset.
+  std::uint32_t append_pack(Pack other);
+  [[nodiscard]] std::uint32_t get_size() const {
+    return static_cast<std::uint32_t>(content.size());
+  }
+  /// Returns the hash in the blob's key. It costs no second SHA-256 pass over a large pack.
+  [[nodiscard]] Hash compute_key_hash() const;
+};
+
+/// Protects the key of a pack that the write of `pin` is about to upload.
+Status pin_new_blob(WritePin& pin, const BlobKey& key);
+
+Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack);
+
+}  // namespace blobpool
