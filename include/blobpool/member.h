@@ -89,6 +89,9 @@ class Member {
   /// error it had no effect. Transactions that name the same part apply in the order of the calls.
   virtual Task<Result<CommitResult>> commit(CommitRequest request) = 0;
 
+  /// Returns the outcome of the committed request with that key, or fails with `not_found`.
+  virtual Task<Result<CommitResult>> find_commit(std::string idempotency_key) = 0;
+
   /// Each list is sorted by name, and is one consistent snapshot.
   virtual Task<Result<std::vector<TableInfo>>> list_tables(ListOptions options) = 0;
   virtual Task<Result<std::vector<PartInfo>>> list_parts(std::string table,

@@ -73,6 +73,8 @@ class PartWriter {
   /// Ends the previous file and begins another. A duplicate or invalid path is `invalid_argument`.
   virtual Task<Status> begin_file(std::string path) = 0;
   virtual Task<Status> append_bytes(Bytes bytes) = 0;
+  /// Appends an earlier file of this part to the current file, without copying bytes.
+  virtual Task<Status> append_written_file(std::string path) = 0;
   /// Appends all files of `part` to the current file, without copying bytes.
   virtual Task<Status> append_staged_part(std::shared_ptr<const StagedPart> part) = 0;
   /// Appends a file of a committed part to the current file, without copying bytes.

@@ -31,20 +31,20 @@ struct LogEntry {
 };
 
 struct CheckpointShard {
-  /// The shard holds the names from this one up to the first name of the next shard.
-  std::string first_table;
-  std::string first_part;
   std::uint64_t ref_count = 0;
   LogObject content;
 };
 
-/// The exact state after transaction `sequence`, which is the last of a log entry.
+/// The exact state after transaction `sequence`, which is the last of a batch.
 struct Checkpoint {
   Sequence sequence = 0;
   std::uint64_t chain_checksum = 0;
+  /// In the order of their refs. All refs of one name are in one shard.
   std::vector<CheckpointShard> shards;
   /// Absent while `sequence` is 0.
   std::optional<LogObject> summary;
+
+  [[nodiscard]] std::vector<LogObject> get_objects() const;
 };
 
 /// A small blob whose PUT was not confirmed when a ref first named it. It counts as stored while a
@@ -91,6 +91,8 @@ struct Head {
 
   [[nodiscard]] Sequence get_sequence() const;
   [[nodiscard]] std::uint64_t get_chain_checksum() const;
+  /// Every blob that the transactions up to this one name is in the bucket.
+  [[nodiscard]] Sequence get_uploaded_sequence() const;
   /// True if `log` holds every transaction after `sequence`.
   [[nodiscard]] bool has_log_after(Sequence sequence) const;
   /// The keys under logs/<namespace_id>/ that this version names.

@@ -35,12 +35,20 @@ struct Ref {
 /// or followed.
 inline constexpr char kHiddenTablePrefix = '\0';
 
+inline bool is_hidden_table(std::string_view table) {
+  return table.starts_with(kHiddenTablePrefix);
+}
+
+/// A table and a part.
+using RefName = std::pair<std::string, std::string>;
+
 /// (table, part, ref.version) is unique in a namespace.
 struct NamedRef {
   std::string table;
   std::string part;
   Ref ref;
 
+  [[nodiscard]] RefName get_name() const { return {table, part}; }
   friend bool operator==(const NamedRef&, const NamedRef&) = default;
 };
 
@@ -80,6 +88,13 @@ struct Transaction {
   bool is_resynchronization = false;
   /// Versions that a resynchronization has skipped.
   std::vector<TableVersion> skipped_versions;
+
+  [[nodiscard]] std::size_t get_change_count() const { return drops.size() + puts.size(); }
+  /// Calls `visit` with each dropped ref and each put ref.
+  void visit_refs(const auto& visit) const {
+    for (const NamedRef& ref : drops) visit(ref);
+    for (const NamedRef& ref : puts) visit(ref);
+  }
 };
 
 /// The transactions of one head write. Their sequences are consecutive.

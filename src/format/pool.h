@@ -38,6 +38,8 @@ struct PoolState {
   std::vector<Registration> registrations;
   /// The published round, in a format of the collector. Empty before the first round.
   Bytes collector_state;
+  /// Counts the updates.
+  std::uint64_t revision = 0;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

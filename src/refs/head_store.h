@@ -8,6 +8,9 @@
 
 namespace blobpool {
 
+/// The resolution of Date and Last-Modified.
+inline constexpr auto kStampResolution = 1s;
+
 /// A version of a head with the late-write rule applied. Every reader of a head gets it from
 /// read_head(), so all agree on what is committed.
 struct EffectiveHead {
@@ -26,6 +29,10 @@ struct EffectiveHead {
 
 /// A head that is absent is `corrupt`: a namespace is registered only after its head exists.
 Task<Result<EffectiveHead>> read_head(Pool& pool, NamespaceId id, RequestOptions options);
+
+/// Gives `head` a new write id and this pool's location, and returns the PUT that replaces the
+/// version with `etag` by it.
+PutRequest make_head_request(Pool& pool, Head& head, std::string etag);
 
 /// Replaces a head that has no live lease with one of the next epoch, which invalidates every
 /// delayed write of its holder. Uploads the carried blobs first. `state` is `fenced` or `retired`;

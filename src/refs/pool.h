@@ -11,6 +11,10 @@
 
 namespace blobpool {
 
+/// Creates an object unless it exists, whoever created it. Retries until the deadline.
+Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key, Bytes content,
+                           RequestOptions options);
+
 /// An open pool: its configuration, the newest state that this process has seen, and the means to
 /// reach it. Use it from the runtime's executor.
 class Pool {
@@ -55,7 +59,7 @@ class Pool {
 
  private:
   Task<Result<std::pair<PoolState, std::string>>> read_state_and_etag(RequestOptions options);
-  void cache_state(const PoolState& state, TimePoint observed_after);
+  void cache_state(const PoolState& state);
 
   Runtime& runtime_;
   ObjectStore& store_;
@@ -63,7 +67,6 @@ class Pool {
   PoolConfig config_;
   GetReply config_reply_;
   std::shared_ptr<const PoolState> state_;
-  TimePoint state_observed_after_ = TimePoint::min();
   Condition state_changed_;
 };
 

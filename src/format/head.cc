@@ -1,0 +1,153 @@
+#include "format/head.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/errors.h"
+#include "format/envelope.h"
+#include "format/proto_conversion.h"
+
+namespace blobpool {
+
+// Static instead of in an unnamed namespace, which argument-dependent lookup does not search.
+
+static void write_message(const LogObject& object, proto::LogObject& message) {
+  if (object.key) write_message(*object.key, *message.mutable_key());
+  message.set_inline_content(object.inline_content.get_view());
+  message.set_size(object.size);
+}
+
+static LogObject read_message(const proto::LogObject& message) {
+  if (message.has_key()) return {.key = read_message(message.key()), .size = message.size()};
+  return {.inline_content = Bytes(message.inline_content()), .size = message.size()};
+}
+
+static void write_message(const LogEntry& entry, proto::LogEntry& message) {
+  message.set_first_sequence(entry.first_sequence);
+  message.set_last_sequence(entry.last_sequence);
+  message.set_generation(entry.generation);
+  message.set_chain_checksum(entry.chain_checksum);
+  write_message(entry.segment, *message.mutable_segment());
+}
+
+static LogEntry read_message(const proto::LogEntry& message) {
+  return {message.first_sequence(), message.last_sequence(), message.generation(),
+          message.chain_checksum(), read_message(message.segment())};
+}
+
+static void write_message(const CheckpointShard& shard, proto::CheckpointShard& message) {
+  message.set_ref_count(shard.ref_count);
+  write_message(shard.content, *message.mutable_content());
+}
+
+static CheckpointShard read_message(const proto::CheckpointShard& message) {
+  return {message.ref_count(), read_message(message.content())};
+}
+
+static void write_message(const Checkpoint& checkpoint, proto::Checkpoint& message) {
+  message.set_sequence(checkpoint.sequence);
+  message.set_chain_checksum(checkpoint.chain_checksum);
+  write_messages(checkpoint.shards, *message.mutable_shards());
+  if (checkpoint.summary) write_message(*checkpoint.summary, *message.mutable_summary());
+}
+
+static Checkpoint read_message(const proto::Checkpoint& message) {
+  Checkpoint checkpoint{message.sequence(), message.chain_checksum(),
+                        read_messages<CheckpointShard>(message.shards(), read_message)};
+  if (message.has_summary()) checkpoint.summary = read_message(message.summary());
+  return checkpoint;
+}
+
+std::vector<LogObject> Checkpoint::get_objects() const {
+  std::vector<LogObject> objects;
+  objects.reserve(shards.size() + 1);
+  for (const CheckpointShard& shard : shards) objects.push_back(shard.content);
+  if (summary) objects.push_back(*summary);
+  return objects;
+}
+
+std::string_view get_head_state_name(HeadState state) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"released", "mounted", "fenced", "retired"});
+  return kNames.at(std::to_underlying(state));
+}
+
+Sequence Head::get_sequence() const {
+  return log.empty() ? checkpoint.sequence : log.back().last_sequence;
+}
+
+std::uint64_t Head::get_chain_checksum() const {
+  return log.empty() ? checkpoint.chain_checksum : log.back().chain_checksum;
+}
+
+Sequence Head::get_uploaded_sequence() const {
+  Sequence sequence = get_sequence();
+  for (const CarriedBlob& blob : carried_blobs) sequence = std::min(sequence, blob.sequence - 1);
+  return sequence;
+}
+
+bool Head::has_log_after(Sequence sequence) const {
+  return sequence >= (log.empty() ? checkpoint.sequence : log.front().first_sequence - 1);
+}
+
+std::vector<ContentKey> Head::get_log_keys() const {
+  std::vector<ContentKey> keys;
+  for (const LogObject& object : checkpoint.get_objects()) {
+    if (object.key) keys.push_back(*object.key);
+  }
+  for (const LogEntry& entry : log) {
+    if (entry.segment.key) keys.push_back(*entry.segment.key);
+  }
+  return keys;
+}
+
+Bytes encode_head(const Head& head) {
+  proto::Head message;
+  message.set_write_id(head.write_id);
+  message.set_namespace_id(std::to_underlying(head.namespace_id));
+  message.set_location(head.location);
+  message.set_epoch(head.epoch);
+  message.set_state(static_cast<proto::Head::State>(head.state));
+  message.set_holder_instance_id(head.holder.instance_id);
+  message.set_holder_address(head.holder.address);
+  message.set_holder_lock_identity(head.holder.lock_identity);
+  message.set_generation(head.generation);
+  message.set_lease_expires_at_ms(head.lease_expires_at.time_since_epoch().count());
+  if (head.commit_deadline) {
+    message.set_commit_deadline_ms(head.commit_deadline->time_since_epoch().count());
+  }
+  message.set_confirmed_sequence(head.confirmed_sequence);
+  write_message(head.checkpoint, *message.mutable_checkpoint());
+  write_messages(head.log, *message.mutable_log());
+  write_messages(head.carried_blobs, *message.mutable_carried_blobs());
+  return seal_envelope(ObjectType::head, message);
+}
+
+Result<Head> decode_head(const Bytes& object) {
+  proto::Head message;
+  RETURN_IF_ERROR(open_envelope(ObjectType::head, object, message));
+  if (!proto::Head::State_IsValid(message.state())) {
+    return make_error(ErrorCode::corrupt, "invalid head state={}",
+                      static_cast<int>(message.state()));
+  }
+  Head head{.write_id = message.write_id(),
+            .namespace_id = NamespaceId{message.namespace_id()},
+            .location = message.location(),
+            .epoch = message.epoch(),
+            .state = static_cast<HeadState>(message.state()),
+            .holder = {message.holder_instance_id(), message.holder_address(),
+                       message.holder_lock_identity()},
+            .generation = message.generation(),
+            .lease_expires_at = WallTime(WallTime::duration(message.lease_expires_at_ms())),
+            .confirmed_sequence = message.confirmed_sequence(),
+            .checkpoint = read_message(message.checkpoint()),
+            .log = read_messages<LogEntry>(message.log(), read_message),
+            .carried_blobs = read_messages<CarriedBlob>(message.carried_blobs(), read_message)};
+  if (message.has_commit_deadline_ms()) {
+    head.commit_deadline = WallTime(WallTime::duration(message.commit_deadline_ms()));
+  }
+  return head;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,149 @@
+#include "format/log.h"
+
+#include <google/protobuf/arena.h>
+
+#include <utility>
+
+#include "base/errors.h"
+#include "base/hashing.h"
+#include "format/envelope.h"
+#include "format/proto_conversion.h"
+
+namespace blobpool {
+
+using google::protobuf::Arena;
+
+// Static instead of in an unnamed namespace, which argument-dependent lookup does not search.
+
+static void write_message(const TableVersion& entry, proto::TableVersion& message) {
+  message.set_table(entry.table);
+  message.set_origin(std::to_underlying(entry.version.origin));
+  message.set_sequence(entry.version.sequence);
+}
+
+static TableVersion read_message(const proto::TableVersion& message) {
+  return {message.table(), {NamespaceId{message.origin()}, message.sequence()}};
+}
+
+static void write_message(const FollowCursor& cursor, proto::FollowCursor& message) {
+  message.set_source(std::to_underlying(cursor.source));
+  message.set_sequence(cursor.sequence);
+  message.set_filter_checksum(cursor.filter_checksum);
+}
+
+static FollowCursor read_message(const proto::FollowCursor& message) {
+  return {NamespaceId{message.source()}, message.sequence(), message.filter_checksum()};
+}
+
+static void write_message(const IdempotencyRecord& record, proto::IdempotencyRecord& message) {
+  message.set_key_high(record.key_high);
+  message.set_key_low(record.key_low);
+  message.set_request_checksum(record.request_checksum);
+  message.set_sequence(record.sequence);
+}
+
+static IdempotencyRecord read_message(const proto::IdempotencyRecord& message) {
+  return {message.key_high(), message.key_low(), message.request_checksum(), message.sequence()};
+}
+
+static void write_message(const Transaction& transaction, proto::Transaction& message) {
+  write_refs(transaction.drops, *message.mutable_drops());
+  write_refs(transaction.puts, *message.mutable_puts());
+  write_messages(transaction.touched_blobs, *message.mutable_touched_blobs());
+  if (transaction.idempotency) {
+    write_message(*transaction.idempotency, *message.mutable_idempotency());
+  }
+  if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
+  message.set_is_resynchronization(transaction.is_resynchronization);
+  write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
+}
+
+static Transaction read_message(const proto::Transaction& message) {
+  Transaction transaction{
+      .drops = read_refs(message.drops()),
+      .puts = read_refs(message.puts()),
+      .touched_blobs = read_messages<BlobKey>(message.touched_blobs(), read_message),
+      .is_resynchronization = message.is_resynchronization(),
+      .skipped_versions = read_messages<TableVersion>(message.skipped_versions(), read_message)};
+  if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
+  if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
+  return transaction;
+}
+
+Bytes encode_batch(const Batch& batch) {
+  Arena arena;
+  auto& message = *Arena::Create<proto::Batch>(&arena);
+  message.set_first_sequence(batch.get_first_sequence());
+  message.set_generation(batch.generation);
+  message.set_previous_checksum(batch.previous_checksum);
+  write_messages(batch.transactions, *message.mutable_transactions());
+  return Bytes(message.SerializeAsString());
+}
+
+Result<Batch> decode_batch(const Bytes& encoded_batch) {
+  Arena arena;
+  auto& message = *Arena::Create<proto::Batch>(&arena);
+  if (!message.ParseFromString(encoded_batch.get_view()) || message.transactions().empty()) {
+    return make_error(ErrorCode::corrupt, "invalid batch of {} bytes", encoded_batch.size());
+  }
+  Batch batch{message.generation(), message.previous_checksum(),
+              read_messages<Transaction>(message.transactions(), read_message)};
+  Sequence sequence = message.first_sequence();
+  for (Transaction& transaction : batch.transactions) transaction.sequence = sequence++;
+  return batch;
+}
+
+std::uint64_t get_chain_checksum(const Bytes& encoded_batch) {
+  return compute_checksum(encoded_batch.get_view());
+}
+
+Bytes encode_segment(std::span<const Bytes> encoded_batches) {
+  // Compressing the few refs of a typical inline batch would cost latency and save nothing.
+  constexpr std::size_t kMinCompressedSize = 4 * kKiB;
+  proto::Segment message;
+  for (const Bytes& batch : encoded_batches) message.add_batches(batch.get_view());
+  return seal_envelope(
+      ObjectType::log_segment, message,
+      message.ByteSizeLong() < kMinCompressedSize ? Compression::none : Compression::zstd);
+}
+
+Result<std::vector<Bytes>> decode_segment(const Bytes& segment) {
+  proto::Segment message;
+  RETURN_IF_ERROR(open_envelope(ObjectType::log_segment, segment, message));
+  std::vector<Bytes> batches;
+  for (std::string& batch : *message.mutable_batches()) batches.emplace_back(std::move(batch));
+  return batches;
+}
+
+Bytes encode_ref_shard(std::span<const NamedRef> refs) {
+  Arena arena;
+  auto& message = *Arena::Create<proto::RefShard>(&arena);
+  write_refs(refs, *message.mutable_refs());
+  return seal_envelope(ObjectType::ref_shard, message, Compression::zstd);
+}
+
+Result<std::vector<NamedRef>> decode_ref_shard(const Bytes& shard) {
+  Arena arena;
+  auto& message = *Arena::Create<proto::RefShard>(&arena);
+  RETURN_IF_ERROR(open_envelope(ObjectType::ref_shard, shard, message));
+  return read_refs(message.refs());
+}
+
+Bytes encode_summary(const SummaryRecords& records) {
+  proto::NamespaceSummary message;
+  write_messages(records.table_versions, *message.mutable_table_versions());
+  write_messages(records.cursors, *message.mutable_cursors());
+  write_messages(records.idempotency_records, *message.mutable_idempotency_records());
+  return seal_envelope(ObjectType::namespace_summary, message, Compression::zstd);
+}
+
+Result<SummaryRecords> decode_summary(const Bytes& summary) {
+  proto::NamespaceSummary message;
+  RETURN_IF_ERROR(open_envelope(ObjectType::namespace_summary, summary, message));
+  return SummaryRecords{
+      read_messages<TableVersion>(message.table_versions(), read_message),
+      read_messages<FollowCursor>(message.cursors(), read_message),
+      read_messages<IdempotencyRecord>(message.idempotency_records(), read_message)};
+}
+
+}  // namespace blobpool

@@ -1,0 +1,69 @@
+#include "format/pool.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/errors.h"
+#include "format/envelope.h"
+#include "format/pool.pb.h"
+
+namespace blobpool {
+
+const Registration* PoolState::find_registration(std::string_view name) const {
+  const auto matches = std::ranges::find_last(registrations, name, &Registration::name);
+  return matches.empty() ? nullptr : &matches.front();
+}
+
+const Registration* PoolState::find_registration(NamespaceId namespace_id) const {
+  const auto match = std::ranges::find(registrations, namespace_id, &Registration::namespace_id);
+  return match == registrations.end() ? nullptr : &*match;
+}
+
+Bytes encode_pool_config(const PoolConfig& config) {
+  proto::PoolConfig message;
+  message.set_pool_id(config.pool_id);
+  message.set_lease_ttl_ns(config.lease_ttl.count());
+  message.set_gc_grace_ns(config.gc_grace.count());
+  message.set_peer_secret(config.peer_secret);
+  return seal_envelope(ObjectType::pool_config, message);
+}
+
+Result<PoolConfig> decode_pool_config(const Bytes& object) {
+  proto::PoolConfig message;
+  RETURN_IF_ERROR(open_envelope(ObjectType::pool_config, object, message));
+  return PoolConfig{message.pool_id(), Duration(message.lease_ttl_ns()),
+                    Duration(message.gc_grace_ns()), message.peer_secret()};
+}
+
+Bytes encode_pool_state(const PoolState& state) {
+  proto::PoolState message;
+  message.set_write_id(state.write_id);
+  message.set_generation(state.generation);
+  for (const Registration& registration : state.registrations) {
+    proto::Registration& entry = *message.add_registrations();
+    entry.set_name(registration.name);
+    entry.set_namespace_id(std::to_underlying(registration.namespace_id));
+    entry.set_generation(registration.generation);
+    entry.set_collected_sequence(registration.collected_sequence);
+  }
+  message.set_collector_state(state.collector_state.get_view());
+  message.set_revision(state.revision);
+  return seal_envelope(ObjectType::pool_state, message);
+}
+
+Result<PoolState> decode_pool_state(const Bytes& object) {
+  proto::PoolState message;
+  RETURN_IF_ERROR(open_envelope(ObjectType::pool_state, object, message));
+  PoolState state{.write_id = message.write_id(),
+                  .generation = message.generation(),
+                  .collector_state = Bytes(message.collector_state()),
+                  .revision = message.revision()};
+  for (const proto::Registration& entry : message.registrations()) {
+    state.registrations.push_back({entry.name(), NamespaceId{entry.namespace_id()},
+                                   entry.generation(), entry.collected_sequence()});
+  }
+  return state;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,1 @@
+blobpool_add_module(refs blobpool_format blobpool_store)

@@ -1,0 +1,215 @@
+#include "refs/log_reader.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/concurrency.h"
+#include "base/errors.h"
+#include "base/hashing.h"
+#include "refs/namespace_summary.h"
+#include "store/verified_read.h"
+
+namespace blobpool {
+namespace {
+
+// One connection moves 90 MB/s, so this outruns the thread that consumes the objects.
+constexpr std::size_t kMaxReadConcurrency = 32;
+// Stored bytes in flight. Decoded, they take about three times as much.
+constexpr std::uint64_t kMaxReadAheadSize = 48 * kMiB;
+
+/// Reads and decodes `objects` in parallel, and visits the results in order.
+template <typename Decode, typename Visit>
+Task<Status> visit_objects(Pool& pool, NamespaceId id, std::vector<LogObject> objects,
+                           RequestOptions options, Decode decode, Visit visit) {
+  Runtime& runtime = pool.get_runtime();
+  Semaphore read_ahead(runtime, kMaxReadAheadSize);
+  Condition turn_changed(runtime);
+  std::size_t next_index = 0;
+  bool has_failed = false;
+  const auto process_object = [&](std::size_t index) -> Task<Status> {
+    const auto permit = co_await read_ahead.acquire(objects[index].size);
+    CO_ASSIGN_OR_RETURN(const Bytes content,
+                        co_await read_log_object(pool, id, objects[index], options));
+    CO_ASSIGN_OR_RETURN(auto decoded, co_await runtime.offload([&] { return decode(content); }));
+    co_await turn_changed.wait_until([&] { return has_failed || next_index == index; });
+    if (has_failed) co_return Status();
+    CO_RETURN_IF_ERROR(co_await visit(std::move(decoded)));
+    ++next_index;
+    co_return Status();
+  };
+  co_return co_await run_in_parallel(runtime, objects.size(), kMaxReadConcurrency,
+                                     [&](std::size_t index) -> Task<Status> {
+                                       Status status = co_await process_object(index);
+                                       has_failed = has_failed || !status;
+                                       turn_changed.notify_all();
+                                       co_return status;
+                                     });
+}
+
+using DecodedSegment = std::vector<std::pair<Batch, Bytes>>;
+
+Result<DecodedSegment> decode_batches(const Bytes& segment) {
+  ASSIGN_OR_RETURN(const std::vector<Bytes> encoded_batches, decode_segment(segment));
+  DecodedSegment batches;
+  for (const Bytes& encoded : encoded_batches) {
+    ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
+    batches.emplace_back(std::move(batch), encoded);
+  }
+  return batches;
+}
+
+/// The net effect of the log after a checkpoint.
+class RefChanges {
+ public:
+  void add_transaction(Transaction& transaction) {
+    for (const NamedRef& drop : transaction.drops) {
+      const auto entry = changes_.try_emplace(drop.get_name()).first;
+      auto& [dropped_versions, added_refs] = entry->second;
+      const auto added = std::ranges::find(added_refs, drop.ref.version, &Ref::version);
+      if (added == added_refs.end()) {
+        dropped_versions.push_back(drop.ref.version);
+        continue;
+      }
+      added_refs.erase(added);
+      if (added_refs.empty() && dropped_versions.empty()) changes_.erase(entry);
+    }
+    for (NamedRef& put : transaction.puts) {
+      changes_[put.get_name()].added_refs.push_back(std::move(put.ref));
+    }
+  }
+
+  /// Applies, and removes, the changes to all names up to the last one of `shard`.
+  std::vector<NamedRef> merge_with_shard(std::vector<NamedRef> shard) {
+    if (changes_.empty() || shard.empty()) return shard;
+    std::vector<NamedRef> merged;
+    merged.reserve(shard.size());
+    const RefName last_name = shard.back().get_name();
+    for (NamedRef& named : shard) {
+      const auto name = std::tie(named.table, named.part);
+      while (!changes_.empty() && get_first_name() < name) take_first_change(merged);
+      const bool is_dropped =
+          !changes_.empty() && get_first_name() == name &&
+          std::ranges::contains(changes_.begin()->second.dropped_versions, named.ref.version);
+      if (!is_dropped) merged.push_back(std::move(named));
+    }
+    if (!changes_.empty() && changes_.begin()->first == last_name) take_first_change(merged);
+    return merged;
+  }
+
+  /// Removes the next changes, and returns the refs that they add.
+  std::vector<NamedRef> take_added_refs() {
+    constexpr std::size_t kMaxRefCount = 32768;  // Bounds the time between suspensions.
+    std::vector<NamedRef> refs;
+    while (!changes_.empty() && refs.size() < kMaxRefCount) take_first_change(refs);
+    return refs;
+  }
+
+  [[nodiscard]] bool is_empty() const { return changes_.empty(); }
+
+ private:
+  struct NameChanges {
+    absl::InlinedVector<Version, 1> dropped_versions;
+    std::vector<Ref> added_refs;
+  };
+
+  [[nodiscard]] std::tuple<const std::string&, const std::string&> get_first_name() const {
+    const RefName& name = changes_.begin()->first;
+    return {name.first, name.second};
+  }
+
+  void take_first_change(std::vector<NamedRef>& output) {
+    auto& [name, changes] = *changes_.begin();
+    for (Ref& ref : changes.added_refs) output.push_back({name.first, name.second, std::move(ref)});
+    changes_.erase(changes_.begin());
+  }
+
+  absl::btree_map<RefName, NameChanges> changes_;
+};
+
+}  // namespace
+
+Task<Result<Bytes>> read_log_object(Pool& pool, NamespaceId id, LogObject object,
+                                    RequestOptions options) {
+  if (!object.key) co_return object.inline_content;
+  const ContentKey key = *object.key;
+  co_return co_await get_verified(pool.get_store(), {.key = make_log_key(id, key)}, options,
+                                  [&](const GetReply& reply) -> Task<Result<Bytes>> {
+                                    const Hash hash = co_await pool.get_runtime().offload(
+                                        [&] { return compute_hash(reply.body.get_view()); });
+                                    if (hash == key.hash) co_return reply.body;
+                                    co_return make_error(ErrorCode::corrupt,
+                                                         "the content has hash={}", hash.to_hex());
+                                  });
+}
+
+Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
+                          RequestOptions options, BatchVisitor visit) {
+  if (!head.has_log_after(after_sequence)) {
+    co_return make_error(ErrorCode::unproven, "namespace_id={} has trimmed sequence={}",
+                         head.namespace_id, after_sequence + 1);
+  }
+  std::vector<LogObject> segments;
+  for (const LogEntry& entry : head.log) {
+    if (entry.last_sequence > after_sequence) segments.push_back(entry.segment);
+  }
+  const auto make_gap_error = [&] {
+    return make_error(ErrorCode::corrupt, "the log of namespace_id={} lacks sequence={}",
+                      head.namespace_id, after_sequence + 1);
+  };
+  CO_RETURN_IF_ERROR(co_await visit_objects(
+      pool, head.namespace_id, std::move(segments), options, decode_batches,
+      [&](DecodedSegment batches) -> Task<Status> {
+        for (auto& [batch, encoded] : batches) {
+          if (batch.get_last_sequence() <= after_sequence) continue;
+          if (batch.get_first_sequence() > after_sequence + 1) co_return make_gap_error();
+          after_sequence = batch.get_last_sequence();
+          CO_RETURN_IF_ERROR(co_await visit(std::move(batch), std::move(encoded)));
+        }
+        co_return Status();
+      }));
+  if (after_sequence < head.get_sequence()) co_return make_gap_error();
+  co_return Status();
+}
+
+Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
+                                       RefVisitor visit) {
+  const Checkpoint& checkpoint = head.checkpoint;
+  NamespaceSummary summary;
+  if (checkpoint.summary) {
+    CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, {*checkpoint.summary},
+                                              options, decode_summary,
+                                              [&](SummaryRecords records) -> Task<Status> {
+                                                summary = NamespaceSummary(records);
+                                                co_return Status();
+                                              }));
+  }
+
+  RefChanges changes;
+  CO_RETURN_IF_ERROR(co_await read_batches(pool, head, checkpoint.sequence, options,
+                                           [&](Batch batch, Bytes) -> Task<Status> {
+                                             for (Transaction& transaction : batch.transactions) {
+                                               summary.apply_transaction(transaction);
+                                               changes.add_transaction(transaction);
+                                             }
+                                             co_return Status();
+                                           }));
+
+  std::vector<LogObject> shards;
+  shards.reserve(checkpoint.shards.size());
+  for (const CheckpointShard& shard : checkpoint.shards) shards.push_back(shard.content);
+  CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, std::move(shards), options,
+                                            decode_ref_shard, [&](std::vector<NamedRef> shard) {
+                                              return visit(
+                                                  changes.merge_with_shard(std::move(shard)));
+                                            }));
+  while (!changes.is_empty()) {
+    CO_RETURN_IF_ERROR(co_await visit(changes.take_added_refs()));
+    co_await pool.get_runtime().sleep_for(0s);
+  }
+  co_return summary.to_records();
+}
+
+}  // namespace blobpool

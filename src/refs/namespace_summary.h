@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+
+#include "format/log.h"
+
+namespace blobpool {
+
+/// The state of a namespace other than its refs: version vectors, follow cursors and idempotency
+/// keys. It is a function of the log, and a checkpoint stores it as SummaryRecords.
+class NamespaceSummary {
+ public:
+  /// The newest sequence of each origin.
+  using VersionVector = absl::btree_map<NamespaceId, Sequence>;
+
+  NamespaceSummary() = default;
+  explicit NamespaceSummary(const SummaryRecords& records);
+  [[nodiscard]] SummaryRecords to_records() const;
+
+  void apply_transaction(const Transaction& transaction);
+
+  /// True if the namespace has the ref of that version in `table`, or has had it.
+  [[nodiscard]] bool has_seen(std::string_view table, const Version& version) const;
+  [[nodiscard]] const auto& get_version_vectors() const { return version_vectors_; }
+
+  [[nodiscard]] std::optional<FollowCursor> find_cursor(NamespaceId source) const;
+  /// Records progress over transactions that changed nothing, which need not be durable.
+  void set_cursor(const FollowCursor& cursor) { cursors_[cursor.source] = cursor; }
+
+  /// Returns the record with the same key as `record`.
+  [[nodiscard]] std::optional<IdempotencyRecord> find_idempotency_record(
+      const IdempotencyRecord& record) const;
+
+ private:
+  void add_version(std::string_view table, const Version& version);
+  void add_idempotency_record(const IdempotencyRecord& record);
+
+  absl::btree_map<std::string, VersionVector> version_vectors_;
+  std::map<NamespaceId, FollowCursor> cursors_;
+  std::deque<IdempotencyRecord> idempotency_records_;
+  std::uint64_t expired_record_count_ = 0;
+  /// Maps a key to its index in `idempotency_records_`, plus `expired_record_count_`.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t> record_indexes_;
+};
+
+}  // namespace blobpool
