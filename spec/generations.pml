@@ -7,12 +7,14 @@
  * because a pin can be added in between. Any other head write is a compare-and-swap that either
  * fails or equals an atomic step. Everything else is delayed without bound: uploads, the use of
  * evidence, the collector's read of each head, and deletes. The collector holds no lease.
+ * Evidence is a fact about the past, from a proof, the pool index or a member's own refs. The
+ * newest evidence permits the most and causes the fewest touches, so the model uses only that.
  *
  * Property: the key exists while a ref names it, or a pin holds it after its upload.
  * Each mutant removes one rule and must violate it. Each witness must be reachable.
  */
 #ifndef MAX_GENERATION
-#define MAX_GENERATION 5
+#define MAX_GENERATION 7
 #endif
 #define MEMBER_COUNT 2
 #define WINDOW 2
@@ -39,39 +41,35 @@
 #define HAS_REACHED(m, is_registered, target) (!is_registered || head[m].generation >= target)
 #endif
 
-/* `last_named` counts refs only, and is evidence for others. A touch is not. */
-typedef Head { short generation; bool has_ref; short last_named = NONE; short last_touched = NONE }
+/* `last_named` is the newest generation of a ref or a touch that the head still retains. */
+typedef Head { short generation; bool has_ref; short last_named = NONE }
 
 Head head[MEMBER_COUNT];
 bool registered[MEMBER_COUNT];
 short pin_evidence[MEMBER_COUNT] = NONE;
 bool is_pin_stored[MEMBER_COUNT];   /* the member has reason to believe that the pinned key exists */
 short pool_generation;
-short indexed_last_seen = NONE;     /* the key's entry in the published pool index */
+short evidence = NONE;              /* the newest generation in which any ref named the key */
 bool exists, is_upload_sent, is_delete_sent;
 
+inline add_evidence(value) { evidence = (value > evidence -> value : evidence) }
 inline release_pin() { pin_evidence[id] = NONE; is_pin_stored[id] = false }
 
 /* Live refs are named in the head's generation, and the log is trimmed to the window. */
 inline advance_head(target) {
   head[id].generation = target;
   if
-  :: head[id].has_ref -> head[id].last_named = target
+  :: head[id].has_ref -> head[id].last_named = target; add_evidence(target)
 #ifdef MUTANT_SHORT_RETENTION
   :: !head[id].has_ref && head[id].last_named <= target - WINDOW -> head[id].last_named = NONE
 #else
   :: !head[id].has_ref && head[id].last_named < target - WINDOW -> head[id].last_named = NONE
 #endif
   :: else
-  fi;
-  if
-  :: head[id].last_touched < target - WINDOW -> head[id].last_touched = NONE
-  :: else
   fi
 }
 
 proctype member(byte id) {
-  short evidence = NONE;
   bool is_adopting, has_touch;
   atomic {
     registered[id] = true;
@@ -84,23 +82,17 @@ proctype member(byte id) {
        pin_evidence[id] = KEY_GENERATION; is_upload_sent = true }
   :: d_step { pin_evidence[id] != NONE && exists -> is_pin_stored[id] = true }  /* its reply */
 #ifdef MUTANT_EXISTENCE_IS_EVIDENCE
-  :: d_step { exists -> evidence = head[id].generation }
+  :: d_step { exists -> add_evidence(head[id].generation) }
 #endif
-#ifdef MUTANT_TOUCH_IS_EVIDENCE
-  :: d_step { head[1 - id].last_touched != NONE -> evidence = head[1 - id].last_touched }
-#endif
-  :: d_step { indexed_last_seen > evidence -> evidence = indexed_last_seen }   /* index lookup */
-  :: d_step { head[1 - id].last_named > evidence -> evidence = head[1 - id].last_named }  /* proof */
-  :: d_step { head[id].last_named > evidence -> evidence = head[id].last_named }  /* own ref */
   :: d_step { pin_evidence[id] == NONE && evidence >= PIN_GENERATION - PIN_WINDOW ->  /* pin */
-       pin_evidence[id] = evidence; is_pin_stored[id] = true; evidence = NONE }
+       pin_evidence[id] = evidence; is_pin_stored[id] = true }
   :: d_step { pin_evidence[id] != NONE -> release_pin() }                      /* abandon */
   :: d_step { is_pin_stored[id] && !is_adopting ->                             /* commit */
 #ifdef WITNESS_COMMIT_AFTER_TOUCH
-       assert(head[id].generation <= KEY_GENERATION + WINDOW || head[id].last_named != NONE ||
-              head[1 - id].last_named != NONE || head[id].last_touched == NONE);
+       assert(head[id].generation <= KEY_GENERATION + WINDOW || evidence != NONE);
 #endif
-       head[id].has_ref = true; head[id].last_named = head[id].generation; release_pin() }
+       head[id].has_ref = true; head[id].last_named = head[id].generation;
+       add_evidence(head[id].generation); release_pin() }
   :: d_step { head[id].has_ref && !is_adopting ->                              /* drop */
 #ifdef MUTANT_MARK_LIVE_REFS_ONLY
        head[id].last_named = NONE;
@@ -114,7 +106,10 @@ proctype member(byte id) {
 #endif
      }
   :: d_step { is_adopting ->                                                   /* apply adoption */
-       head[id].last_touched = (has_touch -> head[id].generation : head[id].last_touched);
+       head[id].last_named = (has_touch -> head[id].generation : head[id].last_named);
+#ifdef MUTANT_TOUCH_IS_EVIDENCE
+       add_evidence(head[id].last_named);
+#endif
        advance_head(head[id].generation + 1);
        is_adopting = false; has_touch = false }
   :: d_step { head[id].generation < pool_generation ->        /* lapse, then fence or remount */
@@ -127,40 +122,33 @@ proctype member(byte id) {
 }
 
 proctype collector() {
-  short round, last_named = NONE, last_touched = NONE;
+  short round, last_seen;
   byte index;
   bool members[MEMBER_COUNT];
   do
-  :: d_step { round = pool_generation; members[0] = registered[0]; members[1] = registered[1] }
+  :: d_step { round = pool_generation; last_seen = KEY_GENERATION;
+              members[0] = registered[0]; members[1] = registered[1] }
      do
      :: d_step { index < MEMBER_COUNT && HAS_REACHED(index, members[index], round) ->
           if
-          :: members[index] && head[index].last_named > last_named ->
-               last_named = head[index].last_named
-          :: else
-          fi;
-          if
-          :: members[index] && head[index].last_touched > last_touched ->
-               last_touched = head[index].last_touched
+          :: members[index] && head[index].last_named > last_seen ->
+               last_seen = head[index].last_named
           :: else
           fi;
           index++ }
      :: index == MEMBER_COUNT -> break
      od;
-     d_step {
+     atomic {
        if
 #ifdef MUTANT_DELETE_WITHOUT_PUBLISH
        :: true ->
 #else
        :: pool_generation == round ->              /* compare-and-swap on the pool state */
 #endif
-          indexed_last_seen = (last_named >= round - WINDOW -> last_named : NONE);
-          is_delete_sent = is_delete_sent || (KEY_GENERATION < round - WINDOW &&
-                           last_named < round - WINDOW && last_touched < round - WINDOW)
+          is_delete_sent = is_delete_sent || last_seen < round - WINDOW
        :: else
        fi;
-       round = 0; last_named = NONE; last_touched = NONE; index = 0;
-       members[0] = false; members[1] = false }
+       round = 0; last_seen = 0; index = 0; members[0] = false; members[1] = false }
   od
 }
 

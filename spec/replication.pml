@@ -19,11 +19,10 @@
 #define MAX_LOG_SIZE (2 * VERSION_COUNT)
 #define BIT(index) (1 << (index))
 
-typedef Transaction { byte drops, puts; bool is_resynchronization }
 typedef Member {
-  byte refs, seen, log_size;
-  Transaction log[MAX_LOG_SIZE + 1];
-  byte cursor[MEMBER_COUNT];
+  byte refs, seen;
+  /* Each source's log after this member's cursor: drops, puts, is_resynchronization. */
+  chan backlog[MEMBER_COUNT] = [MAX_LOG_SIZE] of { byte, byte, bit };
   byte sources, upstream;          /* sets of members; `upstream` is transitive and reflexive */
   byte created, dropped, removed   /* history variables: by its clients, and by any transaction */
 }
@@ -32,12 +31,12 @@ Member member[MEMBER_COUNT];
 byte version_count;
 byte replaced[VERSION_COUNT];      /* what the merge that created a version has dropped */
 byte implied[VERSION_COUNT];       /* the versions of its origin up to a version */
-hidden byte new_drops, new_puts, new_seen, index;
+hidden byte new_drops, new_puts, new_seen, version, reader;
 
 #define SELF member[id]
 #define SOURCE member[source]
-#define NEXT SOURCE.log[SELF.cursor[source]]
-#define IS_BEHIND(m, s) ((member[m].sources & BIT(s)) && member[m].cursor[s] < member[s].log_size)
+#define BACKLOG SELF.backlog[source]
+#define IS_BEHIND(m, s) (len(member[m].backlog[s]) > 0)
 #define IS_CAUGHT_UP(m) (!IS_BEHIND(m, 0) && !IS_BEHIND(m, 1) && !IS_BEHIND(m, 2))
 #define UNION(m, field) (((member[m].upstream & 1) -> member[0].field : 0) | \
   ((member[m].upstream & 2) -> member[1].field : 0) | ((member[m].upstream & 4) -> member[2].field : 0))
@@ -45,25 +44,29 @@ hidden byte new_drops, new_puts, new_seen, index;
 
 /* Applies new_drops, new_puts and new_seen. A transaction without effect is not logged. */
 inline commit_transaction(has_compared_state) {
-  for (index : 0 .. VERSION_COUNT - 1) {
-    new_seen = new_seen | ((new_puts & BIT(index)) -> implied[index] : 0)
+  for (version : 0 .. VERSION_COUNT - 1) {
+    new_seen = new_seen | ((new_puts & BIT(version)) -> implied[version] : 0)
   }
   if
   :: (new_drops | new_puts | (new_seen & ~SELF.seen)) != 0 ->
        assert((new_puts & SELF.removed) == 0);
        assert((new_drops & ~UNION(id, dropped)) == 0);
-       SELF.log[SELF.log_size].drops = new_drops;
-       SELF.log[SELF.log_size].puts = new_puts;
-       SELF.log[SELF.log_size].is_resynchronization = has_compared_state;
-       SELF.log_size++;
+       for (reader : 0 .. MEMBER_COUNT - 1) {
+         if
+         :: member[reader].sources & BIT(id) ->
+              assert(len(member[reader].backlog[id]) < MAX_LOG_SIZE);
+              member[reader].backlog[id] ! new_drops, new_puts, has_compared_state
+         :: else
+         fi
+       }
        SELF.refs = (SELF.refs & ~new_drops) | new_puts;
        SELF.removed = SELF.removed | new_drops;
        SELF.seen = SELF.seen | new_seen;
 #ifdef MUTANT_EMPTY_TABLE_FORGETS_VERSIONS
        SELF.seen = (SELF.refs == 0 -> 0 : SELF.seen);
 #endif
-       for (index : 0 .. VERSION_COUNT - 1) {
-         assert(!(SELF.refs & BIT(index)) || (SELF.refs & replaced[index]) == 0)
+       for (version : 0 .. VERSION_COUNT - 1) {
+         assert(!(SELF.refs & BIT(version)) || (SELF.refs & replaced[version]) == 0)
        }
   :: else
   fi;
@@ -90,7 +93,7 @@ inline drop_refs(dropped_refs) {
 #ifdef MUTANT_REPLAY_RESYNCHRONIZATION
 #define CAN_REPLAY true
 #else
-#define CAN_REPLAY (!NEXT.is_resynchronization)
+#define CAN_REPLAY (BACKLOG ? [_, _, 0])
 #endif
 
 proctype client(byte id) {
@@ -105,19 +108,20 @@ proctype client(byte id) {
 proctype follower(byte id; byte source) {
   do
   :: d_step { IS_BEHIND(id, source) && CAN_REPLAY ->
-       new_drops = NEXT.drops & SELF.refs;
+       BACKLOG ? new_drops, new_puts, _;
+       new_drops = new_drops & SELF.refs;
 #ifdef MUTANT_DROP_ONLY_FROM_ORIGIN
        new_drops = new_drops & SOURCE.created;
 #endif
-#ifdef MUTANT_NO_VERSION_VECTOR
-       new_puts = NEXT.puts & ~SELF.refs;
-#else
-       new_puts = NEXT.puts & ~SELF.seen;
-#endif
 #ifdef WITNESS_ECHO_OF_DROPPED_REF
-       assert((NEXT.puts & SELF.created & SELF.removed) == 0);
+       assert((new_puts & SELF.created & SELF.removed) == 0);
 #endif
-       new_seen = 0; SELF.cursor[source]++;
+#ifdef MUTANT_NO_VERSION_VECTOR
+       new_puts = new_puts & ~SELF.refs;
+#else
+       new_puts = new_puts & ~SELF.seen;
+#endif
+       new_seen = 0;
        commit_transaction(false) }
   :: d_step { IS_BEHIND(id, source) ->                          /* compare with the whole state */
 #ifdef MUTANT_RESYNCHRONIZATION_DROPS_UNSEEN
@@ -134,7 +138,7 @@ proctype follower(byte id; byte source) {
 #ifdef WITNESS_SKIPPED_VERSION
        assert((SOURCE.seen & ~SOURCE.refs & ~SELF.seen) == 0);
 #endif
-       SELF.cursor[source] = SOURCE.log_size;
+       do :: BACKLOG ? _, _, _ :: empty(BACKLOG) -> break od;
        commit_transaction(true) }
 #ifdef MUTANT_EXPLICIT_RELINK_KEEPS_VERSION
   :: d_step { IS_BEHIND(id, source) && (SOURCE.refs & ~SELF.seen & BIT(VERSION_COUNT - 1)) ->

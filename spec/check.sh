@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Model-checks the given models, or all beside this script, on every core. The protocol must hold,
 # each mutant must violate a property, and each witness must be reachable. Needs spin and a C
-# compiler. SPIN_FLAGS can raise a model's bounds, as in SPIN_FLAGS=-DMAX_GENERATION=7.
+# compiler. SPIN_FLAGS can raise a model's bounds, as in SPIN_FLAGS=-DMAX_GENERATION=9.
 set -euo pipefail
 
 check_variant() {
@@ -9,7 +9,7 @@ check_variant() {
   if [[ $variant == PROTOCOL ]]; then expected_error_count=0 optimization=-O2; fi
   cd "$(mktemp -d -p "$work_directory")"
   # shellcheck disable=SC2086 # SPIN_FLAGS is a list.
-  spin -D"$variant" ${SPIN_FLAGS:-} -a "$model" >/dev/null
+  spin -D"$variant" ${SPIN_FLAGS:-} -a "$model"
   "${CC:-cc}" "$optimization" -w -DSAFETY -DCOLLAPSE -DMEMLIM=10000 -o pan pan.c
   output="$(./pan -E -m1000000 -w24)"
   echo "$(basename "$model") $variant: $(grep -o 'errors: [0-9]*' <<<"$output")," \
