@@ -4,7 +4,7 @@ import json
 import os
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, contextmanager
 from dataclasses import asdict, replace
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -12,7 +12,7 @@ from urllib.parse import quote, urlencode
 from urllib3 import BaseHTTPResponse
 
 from blobpool import models
-from blobpool.errors import ConflictError, OutcomeUnknownError, TransientError
+from blobpool.errors import BlobpoolError, ConflictError, OutcomeUnknownError, TransientError
 from blobpool.tar_stream import PartFiles, TarStream
 from blobpool.transport import Backoff, Transport
 
@@ -140,14 +140,8 @@ class Client:
         backoff = Backoff(self._retry_timeout)
         while offset != end:
             try:
-                response = self._transport.send_request(
-                    "GET", target, _make_range_header(offset, end), is_streamed=True
-                )
-                with closing(response), self._transport.translate_errors():
-                    etag = etag or response.headers["ETag"]
-                    if response.headers["ETag"] != etag:
-                        message = f"{table}/{part}/{path} was replaced: expected_etag={etag}"
-                        raise ConflictError("conflict", message)
+                with self._open_range(target, offset, end, etag) as response:
+                    etag = response.headers["ETag"]
                     end = offset + int(response.headers["Content-Length"])
                     for piece in response.stream(_STREAM_READ_SIZE):
                         offset += len(piece)
@@ -206,6 +200,19 @@ class Client:
         headers = {"Content-Type": "application/json"} if body else {}
         response = self._send_request(method, _make_target(path, **query), headers, body)
         return response.json() if response.data else None
+
+    @contextmanager
+    def _open_range(
+        self, target: str, offset: int, end: int | None, etag: str | None
+    ) -> Iterator[BaseHTTPResponse]:
+        headers = _make_range_header(offset, end)
+        response = self._transport.send_request("GET", target, headers, is_streamed=True)
+        with closing(response), self._transport.translate_errors():
+            if etag and response.headers["ETag"] != etag:
+                raise ConflictError("conflict", f"{target} was replaced: expected_etag={etag}")
+            if headers and response.status != 206:
+                raise BlobpoolError("internal", f"the reply to GET {target} ignores {headers}")
+            yield response
 
     def _send_write(
         self,
