@@ -19,6 +19,9 @@ constexpr std::array<std::pair<std::string_view, RequestLimits>, kRequestClassCo
 constexpr std::size_t kMaxQueuedCount = 4096;
 // For a call without a deadline, and for one attempt: 16 MiB take this long at 280 KB/s.
 constexpr Duration kMaxTimeout = 60s;
+// If the bandwidth collapses, the transfers that were started together all end after this multiple
+// of their overdue age, and are then repeated a few at a time, with the full timeout.
+constexpr int kParallelTransferTimeoutFactor = 3;
 constexpr Duration kInitialRetryDelay = 20ms;
 // Short, so that a retry adds little to the recovery time; the limiter bounds the rate.
 constexpr Duration kMaxRetryDelay = 400ms;
@@ -37,12 +40,21 @@ struct RequestDispatcher::Call {
       : request(std::move(dispatched_request)),
         options(request_options),
         class_state(state),
+        timeout(options.deadline - runtime.get_time()),
         changed(runtime) {}
 
   [[nodiscard]] bool is_renewal() const { return options.request_class == RequestClass::renewal; }
   [[nodiscard]] bool is_sent_once() const { return request.is_conditional || is_renewal(); }
+  [[nodiscard]] bool is_large() const { return request.transfer_size > kMaxSmallTransferSize; }
   [[nodiscard]] Duration get_overdue_age() const {
     return blobpool::get_overdue_age(request.transfer_size) + request.processing_time;
+  }
+
+  /// A later attempt would probably be cut off. If it were sent, an overloaded queue would spend
+  /// all its credits on the calls that are about to expire.
+  [[nodiscard]] TimePoint get_last_attempt_time() const {
+    const bool is_slow = is_large() && class_state.limiter.is_bandwidth_limited();
+    return options.deadline - std::min(timeout / 2, is_slow ? timeout : get_overdue_age());
   }
 
   [[nodiscard]] std::unexpected<Error> make_timeout_error() const {
@@ -56,6 +68,7 @@ struct RequestDispatcher::Call {
   DispatchedRequest request;
   RequestOptions options;
   RequestClassState& class_state;
+  Duration timeout;
   Condition changed;
   std::optional<Status> result;
   std::optional<Error> last_error;
@@ -118,13 +131,22 @@ Task<Status> RequestDispatcher::dispatch_request(DispatchedRequest request,
 TimePoint RequestDispatcher::admit_attempt(const std::shared_ptr<Call>& call,
                                            std::optional<RequestLimiter::Waiter>& waiter) {
   const TimePoint now = runtime_.get_time();
+  const TimePoint last_attempt_time = call->get_last_attempt_time();
+  if (now >= last_attempt_time) {
+    waiter.reset();
+    if (call->pending_count > 0) return kNoDeadline;
+    call->result = call->make_timeout_error();
+    return now;
+  }
   if (now < call->next_attempt_at) return call->next_attempt_at.value_or(now);
   if (!call->is_renewal()) {
     if (!waiter) {
       waiter.emplace(call->class_state.limiter, call->changed, call->request.transfer_size,
                      /*is_urgent=*/call->request.is_conditional);
     }
-    if (const TimePoint time = waiter->get_admission_time(); time > now) return time;
+    if (const TimePoint time = waiter->get_admission_time(); time > now) {
+      return std::min(time, last_attempt_time);
+    }
   }
   start_attempt(call);
   waiter.reset();
@@ -146,7 +168,7 @@ TimePoint RequestDispatcher::monitor_attempt(const std::shared_ptr<Call>& call) 
   }
   stall_detector_.probe_store();
   if (now >= overdue_at && !std::exchange(call->is_overdue, true)) {
-    call->class_state.limiter.reduce_limits(call->request.transfer_size > kMaxSmallTransferSize);
+    call->class_state.limiter.reduce_limits(call->is_large());
     if (call->is_renewal()) record_renewal_failure(/*is_overdue=*/true);
   }
   if (!should_repeat_attempt(*call)) return now + kOverduePollInterval;
@@ -163,7 +185,7 @@ bool RequestDispatcher::should_repeat_attempt(const Call& call) const {
       !stall_detector_.is_overtaken(call.sent_at)) {
     return false;
   }
-  if (call.request.transfer_size > kMaxSmallTransferSize &&
+  if (call.is_large() &&
       (call.pending_count > 1 || call.class_state.limiter.is_bandwidth_limited())) {
     return false;
   }
@@ -206,7 +228,10 @@ void RequestDispatcher::start_attempt(const std::shared_ptr<Call>& call) {
 Task<> RequestDispatcher::run_attempt(std::shared_ptr<Call> call, RequestLimiter::Permit permit,
                                       int attempt_index) {
   const TimePoint sent_at = runtime_.get_time();
-  const TimePoint deadline = std::min(call->options.deadline, sent_at + kMaxTimeout);
+  const Duration timeout = permit.is_bandwidth_assumed
+                               ? kParallelTransferTimeoutFactor * call->get_overdue_age()
+                               : kMaxTimeout;
+  const TimePoint deadline = std::min(call->options.deadline, sent_at + timeout);
   Status status = co_await call->request.send_attempt({call->options.request_class, deadline});
   --call->pending_count;
   record_attempt(*call, status, sent_at, deadline, permit);

@@ -15,6 +15,8 @@ constexpr double kSpareCreditCount = 4;
 
 // 4 GB/s at 250 ms per transfer.
 constexpr double kMaxInFlightByteCount = kGiB;
+// Bounds what is sent between a loss of bandwidth and its detection.
+constexpr double kMaxByteCreditCount = 256 * kMiB;
 constexpr double kByteCreditCountAfterStall = 64 * kMiB;
 // Byte credits per second while no large transfer is in flight.
 constexpr double kIdleByteRefillRate = 64 * kMiB;
@@ -51,7 +53,7 @@ RequestLimiter::RequestLimiter(Runtime& runtime, RequestLimits limits)
     : runtime_(runtime),
       limits_(limits),
       credit_count_(limits.max_concurrency),
-      byte_credit_count_(kMaxInFlightByteCount),
+      byte_credit_count_(kMaxByteCreditCount),
       refilled_at_(runtime.get_time()) {}
 
 bool RequestLimiter::has_spare_capacity(std::uint64_t transfer_size) const {
@@ -71,11 +73,13 @@ std::size_t RequestLimiter::get_waiter_count() const {
 RequestLimiter::Permit RequestLimiter::acquire(double credit_count, std::uint64_t transfer_size) {
   refill_credits();
   const double byte_count = is_large(transfer_size) ? static_cast<double>(transfer_size) : 0;
+  const bool is_bandwidth_assumed =
+      byte_count > 0 && in_flight_byte_count_ > 0 && !is_bandwidth_limited_;
   credit_count_ -= credit_count;
   in_flight_credit_count_ += credit_count;
   byte_credit_count_ -= byte_count;
   in_flight_byte_count_ += byte_count;
-  return {credit_count, byte_count, reset_count_};
+  return {credit_count, byte_count, reset_count_, is_bandwidth_assumed};
 }
 
 void RequestLimiter::release(const Permit& permit, AttemptOutcome outcome) {
@@ -145,7 +149,8 @@ void RequestLimiter::refill_credits() {
   if (in_flight_byte_count_ == 0) {
     byte_credit_count_ += kIdleByteRefillRate * to_seconds(now - refilled_at_);
   }
-  byte_credit_count_ = std::min(byte_credit_count_, kMaxInFlightByteCount - in_flight_byte_count_);
+  byte_credit_count_ = std::min(
+      {byte_credit_count_, kMaxByteCreditCount, kMaxInFlightByteCount - in_flight_byte_count_});
   refilled_at_ = now;
 }
 

@@ -41,6 +41,8 @@ class RequestLimiter {
     double credit_count = 1;
     double byte_count = 0;
     std::uint64_t reset_count = 0;
+    /// A large transfer joined others on the assumption that the bandwidth is ample.
+    bool is_bandwidth_assumed = false;
   };
 
   /// A position in the queue, held until destruction.

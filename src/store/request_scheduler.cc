@@ -12,7 +12,7 @@ namespace {
 constexpr double kHedgedGetFraction = 0.05;
 constexpr double kHedgedPutFraction = 0.02;
 // The store counts each key of a batch delete against its request rate. With this weight, 16 full
-// batches can be in flight, and a throttled class deletes 32 keys/s.
+// batches can be in flight.
 constexpr double kDeleteKeyCountPerCredit = 64;
 // Amazon S3 takes up to a few seconds for 1,000 keys.
 constexpr Duration kDeleteTimePerKey = 3ms;
@@ -86,15 +86,15 @@ class DispatchingScheduler final : public RequestScheduler {
     DeleteReply reply;
   };
 
-  /// Deletes as many of `keys` as the credits of the class cover: a throttled store would refuse a
-  /// full batch for ever, or spend on it the capacity that renewals need.
+  /// Deletes as many of `keys` as the credits and recent replies allow: a throttled store would
+  /// refuse a full batch for ever, or spend on it the capacity that renewals need.
   Task<Result<DeletedBatch>> delete_first_keys(std::vector<std::string> keys,
                                                RequestOptions options) {
     const auto batch_size = std::make_shared<std::size_t>();
-    const auto plan_attempt = [batch_size, key_count = keys.size()](double credit_count) {
+    const auto plan_attempt = [this, batch_size, key_count = keys.size()](double credit_count) {
       const auto covered_key_count =
           static_cast<std::size_t>(std::max(1.0, credit_count) * kDeleteKeyCountPerCredit);
-      *batch_size = std::min(key_count, covered_key_count);
+      *batch_size = std::min({key_count, covered_key_count, max_delete_batch_size_});
       return std::max(1.0, static_cast<double>(*batch_size) / kDeleteKeyCountPerCredit);
     };
     DispatchedRequest dispatched{
@@ -106,11 +106,19 @@ class DispatchingScheduler final : public RequestScheduler {
         std::move(dispatched), options,
         [this, batch_size,
          keys = std::move(keys)](RequestOptions attempt) -> Task<Result<DeletedBatch>> {
-          const std::span batch = std::span(keys).first(*batch_size);
-          CO_ASSIGN_OR_RETURN(DeleteReply reply, co_await store_.delete_objects(
-                                                     {batch.begin(), batch.end()}, attempt));
-          co_return DeletedBatch{batch.size(), std::move(reply)};
+          return delete_batch(std::span(keys).first(*batch_size), attempt);
         });
+  }
+
+  Task<Result<DeletedBatch>> delete_batch(std::span<const std::string> keys,
+                                          RequestOptions options) {
+    Result<DeleteReply> reply = co_await store_.delete_objects({keys.begin(), keys.end()}, options);
+    if (has_error(reply, ErrorCode::throttled)) {
+      max_delete_batch_size_ = std::max<std::size_t>(keys.size() / 2, 1);
+    }
+    if (!reply) co_return std::unexpected(std::move(reply).error());
+    max_delete_batch_size_ = std::min(2 * max_delete_batch_size_, kMaxDeleteKeyCount);
+    co_return DeletedBatch{keys.size(), *std::move(reply)};
   }
 
   /// Returns the reply of the first call of `send` that succeeds.
@@ -131,6 +139,7 @@ class DispatchingScheduler final : public RequestScheduler {
   RequestDispatcher dispatcher_;
   HedgePolicy get_hedge_policy_{kHedgedGetFraction};
   HedgePolicy put_hedge_policy_{kHedgedPutFraction};
+  std::size_t max_delete_batch_size_ = kMaxDeleteKeyCount;
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t bytes_received_ = 0;
 };

@@ -1,0 +1,185 @@
+#include "store/request_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "base/concurrency.h"
+#include "support/store_fixture.h"
+
+namespace blobpool {
+namespace {
+
+using emulator::FaultKind;
+using emulator::FaultOperation;
+
+class RequestSchedulerTest : public ::testing::Test, public testing::StoreFixture {
+ protected:
+  RequestSchedulerTest() { bucket.put_body("object", Bytes(std::string(8 * kMiB, 'x'))); }
+  ~RequestSchedulerTest() override { time.stop(); }
+
+  RequestOptions make_options(RequestClass request_class, Duration timeout = 20s) const {
+    return {request_class, time.get_time() + timeout};
+  }
+  Task<Result<GetReply>> read_range(std::uint64_t length, Duration timeout = 20s) {
+    return scheduler->get_object({"object", ByteRange{0, length}},
+                                 make_options(RequestClass::read, timeout));
+  }
+  Task<Result<PutReply>> put_key(RequestClass request_class, bool is_conditional = false) {
+    return scheduler->put_object({.key = "key", .body = Bytes("body"), .if_absent = is_conditional},
+                                 make_options(request_class));
+  }
+  /// Returns the latencies of `count` calls, sorted.
+  std::vector<Duration> measure_latencies(std::size_t count, std::size_t concurrency,
+                                          const std::function<Task<Status>()>& call) {
+    std::vector<Duration> latencies;
+    const Status status =
+        time.run(run_in_parallel(runtime, count, concurrency, [&](std::size_t) -> Task<Status> {
+          const TimePoint start_time = time.get_time();
+          CO_RETURN_IF_ERROR(co_await call());
+          latencies.push_back(time.get_time() - start_time);
+          co_return Status();
+        }));
+    EXPECT_TRUE(status.has_value()) << status.error().message;
+    std::ranges::sort(latencies);
+    return latencies;
+  }
+  std::vector<Duration> measure_reads(std::size_t count, std::size_t concurrency,
+                                      std::uint64_t length) {
+    return measure_latencies(count, concurrency, [&]() -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await read_range(length));
+      co_return Status();
+    });
+  }
+  std::vector<std::string> put_keys(int count) {
+    for (int index = 0; index < count; ++index) {
+      bucket.put_body(fmt::format("garbage/{}", index), Bytes("x"));
+    }
+    return bucket.list_keys("garbage/");
+  }
+  [[nodiscard]] std::uint64_t get_request_count() const {
+    return bucket.get_report().total.get_total_count();
+  }
+
+  std::unique_ptr<RequestScheduler> scheduler = RequestScheduler::create(runtime, store);
+};
+
+TEST_F(RequestSchedulerTest, RetriesTransientErrors) {
+  bucket.add_fault({.kind = FaultKind::throttle, .max_count = 2});
+  bucket.add_fault({.kind = FaultKind::lost_reply, .skip_count = 2, .max_count = 1});
+  EXPECT_TRUE(time.run(put_key(RequestClass::upload)).has_value());
+  const RequestClassStatistics statistics = scheduler->get_statistics().classes.at(3);
+  EXPECT_EQ(statistics.name, "upload");
+  EXPECT_EQ(statistics.attempt_count, 4);
+  EXPECT_EQ(statistics.throttled_count, 2);
+  EXPECT_EQ(statistics.failed_count, 1);
+}
+
+TEST_F(RequestSchedulerTest, DoesNotRetryPermanentError) {
+  EXPECT_TRUE(has_error(time.run(scheduler->get_object({"absent"}, {})), ErrorCode::not_found));
+  EXPECT_EQ(get_request_count(), 1);
+}
+
+TEST_F(RequestSchedulerTest, SendsConditionalPutAndRenewalOnce) {
+  bucket.add_fault({.kind = FaultKind::lost_reply, .max_count = 1});
+  EXPECT_TRUE(has_error(time.run(put_key(RequestClass::metadata, /*is_conditional=*/true)),
+                        ErrorCode::outcome_unknown));
+  bucket.add_fault({.kind = FaultKind::throttle});
+  EXPECT_TRUE(has_error(time.run(put_key(RequestClass::renewal)), ErrorCode::throttled));
+  EXPECT_EQ(get_request_count(), 2);
+}
+
+TEST_F(RequestSchedulerTest, ReportsUnknownOutcomeOnlyForConditionalPutAtDeadline) {
+  bucket.add_fault({.kind = FaultKind::stall, .delay = 1h});
+  const TimePoint start_time = time.get_time();
+  EXPECT_TRUE(has_error(time.run(put_key(RequestClass::metadata, /*is_conditional=*/true)),
+                        ErrorCode::outcome_unknown));
+  EXPECT_TRUE(has_error(time.run(put_key(RequestClass::upload)), ErrorCode::storage_unavailable));
+  EXPECT_EQ(time.get_time() - start_time, 40s);
+}
+
+TEST_F(RequestSchedulerTest, FailsLostConditionalPutWhenStallEnds) {
+  bucket.add_fault({.kind = FaultKind::stall, .duration = 5s, .delay = 1h});
+  const TimePoint start_time = time.get_time();
+  EXPECT_TRUE(has_error(time.run(put_key(RequestClass::renewal, /*is_conditional=*/true)),
+                        ErrorCode::outcome_unknown));
+  EXPECT_LT(time.get_time() - start_time, 5600ms);
+}
+
+TEST_F(RequestSchedulerTest, RepeatsSingleStalledAttempt) {
+  for (const std::uint64_t length : {kKiB, 8 * kMiB}) {
+    bucket.add_fault({.kind = FaultKind::stall, .max_count = 1, .delay = 1h});
+    EXPECT_LT(measure_reads(1, 1, length).back(), 2s);
+  }
+}
+
+TEST_F(RequestSchedulerTest, StoreWithHighLatencyMakesProgressWithoutDuplicates) {
+  bucket.add_fault({.kind = FaultKind::stall, .delay = 3s});
+  EXPECT_LT(measure_reads(500, 50, kKiB).back(), 10s);
+  EXPECT_EQ(scheduler->get_statistics().classes.at(2).attempt_count, 500);
+  EXPECT_TRUE(time.run(put_key(RequestClass::metadata, /*is_conditional=*/true)).has_value());
+}
+
+TEST_F(RequestSchedulerTest, StoreWithLowBandwidthMakesProgress) {
+  bucket.add_fault({.kind = FaultKind::bandwidth, .bytes_per_second = 1e6});
+  const TimePoint start_time = time.get_time();
+  measure_reads(20, 1, 8 * kMiB);
+  EXPECT_LT(to_seconds(time.get_time() - start_time), 1.15 * 20 * 8 * kMiB / 1e6);
+}
+
+TEST_F(RequestSchedulerTest, ThrottledClassDoesNotDelayOthers) {
+  bucket.add_fault({.kind = FaultKind::throttle, .operations = {FaultOperation::put}});
+  for (int index = 0; index < 500; ++index) {
+    runtime.spawn([&]() -> Task<> { (void)co_await put_key(RequestClass::upload); });
+  }
+  EXPECT_LT(measure_reads(2000, 100, kKiB).back(), 300ms);
+}
+
+TEST_F(RequestSchedulerTest, FullQueueRefusesAtOnce) {
+  bucket.add_fault({.kind = FaultKind::stall, .delay = 1h});
+  for (int index = 0; index < 5000; ++index) {
+    runtime.spawn([&]() -> Task<> { (void)co_await read_range(1); });
+  }
+  time.run_for(1ms);
+  const TimePoint start_time = time.get_time();
+  EXPECT_TRUE(has_error(time.run(read_range(1)), ErrorCode::overloaded));
+  EXPECT_EQ(time.get_time(), start_time);
+  bucket.remove_all_faults();
+  EXPECT_TRUE(time.run(put_key(RequestClass::renewal)).has_value());
+}
+
+TEST_F(RequestSchedulerTest, HedgingShortensTailWithinBudget) {
+  constexpr std::size_t kCount = 20'000;
+  const std::vector<Duration> read_latencies = measure_reads(kCount, 8, kKiB);
+  EXPECT_LT(read_latencies.at(kCount * 999 / 1000), 130ms);  // 158 ms without hedging.
+  EXPECT_LT(get_request_count(), kCount * 106 / 100);
+
+  const std::uint64_t read_request_count = get_request_count();
+  const std::vector<Duration> put_latencies = measure_latencies(kCount, 8, [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await put_key(RequestClass::upload));
+    co_return Status();
+  });
+  EXPECT_LT(put_latencies.at(kCount * 999 / 1000), 265ms);  // 282 ms without hedging.
+  EXPECT_LT(get_request_count() - read_request_count, kCount * 103 / 100);
+}
+
+TEST_F(RequestSchedulerTest, DeletesFullBatchInOneRequest) {
+  const Result<DeleteReply> reply = time.run(scheduler->delete_objects(put_keys(1000), {}));
+  EXPECT_THAT(reply.value().failed_keys, ::testing::IsEmpty());
+  EXPECT_THAT(bucket.list_keys("garbage/"), ::testing::IsEmpty());
+  EXPECT_EQ(get_request_count(), 1);
+}
+
+TEST_F(RequestSchedulerTest, ThrottledDeleteIsSplitAndReportsRemainingKeys) {
+  const std::vector<std::string> keys = put_keys(1000);
+  bucket.add_fault({.kind = FaultKind::throttle, .max_count = 8});
+  bucket.add_fault({.kind = FaultKind::throttle, .skip_count = 10});
+  const Result<DeleteReply> reply =
+      time.run(scheduler->delete_objects(keys, make_options(RequestClass::background)));
+  EXPECT_THAT(reply.value().failed_keys.size(),
+              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(1000)));
+  EXPECT_EQ(reply.value().failed_keys, bucket.list_keys("garbage/"));
+}
+
+}  // namespace
+}  // namespace blobpool
