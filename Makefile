@@ -5,8 +5,11 @@ TEST_TOOLS := $(CURDIR)/.test-tools
 BUILD_DIRECTORY ?= build
 CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O2
 JOBS ?= $(shell nproc)
+PREFIX ?= /usr/local
+PROGRAMS := blobpool s3-emulator
 
 export PATH := $(TOOLCHAIN)/bin:$(TEST_TOOLS)/bin:$(PATH)
+export BLOBPOOL_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
 
 # The files that `format` and `lint` process: all by default, or `make lint FILES="src/gc a.py"`.
 FILES ?= $(wildcard include src tests examples bench clients tools spec)
@@ -16,7 +19,8 @@ CXX_FILES = $(CXX_SOURCES) $(call find_files,h)
 PYTHON_FILES = $(call find_files,py)
 TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
-.PHONY: build configure toolchain test-tools format lint lint-format lint-python lint-cpp
+.PHONY: build configure programs demo install package wheel clean toolchain test-tools \
+  test test-unit test-models test-system format lint lint-format lint-python lint-cpp
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) $(if $(TARGETS),--target $(TARGETS))
@@ -29,11 +33,49 @@ $(BUILD_DIRECTORY)/build.ninja: | toolchain
 	  -DCMAKE_C_COMPILER=$(TOOLCHAIN)/bin/clang -DCMAKE_IGNORE_PREFIX_PATH=$(TEST_TOOLS) \
 	  $(CMAKE_OPTIONS)
 
+programs:
+	@$(MAKE) --no-print-directory build TARGETS="$(PROGRAMS)"
+
+demo: programs test-tools
+	@scripts/python -m demo.generate_data $(BUILD_DIRECTORY)/demo-data
+	@scripts/python -m demo $(BUILD_DIRECTORY)/demo-data
+
+install: programs
+	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
+
+package: programs wheel
+	scripts/python tools/build_archive.py dist
+
+wheel: test-tools
+	python -m build --wheel --no-isolation --outdir dist clients/python
+
+clean:
+	rm -rf $(BUILD_DIRECTORY) dist
+
 toolchain:
 	@scripts/ensure-environment.sh $(TOOLCHAIN) environment/toolchain.txt
 
 test-tools:
 	@scripts/ensure-environment.sh $(TEST_TOOLS) environment/test-tools.txt
+
+# A system test mostly waits, but it runs several processes.
+SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))
+SUITE_JOBS ?= $(shell echo $$(( $(JOBS) >= 8 ? 3 : 1 )))
+
+test: build test-tools
+	@$(MAKE) --no-print-directory --keep-going --output-sync=target -j $(SUITE_JOBS) \
+	  --assume-old=build test-unit test-models test-system
+
+# The unit tests and the simulator.
+test-unit: build
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_OPTIONS)
+
+test-models: toolchain
+	@if [ -n "$$CI" ] || command -v spin > /dev/null; then spec/check.sh; \
+	else echo "SKIPPED: the protocol models, because spin is not installed; see CONTRIBUTING.md"; fi
+
+test-system: build test-tools
+	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --dist worksteal $(PYTEST_OPTIONS)
 
 format: toolchain test-tools
 	@$(if $(strip $(CXX_FILES)),clang-format -i $(CXX_FILES))

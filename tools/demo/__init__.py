@@ -1,1 +1,1 @@
-"""The main job on a local cluster. `generate_data` writes the parts that `python -m demo` inserts."""
+"""The main job on a local cluster, with the parts that `generate_data` writes."""

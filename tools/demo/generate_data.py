@@ -34,8 +34,7 @@ def write_part(directory: Path, rows: pyarrow.Table) -> None:
     (directory / "count.txt").write_text(str(rows.num_rows))
 
 
-def main() -> None:
-    output_directory = Path(sys.argv[1])
+def generate_parts(output_directory: Path) -> None:
     generator = numpy.random.default_rng(1)
     for table in TABLES:
         parts = [generate_rows(generator) for _ in range(PARTS_PER_TABLE)]
@@ -46,4 +45,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    generate_parts(Path(sys.argv[1]))
