@@ -2,11 +2,26 @@
 
 TOOLCHAIN := $(CURDIR)/.toolchain
 TEST_TOOLS := $(CURDIR)/.test-tools
-BUILD_DIRECTORY ?= build
-CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O2
 JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 PROGRAMS := blobpool s3-emulator
+
+# `make test SANITIZER=asan` or `SANITIZER=tsan` builds in its own directory, and tests a subset.
+ifdef SANITIZER
+  SANITIZERS_asan := address,undefined
+  SANITIZERS_tsan := thread
+  BUILD_DIRECTORY ?= build-$(SANITIZER)
+  CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
+    -DBLOBPOOL_SANITIZERS=$(or $(SANITIZERS_$(SANITIZER)),$(error SANITIZER must be asan or tsan))
+  PYTEST_OPTIONS ?= -m "not fleet and not packaging"
+  TEST_SUITES := test-unit test-system
+  export BLOBPOOL_SIMULATION_SEEDS ?= 50
+  export UBSAN_OPTIONS ?= print_stacktrace=1
+else
+  BUILD_DIRECTORY ?= build
+  CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O2
+  TEST_SUITES := test-unit test-models test-system
+endif
 
 export PATH := $(TOOLCHAIN)/bin:$(TEST_TOOLS)/bin:$(PATH)
 export BLOBPOOL_BIN_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/bin
@@ -64,7 +79,7 @@ SUITE_JOBS ?= $(shell echo $$(( $(JOBS) >= 8 ? 3 : 1 )))
 
 test: build test-tools
 	@$(MAKE) --no-print-directory --keep-going --output-sync=target -j $(SUITE_JOBS) \
-	  --assume-old=build test-unit test-models test-system
+	  --assume-old=build $(TEST_SUITES)
 
 # The unit tests and the simulator.
 test-unit: build
