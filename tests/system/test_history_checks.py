@@ -4,6 +4,7 @@ import dataclasses
 from collections.abc import Callable
 
 import pytest
+
 from history.checks import find_violations
 from history.model import Answer, Content, Query, QueryKind, Table, compute_digest
 from history.records import Exchange, Fault, History, Outcome, Read, StatusSample, Write
@@ -65,7 +66,7 @@ def make_valid_history() -> History:
         ],
         faults=[Fault("throttle", 0, 0.5, has_fired=True)],
         recovery_start_times=[0.5],
-        deleted_blob_count=1,
+        blob_delete_request_count=1,
     )
 
 
@@ -139,7 +140,7 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         Promise.COVERAGE,
     ),
     "collector_deletes_nothing": (
-        lambda history: setattr(history, "deleted_blob_count", 0),
+        lambda history: setattr(history, "blob_delete_request_count", 0),
         Promise.COVERAGE,
     ),
 }

@@ -44,32 +44,12 @@ class Store(ServerProcess):
         return {item["Key"]: item["Size"] for page in pages for item in page.get("Contents", [])}
 
 
-class Emulator(Store):
-    """s3-emulator. Without `data_directory`, a restart loses every object."""
+class EmulatorControl:
+    """The control API of the s3-emulator at `url`."""
 
-    def __init__(
-        self,
-        log_path: Path,
-        *,
-        latency: str = "none",
-        data_directory: Path | None = None,
-        arguments: Sequence[str] = (),
-    ) -> None:
-        super().__init__(log_path)
-        self.command = [
-            BIN_DIRECTORY / "s3-emulator",
-            *("--listen", self.port.address),
-            *("--secret-key", SECRET_KEY),
-            *("--bucket", BUCKET),
-            *("--latency", latency),
-            *(("--data-directory", str(data_directory)) if data_directory else ()),
-            *arguments,
-        ]
-
-    def start(self) -> None:
-        """Returns when the emulator accepts requests."""
-        super().start()
-        self.wait_until_listening()
+    def __init__(self, url: str, secret_key: str) -> None:
+        self.url = url
+        self._secret_key = secret_key
 
     def add_fault(self, kind: str, **rule: object) -> str:
         """Returns the rule's id. docs/emulator.md lists the kinds and the keys of `rule`."""
@@ -98,10 +78,41 @@ class Emulator(Store):
         return self.request_admin("GET", "stats", fields=fields)
 
     def request_admin(self, method: str, path: str, **options: Any) -> Any:
-        response = urllib3.request(method, f"{self.url}/_admin/{path}", timeout=60, **options)
+        headers = {"Authorization": f"Bearer {self._secret_key}"}
+        url = f"{self.url}/_admin/{path}"
+        response = urllib3.request(method, url, headers=headers, timeout=60, **options)
         if response.status >= 300:
             raise RuntimeError(f"{method} /_admin/{path}: {response.status} {response.data!r}")
         return json.loads(response.data or "null")
+
+
+class Emulator(Store, EmulatorControl):
+    """s3-emulator. Without `data_directory`, a restart loses every object."""
+
+    def __init__(
+        self,
+        log_path: Path,
+        *,
+        latency: str = "none",
+        data_directory: Path | None = None,
+        arguments: Sequence[str] = (),
+    ) -> None:
+        Store.__init__(self, log_path)
+        EmulatorControl.__init__(self, self.url, SECRET_KEY)
+        self.command = [
+            BIN_DIRECTORY / "s3-emulator",
+            *("--listen", self.port.address),
+            *("--secret-key", SECRET_KEY),
+            *("--bucket", BUCKET),
+            *("--latency", latency),
+            *(("--data-directory", str(data_directory)) if data_directory else ()),
+            *arguments,
+        ]
+
+    def start(self) -> None:
+        """Returns when the emulator accepts requests."""
+        super().start()
+        self.wait_until_listening()
 
 
 class Minio(Store):

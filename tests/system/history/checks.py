@@ -1,6 +1,5 @@
 """Checks a history against every promise."""
 
-import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -67,43 +66,41 @@ def _check_errors(history: History) -> Iterator[Violation]:
         yield Violation(Promise.NO_RESTART, description)
 
 
-def measure_recovery_times(history: History) -> list[tuple[float, str, float]]:
-    """Return (start time, member, seconds) for each recovery.
-
-    A member has recovered once it has reported `live`, served a read and, if it is an origin,
-    acknowledged a write.
-    """
-    live_statuses = _index_successes(
-        sample.exchange for sample in history.status_samples if sample.state == "live"
+def measure_recovery_times(history: History, start_time: float) -> dict[str, float]:
+    """Returns by member the seconds from `start_time` until it has reported `live`, served a read
+    and, if it is an origin, acknowledged a write."""
+    statuses = (sample.exchange for sample in history.status_samples if sample.state == "live")
+    reads = (read.exchange for read in history.reads)
+    writes = (attempt for write in history.writes for attempt in write.attempts)
+    live_at, read_at, written_at = (
+        _find_first_successes(exchanges, start_time) for exchanges in (statuses, reads, writes)
     )
-    reads = _index_successes(read.exchange for read in history.reads)
-    writes = _index_successes(attempt for write in history.writes for attempt in write.attempts)
-    recovery_times = []
-    for start_time in history.recovery_start_times:
-        for member in history.get_members():
-            required = [live_statuses, reads] + ([writes] if member in history.replicas else [])
-            end_time = max(_find_next_success(index[member], start_time) for index in required)
-            recovery_times.append((start_time, member, end_time - start_time))
-    return recovery_times
+    return {
+        member: max(
+            live_at[member],
+            read_at[member],
+            written_at[member] if member in history.replicas else 0,
+        )
+        - start_time
+        for member in history.get_members()
+    }
 
 
-def _index_successes(exchanges: Iterable[Exchange]) -> dict[str, list[Exchange]]:
-    index = defaultdict(list)
-    for exchange in sorted(exchanges, key=lambda exchange: exchange.started_at):
-        if exchange.outcome == Outcome.OK:
-            index[exchange.member].append(exchange)
-    return index
-
-
-def _find_next_success(successes: list[Exchange], start_time: float) -> float:
-    index = bisect.bisect_left(successes, start_time, key=lambda exchange: exchange.started_at)
-    return successes[index].ended_at if index < len(successes) else math.inf
+def _find_first_successes(exchanges: Iterable[Exchange], start_time: float) -> dict[str, float]:
+    end_times: dict[str, float] = defaultdict(lambda: math.inf)
+    for exchange in exchanges:
+        if exchange.started_at >= start_time and exchange.outcome == Outcome.OK:
+            end_times[exchange.member] = min(end_times[exchange.member], exchange.ended_at)
+    return end_times
 
 
 def _check_recovery(history: History) -> Iterator[Violation]:
-    for start_time, member, seconds in measure_recovery_times(history):
-        if seconds > MAX_RECOVERY_SECONDS:
-            yield Violation(Promise.RECOVERY, f"{member=} took {seconds=:.1f} after {start_time=}")
+    for start_time in history.recovery_start_times:
+        for member, seconds in measure_recovery_times(history, start_time).items():
+            if seconds > MAX_RECOVERY_SECONDS:
+                yield Violation(
+                    Promise.RECOVERY, f"{member=} took {seconds=:.1f} after {start_time=}"
+                )
 
 
 def _check_coverage(history: History) -> Iterator[Violation]:
@@ -112,7 +109,7 @@ def _check_coverage(history: History) -> Iterator[Violation]:
             yield Violation(Promise.COVERAGE, f"{fault} did not fire")
     counts = {
         "fault_count": len(history.faults),
-        "deleted_blob_count": history.deleted_blob_count,
+        "blob_delete_request_count": history.blob_delete_request_count,
         "acknowledged_write_count": sum(write.is_acknowledged for write in history.writes),
         "follower_file_read_count": sum(
             isinstance(read.answer, str) and read.exchange.member != read.table.origin

@@ -76,7 +76,9 @@ def compute_answer(state: TableState, query: Query) -> Answer:
             byte_count = sum(file.size for files in state.values() for file in files.values())
             return {"part_count": len(state), "bytes": byte_count}
         case QueryKind.PARTS:
-            return {name: sum(file.size for file in files.values()) for name, files in state.items()}
+            return {
+                name: sum(file.size for file in files.values()) for name, files in state.items()
+            }
         case QueryKind.OBJECTS:
             return {
                 make_object_key(name, path): file.size

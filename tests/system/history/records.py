@@ -98,7 +98,7 @@ class History:
     recovery_start_times: list[float] = field(default_factory=list)
     # Descriptions of the processes that exited although nothing stopped them.
     unexpected_exits: list[str] = field(default_factory=list)
-    deleted_blob_count: int = 0
+    blob_delete_request_count: int = 0
 
     def get_members(self) -> list[str]:
         return sorted({member for members in self.replicas.values() for member in members})

@@ -135,7 +135,10 @@ class TableChecker:
 
     def _find_fence_time(self, write: Write) -> float:
         """Return a time by which the origin was live in a later epoch than every attempt's."""
-        if any(attempt.outcome == Outcome.TIMED_OUT for attempt in write.attempts):
+        if any(
+            attempt.outcome == Outcome.TIMED_OUT or not attempt.process
+            for attempt in write.attempts
+        ):
             return math.inf
         attempt = write.attempts[-1]
         first_sample: StatusSample | None = None
@@ -147,7 +150,10 @@ class TableChecker:
                 first_sample = sample
             elif sample.state == "live" and (
                 exchange.process != attempt.process
-                or (first_sample and (first_sample.state, first_sample.epoch) != ("live", sample.epoch))
+                or (
+                    first_sample
+                    and (first_sample.state, first_sample.epoch) != ("live", sample.epoch)
+                )
             ):
                 return exchange.ended_at
         return math.inf
