@@ -1,0 +1,183 @@
+#include <fstream>
+
+#include "base/concurrency.h"
+#include "blob_fixture.h"
+
+namespace blobpool::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using emulator::FaultKind;
+
+class ReadTest : public BlobTest {
+ protected:
+  void corrupt_first_blob() {
+    const std::string key = make_blob_key(part_.manifest->files[0].chunks[0].location.blob);
+    std::string body(fixture_.bucket.find_body(key).value().get_view());
+    body[100] ^= 1;
+    fixture_.bucket.put_body(key, Bytes(body));
+  }
+
+  /// Returns the GETs that reading `range` takes once the manifest is cached.
+  std::uint64_t count_gets(BlobStore& store, ByteRange range) {
+    EXPECT_TRUE(fixture_.time.run(store.load_manifest(part_.manifest_id)));
+    const std::uint64_t initial_count = get_get_count();
+    EXPECT_TRUE(read_file(store, part_, "a", range) == content_.substr(range.offset, range.length));
+    fixture_.time.run_for(1s);
+    return get_get_count() - initial_count;
+  }
+
+  const std::string content_ = generate_content(4 * kPackSize + 12'345, 1);
+  const ByteRange whole_file_{0, content_.size()};
+  const UploadedPart part_ = insert_part(add_store(), {{"a", content_}});
+};
+
+TEST_F(ReadTest, RandomRangesMatchTheContent) {
+  BlobStore& store = add_store({.memory_limit = 4 * kMiB});
+  SeededRandomGenerator random(1);
+  for (int iteration = 0; iteration < 300; ++iteration) {
+    const std::uint64_t offset = random.generate_below(content_.size() + 1);
+    const std::uint64_t length =
+        random.generate_below(content_.size() - offset + 1) >> random.generate_below(20);
+    ASSERT_TRUE(read_file(store, part_, "a", ByteRange{offset, length}) ==
+                content_.substr(offset, length))
+        << "offset=" << offset << " length=" << length;
+  }
+  EXPECT_EQ(store.get_statistics().buffered_bytes, 0);
+}
+
+TEST_F(ReadTest, ColdRangeAcrossChunksTakesOneGetAndWarmRangeNone) {
+  BlobStore& store = add_store();
+  EXPECT_EQ(count_gets(store, {kChunkSize - 1000, 70'000}), 1);
+  EXPECT_EQ(count_gets(store, {kChunkSize - 10, 100}), 0);
+}
+
+TEST_F(ReadTest, ConcurrentReadsOfAllFilesOfASmallPartTakeOneGet) {
+  const Files files{{"a", "first"}, {"b", generate_content(40'000, 2)}, {"c", "third"}};
+  const UploadedPart part = insert_part(add_store(), files);
+  BlobStore& store = add_store();
+  const auto read_one = [&](std::size_t index) -> Task<Status> {
+    EXPECT_TRUE(co_await read_range(store, part.manifest_id, files[index].first) ==
+                files[index].second);
+    co_return Status();
+  };
+  ASSERT_TRUE(fixture_.time.run(run_in_parallel(fixture_.runtime, 3, 3, read_one)));
+  EXPECT_EQ(get_get_count(), 1);
+}
+
+TEST_F(ReadTest, ReadAheadOverlapsRequests) {
+  fixture_.bucket.add_fault({.kind = FaultKind::stall, .delay = 2s});
+  const TimePoint start = fixture_.time.get_time();
+  EXPECT_TRUE(read_file(add_store(), part_, "a") == content_);
+  EXPECT_LT(fixture_.time.get_time() - start, 8s);  // 14 sequential GETs would take 28 s.
+}
+
+TEST_F(ReadTest, StalledReadersDoNotBlockOthers) {
+  BlobStore& store = add_store({.memory_limit = 2 * kMiB});
+  std::vector<std::unique_ptr<ByteSource>> stalled;
+  for (int index = 0; index < 8; ++index) {
+    stalled.push_back(store.read_file(part_.manifest, 0, whole_file_));
+    ASSERT_TRUE(fixture_.time.run(stalled.back()->read_next()));
+  }
+  EXPECT_TRUE(read_file(store, part_, "a") == content_);
+}
+
+TEST_F(ReadTest, RepeatsGetWhoseBodyWasDamagedInTransit) {
+  BlobStore& store = add_store();
+  ASSERT_TRUE(fixture_.time.run(store.load_manifest(part_.manifest_id)));
+  fixture_.bucket.add_fault({.kind = FaultKind::corrupt_body, .max_count = 2});
+  EXPECT_EQ(count_gets(store, {0, 1000}), 3);
+}
+
+TEST_F(ReadTest, ReportsDamagedBlobAsCorrupt) {
+  corrupt_first_blob();
+  EXPECT_TRUE(has_error(read_file(add_store(), part_, "a"), ErrorCode::corrupt));
+  const auto& chunks = part_.manifest->files[0].chunks;
+  const auto fetch = [&](const Chunk& chunk) {
+    return fixture_.time.run(fetch_chunk(fixture_.runtime, fixture_.store, chunk, {}));
+  };
+  EXPECT_TRUE(has_error(fetch(chunks[0]), ErrorCode::corrupt));
+  EXPECT_TRUE(fetch(chunks[1]).value().get_view() == content_.substr(kChunkSize, kChunkSize));
+}
+
+TEST_F(ReadTest, ReportsTruncatedBlobAsCorrupt) {
+  const std::string key = make_blob_key(part_.manifest->files[0].chunks[0].location.blob);
+  fixture_.bucket.put_body(key, Bytes(content_.substr(0, 1000)));
+  BlobStore& store = add_store();
+  EXPECT_TRUE(has_error(read_file(store, part_, "a", ByteRange{0, 10}), ErrorCode::corrupt));
+  EXPECT_TRUE(has_error(read_file(store, part_, "a", ByteRange{100'000, 10}), ErrorCode::corrupt));
+}
+
+TEST_F(ReadTest, DoesNotRememberTransientError) {
+  BlobStore& store = add_store();
+  fixture_.bucket.add_fault({.kind = FaultKind::throttle, .max_count = 1});
+  EXPECT_TRUE(read_file(store, part_, "a").error().is_transient());
+  EXPECT_TRUE(read_file(store, part_, "a") == content_);
+}
+
+class DiskCacheTest : public ReadTest {
+ protected:
+  ~DiskCacheTest() override { fs::remove_all(directory_); }
+
+  BlobStore& add_cached_store(std::uint64_t cache_size = kGiB) {
+    return add_store({.cache_directory = directory_, .cache_size = cache_size});
+  }
+
+  [[nodiscard]] std::vector<fs::path> list_cache_files() const {
+    std::vector<fs::path> paths;
+    for (const auto& entry : fs::recursive_directory_iterator(directory_)) {
+      if (entry.is_regular_file()) paths.push_back(entry.path());
+    }
+    return paths;
+  }
+
+  const fs::path directory_ =
+      fs::path(::testing::TempDir()) / fmt::format("cache-{:x}", SystemRandomGenerator()());
+};
+
+TEST_F(DiskCacheTest, ServesOnlyWrittenBlocksAfterRestart) {
+  ASSERT_EQ(count_gets(add_cached_store(), {70'000, 10}), 1);
+
+  BlobStore& restarted = add_cached_store();
+  EXPECT_EQ(count_gets(restarted, {70'000, 1000}), 0);
+  EXPECT_EQ(count_gets(restarted, {0, 10}), 1);
+}
+
+TEST_F(DiskCacheTest, ReplacesDamagedAndTruncatedFiles) {
+  count_gets(add_cached_store(), whole_file_);
+  const std::vector<fs::path> paths = list_cache_files();
+  std::fstream(paths[0], std::ios::in | std::ios::out | std::ios::binary) << "damage";
+  fs::resize_file(paths[1], 10);
+  fs::remove(paths[2]);
+
+  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 3);
+  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 0);
+}
+
+TEST_F(DiskCacheTest, StaysWithinCacheSizeAlsoWhenItShrinksAtRestart) {
+  count_gets(add_cached_store(kMiB), whole_file_);
+  EXPECT_GE(list_cache_files().size(), 3);
+  EXPECT_LE(list_cache_files().size(), 4);
+
+  add_cached_store(kMiB / 2);
+  fixture_.time.run_for(1s);
+  EXPECT_LE(list_cache_files().size(), 2);
+}
+
+TEST_F(DiskCacheTest, ReadsSucceedWhenDirectoryIsUnusable) {
+  std::ofstream(directory_) << "a file instead of a directory";
+  EXPECT_GT(count_gets(add_cached_store(), whole_file_), 0);
+}
+
+TEST_F(DiskCacheTest, ReadsSucceedAndFileIsRemovedWhenDiskIsFull) {
+  const std::string name = part_.manifest->files[0].chunks[0].hash.to_hex();
+  const fs::path path = directory_ / name.substr(0, 2) / name;
+  fs::create_directories(path.parent_path());
+  fs::create_symlink("/dev/full", path);
+
+  EXPECT_EQ(count_gets(add_cached_store(), {0, 10}), 1);
+  EXPECT_FALSE(fs::is_symlink(path));
+}
+
+}  // namespace
+}  // namespace blobpool::testing
