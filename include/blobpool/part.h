@@ -65,7 +65,8 @@ class StagedPart {
 };
 
 /// Streams the files of a new part to the pool. Usable from any executor, one call at a time.
-/// After an error, or to abandon the part, destroy it.
+/// Small writes are buffered, so an error can come from a later call. After an error, or to abandon
+/// the part, destroy the writer.
 class PartWriter {
  public:
   virtual ~PartWriter() = default;

@@ -115,4 +115,11 @@ class Backoff {
   Duration delay_ = initial_delay_;
 };
 
+/// The backoff of loops that must resume within a fraction of a second of the end of an outage.
+inline Backoff make_recovery_backoff(Runtime& runtime) { return {runtime, 50ms, 500ms}; }
+
+/// Calls `attempt` until it succeeds, and logs its errors as `event`.
+Task<> retry_forever(Runtime& runtime, std::string_view event,
+                     std::function<Task<Status>()> attempt);
+
 }  // namespace blobpool

@@ -90,6 +90,11 @@ struct Transaction {
   std::vector<TableVersion> skipped_versions;
 
   [[nodiscard]] std::size_t get_change_count() const { return drops.size() + puts.size(); }
+  /// False if it does no more than move a cursor.
+  [[nodiscard]] bool has_effect() const {
+    return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
+           idempotency.has_value();
+  }
   /// Calls `visit` with each dropped ref and each put ref.
   void visit_refs(const auto& visit) const {
     for (const NamedRef& ref : drops) visit(ref);

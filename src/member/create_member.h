@@ -5,6 +5,7 @@
 
 #include "base/runtime.h"
 #include "blobpool/member.h"
+#include "gc/tuning.h"
 #include "replication/peer_transport.h"
 #include "store/object_store.h"
 
@@ -17,6 +18,7 @@ struct MemberTuning {
   std::uint32_t pack_size = 0;
   /// Divides the size limits of heads, segments, checkpoint shards and the log kept for followers.
   std::uint32_t log_size_divisor = 1;
+  CollectorTuning collector;
 };
 
 /// Everything through which a member reaches the outside. It all must outlive the runtime's tasks.
@@ -34,7 +36,8 @@ struct MemberEnvironment {
 };
 
 /// Starts a member on the environment's runtime. Member::open() and the simulator both use this.
-/// Stop the runtime, and let its tasks end, before destroying the member.
+/// Before destroying the member, stop the runtime, release what the member has returned, and run
+/// the executor until it is idle.
 Result<std::unique_ptr<Member>> create_member(MemberEnvironment environment, MemberOptions options);
 
 }  // namespace blobpool

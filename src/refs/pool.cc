@@ -41,13 +41,11 @@ Result<PoolConfig> make_config(const PoolSettings& settings, RandomGenerator& ra
   return config;
 }
 
-Backoff make_conflict_backoff(Runtime& runtime) { return {runtime, 40ms, 500ms}; }
-
 }  // namespace
 
 Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key, Bytes content,
                            RequestOptions options) {
-  Backoff backoff = make_conflict_backoff(runtime);
+  Backoff backoff = make_recovery_backoff(runtime);
   while (true) {
     // The GET protects an existing object on a store that ignores the condition.
     const Result<GetReply> existing = co_await store.get_object({.key = key}, options);
@@ -125,7 +123,7 @@ Task<Result<PoolState>> Pool::read_state(RequestOptions options) {
 }
 
 Task<Result<PoolState>> Pool::update_state(StateMutation mutate, RequestOptions options) {
-  Backoff backoff = make_conflict_backoff(runtime_);
+  Backoff backoff = make_recovery_backoff(runtime_);
   while (true) {
     CO_ASSIGN_OR_RETURN(auto state_and_etag, co_await read_state_and_etag(options));
     auto& [state, etag] = state_and_etag;

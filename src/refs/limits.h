@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "blobpool/bytes.h"
+
+namespace blobpool {
+
+/// The sizes that shape a namespace's head, log and checkpoint.
+struct LogLimits {
+  /// Inline batches above this size move to a segment. A follower of the target load reaches it
+  /// every 6 s, so spills add a sixth to its PUTs.
+  std::uint64_t spill_size = 64 * kKiB;
+  /// A batch that would grow the inline log past this size is uploaded before the head write. A
+  /// head must still be writable within a lease when a storm leaves it 100 KB/s.
+  std::uint64_t max_inline_size = 192 * kKiB;
+  /// Bounds the blobs that a head carries, for the same reason.
+  std::uint64_t max_carried_size = 256 * kKiB;
+  /// A checkpoint object up to this size stays inside the head.
+  std::uint64_t max_inline_object_size = 4 * kKiB;
+  /// Above this count, the smallest `merge_width` adjacent segments are merged.
+  std::size_t max_segment_count = 48;
+  std::size_t merge_width = 16;
+  std::uint64_t max_merged_size = 16 * kMiB;
+  /// A log that is shorter than this loads in one round trip, so it needs no checkpoint.
+  std::uint64_t min_checkpoint_log_size = 4 * kMiB;
+  /// About 3 MB a shard.
+  std::size_t shard_ref_count = 32768;
+  /// The log kept in memory for followers: 10 s of a burst of 10,000 parts a second.
+  std::uint64_t recent_log_size = 16 * kMiB;
+
+  /// Smaller limits, with which short simulations reach every path.
+  [[nodiscard]] LogLimits divide_by(std::uint32_t divisor) const {
+    if (divisor <= 1) return *this;
+    return {.spill_size = spill_size / divisor,
+            .max_inline_size = max_inline_size / divisor,
+            .max_inline_object_size = max_inline_object_size / divisor,
+            .max_segment_count = 4,
+            .merge_width = 3,
+            .min_checkpoint_log_size = min_checkpoint_log_size / divisor / 4,
+            .shard_ref_count = 1 + (shard_ref_count / divisor / 16),
+            .recent_log_size = recent_log_size / divisor / 16};
+  }
+};
+
+}  // namespace blobpool

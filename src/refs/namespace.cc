@@ -1,0 +1,200 @@
+#include "refs/namespace.h"
+
+#include <algorithm>
+
+#include "base/concurrency.h"
+#include "base/errors.h"
+#include "base/log.h"
+
+namespace blobpool {
+namespace {
+
+// A standby then takes over a released lease in about half a second, for $4 a month.
+constexpr Duration kStandbyPollInterval = 250ms;
+
+}  // namespace
+
+Namespace::Namespace(Pool& pool, std::string name, Holder holder, const LogLimits& limits)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      name_(std::move(name)),
+      holder_(std::move(holder)),
+      limits_(limits),
+      memory_(pool, limits),
+      unregistered_id_(NamespaceId{runtime_.get_random().generate_bits()}) {
+  runtime_.spawn(run_mount_loop());
+  runtime_.spawn(poll_pool_state());
+}
+
+std::shared_ptr<RefLane> Namespace::get_lane() const {
+  return lane_ && lane_->get_lease().is_valid() ? lane_ : nullptr;
+}
+
+void Namespace::describe_status(MemberStatus& status) const {
+  const bool has_lapsed_just_now = lane_ && !get_lane() && !release_deadline_;
+  status.lease_lapse_count = lapse_count_ + (has_lapsed_just_now ? 1 : 0);
+  if (get_lane()) {
+    status.state = MemberState::live;
+  } else if (is_standby_) {
+    status.state = MemberState::standby;
+  } else {
+    const bool has_had_lease = status.lease_lapse_count > 0 || release_deadline_;
+    status.state = has_had_lease ? MemberState::lapsed : MemberState::mounting;
+  }
+  status.epoch = epoch_;
+  status.generation = lane_ ? lane_->get_lease().get_head().generation : generation_;
+  status.mount_error = mount_error_;
+  status.has_failed = has_failed_;
+  for (const auto& [name, table] : memory_.get_state().refs.get_tables()) {
+    if (is_hidden_table(name)) continue;
+    ++status.table_count;
+    status.part_count += table.parts.size();
+    status.byte_count += table.byte_count;
+  }
+  NamespaceStatistics& statistics = status.statistics.refs = statistics_;
+  if (lane_) {
+    statistics.lease_margin = lane_->get_lease().get_margin();
+    statistics.head_size = lane_->get_lease().get_head_size();
+    statistics.lane_depth = lane_->get_depth();
+  }
+}
+
+Task<Status> Namespace::release(TimePoint deadline) {
+  if (!release_deadline_) {
+    release_deadline_ = deadline;
+    // The other half of the time is for the write that releases the lease.
+    if (lane_) lane_->begin_drain(deadline - (deadline - runtime_.get_time()) / 2);
+  }
+  if (co_await memory_.get_changed().wait_until([&] { return release_status_.has_value(); },
+                                                deadline)) {
+    co_return release_status_.value();
+  }
+  co_return make_error(ErrorCode::storage_unavailable, "the release of member={} timed out", name_);
+}
+
+Task<> Namespace::run_mount_loop() {
+  Backoff backoff = make_recovery_backoff(runtime_);
+  while (!release_deadline_ && !has_failed_) {
+    const Result<std::shared_ptr<Lease>> lease = co_await try_mount();
+    mount_error_ = lease ? std::nullopt : std::optional(lease.error());
+    has_failed_ = has_failed_ || has_error(lease, ErrorCode::unsupported);
+    memory_.get_changed().notify_all();
+    if (!lease) {
+      log_event(lease.error().is_transient() ? LogLevel::warning : LogLevel::error, "mount_failed",
+                "member={}: {}", name_, lease.error());
+      co_await backoff.wait();
+    } else if (*lease) {
+      co_await hold_lease(*lease);
+      backoff.reset();
+    } else {
+      co_await runtime_.sleep_for(kStandbyPollInterval);
+    }
+  }
+  if (!release_status_) release_status_ = Status();
+  memory_.get_changed().notify_all();
+}
+
+Task<> Namespace::poll_pool_state() {
+  const PoolConfig& config = pool_.get_config();
+  const Duration interval = std::min(config.get_renewal_interval(), config.gc_grace / 2);
+  while (true) {
+    if (!co_await pool_.get_state_changed().wait(runtime_.get_time() + interval) && get_lane()) {
+      const RequestOptions options{.deadline = runtime_.get_time() + config.lease_ttl / 2};
+      if (const Result<PoolState> state = co_await pool_.read_state(options); !state) {
+        log_event(LogLevel::debug, "pool_state_poll_failed", "{}", state.error());
+      }
+    }
+    if (lane_) lane_->wake();
+    memory_.get_changed().notify_all();
+  }
+}
+
+Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
+  const RequestOptions options{.deadline = runtime_.get_time() + pool_.get_config().lease_ttl / 2};
+  CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_own_head(options));
+  const StoreClock clock(current.store_date, runtime_.get_time());
+  if (current.head.state == HeadState::retired) {
+    has_failed_ = true;
+    co_return make_error(ErrorCode::conflict, "member={} was dropped from the pool", name_);
+  }
+  is_standby_ = !can_take_over(current);
+  epoch_ = current.head.epoch;
+  // The cached state is no older than the registration.
+  generation_ = std::max(current.head.generation, pool_.get_cached_state()->generation);
+  CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(current.head, generation_));
+  if (is_standby_ || release_deadline_) co_return nullptr;
+  co_return co_await Lease::acquire(pool_, std::move(current), clock, holder_, generation_);
+}
+
+Task<Result<EffectiveHead>> Namespace::read_own_head(RequestOptions options) {
+  if (!id_) {
+    CO_ASSIGN_OR_RETURN(id_, co_await register_namespace(options));
+  }
+  co_return co_await read_head(pool_, id_.value(), options);
+}
+
+Task<Result<NamespaceId>> Namespace::register_namespace(RequestOptions options) {
+  std::optional<NamespaceId> retired_id;
+  const std::shared_ptr<const PoolState> cached_state = pool_.get_cached_state();
+  if (const Registration* existing = cached_state->find_registration(name_)) {
+    CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                        co_await read_head(pool_, existing->namespace_id, options));
+    if (current.head.state != HeadState::retired) co_return existing->namespace_id;
+    retired_id = existing->namespace_id;
+  }
+
+  const Head empty_head{.write_id = runtime_.get_random().generate_bits(),
+                        .namespace_id = unregistered_id_,
+                        .location = pool_.get_location(),
+                        .generation = cached_state->generation};
+  CO_RETURN_IF_ERROR(co_await create_object(runtime_, pool_.get_store(),
+                                            make_head_key(unregistered_id_),
+                                            encode_head(empty_head), options));
+  const auto add_registration = [&](PoolState& state) -> Result<bool> {
+    const Registration* existing = state.find_registration(name_);
+    if (existing != nullptr && existing->namespace_id != retired_id) return false;
+    state.registrations.push_back({name_, unregistered_id_, state.generation});
+    return true;
+  };
+  CO_ASSIGN_OR_RETURN(const PoolState state,
+                      co_await pool_.update_state(add_registration, options));
+  co_return state.find_registration(name_)->namespace_id;
+}
+
+bool Namespace::can_take_over(const EffectiveHead& current) {
+  if (current.etag != observed_version_.etag) {
+    observed_version_ = {current.etag, runtime_.get_time()};
+  }
+  const Holder& holder = current.head.holder;
+  const bool is_holder_gone =
+      holder.instance_id == holder_.instance_id ||
+      (!holder.lock_identity.empty() && holder.lock_identity == holder_.lock_identity);
+  const bool is_unchanged_for_ttl =
+      current.store_date.sent_at - observed_version_.first_seen_at >= pool_.get_config().lease_ttl;
+  return !current.has_live_lease() || is_holder_gone || is_unchanged_for_ttl ||
+         !runtime_.is_enforced(SafetyRule::takeover_needs_expiry);
+}
+
+Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
+  epoch_ = lease->get_head().epoch;
+  log_event(LogLevel::info, "mounted", "member={} epoch={} sequence={}", name_, epoch_,
+            lease->get_head().get_sequence());
+  memory_.get_deferred_uploads().adopt_head(lease->get_head());
+  lane_ = std::make_shared<RefLane>(pool_, memory_, lease, limits_, statistics_);
+  if (release_deadline_) lane_->begin_drain(runtime_.get_time());
+  memory_.get_changed().notify_all();
+  const Status status = co_await lane_->run();
+  lane_.reset();
+  generation_ = lease->get_head().generation;
+  memory_.get_changed().notify_all();
+  if (status) {
+    release_status_ = co_await lease->release(release_deadline_.value());
+    co_return;
+  }
+  ++lapse_count_;
+  mount_error_ = status.error();
+  log_event(LogLevel::warning, "lease_lapsed", "member={} epoch={}: {}", name_, epoch_,
+            status.error().message);
+}
+
+}  // namespace blobpool

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "blobpool/member.h"
+#include "refs/namespace_memory.h"
+#include "refs/ref_lane.h"
+
+namespace blobpool {
+
+/// A member's namespace: registers it, loads it, mounts it, and remounts it after every lapse.
+///
+/// Mounting is a reconciliation loop. No transient error is remembered, and a process that cannot
+/// have the lease keeps its memory current as a standby.
+class Namespace {
+ public:
+  /// Starts the loop on the pool's runtime.
+  Namespace(Pool& pool, std::string name, Holder holder, const LogLimits& limits);
+
+  /// Absent until the member is registered.
+  [[nodiscard]] std::optional<NamespaceId> get_id() const { return id_; }
+  /// Its Condition is also notified when a lease begins or ends, after a mount error, and when the
+  /// pool's cached state changes.
+  NamespaceMemory& get_memory() { return memory_; }
+
+  /// Returns the lane of the current epoch, or nullptr if there is no valid lease. The memory may
+  /// be read only while there is one.
+  [[nodiscard]] std::shared_ptr<RefLane> get_lane() const;
+
+  /// Fills in the fields about the lease and the refs. `live` here means only a valid lease.
+  void describe_status(MemberStatus& status) const;
+
+  /// Commits what is queued, releases the lease if there is one, and ends the loop.
+  Task<Status> release(TimePoint deadline);
+
+ private:
+  /// A version of the head, and since when this process has seen no other.
+  struct ObservedVersion {
+    std::string etag;
+    TimePoint first_seen_at;
+  };
+
+  Task<> run_mount_loop();
+  Task<> poll_pool_state();
+  /// Returns nullptr if another process holds the lease.
+  Task<Result<std::shared_ptr<Lease>>> try_mount();
+  Task<Result<EffectiveHead>> read_own_head(RequestOptions options);
+  Task<Result<NamespaceId>> register_namespace(RequestOptions options);
+  [[nodiscard]] bool can_take_over(const EffectiveHead& current);
+  Task<> hold_lease(std::shared_ptr<Lease> lease);
+
+  Pool& pool_;
+  Runtime& runtime_;
+  std::string name_;
+  Holder holder_;
+  LogLimits limits_;
+  NamespaceMemory memory_;
+  NamespaceStatistics statistics_;
+  std::optional<NamespaceId> id_;
+  /// The id under which this process would register, kept so that retries create one head.
+  NamespaceId unregistered_id_;
+  ObservedVersion observed_version_;
+  std::shared_ptr<RefLane> lane_;
+  std::uint64_t epoch_ = 0;
+  Generation generation_ = 0;
+  std::uint64_t lapse_count_ = 0;
+  bool is_standby_ = false;
+  bool has_failed_ = false;
+  std::optional<Error> mount_error_;
+  std::optional<TimePoint> release_deadline_;
+  /// Set when the loop has ended.
+  std::optional<Status> release_status_;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+
+#include "blobs/write_pin.h"
+#include "refs/deferred_uploads.h"
+#include "refs/lease.h"
+#include "refs/limits.h"
+
+namespace blobpool {
+
+class PinSet;
+
+/// The blobs of one write in progress, each with its newest evidence.
+class Pin final : public WritePin,
+                  public boost::intrusive::list_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  explicit Pin(std::shared_ptr<PinSet> pin_set) : pin_set_(std::move(pin_set)) {}
+
+  [[nodiscard]] Status check_lease() const override;
+  [[nodiscard]] Generation get_generation() const override;
+  [[nodiscard]] bool add_blob(const BlobKey& key, Generation evidence) override;
+  [[nodiscard]] bool defer_upload(const BlobKey& key, const ByteChain& content) override;
+
+  [[nodiscard]] bool contains_blob(const BlobKey& key) const { return evidence_.contains(key); }
+
+ private:
+  friend class PinSet;
+
+  std::shared_ptr<PinSet> pin_set_;
+  absl::btree_map<BlobKey, Generation> evidence_;
+};
+
+/// The pins of one epoch.
+///
+/// Invariant: the evidence of every pinned blob is in the window of get_generation(). The head
+/// advances by one generation at a time, and the same write touches the blobs that would leave the
+/// window, so no write fails because it took too long.
+class PinSet : public std::enable_shared_from_this<PinSet> {
+ public:
+  PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease, DeferredUploads& deferred_uploads,
+         const LogLimits& limits);
+
+  std::shared_ptr<Pin> create_pin();
+
+  /// The generation of the newest head write, confirmed or not.
+  [[nodiscard]] Generation get_generation() const { return generation_; }
+  /// True if a ref with this evidence may be part of the next batch.
+  [[nodiscard]] bool accepts_evidence(Generation evidence) const;
+
+  /// Returns the blobs that a batch of the current generation must touch, in the write that moves
+  /// the head to the next one.
+  std::vector<BlobKey> advance_generation();
+
+ private:
+  friend class Pin;
+
+  Runtime& runtime_;
+  std::shared_ptr<const Lease> lease_;
+  DeferredUploads& deferred_uploads_;
+  std::uint64_t max_carried_size_;
+  Generation generation_;
+  boost::intrusive::list<Pin, boost::intrusive::constant_time_size<false>> pins_;
+};
+
+}  // namespace blobpool

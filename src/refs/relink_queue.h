@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <functional>
+
+#include "blobpool/time.h"
+#include "format/log.h"
+
+namespace blobpool {
+
+/// A transaction of a follower that readers already see, but that is not durable yet. The source's
+/// log makes it recoverable, so many of them can share one head write.
+struct PendingRelink {
+  Transaction transaction;
+  /// A generation in which the source had every ref that the transaction puts.
+  Generation evidence = 0;
+  /// True once every blob that it names is in the bucket. It may not be committed earlier.
+  std::function<bool()> is_uploaded;
+  TimePoint applied_at;
+};
+
+/// Pending relinks, in the order in which they were applied and must be committed.
+class RelinkQueue {
+ public:
+  void push_relink(PendingRelink relink);
+  /// Removes the oldest `count`.
+  void pop_relinks(std::size_t count);
+
+  [[nodiscard]] const std::deque<PendingRelink>& get_relinks() const { return relinks_; }
+  [[nodiscard]] bool is_empty() const { return relinks_.empty(); }
+  [[nodiscard]] std::size_t get_change_count() const { return change_count_; }
+
+  /// True if a relink at `first_index` or later changes the name.
+  [[nodiscard]] bool changes_name(const RefName& name, std::size_t first_index = 0) const;
+  /// True if a head at `generation` can commit the relinks from `first_index` on.
+  [[nodiscard]] bool has_evidence_for(Generation generation, std::size_t first_index = 0) const;
+
+ private:
+  std::deque<PendingRelink> relinks_;
+  std::uint64_t popped_count_ = 0;
+  std::size_t change_count_ = 0;
+  /// Maps a name to the index of the newest relink that changes it, plus `popped_count_`.
+  absl::flat_hash_map<RefName, std::uint64_t> newest_indexes_;
+};
+
+}  // namespace blobpool

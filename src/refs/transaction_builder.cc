@@ -1,0 +1,91 @@
+#include "refs/transaction_builder.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/errors.h"
+
+namespace blobpool {
+
+const Ref* TransactionBuilder::find_ref(const RefName& name) {
+  const RefList& refs = access_refs(name);
+  return refs.empty() ? nullptr : &refs.front();
+}
+
+std::vector<RefName> TransactionBuilder::list_names(std::string_view table_prefix) {
+  const RefTable::Tables& tables = refs_.get_tables();
+  for (auto table = tables.lower_bound(table_prefix);
+       table != tables.end() && table->first.starts_with(table_prefix); ++table) {
+    for (const std::string& part : table->second.parts | std::views::keys) {
+      access_refs({table->first, part});
+    }
+  }
+  for (const RefName& name : batch_overlay_ | std::views::keys) {
+    if (name.first.starts_with(table_prefix)) access_refs(name);
+  }
+  std::vector<RefName> names;
+  for (const auto& [name, refs] : overlay_) {
+    if (name.first.starts_with(table_prefix) && !refs.empty()) names.push_back(name);
+  }
+  return names;
+}
+
+Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {
+  RefList& refs = access_refs(name);
+  const bool is_absent = refs.empty();
+  if (!is_absent && refs.front().content_hash != ref.content_hash) {
+    return make_error(ErrorCode::conflict, "table={} already has part={} with content_hash={}",
+                      name.first, name.second, refs.front().content_hash.to_hex());
+  }
+  const bool is_owned = std::ranges::any_of(refs, [&](const Ref& existing) {
+    return existing.version.origin == version_.origin && existing.content_hash == ref.content_hash;
+  });
+  ref.version = version_;
+  if (!is_owned) refs.push_back(std::move(ref));
+  return is_absent;
+}
+
+bool TransactionBuilder::has_put(const RefName& name, const ManifestId& manifest) {
+  const RefList& refs = access_refs(name);
+  return !refs.empty() && refs.back().version == version_ && refs.back().manifest == manifest;
+}
+
+void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref) {
+  ref.version = version_;
+  access_refs(name) = {std::move(ref)};
+}
+
+void TransactionBuilder::drop_part(const RefName& name) {
+  RefList& refs = access_refs(name);
+  if (refs.empty()) return;
+  const auto removed =
+      std::ranges::remove(refs, Hash(refs.front().content_hash), &Ref::content_hash);
+  refs.erase(removed.begin(), removed.end());
+}
+
+Transaction TransactionBuilder::make_transaction() const {
+  Transaction transaction{.sequence = version_.sequence};
+  for (const auto& [name, refs] : overlay_) {
+    for (const Ref& previous : get_previous_refs(name)) {
+      if (std::ranges::contains(refs, previous.version, &Ref::version)) continue;
+      transaction.drops.push_back({name.first, name.second, previous});
+    }
+    if (!refs.empty() && refs.back().version == version_) {
+      transaction.puts.push_back({name.first, name.second, refs.back()});
+    }
+  }
+  return transaction;
+}
+
+const RefList& TransactionBuilder::get_previous_refs(const RefName& name) const {
+  const auto entry = batch_overlay_.find(name);
+  return entry == batch_overlay_.end() ? refs_.get_refs(name.first, name.second) : entry->second;
+}
+
+RefList& TransactionBuilder::access_refs(const RefName& name) {
+  const auto [entry, is_new] = overlay_.try_emplace(name);
+  if (is_new) entry->second = get_previous_refs(name);
+  return entry->second;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,2 @@
+blobpool_add_module(replication blobpool_refs)
+blobpool_add_protos(blobpool_replication)

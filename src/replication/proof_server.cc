@@ -1,0 +1,81 @@
+#include "replication/proof_server.h"
+
+#include "format/proto_conversion.h"
+#include "replication/peer_messages.h"
+#include "replication/proofs.pb.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kMaxWait = 5s;
+
+Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_id) {
+  if (own_namespace.get_lane() && own_namespace.get_id() == NamespaceId{requested_id}) return {};
+  return make_error(ErrorCode::not_mounted, "namespace_id={} is not mounted here",
+                    NamespaceId{requested_id});
+}
+
+Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_namespace,
+                                           proto::ReadLogRequest request) {
+  NamespaceMemory& memory = own_namespace.get_memory();
+  const auto has_news = [&] {
+    return !own_namespace.get_lane() || memory.get_state().sequence > request.after_sequence() ||
+           memory.get_uploaded_sequence() > request.uploaded_sequence();
+  };
+  const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
+  CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+  co_await memory.get_changed().wait_until(has_news, runtime.get_time() + wait);
+  CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+
+  const auto batches = memory.get_recent_log().read_batches(request.after_sequence());
+  if (!batches) {
+    co_return make_error(ErrorCode::not_found, "sequence={} is no longer in memory",
+                         request.after_sequence() + 1);
+  }
+  proto::ReadLogReply reply;
+  for (const Bytes& batch : *batches) reply.add_batches(batch.get_view());
+  for (const CarriedBlob& blob :
+       memory.get_deferred_uploads().get_carried_blobs(memory.get_state().sequence)) {
+    if (blob.sequence > request.after_sequence()) write_message(blob, *reply.add_carried_blobs());
+  }
+  reply.set_uploaded_sequence(memory.get_uploaded_sequence());
+  co_return reply;
+}
+
+Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_namespace,
+                                               const Follower& follower,
+                                               proto::ProveRefsRequest request) {
+  CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, follower.get_live_lane());
+  proto::ProveRefsReply reply;
+  reply.set_evidence(lane->get_lease().get_head().generation);
+  std::vector<NamedRef> refs;
+  for (const auto& name : request.names()) {
+    CO_ASSIGN_OR_RETURN(CommittedRef found,
+                        co_await lane->find_committed_ref({name.table(), name.part()}));
+    if (found.ref) refs.push_back({name.table(), name.part(), *std::move(found.ref)});
+  }
+  write_refs(refs, *reply.mutable_refs());
+
+  NamespaceMemory& memory = own_namespace.get_memory();
+  const Sequence sequence = memory.get_state().sequence;
+  const bool is_uploaded = co_await memory.get_changed().wait_until(
+      [&] { return memory.get_uploaded_sequence() >= sequence; }, runtime.get_time() + kMaxWait);
+  CO_RETURN_IF_ERROR(lane->get_lease().check());
+  if (!is_uploaded) co_return make_error(ErrorCode::unproven, "uploads are still in progress");
+  co_return reply;
+}
+
+}  // namespace
+
+void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
+                  const Follower& follower) {
+  set_peer_method<proto::ReadLogRequest>(channel, PeerMethod::read_log, [&](auto request) {
+    return read_log(runtime, own_namespace, std::move(request));
+  });
+  set_peer_method<proto::ProveRefsRequest>(channel, PeerMethod::prove_refs, [&](auto request) {
+    return prove_refs(runtime, own_namespace, follower, std::move(request));
+  });
+}
+
+}  // namespace blobpool

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "refs/namespace_state.h"
+#include "replication/table_filter.h"
+
+// A followed table is an observed-remove set. A ref is put at most once, because the table's
+// version vector remembers it; a drop removes only the version that it names. Every log is in
+// causal order, so chains, diamonds and mutual follows neither echo nor resurrect a part.
+
+namespace blobpool {
+
+/// Returns the part of a source's transaction that changes `own`.
+Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
+                                const NamespaceState& own, const Runtime& runtime);
+
+/// Returns the transaction that has the effect of the source's whole log.
+Transaction resolve_resynchronization(const NamespaceState& source, const TableFilter& filter,
+                                      const NamespaceState& own);
+
+/// Counts the puts of `transaction` that other content under the same name will hide.
+std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs);
+
+}  // namespace blobpool
