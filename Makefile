@@ -115,5 +115,4 @@ lint-cpp: configure test-tools
 	@sed -E 's/ -Xclang -include-pch -Xclang [^ ]+//' $(BUILD_DIRECTORY)/compile_commands.json \
 	  > $(BUILD_DIRECTORY)/lint/compile_commands.json
 	@printf '%s\n' $(CXX_SOURCES) | xargs -r -n 1 -P $(JOBS) $(TEST_TOOLS)/bin/clang-tidy --quiet \
-	  -p $(BUILD_DIRECTORY)/lint --extra-arg=-resource-dir=$$(clang -print-resource-dir) \
-	  --extra-arg=-fno-caret-diagnostics
+	  -p $(BUILD_DIRECTORY)/lint --extra-arg=-fno-caret-diagnostics
