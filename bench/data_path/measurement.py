@@ -1,0 +1,111 @@
+"""What the data path benchmarks share: clusters, load generation, counters and reports."""
+
+import argparse
+import json
+import random
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from harness import BLOB_PREFIX, Cluster, Member
+
+Report = dict[str, float]
+Scenario = Callable[[Cluster], Report]
+
+
+@dataclass
+class Usage:
+    """The resources that a block of code used. The request counts cover only blobs."""
+
+    seconds: float = 0
+    cpu_seconds: float = 0
+    put_count: int = 0
+    get_count: int = 0
+    uploaded_bytes: int = 0
+
+
+def _read_usage(cluster: Cluster, member: Member) -> Usage:
+    cpu_times = psutil.Process(member.pid).cpu_times()
+    statistics = cluster.emulator.get_statistics(BLOB_PREFIX)
+    return Usage(
+        time.monotonic(),
+        cpu_times.user + cpu_times.system,
+        statistics["requests"]["PUT"],
+        statistics["requests"]["GET"],
+        statistics["bytes_received"],
+    )
+
+
+@contextmanager
+def measure_usage(cluster: Cluster, member: Member) -> Iterator[Usage]:
+    """The yielded object has its values after the block."""
+    usage = _read_usage(cluster, member)
+    yield usage
+    for name, value in vars(_read_usage(cluster, member)).items():
+        setattr(usage, name, value - getattr(usage, name))
+
+
+def get_peak_memory_mib(member: Member) -> float:
+    lines = Path(f"/proc/{member.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) / 1024 for line in lines if line.startswith("VmHWM"))
+
+
+def restrict_to_one_core(member: Member) -> None:
+    process = psutil.Process(member.pid)
+    core = process.cpu_affinity()[-1]
+    for thread in process.threads():
+        psutil.Process(thread.id).cpu_affinity([core])
+
+
+def run_closed_loop(function: Callable[[int], None], count: int, concurrency: int) -> list[float]:
+    """Calls `function` with each index below `count`, and returns the latencies in seconds."""
+
+    def time_call(index: int) -> float:
+        start = time.monotonic()
+        function(index)
+        return time.monotonic() - start
+
+    with ThreadPoolExecutor(concurrency) as executor:
+        return list(executor.map(time_call, range(count)))
+
+
+def run_open_loop(function: Callable[[int], None], count: int, rate: float) -> list[float]:
+    """As run_closed_loop(), with Poisson arrivals. A latency counts from the scheduled start."""
+
+    def time_call(index: int, scheduled_at: float) -> float:
+        function(index)
+        return time.monotonic() - scheduled_at
+
+    generator = random.Random(1)
+    calls = []
+    scheduled_at = time.monotonic()
+    with ThreadPoolExecutor(1024) as executor:
+        for index in range(count):
+            scheduled_at += generator.expovariate(rate)
+            time.sleep(max(0, scheduled_at - time.monotonic()))
+            calls.append(executor.submit(time_call, index, scheduled_at))
+        return [call.result() for call in calls]
+
+
+def summarize_latencies(latencies: list[float], prefix: str = "") -> Report:
+    ordered = sorted(latencies)
+    return {f"{prefix}p{rank}_ms": 1e3 * ordered[len(ordered) * rank // 100] for rank in (50, 99)}
+
+
+def run_scenarios(description: str | None, scenarios: Mapping[str, Scenario]) -> None:
+    """Runs the scenarios that the command line names, each on a new pool, and prints JSON lines."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("scenario", nargs="*", choices=list(scenarios), help="default: all")
+    for name in parser.parse_args().scenario or scenarios:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            Cluster(Path(directory), latency="s3", gc_grace="2s") as cluster,
+        ):
+            report = {key: round(value, 3) for key, value in scenarios[name](cluster).items()}
+            print(json.dumps({"scenario": name, **report}), flush=True)

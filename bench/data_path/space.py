@@ -1,0 +1,169 @@
+"""Measures deduplication, the cost of a mutation, and the dead space that collection leaves."""
+
+import random
+from collections.abc import Iterable
+
+from measurement import Report, measure_usage, run_closed_loop, run_scenarios
+from synthetic import (
+    Part,
+    StreamingClient,
+    SyntheticFile,
+    get_part_size,
+    make_heavy_tailed_parts,
+    make_part,
+)
+
+from harness import BLOB_PREFIX, Cluster
+
+_MIN_DEDUPLICATED_FILE_SIZE = 64 * 1024
+_MEAN_PART_SIZE = 30_000_000
+_PART_COUNT = 80
+# A dropped blob is deleted within 4 generations. A repacked one needs two such periods.
+_ROUND_COUNT = 10
+
+
+def insert_parts(client: StreamingClient, parts: dict[str, Part], concurrency: int = 8) -> None:
+    names = list(parts)
+    run_closed_loop(
+        lambda index: client.insert_part(names[index], parts[names[index]]), len(names), concurrency
+    )
+
+
+def make_named_parts(seed: int) -> dict[str, Part]:
+    parts = make_heavy_tailed_parts(seed, _PART_COUNT, _MEAN_PART_SIZE)
+    return {f"{seed}_{index}": part for index, part in enumerate(parts)}
+
+
+def get_unique_bytes(parts: Iterable[Part]) -> int:
+    return sum(file.size for file in {file for part in parts for file in part.values()})
+
+
+def share_half_of_the_files(parts: dict[str, Part]) -> dict[str, Part]:
+    """Returns parts in which each file is, at random, that of `parts` or a new one."""
+    generator = random.Random(1)
+    return {
+        name: {
+            path: generator.choice((file, SyntheticFile(f"other/{file.seed}", file.size)))
+            for path, file in part.items()
+        }
+        for name, part in parts.items()
+    }
+
+
+def measure_stored_ratio(cluster: Cluster, live_parts: dict[str, Part]) -> Report:
+    """Collects garbage, and verifies `live_parts` on the last member, with empty caches."""
+    member = cluster.members[-1]
+    with measure_usage(cluster, member) as usage:
+        for _ in range(_ROUND_COUNT):
+            member.client.collect_garbage()
+    live_bytes = get_unique_bytes(live_parts.values())
+    stored_bytes = sum(cluster.store.list_objects(BLOB_PREFIX).values())
+    member.terminate()
+    member.restart(empty_disk=True)
+    client = StreamingClient(member.url)
+    entries = list(live_parts.items())
+    run_closed_loop(lambda index: client.verify_part(*entries[index]), len(entries), 64)
+    return {
+        "stored_to_live": stored_bytes / live_bytes,
+        "repacked_to_live": usage.uploaded_bytes / live_bytes,
+    }
+
+
+def measure_shared_files(cluster: Cluster) -> Report:
+    """A second writer, which follows nobody, repeats half of the files. The first drops all."""
+    (first, second), _ = cluster.start_fleet(2, 0, arguments=["--cache-size", "0"])
+    originals = make_named_parts(1)
+    copies = share_half_of_the_files(originals)
+    insert_parts(StreamingClient(first.url), originals)
+    with measure_usage(cluster, second) as usage:
+        insert_parts(StreamingClient(second.url), copies)
+    duplicate_bytes = sum(
+        file.size
+        for name, part in copies.items()
+        for path, file in part.items()
+        if file == originals[name][path] and file.size >= _MIN_DEDUPLICATED_FILE_SIZE
+    )
+    found_bytes = sum(map(get_part_size, copies.values())) - usage.uploaded_bytes
+    run_closed_loop(lambda index: first.client.drop_part("bench", f"1_{index}"), _PART_COUNT, 32)
+    return {"found_fraction": found_bytes / duplicate_bytes} | measure_stored_ratio(cluster, copies)
+
+
+def measure_simultaneous_parts(cluster: Cluster) -> Report:
+    """Two writers insert each part at the same moment."""
+    writers, _ = cluster.start_fleet(2, 0, arguments=["--no-gc"])
+    clients = [StreamingClient(writer.url) for writer in writers]
+    entries = list(make_named_parts(1).items())
+    run_closed_loop(
+        lambda index: clients[index % 2].insert_part(*entries[index // 2]), 2 * len(entries), 8
+    )
+    stored_bytes = sum(cluster.store.list_objects(BLOB_PREFIX).values())
+    return {"found_fraction": 2 - stored_bytes / get_unique_bytes(part for _, part in entries)}
+
+
+def measure_merges(cluster: Cluster) -> Report:
+    """Each new part replaces a random earlier one."""
+    client = StreamingClient(cluster.start_member("writer", arguments=["--cache-size", "0"]).url)
+    parts = make_named_parts(1)
+    insert_parts(client, parts)
+    replaced_names = random.Random(1).sample(list(parts), _PART_COUNT // 2)
+    for replaced_name, (name, part) in zip(
+        replaced_names, make_named_parts(2).items(), strict=False
+    ):
+        client.insert_part(name, part, f"replace={replaced_name}")
+        parts[name] = part
+        del parts[replaced_name]
+    return measure_stored_ratio(cluster, parts)
+
+
+def measure_mutations(cluster: Cluster) -> Report:
+    """Rewrites the first column of every part."""
+    client = StreamingClient(cluster.start_member("writer", arguments=["--cache-size", "0"]).url)
+    parts = make_named_parts(1)
+    insert_parts(client, parts)
+    for name in [name for name, part in parts.items() if "c0.bin" in part]:
+        changes = {"c0.bin": SyntheticFile(f"mutated/{name}", parts[name]["c0.bin"].size)}
+        client.insert_part(f"{name}_1", changes, f"base={name}&replace={name}")
+        parts[f"{name}_1"] = {**parts.pop(name), **changes}
+    return measure_stored_ratio(cluster, parts)
+
+
+def measure_small_part_drops(cluster: Cluster) -> Report:
+    """Drops half of a burst of small parts, which share packs."""
+    client = StreamingClient(cluster.start_member("writer", arguments=["--cache-size", "0"]).url)
+    parts: dict[str, Part] = {str(index): make_part(str(index), 44_000) for index in range(4000)}
+    insert_parts(client, parts, concurrency=128)
+    dropped_names = random.Random(1).sample(list(parts), len(parts) // 2)
+    run_closed_loop(lambda index: client.drop_part(dropped_names[index]), len(dropped_names), 128)
+    for name in dropped_names:
+        del parts[name]
+    return measure_stored_ratio(cluster, parts)
+
+
+def measure_mutation_overhead(cluster: Cluster) -> Report:
+    """Reports the bytes that a mutation uploads beyond the changed column, by part size."""
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    client = StreamingClient(writer.url)
+    report = {}
+    for size_mb, column_count in ((37, 10), (326, 130), (2000, 10), (8000, 10)):
+        client.insert_part(str(size_mb), make_part(str(size_mb), size_mb * 10**6, column_count))
+        changes = {"c3.bin": SyntheticFile(f"mutated/{size_mb}", 700_000)}
+        with measure_usage(cluster, writer) as usage:
+            client.insert_part(f"{size_mb}_1", changes, f"base={size_mb}")
+        report[f"overhead_kib_at_{size_mb}_mb"] = (
+            usage.uploaded_bytes - get_part_size(changes)
+        ) / 1024
+    return report
+
+
+if __name__ == "__main__":
+    run_scenarios(
+        __doc__,
+        {
+            "shared-files": measure_shared_files,
+            "simultaneous-parts": measure_simultaneous_parts,
+            "merges": measure_merges,
+            "mutations": measure_mutations,
+            "small-part-drops": measure_small_part_drops,
+            "mutation-overhead": measure_mutation_overhead,
+        },
+    )
