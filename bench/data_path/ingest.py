@@ -1,16 +1,16 @@
 """Measures one writer through the HTTP API: throughput, latency, PUTs and memory."""
 
-from measurement import (
+from data_path.measurement import (
     Report,
+    Scenario,
     get_peak_memory_mib,
     measure_usage,
     restrict_to_one_core,
     run_closed_loop,
     run_open_loop,
-    run_scenarios,
     summarize_latencies,
 )
-from synthetic import (
+from data_path.synthetic import (
     Part,
     StreamingClient,
     SyntheticFile,
@@ -18,7 +18,6 @@ from synthetic import (
     make_heavy_tailed_parts,
     make_part,
 )
-
 from harness import Cluster, Member
 
 # The target load is 2 GB/s in 33 parts/s, on 4 writers.
@@ -104,17 +103,13 @@ def measure_many_files(cluster: Cluster) -> Report:
     return insert_parts(cluster, start_writer(cluster), [part])
 
 
-if __name__ == "__main__":
-    run_scenarios(
-        __doc__,
-        {
-            "one-core": measure_one_core,
-            "ceiling": measure_ceiling,
-            "large-part-latency": measure_large_part_latency,
-            "request-cost": measure_request_cost,
-            "small-parts": lambda cluster: measure_small_parts(cluster, _WRITER_PART_RATE * 2),
-            "small-part-burst": lambda cluster: measure_small_parts(cluster, 750),
-            "huge-part": measure_huge_part,
-            "many-files": measure_many_files,
-        },
-    )
+SCENARIOS: dict[str, Scenario] = {
+    "one-core": measure_one_core,
+    "ceiling": measure_ceiling,
+    "large-part-latency": measure_large_part_latency,
+    "request-cost": measure_request_cost,
+    "small-parts": lambda cluster: measure_small_parts(cluster, _WRITER_PART_RATE * 2),
+    "small-part-burst": lambda cluster: measure_small_parts(cluster, 750),
+    "huge-part": measure_huge_part,
+    "many-files": measure_many_files,
+}

@@ -1,11 +1,8 @@
 """What the data path benchmarks share: clusters, load generation, counters and reports."""
 
-import argparse
-import json
 import random
-import tempfile
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -63,7 +60,7 @@ def restrict_to_one_core(member: Member) -> None:
         psutil.Process(thread.id).cpu_affinity([core])
 
 
-def run_closed_loop(function: Callable[[int], None], count: int, concurrency: int) -> list[float]:
+def run_closed_loop(function: Callable[[int], object], count: int, concurrency: int) -> list[float]:
     """Calls `function` with each index below `count`, and returns the latencies in seconds."""
 
     def time_call(index: int) -> float:
@@ -75,7 +72,7 @@ def run_closed_loop(function: Callable[[int], None], count: int, concurrency: in
         return list(executor.map(time_call, range(count)))
 
 
-def run_open_loop(function: Callable[[int], None], count: int, rate: float) -> list[float]:
+def run_open_loop(function: Callable[[int], object], count: int, rate: float) -> list[float]:
     """As run_closed_loop(), with Poisson arrivals. A latency counts from the scheduled start."""
 
     def time_call(index: int, scheduled_at: float) -> float:
@@ -96,16 +93,3 @@ def run_open_loop(function: Callable[[int], None], count: int, rate: float) -> l
 def summarize_latencies(latencies: list[float], prefix: str = "") -> Report:
     ordered = sorted(latencies)
     return {f"{prefix}p{rank}_ms": 1e3 * ordered[len(ordered) * rank // 100] for rank in (50, 99)}
-
-
-def run_scenarios(description: str | None, scenarios: Mapping[str, Scenario]) -> None:
-    """Runs the scenarios that the command line names, each on a new pool, and prints JSON lines."""
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("scenario", nargs="*", choices=list(scenarios), help="default: all")
-    for name in parser.parse_args().scenario or scenarios:
-        with (
-            tempfile.TemporaryDirectory() as directory,
-            Cluster(Path(directory), latency="s3", gc_grace="2s") as cluster,
-        ):
-            report = {key: round(value, 3) for key, value in scenarios[name](cluster).items()}
-            print(json.dumps({"scenario": name, **report}), flush=True)

@@ -3,17 +3,16 @@
 import random
 import time
 
-from measurement import (
+from data_path.measurement import (
     Report,
+    Scenario,
     get_peak_memory_mib,
     measure_usage,
     restrict_to_one_core,
     run_closed_loop,
-    run_scenarios,
     summarize_latencies,
 )
-from synthetic import MIB, StreamingClient, SyntheticFile
-
+from data_path.synthetic import MIB, StreamingClient, SyntheticFile
 from harness import Cluster, Member
 
 _FILE = SyntheticFile("column", 2048 * MIB)
@@ -91,12 +90,8 @@ def measure_cached_reads(cluster: Cluster) -> Report:
     }
 
 
-if __name__ == "__main__":
-    run_scenarios(
-        __doc__,
-        {
-            "cold-range": measure_cold_ranges,
-            "cold-scan": measure_cold_scan,
-            "cached": measure_cached_reads,
-        },
-    )
+SCENARIOS: dict[str, Scenario] = {
+    "cold-range": measure_cold_ranges,
+    "cold-scan": measure_cold_scan,
+    "cached": measure_cached_reads,
+}

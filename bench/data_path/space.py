@@ -3,8 +3,8 @@
 import random
 from collections.abc import Iterable
 
-from measurement import Report, measure_usage, run_closed_loop, run_scenarios
-from synthetic import (
+from data_path.measurement import Report, Scenario, measure_usage, run_closed_loop
+from data_path.synthetic import (
     Part,
     StreamingClient,
     SyntheticFile,
@@ -12,7 +12,6 @@ from synthetic import (
     make_heavy_tailed_parts,
     make_part,
 )
-
 from harness import BLOB_PREFIX, Cluster
 
 _MIN_DEDUPLICATED_FILE_SIZE = 64 * 1024
@@ -155,15 +154,11 @@ def measure_mutation_overhead(cluster: Cluster) -> Report:
     return report
 
 
-if __name__ == "__main__":
-    run_scenarios(
-        __doc__,
-        {
-            "shared-files": measure_shared_files,
-            "simultaneous-parts": measure_simultaneous_parts,
-            "merges": measure_merges,
-            "mutations": measure_mutations,
-            "small-part-drops": measure_small_part_drops,
-            "mutation-overhead": measure_mutation_overhead,
-        },
-    )
+SCENARIOS: dict[str, Scenario] = {
+    "shared-files": measure_shared_files,
+    "simultaneous-parts": measure_simultaneous_parts,
+    "merges": measure_merges,
+    "mutations": measure_mutations,
+    "small-part-drops": measure_small_part_drops,
+    "mutation-overhead": measure_mutation_overhead,
+}
