@@ -1,1 +1,1 @@
-blobpool_add_module(store blobpool_base blobpool_format)
+blobpool_add_module(store blobpool_base blobpool_format blobpool_s3)

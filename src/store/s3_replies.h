@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+
+#include "http/client.h"
+#include "store/object_store.h"
+
+// Decoders of the successful replies of S3. A reply that is incomplete or inconsistent gives
+// `storage_unavailable` for a read and `outcome_unknown` for a write. Returned keys are relative to
+// `key_prefix`.
+
+namespace blobpool {
+
+Result<GetReply> decode_get_reply(const http::ClientResponse& response,
+                                  std::optional<ByteRange> range, TimePoint sent_at);
+Result<PutReply> decode_put_reply(const http::ClientResponse& response, TimePoint sent_at);
+Result<ListReply> decode_list_reply(std::string_view body, std::string_view key_prefix);
+
+/// The body of a quiet DeleteObjects request.
+std::string encode_delete_request(std::span<const std::string> keys, std::string_view key_prefix);
+Result<DeleteReply> decode_delete_reply(std::string_view body, std::string_view key_prefix);
+
+}  // namespace blobpool
