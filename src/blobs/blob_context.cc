@@ -6,7 +6,7 @@ namespace {
 // Both sizes are measured in journal/pack-and-chunk-sizes.md. Content hashes depend on the first.
 constexpr std::uint32_t kDefaultChunkSize = 4 * kMiB;
 constexpr std::uint32_t kDefaultPackSize = 12 * kMiB;
-constexpr std::uint64_t kMaxUnreadableBlobCount = 4096;
+constexpr std::uint64_t kMaxAvoidedBlobCount = 16'384;
 // In bytes per second: about 1% of what one connection to Amazon S3 delivers.
 constexpr double kMinTransferRate = kMiB;
 
@@ -37,7 +37,7 @@ BlobContext::BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOpt
       bulk_upload_memory(runtime, budget.bulk_uploads),
       small_upload_memory(runtime, budget.small_uploads),
       read_memory(runtime, budget.reads),
-      unreadable_blobs(kMaxUnreadableBlobCount) {}
+      avoided_blobs(kMaxAvoidedBlobCount) {}
 
 TimePoint BlobContext::get_deadline(std::uint64_t byte_count) const {
   return runtime.get_time() + options.request_timeout +

@@ -51,7 +51,7 @@ struct BlobContext {
     auto result = co_await get_blob_range(store, blob, range,
                                           {RequestClass::read, get_deadline(range.length)}, decode);
     if (has_error(result, ErrorCode::not_found) || has_error(result, ErrorCode::corrupt)) {
-      unreadable_blobs.insert_value(blob, {}, 1);
+      avoided_blobs.insert_value(blob, {}, 1);
     }
     co_return result;
   }
@@ -67,9 +67,9 @@ struct BlobContext {
   /// The part of `bulk_upload_memory` that PUTs in progress will release.
   std::uint64_t sending_bytes = 0;
   std::uint64_t upload_count = 0;
-  /// Blobs that a read found absent or damaged. Deduplication avoids them, so that inserting the
-  /// same bytes again repairs the data.
-  LruCache<BlobKey, std::monostate> unreadable_blobs;
+  /// Blobs that deduplication must not reuse: those that are being repacked, and those that a read
+  /// found absent or damaged, so that inserting the same bytes again repairs the data.
+  LruCache<BlobKey, std::monostate> avoided_blobs;
   BlobStatistics statistics;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blobs/file_reader.h"
+#include "blobs/part_rewrite.h"
 #include "blobs/part_uploader.h"
 
 namespace blobpool {
@@ -31,6 +32,14 @@ class PackingBlobStore final : public BlobStore {
                         max_upload_count);
     }
     return make_part_uploader({context_, deduplicator_, combiner_, manifests_}, std::move(pin));
+  }
+
+  Task<Result<UploadedPart>> repack_part(std::shared_ptr<const Manifest> manifest,
+                                         Generation evidence, std::set<BlobKey> sparse_blobs,
+                                         std::shared_ptr<WritePin> pin) override {
+    for (const BlobKey& blob : sparse_blobs) context_.avoided_blobs.insert_value(blob, {}, 1);
+    CO_ASSIGN_OR_RETURN(const auto uploader, begin_upload(std::move(pin)));
+    co_return co_await rewrite_part(*this, *uploader, *manifest, evidence, sparse_blobs);
   }
 
   void publish_part(const UploadedPart& part, Generation evidence) override {

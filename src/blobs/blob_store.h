@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ class PartUploader {
   virtual Task<Status> append_stored_file(ManifestFile file, Generation evidence) = 0;
   /// Appends an earlier file of this part to the current file by reference. Fails with `not_found`.
   virtual Task<Status> append_written_file(std::string path) = 0;
+  /// Makes the next byte begin a chunk. The content hash depends on the chunk boundaries.
+  virtual void end_chunk() = 0;
   [[nodiscard]] virtual bool has_file(std::string_view path) const = 0;
 
   virtual Task<Result<UploadedPart>> finish() = 0;
@@ -72,6 +75,13 @@ class BlobStore : public ChunkLocator {
 
   /// Fails with `overloaded` if too many uploads are in progress.
   virtual Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) = 0;
+
+  /// Returns a part with the same content as `manifest` that uses none of `sparse_blobs`: their
+  /// chunks are copied, and the others carried over. `evidence` is as in append_stored_file().
+  virtual Task<Result<UploadedPart>> repack_part(std::shared_ptr<const Manifest> manifest,
+                                                 Generation evidence,
+                                                 std::set<BlobKey> sparse_blobs,
+                                                 std::shared_ptr<WritePin> pin) = 0;
 
   /// Offers a part's chunks for deduplication. Call it once a ref to the part is committed, in
   /// generation `evidence`, and every deferred upload of the part is confirmed.

@@ -42,7 +42,7 @@ Task<std::vector<std::optional<StoredChunk>>> Deduplicator::find_chunks(std::vec
   std::vector<std::optional<StoredChunk>> candidates(hashes.size());
   for (auto&& [hash, candidate] : std::views::zip(hashes, candidates)) {
     const StoredChunk* entry = published_.find_value(hash);
-    if (entry != nullptr && context_.unreadable_blobs.find_value(entry->location.blob) == nullptr) {
+    if (entry != nullptr && context_.avoided_blobs.find_value(entry->location.blob) == nullptr) {
       candidate = *entry;
     }
   }
@@ -69,7 +69,7 @@ Task<> Deduplicator::search_locators(std::vector<Hash> hashes, bool is_pool_wide
 }
 
 bool Deduplicator::pin_stored_blob(WritePin& pin, const BlobKey& blob, Generation evidence) {
-  if (context_.unreadable_blobs.find_value(blob) != nullptr) return false;
+  if (context_.avoided_blobs.find_value(blob) != nullptr) return false;
   if (pin.add_blob(blob, evidence)) return true;
   context_.runtime.record_probe("deduplication_evidence_too_old");
   return false;

@@ -45,7 +45,7 @@ Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack) {
   CO_RETURN_IF_ERROR(co_await context.store.put_object(
       std::move(request), {RequestClass::upload, context.get_deadline(size)}));
   ++context.statistics.uploaded_blob_count;
-  context.unreadable_blobs.erase_value(key);
+  context.avoided_blobs.erase_value(key);
   co_return Status();
 }
 

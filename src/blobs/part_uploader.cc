@@ -87,6 +87,15 @@ class StreamingPartUploader final : public PartUploader {
     co_return append_chunks(file->second);
   }
 
+  void end_chunk() override {
+    is_chunk_reserved_ = false;
+    const std::size_t size = buffer_.get_size();
+    if (size == 0) return;
+    ++chunk_count_;
+    current_file_->push_back(
+        pipeline_->add_chunk(files_.size(), buffer_.take_content(), bulk_memory_.split(size)));
+  }
+
   [[nodiscard]] bool has_file(std::string_view path) const override {
     return files_.contains(path);
   }
@@ -168,15 +177,6 @@ class StreamingPartUploader final : public PartUploader {
     }
     permit = *std::move(acquired);
     co_return Status();
-  }
-
-  void end_chunk() {
-    is_chunk_reserved_ = false;
-    const std::size_t size = buffer_.get_size();
-    if (size == 0) return;
-    ++chunk_count_;
-    current_file_->push_back(
-        pipeline_->add_chunk(files_.size(), buffer_.take_content(), bulk_memory_.split(size)));
   }
 
   Status append_chunks(ChunkList chunks) {

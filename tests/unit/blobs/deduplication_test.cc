@@ -110,6 +110,31 @@ TEST_F(DeduplicationTest, ConcatenatesStoredFilesAndBytes) {
                       {{"a", "head" + column_ + files_[1].second + "tail"}});
 }
 
+TEST_F(DeduplicationTest, RepackingCopiesOnlyTheChunksOfSparseBlobs) {
+  Files files = files_;
+  for (std::uint64_t seed = 10; seed < 50; ++seed) {
+    files.emplace_back(fmt::format("small{}", 100 - seed), generate_content(1000, seed));
+  }
+  BlobStore& store = add_store();
+  const UploadedPart part = insert_part(store, files);
+  const std::set sparse_blobs{part.manifest_id.blob,
+                              part.manifest->find_file("column")->chunks[0].location.blob};
+  const std::uint64_t initial_bytes = get_counts().bytes_received;
+  ++namespace_.generation;
+
+  const UploadedPart repacked =
+      fixture_.time
+          .run(store.repack_part(part.manifest, namespace_.generation, sparse_blobs,
+                                 std::make_shared<FakePin>(namespace_)))
+          .value();
+
+  EXPECT_EQ(repacked.content_hash, part.content_hash);
+  EXPECT_LT(get_counts().bytes_received - initial_bytes, kPackSize + 160'000);
+  EXPECT_LE(get_get_count(), 5);
+  for (const BlobKey& blob : sparse_blobs) fixture_.bucket.delete_key(make_blob_key(blob));
+  expect_stored_files(repacked, files);
+}
+
 TEST_F(DeduplicationTest, RefusesStoredFileWithOldEvidence) {
   const UploadedPart base = insert_part(add_store(), files_);
   const auto uploader = begin_upload(add_store());

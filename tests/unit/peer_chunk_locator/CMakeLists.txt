@@ -1,0 +1,1 @@
+blobpool_add_unit_test(peer_chunk_locator blobpool_replication)
