@@ -49,6 +49,10 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
 
   /// The generation of the newest head write, confirmed or not.
   [[nodiscard]] Generation get_generation() const { return generation_; }
+  /// Evidence that holds for every blob of every pin.
+  [[nodiscard]] Generation get_pinned_evidence() const {
+    return generation_ - std::min(generation_, kEvidenceWindow);
+  }
   /// True if a ref with this evidence may be part of the next batch.
   [[nodiscard]] bool accepts_evidence(Generation evidence) const;
 

@@ -2,32 +2,61 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/errors.h"
 
 namespace blobpool {
+namespace {
+
+auto get_table_entries(const RefOverlay& overlay, const std::string& table) {
+  return std::ranges::subrange(overlay.lower_bound({table, ""}),
+                               overlay.lower_bound({table + '\0', ""}));
+}
+
+}  // namespace
 
 const Ref* TransactionBuilder::find_ref(const RefName& name) {
   const RefList& refs = access_refs(name);
   return refs.empty() ? nullptr : &refs.front();
 }
 
-std::vector<RefName> TransactionBuilder::list_names(std::string_view table_prefix) {
+std::vector<std::string> TransactionBuilder::list_tables(const std::string& prefix) const {
+  std::set<std::string> names;
   const RefTable::Tables& tables = refs_.get_tables();
-  for (auto table = tables.lower_bound(table_prefix);
-       table != tables.end() && table->first.starts_with(table_prefix); ++table) {
-    for (const std::string& part : table->second.parts | std::views::keys) {
-      access_refs({table->first, part});
+  for (auto table = tables.lower_bound(prefix);
+       table != tables.end() && table->first.starts_with(prefix); ++table) {
+    const auto is_present = [&](const std::string& part) { return has_part({table->first, part}); };
+    if (std::ranges::any_of(table->second.parts | std::views::keys, is_present)) {
+      names.insert(table->first);
     }
   }
-  for (const RefName& name : batch_overlay_ | std::views::keys) {
-    if (name.first.starts_with(table_prefix)) access_refs(name);
+  for (const RefOverlay* overlay : {&batch_overlay_, &overlay_}) {
+    for (auto entry = overlay->lower_bound({prefix, ""});
+         entry != overlay->end() && entry->first.first.starts_with(prefix); ++entry) {
+      if (has_part(entry->first)) names.insert(entry->first.first);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+std::vector<RefName> TransactionBuilder::list_parts(const std::string& table) {
+  for (const std::string& part : refs_.get_parts(table) | std::views::keys) {
+    access_refs({table, part});
+  }
+  for (const RefName& name : get_table_entries(batch_overlay_, table) | std::views::keys) {
+    access_refs(name);
   }
   std::vector<RefName> names;
-  for (const auto& [name, refs] : overlay_) {
-    if (name.first.starts_with(table_prefix) && !refs.empty()) names.push_back(name);
+  for (const auto& [name, refs] : get_table_entries(overlay_, table)) {
+    if (!refs.empty()) names.push_back(name);
   }
   return names;
+}
+
+bool TransactionBuilder::has_part(const RefName& name) const {
+  const auto entry = overlay_.find(name);
+  return !(entry == overlay_.end() ? get_previous_refs(name) : entry->second).empty();
 }
 
 Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {

@@ -26,8 +26,9 @@ class TransactionBuilder {
 
   /// Returns the visible ref, or nullptr. It is valid until the next call.
   const Ref* find_ref(const RefName& name);
-  /// Returns the names of all parts in the tables whose names start with `table_prefix`.
-  std::vector<RefName> list_names(std::string_view table_prefix);
+  /// Returns the tables that have a part and whose names start with `prefix`.
+  [[nodiscard]] std::vector<std::string> list_tables(const std::string& prefix) const;
+  std::vector<RefName> list_parts(const std::string& table);
 
   /// Adds `ref` with this transaction's version, and returns true if the part was absent. Fails
   /// with `conflict` if the part has other content. If it has the same content, but only as a
@@ -47,6 +48,7 @@ class TransactionBuilder {
 
  private:
   [[nodiscard]] const RefList& get_previous_refs(const RefName& name) const;
+  [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
 
   const RefTable& refs_;

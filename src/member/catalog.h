@@ -1,0 +1,18 @@
+#pragma once
+
+#include "member/services.h"
+
+// The lookups of Member, which need no request to the store.
+
+namespace blobpool {
+
+PartInfo make_part_info(std::string part, const Ref& ref);
+std::unexpected<Error> make_part_not_found(const RefName& name);
+
+Task<Result<std::vector<TableInfo>>> list_tables(Services& services, ListOptions options);
+Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string table,
+                                               ListOptions options);
+/// Returns the part's visible ref.
+Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options);
+
+}  // namespace blobpool

@@ -1,0 +1,81 @@
+#include "member/changes.h"
+
+#include "member/catalog.h"
+#include "member/position.h"
+#include "refs/log_reader.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kLogReadTimeout = 30s;
+
+std::vector<PartChange> make_part_changes(const std::vector<NamedRef>& refs) {
+  std::vector<PartChange> changes;
+  for (const auto& [table, part, ref] : refs) {
+    if (!is_hidden_table(table)) changes.push_back({table, make_part_info(part, ref)});
+  }
+  return changes;
+}
+
+/// Returns the next batches that have transactions after `sequence`: from memory, or one segment.
+Task<Result<std::vector<Bytes>>> read_next_batches(Services& services, const Lease& lease,
+                                                   Sequence sequence) {
+  const RecentLog& recent_log = services.own_namespace.get_memory().get_recent_log();
+  if (auto batches = recent_log.read_batches(sequence)) co_return *std::move(batches);
+  const Head& head = lease.get_head();
+  if (!head.has_log_after(sequence)) {
+    co_return make_error(ErrorCode::not_found,
+                         "the log no longer reaches back to position={}; list the tables instead",
+                         format_position(services, sequence));
+  }
+  const auto entry = std::ranges::upper_bound(head.log, sequence, {}, &LogEntry::last_sequence);
+  const Result<Bytes> segment =
+      co_await read_log_object(*services.pool, head.namespace_id, entry->segment,
+                               {RequestClass::read, services.runtime.get_time() + kLogReadTimeout});
+  if (has_error(segment, ErrorCode::not_found)) {
+    co_return make_error(ErrorCode::storage_unavailable, "the log was compacted during the read");
+  }
+  co_return segment.and_then(decode_segment);
+}
+
+}  // namespace
+
+Task<Result<ChangeList>> read_changes(Services& services, std::string after_position,
+                                      Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
+  NamespaceMemory& memory = services.own_namespace.get_memory();
+  const NamespaceState& state = memory.get_state();
+  if (after_position.empty()) co_return ChangeList{{}, format_position(services, state.sequence)};
+  CO_ASSIGN_OR_RETURN(const Version position, parse_position(after_position));
+  if (position.origin != services.own_namespace.get_id() || position.sequence > state.sequence) {
+    co_return make_error(ErrorCode::invalid_argument, "position={} is not from this member",
+                         after_position);
+  }
+
+  const Lease& lease = lane->get_lease();
+  const TimePoint deadline = services.runtime.get_time() + timeout;
+  Sequence sequence = position.sequence;
+  ChangeList changes;
+  const auto has_news = [&] { return !lease.is_valid() || state.sequence > sequence; };
+  while (changes.transactions.empty() &&
+         co_await memory.get_changed().wait_until(has_news, deadline)) {
+    CO_RETURN_IF_ERROR(lease.check());
+    CO_ASSIGN_OR_RETURN(const auto batches, co_await read_next_batches(services, lease, sequence));
+    for (const Bytes& encoded : batches) {
+      CO_ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
+      for (const Transaction& transaction : batch.transactions) {
+        if (transaction.sequence <= sequence) continue;
+        sequence = transaction.sequence;
+        CommittedTransaction committed{format_position(services, sequence),
+                                       make_part_changes(transaction.drops),
+                                       make_part_changes(transaction.puts)};
+        if (committed.drops.empty() && committed.inserts.empty()) continue;
+        changes.transactions.push_back(std::move(committed));
+      }
+    }
+  }
+  changes.position = format_position(services, sequence);
+  co_return changes;
+}
+
+}  // namespace blobpool

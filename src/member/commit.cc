@@ -1,0 +1,231 @@
+#include "member/commit.h"
+
+#include <boost/endian/conversion.hpp>
+#include <map>
+
+#include "base/hashing.h"
+#include "member/catalog.h"
+#include "member/names.h"
+#include "member/part_writer.h"
+#include "member/position.h"
+
+namespace blobpool {
+namespace {
+
+IdempotencyRecord make_idempotency_record(std::string_view key, std::uint64_t request_checksum) {
+  const Hash hash = compute_hash(key);
+  return {boost::endian::load_big_u64(hash.bytes.data()),
+          boost::endian::load_big_u64(&hash.bytes[sizeof(std::uint64_t)]), request_checksum};
+}
+
+Status check_precondition(TransactionBuilder& builder, const RefName& name,
+                          const Precondition& precondition) {
+  if (!precondition) return {};
+  const Ref* current = builder.find_ref(name);
+  if (current == nullptr) return precondition(nullptr);
+  const PartInfo info = make_part_info(name.second, *current);
+  return precondition(&info);
+}
+
+/// A CommitRequest on its way through the ref lane. The lane shares it, because a request can stay
+/// in a batch after its caller has timed out.
+class PendingCommit {
+ public:
+  PendingCommit(Services& services, std::vector<Operation> operations)
+      : services_(services), operations_(std::move(operations)) {}
+
+  /// Validates the operations, and fills in all of the request but its build function.
+  Result<LaneRequest> prepare_request(const std::string& idempotency_key) {
+    if (operations_.size() > kMaxOperationsPerCommit) {
+      return make_error(ErrorCode::too_large, "operation_count={} exceeds the limit of {}",
+                        operations_.size(), kMaxOperationsPerCommit);
+    }
+    LaneRequest request;
+    for (const Operation& operation : operations_) {
+      RETURN_IF_ERROR(std::visit(
+          [&](const auto& typed) {
+            request.table = typed.table;
+            add_to_checksum({std::to_string(operation.index()), typed.table, typed.part});
+            return check_part_name(typed.table, typed.part).and_then([&] {
+              return prepare_operation(typed, request);
+            });
+          },
+          operation));
+    }
+    if (!idempotency_key.empty()) {
+      request.idempotency = make_idempotency_record(idempotency_key, request_checksum_);
+    }
+    return request;
+  }
+
+  Task<Status> fetch_proofs() {
+    for (auto& [source, names] : relinked_names_) {
+      CO_ASSIGN_OR_RETURN(proofs_[source],
+                          co_await services_.prover.prove_refs(source, std::move(names)));
+    }
+    co_return Status();
+  }
+
+  Status build_transaction(TransactionBuilder& builder) {
+    has_created_part_ = false;
+    for (const Operation& operation : operations_) {
+      RETURN_IF_ERROR(std::visit(
+          [&](const auto& typed) {
+            return apply_operation(typed, {typed.table, typed.part}, builder);
+          },
+          operation));
+    }
+    committed_parts_.clear();
+    for (const Operation& operation : operations_) {
+      const auto* insert = std::get_if<InsertOperation>(&operation);
+      if (insert == nullptr) continue;
+      const UploadedPart& part = get_content(*insert);
+      if (!builder.has_put({insert->table, insert->part}, part.manifest_id)) continue;
+      committed_parts_.push_back(part);
+      committed_parts_.back().pin.reset();
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool has_created_part() const { return has_created_part_; }
+  std::vector<UploadedPart> take_committed_parts() { return std::move(committed_parts_); }
+
+ private:
+  void add_to_checksum(std::initializer_list<std::string_view> fields) {
+    for (const std::string_view field : fields) {
+      request_checksum_ = compute_checksum(field, request_checksum_);
+    }
+  }
+
+  [[nodiscard]] const UploadedPart& get_content(const InsertOperation& insert) const {
+    return *get_uploaded_part(services_, insert.content.get()).value();
+  }
+
+  Status prepare_operation(const InsertOperation& insert, LaneRequest& request) {
+    ASSIGN_OR_RETURN(const UploadedPart* part, get_uploaded_part(services_, insert.content.get()));
+    if (insert.attributes.size() > kMaxAttributesSize) {
+      return make_error(ErrorCode::too_large, "the attributes have {} bytes, and the limit is {}",
+                        insert.attributes.size(), kMaxAttributesSize);
+    }
+    request.pins.push_back(std::static_pointer_cast<const Pin>(part->pin));
+    add_to_checksum({part->content_hash.get_view()});
+    return {};
+  }
+
+  static Status prepare_operation(const DropOperation&, LaneRequest&) { return {}; }
+
+  Status prepare_operation(const RenameOperation& rename, LaneRequest&) {
+    add_to_checksum({rename.to_table, rename.to_part});
+    return check_part_name(rename.to_table, rename.to_part);
+  }
+
+  Status prepare_operation(const RelinkOperation& relink, LaneRequest&) {
+    add_to_checksum({relink.source});
+    relinked_names_[relink.source].emplace_back(relink.table, relink.part);
+    return check_member_name(relink.source);
+  }
+
+  Status insert_ref(TransactionBuilder& builder, const RefName& name, Ref ref) {
+    ASSIGN_OR_RETURN(const bool is_created, builder.insert_ref(name, std::move(ref)));
+    has_created_part_ = has_created_part_ || is_created;
+    return {};
+  }
+
+  Status apply_operation(const InsertOperation& insert, const RefName& name,
+                         TransactionBuilder& builder) {
+    RETURN_IF_ERROR(check_precondition(builder, name, insert.precondition));
+    const UploadedPart& part = get_content(insert);
+    Ref ref{part.manifest_id, part.content_hash, part.byte_count, {}, insert.attributes};
+    if (!insert.is_overwrite) return insert_ref(builder, name, std::move(ref));
+    builder.overwrite_ref(name, std::move(ref));
+    has_created_part_ = true;
+    return {};
+  }
+
+  static Status apply_operation(const DropOperation& drop, const RefName& name,
+                                TransactionBuilder& builder) {
+    RETURN_IF_ERROR(check_precondition(builder, name, drop.precondition));
+    builder.drop_part(name);
+    return {};
+  }
+
+  Status apply_operation(const RenameOperation& rename, const RefName& name,
+                         TransactionBuilder& builder) {
+    const RefName target(rename.to_table, rename.to_part);
+    const Ref* current = builder.find_ref(name);
+    if (current == nullptr) return make_part_not_found(name);
+    if (target == name) return {};
+    Ref ref = *current;
+    builder.drop_part(name);
+    return insert_ref(builder, target, std::move(ref));
+  }
+
+  Status apply_operation(const RelinkOperation& relink, const RefName& name,
+                         TransactionBuilder& builder) {
+    const RelinkProof& proof = proofs_.at(relink.source);
+    const auto proven = proof.refs.find(name);
+    if (proven == proof.refs.end()) {
+      return make_error(ErrorCode::not_found, "source={} has no table={} with part={}",
+                        relink.source, relink.table, relink.part);
+    }
+    if (!is_in_window(proof.evidence, builder.get_generation()) &&
+        services_.runtime.is_enforced(SafetyRule::commit_needs_evidence)) {
+      ++services_.replication_statistics.unproven_count;
+      return make_error(ErrorCode::unproven, "the proof of generation={} from source={} is too old",
+                        proof.evidence, relink.source);
+    }
+    return insert_ref(builder, name, proven->second);
+  }
+
+  Services& services_;
+  std::vector<Operation> operations_;
+  std::uint64_t request_checksum_ = 0;
+  std::map<std::string, std::vector<RefName>> relinked_names_;
+  std::map<std::string, RelinkProof> proofs_;
+  bool has_created_part_ = false;
+  std::vector<UploadedPart> committed_parts_;
+};
+
+/// Other writers may reuse a chunk only once its blob is in the bucket.
+Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOutcome outcome) {
+  NamespaceMemory& memory = services.own_namespace.get_memory();
+  co_await memory.get_changed().wait_until([&] {
+    return memory.get_deferred_uploads().get_uploaded_sequence(outcome.sequence) ==
+           outcome.sequence;
+  });
+  for (const UploadedPart& part : parts) services.blobs->publish_part(part, outcome.generation);
+}
+
+}  // namespace
+
+Task<Result<CommitResult>> commit_request(Services& services, CommitRequest request) {
+  const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));
+  CO_ASSIGN_OR_RETURN(LaneRequest lane_request, pending->prepare_request(request.idempotency_key));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
+
+  // A repeated request needs no proof, which the source may no longer be able to give.
+  const NamespaceSummary& summary = services.own_namespace.get_memory().get_state().summary;
+  if (const auto& record = lane_request.idempotency) {
+    if (const auto committed = summary.find_idempotency_record(*record)) {
+      CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, make_repeated_outcome(*record, *committed));
+      co_return CommitResult{format_position(services, outcome.sequence)};
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await pending->fetch_proofs());
+  lane_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
+  CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, co_await lane->commit(std::move(lane_request)));
+  if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {
+    services.runtime.spawn(publish_parts(services, std::move(parts), outcome));
+  }
+  co_return CommitResult{format_position(services, outcome.sequence), pending->has_created_part()};
+}
+
+Result<CommitResult> find_commit(Services& services, std::string_view idempotency_key) {
+  ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
+  const auto record =
+      state->summary.find_idempotency_record(make_idempotency_record(idempotency_key, 0));
+  if (!record) return make_error(ErrorCode::not_found, "no commit has that idempotency key");
+  return CommitResult{format_position(services, record->sequence)};
+}
+
+}  // namespace blobpool

@@ -1,0 +1,48 @@
+#include "member/host.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace blobpool {
+namespace {
+
+// An I/O thread moves about 3 GB/s and a worker hashes 1.4 GB/s, so more would only idle.
+constexpr unsigned kMaxIoThreadCount = 4;
+constexpr unsigned kMaxWorkerCount = 8;
+// Workers also wait for the disk cache, which must not hold up a commit's hashing.
+constexpr unsigned kMinWorkerCount = 4;
+
+}  // namespace
+
+Result<std::unique_ptr<Host>> Host::create(const StoreOptions& store_options) {
+  auto host = std::make_unique<Host>();
+  ASSIGN_OR_RETURN(host->store_, S3Store::create(host->io_threads_, store_options));
+  return host;
+}
+
+Host::Host()
+    : runtime_thread_(1, "member"),
+      io_threads_(std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxIoThreadCount),
+                  "client-io"),
+      workers_(std::clamp(std::thread::hardware_concurrency(), kMinWorkerCount, kMaxWorkerCount)),
+      clock_(make_system_clock(runtime_thread_.get_next_executor())),
+      runtime_(runtime_thread_.get_next_executor(), *clock_, random_, workers_.get_executor()) {}
+
+void Host::stop() {
+  if (std::exchange(is_stopped_, true)) return;
+  const auto stop_and_count_tasks = [&]() -> Task<std::size_t> {
+    runtime_.stop();
+    if (store_) store_->close();
+    co_return runtime_.get_task_count();
+  };
+  const auto poll_task_count = [&] {
+    return asio::co_spawn(runtime_.get_executor(), stop_and_count_tasks, asio::use_future).get();
+  };
+  while (poll_task_count() > 0) std::this_thread::sleep_for(1ms);
+  poll_task_count();  // Runs the destructors that the last tasks have posted.
+  workers_.join();
+  runtime_thread_.stop();
+  io_threads_.stop();
+}
+
+}  // namespace blobpool

@@ -1,0 +1,226 @@
+#include "member/member_core.h"
+
+#include <array>
+
+#include "base/log.h"
+#include "member/catalog.h"
+#include "member/changes.h"
+#include "member/commit.h"
+#include "member/names.h"
+#include "member/part_reader.h"
+#include "member/part_writer.h"
+#include "member/snapshots.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kOpenTimeout = 10s;
+// Wrong credentials should fail a start, but one stray 403 or 404 should not.
+constexpr int kMaxPermanentErrorCount = 4;
+constexpr Duration kStatusPollInterval = 10ms;
+// Two upload buffers and a read buffer of the largest chunk size, and the process itself.
+constexpr std::uint64_t kMinMemoryLimit = 64 * kMiB;
+
+}  // namespace
+
+std::string_view get_member_state_name(MemberState state) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"mounting", "live", "lapsed", "standby"});
+  return kNames.at(std::to_underlying(state));
+}
+
+Status check_member_options(const MemberOptions& options) {
+  RETURN_IF_ERROR(check_member_name(options.name));
+  if (options.memory_limit < kMinMemoryLimit) {
+    return make_error(ErrorCode::invalid_argument, "memory_limit={} is below the minimum of {} MiB",
+                      options.memory_limit, kMinMemoryLimit / kMiB);
+  }
+  return check_follow_rules(options.follow_rules, options.name);
+}
+
+Result<std::unique_ptr<Member>> create_member(MemberEnvironment environment,
+                                              MemberOptions options) {
+  RETURN_IF_ERROR(check_member_options(options));
+  return std::make_unique<MemberCore>(std::move(environment), std::move(options));
+}
+
+MemberCore::MemberCore(MemberEnvironment environment, MemberOptions options)
+    : environment_(std::move(environment)),
+      runtime_(environment_.runtime),
+      options_(std::move(options)),
+      scheduler_(RequestScheduler::create(runtime_, environment_.store)) {
+  runtime_.spawn(open_pool());
+}
+
+Task<> MemberCore::open_pool() {
+  const auto try_open = [&]() -> Task<Result<std::unique_ptr<Pool>>> {
+    const TimePoint deadline = runtime_.get_time() + kOpenTimeout;
+    CO_ASSIGN_OR_RETURN(
+        auto pool, co_await Pool::open(runtime_, *scheduler_, environment_.location, deadline));
+    CO_RETURN_IF_ERROR(co_await pool->probe_store(deadline));
+    co_return pool;
+  };
+  Backoff backoff = make_recovery_backoff(runtime_);
+  for (int permanent_error_count = 0; !has_failed_; co_await backoff.wait()) {
+    Result<std::unique_ptr<Pool>> pool = co_await try_open();
+    if (is_released_) co_return;
+    if (pool) {
+      services_.emplace(*std::move(pool), environment_, options_);
+      co_return;
+    }
+    open_error_ = pool.error();
+    permanent_error_count = pool.error().is_transient() ? 0 : permanent_error_count + 1;
+    has_failed_ = permanent_error_count == kMaxPermanentErrorCount;
+    if (pool.error().is_transient() || has_failed_) {
+      log_event(has_failed_ ? LogLevel::error : LogLevel::warning, "pool_open_failed", "{}",
+                pool.error());
+    }
+  }
+}
+
+MemberStatus MemberCore::describe_status() const {
+  MemberStatus status{.name = options_.name};
+  status.statistics.store = scheduler_->get_statistics();
+  if (!services_) {
+    status.follow_rules = options_.follow_rules;
+    status.mount_error = open_error_;
+    status.has_failed = has_failed_;
+    return status;
+  }
+  services_->own_namespace.describe_status(status);
+  services_->follower.describe_status(status);
+  status.is_gc_leader = services_->collector->is_leader();
+  status.statistics.blobs = services_->blobs->get_statistics();
+  return status;
+}
+
+template <typename T, ErrorCode stop_error, typename Function, typename... Arguments>
+Task<Result<T>> MemberCore::call_services(Function function, Arguments... arguments) {
+  const auto run_function = [&]() -> Task<Result<T>> {
+    if (!services_) {
+      co_return make_error(ErrorCode::not_mounted, "the pool is not open{}",
+                           open_error_ ? ": " + open_error_->message : "");
+    }
+    using Returned = std::invoke_result_t<Function, Services&, Arguments...>;
+    if constexpr (std::is_same_v<Returned, Task<Result<T>>>) {
+      co_return co_await function(*services_, std::move(arguments)...);
+    } else {
+      co_return function(*services_, std::move(arguments)...);
+    }
+  };
+  co_return co_await runtime_.call(run_function(), stop_error);
+}
+
+Task<MemberStatus> MemberCore::get_status() {
+  const auto describe = [&]() -> Task<MemberStatus> { co_return describe_status(); };
+  co_return co_await run_on(runtime_.get_executor(), describe());
+}
+
+Task<Status> MemberCore::wait_until_live(Duration timeout) {
+  const auto poll_status = [&]() -> Task<Status> {
+    const TimePoint deadline = runtime_.get_time() + timeout;
+    while (true) {
+      const MemberStatus status = describe_status();
+      if (status.state == MemberState::live) co_return Status();
+      if (status.has_failed) co_return std::unexpected(status.mount_error.value());
+      if (runtime_.get_time() >= deadline) {
+        co_return make_error(ErrorCode::not_mounted, "member={} is {}{}", status.name,
+                             get_member_state_name(status.state),
+                             status.mount_error ? ": " + status.mount_error->message : "");
+      }
+      co_await runtime_.sleep_for(kStatusPollInterval);
+    }
+  };
+  co_return co_await runtime_.call(poll_status());
+}
+
+Task<Result<std::shared_ptr<PartWriter>>> MemberCore::begin_part() {
+  return call_services<std::shared_ptr<PartWriter>>(blobpool::begin_part);
+}
+
+Task<Result<CommitResult>> MemberCore::commit(CommitRequest request) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(commit_request,
+                                                                 std::move(request));
+}
+
+Task<Result<CommitResult>> MemberCore::find_commit(std::string idempotency_key) {
+  return call_services<CommitResult>(blobpool::find_commit, std::move(idempotency_key));
+}
+
+Task<Result<std::vector<TableInfo>>> MemberCore::list_tables(ListOptions options) {
+  return call_services<std::vector<TableInfo>>(blobpool::list_tables, std::move(options));
+}
+
+Task<Result<std::vector<PartInfo>>> MemberCore::list_parts(std::string table, ListOptions options) {
+  return call_services<std::vector<PartInfo>>(blobpool::list_parts, std::move(table),
+                                              std::move(options));
+}
+
+Task<Result<PartInfo>> MemberCore::find_part(std::string table, std::string part,
+                                             ReadOptions options) {
+  CO_ASSIGN_OR_RETURN(const Ref ref, co_await call_services<Ref>(
+                                         find_ref, RefName(std::move(table), part), options));
+  co_return make_part_info(std::move(part), ref);
+}
+
+Task<Result<std::shared_ptr<const PartReader>>> MemberCore::open_part(std::string table,
+                                                                      std::string part,
+                                                                      ReadOptions options) {
+  return call_services<std::shared_ptr<const PartReader>>(
+      blobpool::open_part, RefName(std::move(table), std::move(part)), std::move(options));
+}
+
+Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Duration timeout) {
+  return call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout);
+}
+
+Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(blobpool::create_snapshot,
+                                                                 std::move(name), std::move(table));
+}
+
+Task<Result<CommitResult>> MemberCore::restore_snapshot(std::string name) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(blobpool::restore_snapshot,
+                                                                 std::move(name));
+}
+
+Task<Result<CommitResult>> MemberCore::delete_snapshot(std::string name) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(blobpool::delete_snapshot,
+                                                                 std::move(name));
+}
+
+Task<Result<std::vector<SnapshotInfo>>> MemberCore::list_snapshots() {
+  return call_services<std::vector<SnapshotInfo>>(blobpool::list_snapshots);
+}
+
+Task<Status> MemberCore::set_follow_rules(std::vector<FollowRule> rules) {
+  CO_RETURN_IF_ERROR(check_follow_rules(rules, options_.name));
+  co_return co_await call_services<void>(
+      [&](Services& services) { return services.follower.set_rules(std::move(rules)); });
+}
+
+Task<Result<Maintenance*>> MemberCore::get_maintenance() {
+  return call_services<Maintenance*>([](Services& services) { return services.collector.get(); });
+}
+
+Task<Result<Bytes>> MemberCore::handle_peer_message(Bytes message) {
+  return call_services<Bytes>(
+      [](Services& services, Bytes body) {
+        return services.channel.handle_message(std::move(body));
+      },
+      std::move(message));
+}
+
+Task<Status> MemberCore::release(Duration timeout) {
+  const auto release_leases = [&]() -> Task<Status> {
+    is_released_ = true;
+    if (!services_) co_return Status();
+    const TimePoint deadline = runtime_.get_time() + timeout;
+    const Status status = co_await services_->own_namespace.release(deadline);
+    co_await services_->collector->resign(deadline);
+    co_return status;
+  };
+  co_return co_await runtime_.call(release_leases());
+}
+
+}  // namespace blobpool

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "member/services.h"
+#include "store/request_scheduler.h"
+
+namespace blobpool {
+
+Status check_member_options(const MemberOptions& options);
+
+/// Opens the pool, and then moves each call to the runtime's thread and to the module that
+/// implements it. Construct it on that thread.
+class MemberCore : public Member {
+ public:
+  MemberCore(MemberEnvironment environment, MemberOptions options);
+
+  Task<MemberStatus> get_status() override;
+  Task<Status> wait_until_live(Duration timeout) override;
+  Task<Result<std::shared_ptr<PartWriter>>> begin_part() override;
+  Task<Result<CommitResult>> commit(CommitRequest request) override;
+  Task<Result<CommitResult>> find_commit(std::string idempotency_key) override;
+  Task<Result<std::vector<TableInfo>>> list_tables(ListOptions options) override;
+  Task<Result<std::vector<PartInfo>>> list_parts(std::string table, ListOptions options) override;
+  Task<Result<PartInfo>> find_part(std::string table, std::string part,
+                                   ReadOptions options) override;
+  Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table, std::string part,
+                                                            ReadOptions options) override;
+  Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) override;
+  Task<Result<CommitResult>> create_snapshot(std::string name, std::string table) override;
+  Task<Result<CommitResult>> restore_snapshot(std::string name) override;
+  Task<Result<CommitResult>> delete_snapshot(std::string name) override;
+  Task<Result<std::vector<SnapshotInfo>>> list_snapshots() override;
+  Task<Status> set_follow_rules(std::vector<FollowRule> rules) override;
+  Task<Result<Maintenance*>> get_maintenance() override;
+  Task<Result<Bytes>> handle_peer_message(Bytes message) override;
+  Task<Status> release(Duration timeout) override;
+
+ private:
+  /// Runs `function(services, arguments...)`, which returns a Result or a Task of one, on the
+  /// runtime. `stop_error` is the error if the runtime stops meanwhile.
+  template <typename T, ErrorCode stop_error = ErrorCode::not_mounted, typename Function,
+            typename... Arguments>
+  Task<Result<T>> call_services(Function function, Arguments... arguments);
+
+  Task<> open_pool();
+  [[nodiscard]] MemberStatus describe_status() const;
+
+  MemberEnvironment environment_;
+  Runtime& runtime_;
+  MemberOptions options_;
+  std::unique_ptr<RequestScheduler> scheduler_;
+  std::optional<Services> services_;
+  /// Why the pool is not open.
+  std::optional<Error> open_error_;
+  bool has_failed_ = false;
+  bool is_released_ = false;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,173 @@
+#include "member/part_writer.h"
+
+#include <set>
+#include <variant>
+
+#include "member/catalog.h"
+#include "member/names.h"
+#include "member/part_reader.h"
+#include "member/runtime_pointer.h"
+
+namespace blobpool {
+namespace {
+
+// A small part then crosses to the member's thread once, instead of twice per file.
+constexpr std::size_t kMaxBufferedSize = 256 * kKiB;
+constexpr std::size_t kMaxBufferedCallCount = 256;
+
+struct UploadedStagedPart final : StagedPart {
+  UploadedStagedPart(const Services& owner, UploadedPart part)
+      : services(owner), uploaded(std::move(part)) {}
+
+  [[nodiscard]] const Hash& get_content_hash() const override { return uploaded.content_hash; }
+  [[nodiscard]] std::uint64_t get_byte_count() const override { return uploaded.byte_count; }
+
+  const Services& services;
+  UploadedPart uploaded;
+};
+
+/// Buffers calls on the caller's thread, and passes them to a PartUploader on the member's.
+class BufferedPartWriter final : public PartWriter {
+ public:
+  BufferedPartWriter(Services& services, std::shared_ptr<RefLane> lane,
+                     std::unique_ptr<PartUploader> uploader)
+      : services_(services), lane_(std::move(lane)), uploader_(std::move(uploader)) {}
+
+  Task<Status> begin_file(std::string path) override {
+    CO_RETURN_IF_ERROR(check_file_path(path));
+    buffered_calls_.emplace_back(std::move(path));
+    co_return co_await flush_if_full();
+  }
+
+  Task<Status> append_bytes(Bytes bytes) override {
+    buffered_size_ += bytes.size();
+    if (buffered_calls_.empty() || !std::holds_alternative<ByteChain>(buffered_calls_.back())) {
+      buffered_calls_.emplace_back(ByteChain());
+    }
+    std::get<ByteChain>(buffered_calls_.back()).append(std::move(bytes));
+    co_return co_await flush_if_full();
+  }
+
+  Task<Status> append_written_file(std::string path) override {
+    co_return co_await flush_and_run([&] { return uploader_->append_written_file(path); });
+  }
+
+  Task<Status> append_staged_part(std::shared_ptr<const StagedPart> part) override {
+    co_return co_await flush_and_run([&]() -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const UploadedPart* uploaded, get_uploaded_part(services_, part.get()));
+      for (const ManifestFile& file : uploaded->manifest->files) {
+        CO_RETURN_IF_ERROR(uploaded->pin->check_lease());
+        CO_RETURN_IF_ERROR(
+            co_await uploader_->append_stored_file(file, lane_->get_pins().get_pinned_evidence()));
+      }
+      co_return Status();
+    });
+  }
+
+  Task<Status> append_stored_file(std::string table, std::string part, std::string path) override {
+    co_return co_await flush_and_run([&]() -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const auto base, co_await load_base({table, part}));
+      const auto& [manifest, evidence] = base;
+      CO_ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest, {table, part}, path));
+      co_return co_await uploader_->append_stored_file(manifest->files[index], evidence);
+    });
+  }
+
+  Task<Status> keep_files(std::string table, std::string part,
+                          std::vector<std::string> removed_paths) override {
+    const std::set<std::string> removed(removed_paths.begin(), removed_paths.end());
+    co_return co_await flush_and_run([&]() -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const auto base, co_await load_base({table, part}));
+      const auto& [manifest, evidence] = base;
+      for (const ManifestFile& file : manifest->files) {
+        if (removed.contains(file.path) || uploader_->has_file(file.path)) continue;
+        CO_RETURN_IF_ERROR(uploader_->begin_file(file.path));
+        CO_RETURN_IF_ERROR(co_await uploader_->append_stored_file(file, evidence));
+      }
+      co_return Status();
+    });
+  }
+
+  Task<Result<std::shared_ptr<const StagedPart>>> finish() override {
+    std::shared_ptr<const StagedPart> staged;
+    CO_RETURN_IF_ERROR(co_await flush_and_run([&]() -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(UploadedPart uploaded, co_await uploader_->finish());
+      staged =
+          make_shared_on<UploadedStagedPart>(services_.runtime, services_, std::move(uploaded));
+      uploader_.reset();
+      co_return Status();
+    }));
+    co_return staged;
+  }
+
+ private:
+  Task<Status> flush_if_full() {
+    if (buffered_size_ < kMaxBufferedSize && buffered_calls_.size() < kMaxBufferedCallCount) {
+      co_return Status();
+    }
+    co_return co_await flush_and_run([]() -> Task<Status> { co_return Status(); });
+  }
+
+  /// Runs the buffered calls, and then `step`, on the member's thread.
+  Task<Status> flush_and_run(std::function<Task<Status>()> step) {
+    if (!uploader_) {
+      co_return make_error(ErrorCode::invalid_argument, "the part writer has finished or failed");
+    }
+    const auto run_calls = [&]() -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await flush_calls());
+      co_return co_await step();
+    };
+    co_return co_await services_.runtime.call(run_calls());
+  }
+
+  Task<Status> flush_calls() {
+    buffered_size_ = 0;
+    for (auto& call : std::exchange(buffered_calls_, {})) {
+      auto* path = std::get_if<std::string>(&call);
+      Status status;
+      if (path != nullptr) {
+        status = uploader_->begin_file(std::move(*path));
+      } else {
+        status = co_await uploader_->append_bytes(std::get<ByteChain>(std::move(call)));
+      }
+      if (status) continue;
+      uploader_.reset();  // Later calls are lost, so the part must never be finished.
+      co_return status;
+    }
+    co_return Status();
+  }
+
+  /// Returns the manifest of a committed part, and the evidence for its blobs.
+  Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(RefName name) {
+    CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
+    CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await lane_->find_committed_ref(name));
+    if (!found.ref) co_return make_part_not_found(name);
+    CO_ASSIGN_OR_RETURN(auto manifest,
+                        co_await load_part_manifest(services_, name, found.ref->manifest));
+    co_return std::pair(std::move(manifest), found.evidence);
+  }
+
+  Services& services_;
+  std::shared_ptr<RefLane> lane_;
+  std::unique_ptr<PartUploader> uploader_;
+  /// A path begins a file.
+  std::vector<std::variant<std::string, ByteChain>> buffered_calls_;
+  std::size_t buffered_size_ = 0;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<PartWriter>> begin_part(Services& services) {
+  ASSIGN_OR_RETURN(std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
+  ASSIGN_OR_RETURN(auto uploader, services.blobs->begin_upload(lane->get_pins().create_pin()));
+  return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(lane),
+                                            std::move(uploader));
+}
+
+Result<const UploadedPart*> get_uploaded_part(const Services& services, const StagedPart* part) {
+  const auto* staged = dynamic_cast<const UploadedStagedPart*>(part);
+  if (staged != nullptr && &staged->services == &services) return &staged->uploaded;
+  return make_error(ErrorCode::invalid_argument, "the content was not staged by this member");
+}
+
+}  // namespace blobpool

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "member/services.h"
+
+namespace blobpool {
+
+Result<std::shared_ptr<PartWriter>> begin_part(Services& services);
+
+/// Fails with `invalid_argument` unless a writer of this member has returned `part`.
+Result<const UploadedPart*> get_uploaded_part(const Services& services, const StagedPart* part);
+
+}  // namespace blobpool

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "member/services.h"
+
+// A position names a transaction of a namespace, as "<namespace id>-<sequence>".
+
+namespace blobpool {
+
+/// The position of a transaction of this member, which must be registered.
+std::string format_position(const Services& services, Sequence sequence);
+Result<Version> parse_position(std::string_view position);
+
+/// Returns the state of the live member, once the write at `min_position`, if any, is applied.
+/// The caller must use it before its next suspension.
+Task<Result<const NamespaceState*>> wait_for_position(Services& services, std::string min_position);
+
+}  // namespace blobpool

@@ -1,0 +1,45 @@
+#include "member/services.h"
+
+#include "replication/proof_server.h"
+
+namespace blobpool {
+
+Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& environment,
+                   const MemberOptions& options)
+    : runtime(environment.runtime),
+      pool(std::move(opened_pool)),
+      channel(*pool, environment.peer_transport),
+      own_namespace(
+          *pool, options.name,
+          {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
+          LogLimits().divide_by(environment.tuning.log_size_divisor)),
+      follower(*pool, channel, own_namespace, options.follow_rules, replication_statistics),
+      prover(*pool, channel, replication_statistics),
+      collector(Collector::create(
+          *pool, {options.name, options.is_gc_enabled, environment.tuning.collector})),
+      peer_chunk_locator(*pool, channel, options.name, options.advertised_url) {
+  const auto find_carried_blob = [this](const BlobKey& key) {
+    return own_namespace.get_memory().get_deferred_uploads().find_blob(key).or_else(
+        [&] { return follower.get_source_blobs().find_blob(key); });
+  };
+  const bool has_disk = !options.state_directory.empty();
+  // The other half of the memory is for refs, the collector and connections.
+  blobs =
+      BlobStore::create(runtime, pool->get_store(),
+                        {.memory_limit = options.memory_limit / 2,
+                         .cache_directory = has_disk ? options.state_directory / "cache" : "",
+                         .cache_size = options.cache_size,
+                         .chunk_size = environment.tuning.chunk_size,
+                         .pack_size = environment.tuning.pack_size,
+                         .find_carried_blob = find_carried_blob,
+                         .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
+  peer_chunk_locator.serve_chunks(*blobs);
+  serve_proofs(runtime, channel, own_namespace, follower);
+}
+
+Result<const NamespaceState*> Services::get_live_state() {
+  RETURN_IF_ERROR(follower.get_live_lane());
+  return &own_namespace.get_memory().get_state();
+}
+
+}  // namespace blobpool

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+
+#include "blobs/blob_store.h"
+#include "gc/collector.h"
+#include "member/create_member.h"
+#include "refs/namespace.h"
+#include "replication/follower.h"
+#include "replication/peer_chunk_locator.h"
+#include "replication/relink_prover.h"
+
+namespace blobpool {
+
+/// The modules of a member whose pool is open. Use them on the runtime's executor.
+struct Services {
+  Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& environment,
+           const MemberOptions& options);
+
+  /// The namespace's state, which may be read only while the member is live.
+  Result<const NamespaceState*> get_live_state();
+
+  Runtime& runtime;
+  std::unique_ptr<Pool> pool;
+  ReplicationStatistics replication_statistics;
+  PeerChannel channel;
+  Namespace own_namespace;
+  Follower follower;
+  RelinkProver prover;
+  std::unique_ptr<Collector> collector;
+  PeerChunkLocator peer_chunk_locator;
+  std::unique_ptr<BlobStore> blobs;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,103 @@
+#include "member/snapshots.h"
+
+#include <map>
+
+#include "member/names.h"
+#include "member/position.h"
+
+namespace blobpool {
+namespace {
+
+/// A snapshot's copy of a table is named by this prefix and the table's name.
+std::string make_table_prefix(std::string_view snapshot) {
+  return fmt::format("{0}{1}{0}", kHiddenTablePrefix, snapshot);
+}
+
+using SnapshotBuilder = std::function<Status(TransactionBuilder&, const std::string& table_prefix)>;
+
+Task<Result<CommitResult>> commit_snapshot_change(Services& services, std::string name,
+                                                  SnapshotBuilder build) {
+  CO_RETURN_IF_ERROR(check_name("snapshot", name));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
+  LaneRequest request{.build = [build = std::move(build), prefix = make_table_prefix(name)](
+                                   TransactionBuilder& builder) { return build(builder, prefix); }};
+  CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, co_await lane->commit(std::move(request)));
+  co_return CommitResult{format_position(services, outcome.sequence)};
+}
+
+/// Makes the visible parts of `to_table` equal to those of `from_table`.
+void copy_table(TransactionBuilder& builder, const std::string& from_table,
+                const std::string& to_table) {
+  for (const RefName& name : builder.list_parts(to_table)) {
+    if (builder.find_ref({from_table, name.second}) != nullptr) continue;
+    while (builder.find_ref(name) != nullptr) builder.drop_part(name);
+  }
+  for (const RefName& name : builder.list_parts(from_table)) {
+    Ref ref = *builder.find_ref(name);
+    const Ref* current = builder.find_ref({to_table, name.second});
+    if (current == nullptr || current->content_hash != ref.content_hash ||
+        current->attributes != ref.attributes) {
+      builder.overwrite_ref({to_table, name.second}, std::move(ref));
+    }
+  }
+}
+
+}  // namespace
+
+Task<Result<CommitResult>> create_snapshot(Services& services, std::string name,
+                                           std::string table) {
+  if (!table.empty()) CO_RETURN_IF_ERROR(check_name("table", table));
+  co_return co_await commit_snapshot_change(
+      services, name, [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
+        if (!builder.list_tables(prefix).empty()) {
+          return make_error(ErrorCode::conflict, "snapshot={} exists", name);
+        }
+        for (const std::string& candidate : builder.list_tables(table)) {
+          if (table.empty() ? !is_hidden_table(candidate) : candidate == table) {
+            copy_table(builder, candidate, prefix + candidate);
+          }
+        }
+        if (!builder.list_tables(prefix).empty()) return {};
+        return make_error(ErrorCode::not_found, "snapshot={} would hold no part", name);
+      });
+}
+
+Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name) {
+  co_return co_await commit_snapshot_change(
+      services, name, [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
+        const std::vector<std::string> tables = builder.list_tables(prefix);
+        if (tables.empty())
+          return make_error(ErrorCode::not_found, "there is no snapshot={}", name);
+        for (const std::string& table : tables) {
+          copy_table(builder, table, table.substr(prefix.size()));
+        }
+        return {};
+      });
+}
+
+Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name) {
+  return commit_snapshot_change(services, std::move(name),
+                                [](TransactionBuilder& builder, const std::string& prefix) {
+                                  for (const std::string& table : builder.list_tables(prefix)) {
+                                    for (const RefName& part : builder.list_parts(table))
+                                      builder.drop_part(part);
+                                  }
+                                  return Status();
+                                });
+}
+
+Result<std::vector<SnapshotInfo>> list_snapshots(Services& services) {
+  ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
+  std::vector<SnapshotInfo> snapshots;
+  for (const auto& [table_name, table] : state->refs.get_tables()) {
+    if (!is_hidden_table(table_name)) break;
+    const std::string name = table_name.substr(1, table_name.find(kHiddenTablePrefix, 1) - 1);
+    if (snapshots.empty() || snapshots.back().name != name) snapshots.push_back({name});
+    ++snapshots.back().table_count;
+    snapshots.back().part_count += table.parts.size();
+    snapshots.back().byte_count += table.byte_count;
+  }
+  return snapshots;
+}
+
+}  // namespace blobpool

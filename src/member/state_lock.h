@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "blobpool/result.h"
+
+namespace blobpool {
+
+/// An exclusive lock on a state directory, held until destruction or the death of the process.
+struct StateLock {
+  /// Creates the directory if necessary. Fails with `conflict` if another process holds the lock.
+  static Result<StateLock> acquire(const std::filesystem::path& directory);
+
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file{nullptr, std::fclose};
+  /// The boot id, device and inode of the lock file. An inode is not reused while it is open, so a
+  /// process that finds its own identity in a head knows that the head's holder has ended.
+  std::string identity;
+};
+
+}  // namespace blobpool
