@@ -19,7 +19,7 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # Each module depends only on modules that precede it.
-foreach(directory base http s3 format store blobs refs replication gc member server emulator bench
+foreach(directory base http api s3 format store blobs refs replication gc member server emulator bench
                   cli)
   if(EXISTS ${CMAKE_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
     add_subdirectory(src/${directory})

@@ -1,0 +1,179 @@
+#include "api/client.h"
+
+#include <algorithm>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/json/serialize.hpp>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+
+#include "api/error_mapping.h"
+#include "base/clock.h"
+#include "http/fields.h"
+
+namespace blobpool::api {
+namespace {
+
+constexpr Duration kInitialRetryDelay = 50ms;
+// The Retry-After of the server.
+constexpr Duration kMaxRetryDelay = 1s;
+constexpr std::uint64_t kMaxErrorBodySize = kMiB;
+
+std::string format_target(const Request& request) {
+  std::string target;
+  for (const std::string& segment : request.segments) {
+    target += '/' + http::encode_component(segment);
+  }
+  http::QueryParameters query = request.query;
+  std::erase_if(query, [](const auto& parameter) { return parameter.second.empty(); });
+  return target + http::format_query(query);
+}
+
+Task<Error> read_error(http::ClientResponse response) {
+  if (response.stream) {
+    const Result<ByteChain> body = co_await read_all(*response.stream, kMaxErrorBodySize);
+    if (body) response.body = body->flatten();
+  }
+  co_return decode_error(response.status, response.body.get_view());
+}
+
+}  // namespace
+
+BodyFactory make_json_body(const json::value& document) {
+  return [body = Bytes(json::serialize(document))] { return http::Body{.bytes = body}; };
+}
+
+std::string make_idempotency_key() {
+  thread_local boost::uuids::random_generator generate_uuid;
+  return boost::uuids::to_string(generate_uuid());
+}
+
+Result<Client> Client::create(IoThreads& threads, ClientOptions options) {
+  ASSIGN_OR_RETURN(auto connections,
+                   http::Client::create(threads, {.origin = options.server_url,
+                                                  .tls_ca_file = options.tls_ca_file}));
+  return Client(std::move(connections), std::move(options));
+}
+
+Task<Result<http::ClientResponse>> Client::send_once(const Request& request) const {
+  http::ClientRequest message{
+      .method = request.method, .target = format_target(request), .headers = request.headers};
+  if (!options_.token.empty()) message.headers.set("Authorization", "Bearer " + options_.token);
+  if (request.make_body) message.body = request.make_body();
+  if (options_.request_timeout) message.deadline = get_boot_time() + *options_.request_timeout;
+
+  Result<http::ClientResponse> response =
+      co_await (request.is_streaming ? connections_->send_streaming(std::move(message))
+                                     : connections_->send(std::move(message)));
+  if (has_error(response, ErrorCode::outcome_unknown) && request.method == "GET") {
+    response.error().code = ErrorCode::storage_unavailable;
+  }
+  if (response && response->status >= 400) {
+    co_return std::unexpected(co_await read_error(*std::move(response)));
+  }
+  co_return response;
+}
+
+Task<Result<http::ClientResponse>> Client::send(Request request) const {
+  std::optional<TimePoint> deadline;
+  bool may_have_applied = false;
+  for (Duration delay = kInitialRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    Result<http::ClientResponse> response = co_await send_once(request);
+    if (response || !response.error().is_transient()) co_return response;
+    may_have_applied |= response.error().code == ErrorCode::outcome_unknown;
+    // The timeout starts at the first failure, since one upload can take longer than it.
+    if (!deadline) deadline = get_boot_time() + options_.retry_timeout;
+    if (get_boot_time() + delay > *deadline) {
+      if (may_have_applied) response.error().code = ErrorCode::outcome_unknown;
+      co_return response;
+    }
+    if (options_.retry_observer) options_.retry_observer(response.error());
+    asio::steady_timer timer(co_await asio::this_coro::executor, delay);
+    co_await timer.async_wait();
+  }
+}
+
+Task<Result<WriteResult>> Client::send_write(Request request) const {
+  if (options_.retry_timeout > 0s && !request.headers.find(kIdempotencyKeyHeader)) {
+    request.headers.add(kIdempotencyKeyHeader, make_idempotency_key());
+  }
+  CO_ASSIGN_OR_RETURN(const http::ClientResponse response, co_await send(std::move(request)));
+  co_return WriteResult{
+      .position = std::string(response.headers.find(kPositionHeader).value_or("")),
+      .is_created = response.status == 201};
+}
+
+Task<Result<WriteResult>> Client::insert_part(InsertRequest insert) const {
+  Request request{.method = "PUT",
+                  .segments = {"v1", "tables", insert.table, "parts", insert.part},
+                  .query = {{"base", insert.base_part}},
+                  .make_body = std::move(insert.make_body)};
+  for (std::string& part : insert.replaced_parts) {
+    request.query.emplace_back("replace", std::move(part));
+  }
+  for (std::string& path : insert.removed_paths) {
+    request.query.emplace_back("remove", std::move(path));
+  }
+  if (!insert.idempotency_key.empty()) {
+    request.headers.add(kIdempotencyKeyHeader, std::move(insert.idempotency_key));
+  }
+  return send_write(std::move(request));
+}
+
+Task<Result<WriteResult>> Client::drop_part(std::string table, std::string part) const {
+  return send_write({.method = "DELETE",
+                     .segments = {"v1", "tables", std::move(table), "parts", std::move(part)}});
+}
+
+Task<Result<WriteResult>> Client::commit_transaction(json::array operations) const {
+  return send_write({.method = "POST",
+                     .segments = {"v1", "transactions"},
+                     .make_body = make_json_body({{"operations", std::move(operations)}})});
+}
+
+Task<Result<TableListDocument>> Client::list_tables(std::string min_position) const {
+  return fetch_document<TableListDocument>(
+      {.segments = {"v1", "tables"}, .query = {{"min_position", std::move(min_position)}}});
+}
+
+Task<Result<PartListDocument>> Client::list_parts(std::string table,
+                                                  std::string min_position) const {
+  return fetch_document<PartListDocument>({.segments = {"v1", "tables", std::move(table), "parts"},
+                                           .query = {{"min_position", std::move(min_position)}}});
+}
+
+Task<Result<PartDetailDocument>> Client::get_part(std::string table, std::string part,
+                                                  std::string min_position) const {
+  return fetch_document<PartDetailDocument>(
+      {.segments = {"v1", "tables", std::move(table), "parts", std::move(part)},
+       .query = {{"min_position", std::move(min_position)}}});
+}
+
+Task<Result<FileContent>> Client::read_file(FileRequest file) const {
+  Request request{.segments = {"v1", "tables", file.table, "parts", file.part, "files", file.path},
+                  .query = {{"min_position", file.min_position}},
+                  .is_streaming = true};
+  if (file.range) request.headers.add("Range", http::format_range(*file.range));
+  if (!file.content_hash.empty()) request.headers.add("If-Match", '"' + file.content_hash + '"');
+  CO_ASSIGN_OR_RETURN(const http::ClientResponse response, co_await send(std::move(request)));
+
+  const auto size = http::parse_decimal(response.headers.find("Content-Length").value_or(""));
+  if (!size) {
+    co_return make_error(ErrorCode::internal, "the reply for path={:?} has no Content-Length",
+                         file.path);
+  }
+  co_return FileContent{.stream = response.stream, .size = *size};
+}
+
+Task<Result<ChangeListDocument>> Client::read_changes(std::string after_position,
+                                                      Duration timeout) const {
+  return fetch_document<ChangeListDocument>(
+      {.segments = {"v1", "changes"},
+       .query = {{"after", std::move(after_position)},
+                 {"timeout", fmt::to_string(to_seconds(timeout))}}});
+}
+
+Task<Result<json::object>> Client::get_status() const {
+  return fetch_document<json::object>({.segments = {"v1", "status"}});
+}
+
+}  // namespace blobpool::api
