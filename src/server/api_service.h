@@ -1,0 +1,30 @@
+#pragma once
+
+#include "server/access_policy.h"
+#include "server/drain_gate.h"
+#include "server/metrics.h"
+#include "server/router.h"
+
+namespace blobpool::server {
+
+/// The member HTTP API: authorizes, routes and measures each request. Thread-safe.
+class ApiService {
+ public:
+  /// `member` must outlive the service, and the service its requests.
+  ApiService(Member& member, AccessPolicy access_policy);
+
+  Task<http::ServerResponse> handle_request(http::ServerRequest& message);
+
+  DrainGate& get_drain_gate() { return drain_gate_; }
+
+ private:
+  Task<ApiResult> run_route(const Route& route, const ApiRequest& request);
+
+  Member& member_;
+  AccessPolicy access_policy_;
+  DrainGate drain_gate_;
+  RequestMetrics metrics_;
+  Router router_;
+};
+
+}  // namespace blobpool::server

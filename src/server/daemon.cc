@@ -1,0 +1,136 @@
+#include "server/daemon.h"
+
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "server/api_service.h"
+
+namespace blobpool::server {
+namespace {
+
+// One thread moves about 3 GB/s or 70,000 requests/s.
+constexpr unsigned kMinThreadCount = 2;
+constexpr unsigned kMaxThreadCount = 8;
+// If storage is down, waiting longer gains nothing over letting the lease expire.
+constexpr Duration kReleaseTimeout = 5s;
+// For the replies to calls that the release has ended.
+constexpr Duration kFinalReplyTimeout = 500ms;
+
+std::size_t select_thread_count(std::size_t configured_count) {
+  if (configured_count > 0) return configured_count;
+  return std::clamp(std::thread::hardware_concurrency() / 4, kMinThreadCount, kMaxThreadCount);
+}
+
+Status validate_gateway_keys(const std::vector<GatewayKey>& keys) {
+  if (keys.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "--gateway-listen needs BLOBPOOL_GATEWAY_ACCESS_KEY and "
+                      "BLOBPOOL_GATEWAY_SECRET_KEY, or [[gateway-keys]] in the configuration file");
+  }
+  std::set<std::string_view> access_keys;
+  for (const GatewayKey& key : keys) {
+    if (key.access_key.empty() || key.secret_key.empty()) {
+      return make_error(ErrorCode::invalid_argument,
+                        "a gateway key needs both an access key and a secret key");
+    }
+    if (!access_keys.insert(key.access_key).second) {
+      return make_error(ErrorCode::invalid_argument, "gateway access_key={:?} is listed twice",
+                        key.access_key);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status DaemonOptions::validate() const {
+  ASSIGN_OR_RETURN(const http::HostPort address, http::parse_host_port(listener.listen_address));
+  if (!address.is_loopback() && !access_policy.has_tokens()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "listen={:?} is not a loopback address, so it requires a bearer token; set "
+                      "BLOBPOOL_TOKEN",
+                      listener.listen_address);
+  }
+  if (std::ranges::find_first_of(access_policy.tokens, access_policy.read_only_tokens) !=
+      access_policy.tokens.end()) {
+    return make_error(ErrorCode::invalid_argument, "a read-only token is also a full-access token");
+  }
+  if (listener.tls_certificate_file.empty() != listener.tls_key_file.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "TLS needs both --tls-certificate and --tls-key");
+  }
+  if (!member.advertised_url.empty()) RETURN_IF_ERROR(http::parse_origin(member.advertised_url));
+  if (gateway_listen_address.empty()) return {};
+  RETURN_IF_ERROR(http::parse_host_port(gateway_listen_address));
+  return validate_gateway_keys(gateway_keys);
+}
+
+Result<std::unique_ptr<Daemon>> Daemon::start(DaemonOptions options) {
+  RETURN_IF_ERROR(options.validate());
+  auto daemon = std::make_unique<Daemon>(std::move(options));
+  const Status status = daemon->start_services();
+  daemon->startup_ended_.count_down();
+  RETURN_IF_ERROR(status);
+  return daemon;
+}
+
+Daemon::Daemon(DaemonOptions options)
+    : options_(std::move(options)), threads_(select_thread_count(options_.thread_count), "api") {}
+
+Daemon::~Daemon() {
+  if (gateway_server_) gateway_server_->stop(0s);
+  if (server_) server_->stop(kFinalReplyTimeout);
+  threads_.stop();
+}
+
+Status Daemon::start_services() {
+  http::ServerOptions listener = options_.listener;
+  listener.format_error = make_error_response;
+  ASSIGN_OR_RETURN(server_, http::Server::start(threads_, listener, [this](auto& request) {
+                     return handle_request(request);
+                   }));
+  ASSIGN_OR_RETURN(const http::Origin origin, get_origin(listener.listen_address, *server_));
+  url_ = origin.to_string();
+
+  const bool is_wildcard = origin.address.host == "0.0.0.0" || origin.address.host == "::";
+  if (options_.member.advertised_url.empty() && is_wildcard) {
+    log_event(LogLevel::warning, "address_not_advertised",
+              "listen={} is a wildcard and --advertise is not set, so followers poll the bucket",
+              listener.listen_address);
+  } else if (options_.member.advertised_url.empty()) {
+    options_.member.advertised_url = url_;
+  }
+  ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
+  service_ = std::make_unique<ApiService>(*member_, options_.access_policy);
+  return {};
+}
+
+Result<http::Origin> Daemon::get_origin(const std::string& listen_address,
+                                        const http::Server& server) const {
+  ASSIGN_OR_RETURN(const http::HostPort address, http::parse_host_port(listen_address));
+  return http::Origin{.is_tls = !options_.listener.tls_certificate_file.empty(),
+                      .address = {address.host, server.get_port()}};
+}
+
+Task<http::ServerResponse> Daemon::handle_request(http::ServerRequest& request) {
+  startup_ended_.wait();
+  if (service_) co_return co_await service_->handle_request(request);
+  co_return make_error_response({ErrorCode::not_mounted, "the member has failed to start"});
+}
+
+Task<Status> Daemon::shut_down() {
+  const TimePoint drain_deadline = get_boot_time() + options_.drain_timeout;
+  DrainGate& gate = service_->get_drain_gate();
+  gate.close();
+  if (gateway_server_) std::exchange(gateway_server_, nullptr)->stop(options_.drain_timeout);
+  if (!gate.wait_until_drained(drain_deadline - get_boot_time())) {
+    log_event(LogLevel::warning, "drain_timed_out", "drain_timeout={}s",
+              to_seconds(options_.drain_timeout));
+  }
+  co_return co_await member_->release(kReleaseTimeout);
+}
+
+}  // namespace blobpool::server

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <latch>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/io_threads.h"
+#include "blobpool/member.h"
+#include "http/server.h"
+#include "http/url.h"
+#include "server/access_policy.h"
+
+namespace blobpool::server {
+
+class ApiService;
+
+struct GatewayKey {
+  std::string access_key;
+  std::string secret_key;
+  bool is_read_only = false;
+};
+
+struct DaemonOptions {
+  StoreOptions store;
+  /// Without an `advertised_url`, the member advertises its listener, unless that is a wildcard.
+  MemberOptions member;
+  /// The HTTP API. The gateway uses the same certificate and limits.
+  http::ServerOptions listener;
+  AccessPolicy access_policy;
+  /// Empty if there is no S3 gateway.
+  std::string gateway_listen_address;
+  std::vector<GatewayKey> gateway_keys;
+  /// Zero selects a count from the number of cores.
+  std::size_t thread_count = 0;
+  Duration drain_timeout = 10s;
+
+  /// Fails with `invalid_argument` if the options contradict each other or are unsafe.
+  [[nodiscard]] Status validate() const;
+};
+
+/// A member with its listeners. Use it from one thread, which it blocks.
+class Daemon {
+ public:
+  /// Returns once the listeners are bound. The member mounts in the background.
+  static Result<std::unique_ptr<Daemon>> start(DaemonOptions options);
+
+  explicit Daemon(DaemonOptions options);
+  Daemon(const Daemon&) = delete;
+  Daemon& operator=(const Daemon&) = delete;
+  ~Daemon();
+
+  [[nodiscard]] Member& get_member() const { return *member_; }
+  [[nodiscard]] const std::string& get_url() const { return url_; }
+  /// Empty if there is no gateway.
+  [[nodiscard]] const std::string& get_gateway_url() const { return gateway_url_; }
+
+  /// Refuses new requests, lets the pending ones finish, and releases the lease.
+  Task<Status> shut_down();
+
+ private:
+  Status start_services();
+  [[nodiscard]] Result<http::Origin> get_origin(const std::string& listen_address,
+                                                const http::Server& server) const;
+  Task<http::ServerResponse> handle_request(http::ServerRequest& request);
+
+  DaemonOptions options_;
+  IoThreads threads_;
+  /// The member needs the listener's port, so the first requests can arrive before it exists.
+  std::latch startup_ended_{1};
+  std::unique_ptr<Member> member_;
+  std::unique_ptr<ApiService> service_;
+  std::unique_ptr<http::Server> server_;
+  std::unique_ptr<http::Server> gateway_server_;
+  std::string url_;
+  std::string gateway_url_;
+};
+
+}  // namespace blobpool::server

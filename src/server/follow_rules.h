@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "blobpool/options.h"
+
+namespace blobpool::server {
+
+/// Each text is MEMBER[:TABLE_GLOB]. Repeated rules are merged.
+Result<std::vector<FollowRule>> parse_follow_rules(const std::vector<std::string>& texts);
+std::vector<std::string> format_follow_rules(const std::vector<FollowRule>& rules);
+
+}  // namespace blobpool::server

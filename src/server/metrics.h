@@ -1,0 +1,50 @@
+#pragma once
+
+#include <prometheus/family.h>
+#include <prometheus/histogram.h>
+#include <prometheus/metric_family.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "blobpool/member.h"
+
+namespace blobpool::server {
+
+using MetricFamilies = std::vector<prometheus::MetricFamily>;
+
+/// Counts and times HTTP requests. Thread-safe.
+class RequestMetrics {
+ public:
+  RequestMetrics();
+
+  /// `method` and `route` must outlive this object, and come from a fixed set.
+  void record_request(std::string_view method, std::string_view route, int status,
+                      Duration duration);
+  [[nodiscard]] MetricFamilies collect_families() const;
+
+ private:
+  using SeriesKey = std::tuple<std::string_view, std::string_view, int>;
+
+  prometheus::Family<prometheus::Histogram> durations_;
+  std::mutex mutex_;
+  /// A lookup by labels allocates, so each series is resolved once.
+  std::map<SeriesKey, prometheus::Histogram*> series_;
+};
+
+/// What the member knows without a request to the store.
+struct MemberObservation {
+  MemberStatus status;
+  /// Absent until the pool has been opened.
+  std::optional<CollectorStatus> collector;
+};
+
+Task<MemberObservation> observe_member(Member& member);
+
+MetricFamilies make_member_metrics(const MemberObservation& observation);
+
+}  // namespace blobpool::server

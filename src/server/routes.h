@@ -1,0 +1,19 @@
+#pragma once
+
+#include "server/drain_gate.h"
+#include "server/metrics.h"
+#include "server/router.h"
+
+// Each function adds one group of routes, and is defined in the file of that name. Its arguments
+// must outlive the router.
+
+namespace blobpool::server {
+
+void add_write_routes(Router& router);
+void add_list_routes(Router& router);
+void add_file_routes(Router& router);
+void add_snapshot_routes(Router& router);
+void add_replication_routes(Router& router);
+void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate);
+
+}  // namespace blobpool::server
