@@ -1,0 +1,98 @@
+#include "cli/command_line.h"
+
+#include <sysexits.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/use_future.hpp>
+#include <boost/json/serialize.hpp>
+#include <cstdio>
+
+#include "api/error_mapping.h"
+#include "cli/output.h"
+
+namespace blobpool::cli {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+constexpr std::string_view kUsagePrefix = "wrong usage: ";
+
+Status run_to_completion(Task<Status> task) {
+  asio::io_context context(1);
+  std::future<Status> status = asio::co_spawn(context, std::move(task), asio::use_future);
+  context.run();
+  try {
+    return status.get();
+  } catch (const std::system_error& error) {
+    // From std::filesystem, or from writing the output.
+    return make_error(ErrorCode::internal, "{}", error.what());
+  }
+}
+
+}  // namespace
+
+void CommandContext::print_result(const json::value& document, std::string_view text) const {
+  write_output(stdout, is_json ? json::serialize(document) + '\n' : text);
+}
+
+std::unexpected<Error> make_usage_error(std::string_view message) {
+  return make_error(ErrorCode::invalid_argument, "{}{}", kUsagePrefix, message);
+}
+
+CommandLine::CommandLine()
+    : root_("A deduplicated storage pool for the table data of database servers, in one S3 bucket.",
+            "blobpool") {
+  root_.set_version_flag("--version", "blobpool " BLOBPOOL_VERSION);
+  root_.add_flag("--json", context_.is_json, "Print the result as JSON");
+  root_.require_subcommand(0, 1);
+  root_.footer("Exit status: 0 success, 75 transient error, 2 wrong usage, 1 any other error.");
+}
+
+CLI::App& CommandLine::add_command(const std::string& name, const std::string& description,
+                                   CommandFunction function) {
+  return add_command(root_, name, description, std::move(function));
+}
+
+CLI::App& CommandLine::add_command(CLI::App& parent, const std::string& name,
+                                   const std::string& description, CommandFunction function) {
+  CLI::App* command = parent.add_subcommand(name, description);
+  command->add_flag("--json", context_.is_json, "Print the result as JSON");
+  functions_.emplace(command, std::move(function));
+  return *command;
+}
+
+CLI::App& CommandLine::add_group(const std::string& name, const std::string& description) {
+  return *root_.add_subcommand(name, description)->require_subcommand(0, 1);
+}
+
+int CommandLine::run(int argument_count, char** arguments) {
+  try {
+    root_.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return root_.exit(request);
+  } catch (const CLI::ParseError& error) {
+    context_.is_json =
+        std::ranges::contains(std::span(arguments, argument_count), std::string_view("--json"));
+    return report_error(make_usage_error(fmt::format("{} (see --help)", error.what())).error());
+  }
+  const CLI::App* command = &root_;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  const auto function = functions_.find(command);
+  if (function == functions_.end()) {
+    write_output(stderr, command->help());
+    return kUsageExitStatus;
+  }
+  const Status status = run_to_completion(function->second(context_));
+  return status ? 0 : report_error(status.error());
+}
+
+int CommandLine::report_error(const Error& error) const {
+  const bool is_usage_error = error.message.starts_with(kUsagePrefix);
+  write_output(stderr,
+               fmt::format("blobpool: {}\n", is_usage_error ? error.message : format_as(error)));
+  if (context_.is_json) context_.print_result(api::encode_error(error), "");
+  if (is_usage_error) return kUsageExitStatus;
+  return error.is_transient() ? EX_TEMPFAIL : 1;
+}
+
+}  // namespace blobpool::cli

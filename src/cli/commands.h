@@ -1,0 +1,17 @@
+#pragma once
+
+#include "cli/command_line.h"
+
+// Each function adds one group of commands, and is defined in the file of that name.
+
+namespace blobpool::cli {
+
+void add_init_command(CommandLine& command_line);
+void add_serve_command(CommandLine& command_line);
+void add_cluster_command(CommandLine& command_line);
+void add_write_commands(CommandLine& command_line);
+void add_read_commands(CommandLine& command_line);
+void add_snapshot_commands(CommandLine& command_line);
+void add_follow_commands(CommandLine& command_line);
+
+}  // namespace blobpool::cli
