@@ -157,12 +157,15 @@ Task<Status> Connection::start_tls(TlsContext context, std::optional<std::string
 }
 
 Task<Result<std::size_t>> Connection::read_some(std::span<char> buffer) {
+  // Asio would wait for a readiness event that never comes.
+  if (has_stream_ended_) co_return 0;
   const asio::mutable_buffer output(buffer.data(), buffer.size());
   start_idle_timeout();
   const auto [error, size] = co_await (tls_ ? tls_->stream.async_read_some(output, kAsTuple)
                                             : socket_.async_read_some(output, kAsTuple));
   stop_idle_timeout();
-  if (error && error != asio::error::eof) co_return make_io_error("read", error);
+  has_stream_ended_ = error == asio::error::eof;
+  if (error && !has_stream_ended_) co_return make_io_error("read", error);
   co_return size;
 }
 

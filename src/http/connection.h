@@ -75,6 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TimePoint deadline_ = kNoDeadline;
   std::optional<Duration> idle_timeout_;
   std::string abort_reason_;
+  bool has_stream_ended_ = false;
 };
 
 }  // namespace blobpool::http

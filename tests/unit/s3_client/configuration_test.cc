@@ -1,0 +1,133 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "s3/client/bucket_address.h"
+#include "s3/client/credential_cache.h"
+#include "support/loopback_server.h"
+
+namespace blobpool::s3 {
+namespace {
+
+std::string get_object_url(StoreOptions options) {
+  if (options.region.empty()) options.region = "eu-west-1";
+  const BucketAddress address = resolve_bucket_address(options).value();
+  return address.origin.to_string() + address.get_object_target("key");
+}
+
+TEST(BucketAddressTest, SelectsAddressingStyle) {
+  EXPECT_EQ(get_object_url({.pool_url = "s3://bucket/a b/c/"}),
+            "https://bucket.s3.eu-west-1.amazonaws.com/a%20b/c/key");
+  EXPECT_EQ(get_object_url({.pool_url = "s3://my.bucket", .region = "cn-north-1"}),
+            "https://s3.cn-north-1.amazonaws.com.cn/my.bucket/key");
+  EXPECT_EQ(get_object_url({.pool_url = "s3://bucket/p", .endpoint = "http://store:9000"}),
+            "http://store:9000/bucket/p/key");
+  EXPECT_EQ(
+      get_object_url(
+          {.pool_url = "s3://bucket/p", .endpoint = "https://store", .use_virtual_host = true}),
+      "https://bucket.store/p/key");
+}
+
+TEST(BucketAddressTest, LocationIsCanonical) {
+  EXPECT_EQ(resolve_bucket_address({"s3://bucket/p//", "", "region"})->get_location(),
+            "s3://bucket/p");
+  EXPECT_EQ(resolve_bucket_address({"s3://bucket/", "", "region"})->get_location(), "s3://bucket");
+}
+
+TEST(BucketAddressTest, RefusesMalformedPoolUrls) {
+  for (const char* url : {"", "bucket/p", "s3://", "s3:///p", "s3://a@b/p", "s3://b/p//q",
+                          "s3://b/../p", "s3://b/p\n"}) {
+    EXPECT_TRUE(has_error(resolve_bucket_address({url, "", "region"}), ErrorCode::invalid_argument))
+        << url;
+  }
+}
+
+/// Runs each test with an empty AWS environment and a private profile file.
+class AwsEnvironmentTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (char** entry = environ; *entry != nullptr; ++entry) {
+      const std::string_view text = *entry;
+      const std::size_t separator = text.find('=');
+      if (text.starts_with("AWS_"))
+        saved_.emplace(text.substr(0, separator), text.substr(separator + 1));
+    }
+    for (const auto& [name, value] : saved_) unsetenv(name.c_str());
+    set_variable("AWS_EC2_METADATA_DISABLED", "true");
+    set_variable("AWS_CONFIG_FILE", config_file_);
+    set_variable("AWS_SHARED_CREDENTIALS_FILE", config_file_ + ".absent");
+  }
+  void TearDown() override {
+    for (const std::string& name : set_names_) unsetenv(name.c_str());
+    for (const auto& [name, value] : saved_) setenv(name.c_str(), value.c_str(), 1);
+    std::filesystem::remove(config_file_);
+  }
+  void set_variable(const std::string& name, const std::string& value) {
+    set_names_.push_back(name);
+    setenv(name.c_str(), value.c_str(), 1);
+  }
+  static Result<ExpiringCredentials> fetch_local_credentials() {
+    return fetch_credentials(false, {});
+  }
+
+  const std::string config_file_ = fmt::format("{}/aws_config_{}", ::testing::TempDir(), getpid());
+  std::map<std::string, std::string> saved_;
+  std::vector<std::string> set_names_;
+};
+
+TEST_F(AwsEnvironmentTest, VariablesPrecedeTheSelectedProfile) {
+  std::ofstream(config_file_) << "[profile p]\nregion = eu-north-1\n"
+                                 "aws_access_key_id = profile-key\naws_secret_access_key = s\n";
+  set_variable("AWS_PROFILE", "p");
+  EXPECT_EQ(apply_aws_environment({}).region, "eu-north-1");
+  EXPECT_EQ(fetch_local_credentials().value().credentials.access_key_id, "profile-key");
+
+  set_variable("AWS_REGION", "ap-south-1");
+  set_variable("AWS_ACCESS_KEY_ID", "variable-key");
+  set_variable("AWS_SECRET_ACCESS_KEY", "s");
+  EXPECT_EQ(apply_aws_environment({}).region, "ap-south-1");
+  EXPECT_EQ(fetch_local_credentials().value().credentials.access_key_id, "variable-key");
+}
+
+TEST_F(AwsEnvironmentTest, RunsCredentialProcess) {
+  std::ofstream(config_file_) << R"([default]
+credential_process = echo '{"Version":1,"AccessKeyId":"process-key","SecretAccessKey":"s","SessionToken":"token","Expiration":"2100-01-01T00:00:00Z"}'
+)";
+  const ExpiringCredentials fetched = fetch_local_credentials().value();
+  EXPECT_EQ(fetched.credentials.session_token, "token");
+  EXPECT_EQ(fetched.expires_at, WallTime(std::chrono::sys_days(std::chrono::year(2100) / 1 / 1)));
+}
+
+TEST_F(AwsEnvironmentTest, MissingCredentialsAreAPermanentError) {
+  EXPECT_TRUE(has_error(fetch_local_credentials(), ErrorCode::access_denied));
+}
+
+TEST_F(AwsEnvironmentTest, InstanceMetadataNeedsARequestWithEndpointOrVariable) {
+  EXPECT_FALSE(is_instance_metadata_allowed({}));
+  EXPECT_TRUE(is_instance_metadata_allowed({.use_instance_metadata = true}));
+  set_variable("AWS_EC2_METADATA_DISABLED", "false");
+  EXPECT_TRUE(is_instance_metadata_allowed({}));
+  EXPECT_FALSE(is_instance_metadata_allowed({.endpoint = "http://127.0.0.1"}));
+}
+
+TEST(CredentialCacheTest, ServesPreviousCredentialsWhileARefreshFailsOrBlocks) {
+  IoThreads threads(1, "test-io");
+  std::promise<void> is_blocked;
+  std::promise<void> is_released;
+  CredentialCache cache([&, fetch_count = 0](const auto&) mutable -> Result<ExpiringCredentials> {
+    if (++fetch_count == 1) return ExpiringCredentials{{"key"}};
+    if (fetch_count == 3) {
+      is_blocked.set_value();
+      is_released.get_future().wait();
+    }
+    return make_error(ErrorCode::storage_unavailable, "outage");
+  });
+  cache.request_refresh();
+  is_blocked.get_future().wait();
+  const auto credentials = testing::run_blocking(threads, cache.get_credentials(kNoDeadline));
+  is_released.set_value();
+  EXPECT_EQ(credentials.value().access_key_id, "key");
+}
+
+}  // namespace
+}  // namespace blobpool::s3
