@@ -125,8 +125,8 @@ class Member {
   /// error is `unauthorized` or `not_mounted`.
   virtual Task<Result<Bytes>> handle_peer_message(Bytes message) = 0;
 
-  /// Commits what is queued and releases the lease, so that a standby takes over at once. The
-  /// member never mounts again.
+  /// Commits what is queued and releases the lease, so that a standby takes over at once. Then
+  /// stops the member: pending and later calls fail, and it never mounts again.
   virtual Task<Status> release(Duration timeout) = 0;
 };
 

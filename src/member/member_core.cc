@@ -63,7 +63,6 @@ Task<> MemberCore::open_pool() {
   Backoff backoff = make_recovery_backoff(runtime_);
   for (int permanent_error_count = 0; !has_failed_; co_await backoff.wait()) {
     Result<std::unique_ptr<Pool>> pool = co_await try_open();
-    if (is_released_) co_return;
     if (pool) {
       services_.emplace(*std::move(pool), environment_, options_);
       co_return;
@@ -213,11 +212,13 @@ Task<Result<Bytes>> MemberCore::handle_peer_message(Bytes message) {
 
 Task<Status> MemberCore::release(Duration timeout) {
   const auto release_leases = [&]() -> Task<Status> {
-    is_released_ = true;
-    if (!services_) co_return Status();
     const TimePoint deadline = runtime_.get_time() + timeout;
-    const Status status = co_await services_->own_namespace.release(deadline);
-    co_await services_->collector->resign(deadline);
+    Status status;
+    if (services_) {
+      status = co_await services_->own_namespace.release(deadline);
+      co_await services_->collector->resign(deadline);
+    }
+    runtime_.stop();
     co_return status;
   };
   co_return co_await runtime_.call(release_leases());

@@ -55,7 +55,6 @@ class MemberCore : public Member {
   /// Why the pool is not open.
   std::optional<Error> open_error_;
   bool has_failed_ = false;
-  bool is_released_ = false;
 };
 
 }  // namespace blobpool

@@ -1,0 +1,1 @@
+blobpool_add_module(gc blobpool_blobs blobpool_refs)

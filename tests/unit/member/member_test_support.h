@@ -1,0 +1,50 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "base/concurrency.h"
+#include "refs/head_store.h"
+#include "support/member_fixture.h"
+
+namespace blobpool {
+
+using emulator::FaultKind;
+using emulator::FaultOperation;
+using ::testing::ElementsAre;
+using testing::Files;
+using ::testing::IsEmpty;
+using testing::MemberFixture;
+
+inline Files make_files(const std::string& content) {
+  return {{"data.bin", content}, {"meta/count.txt", "1"}};
+}
+
+inline std::shared_ptr<const StagedPart> stage_content(MemberFixture& fixture,
+                                                       const MemberFixture::Process& process,
+                                                       const std::string& content) {
+  return fixture.time.run(testing::stage_part(*process.member, make_files(content))).value();
+}
+
+inline std::unique_ptr<Pool> open_pool(MemberFixture& fixture) {
+  return fixture.time
+      .run(Pool::open(fixture.runtime, fixture.store, std::string(MemberFixture::kLocation),
+                      kNoDeadline))
+      .value();
+}
+
+inline EffectiveHead read_member_head(MemberFixture& fixture, std::string_view name) {
+  const std::unique_ptr<Pool> pool = open_pool(fixture);
+  const NamespaceId id = pool->get_cached_state()->find_registration(name)->namespace_id;
+  return fixture.time.run(read_head(*pool, id, {})).value();
+}
+
+/// Runs `count` generations of garbage collection on `process`.
+inline void collect_garbage(MemberFixture& fixture, const MemberFixture::Process& process,
+                            int count) {
+  Maintenance* maintenance = fixture.time.run(process.member->get_maintenance()).value();
+  for (int index = 0; index < count; ++index) {
+    ASSERT_TRUE(fixture.time.run(maintenance->collect_garbage({})));
+  }
+}
+
+}  // namespace blobpool
