@@ -48,15 +48,16 @@ FaultId FaultEngine::add_rule(FaultRule rule, TimePoint now) {
   }
   active.rule = std::move(rule);
   const std::scoped_lock lock(mutex_);
-  rules_.emplace(next_id_, std::move(active));
-  return next_id_++;
+  const FaultId id = affected_counts_.size() + 1;
+  affected_counts_.emplace(id, 0);
+  rules_.emplace(id, std::move(active));
+  return id;
 }
 
-bool FaultEngine::remove_rule(FaultId id) {
+void FaultEngine::remove_rule(FaultId id) {
   const std::scoped_lock lock(mutex_);
   const auto node = rules_.extract(id);
   if (node && node.mapped().link) node.mapped().link->remove_limit();
-  return id > 0 && id < next_id_;
 }
 
 void FaultEngine::remove_all_rules() {
@@ -67,18 +68,29 @@ void FaultEngine::remove_all_rules() {
   rules_.clear();
 }
 
+std::optional<std::uint64_t> FaultEngine::get_affected_count(FaultId id) const {
+  const std::scoped_lock lock(mutex_);
+  return affected_counts_.contains(id) ? std::optional(affected_counts_.at(id)) : std::nullopt;
+}
+
+void FaultEngine::set_latency(const LatencyProfile& latency) {
+  const std::scoped_lock lock(mutex_);
+  latency_ = latency;
+}
+
 RequestPlan FaultEngine::plan_request(const RequestInfo& request, TimePoint now) {
   const std::scoped_lock lock(mutex_);
-  RequestPlan plan;
+  RequestPlan plan{.connection_bytes_per_second = latency_.bytes_per_second};
   const Duration latency = latency_.sample_latency(request.kind, random_);
   plan.request_delay = latency / 2;
   plan.reply_delay = latency - plan.request_delay;
   plan.seed = random_.generate_bits();
 
   std::erase_if(rules_, [&](const auto& entry) { return entry.second.end_time <= now; });
-  for (ActiveRule& active : rules_ | std::views::values) {
-    if (!is_triggered(active, request, now)) continue;
-    ++active.affected_count;
+  for (auto& [id, active] : rules_) {
+    std::uint64_t& affected_count = affected_counts_.at(id);
+    if (affected_count == active.rule.max_count || !is_triggered(active, request, now)) continue;
+    ++affected_count;
     add_fault(active, plan);
   }
   return plan;
@@ -87,7 +99,6 @@ RequestPlan FaultEngine::plan_request(const RequestInfo& request, TimePoint now)
 bool FaultEngine::is_triggered(ActiveRule& active, const RequestInfo& request, TimePoint now) {
   const FaultRule& rule = active.rule;
   if (!matches_request(rule, request) || ++active.match_count <= rule.skip_count) return false;
-  if (rule.max_count && active.affected_count >= *rule.max_count) return false;
   if (random_.generate_fraction() >= rule.probability) return false;
   if (rule.kind != FaultKind::throttle || !rule.max_requests_per_second) return true;
   return !active.take_tokens(std::max<std::size_t>(request.keys.size(), 1), now);

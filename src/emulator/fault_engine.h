@@ -17,19 +17,19 @@ class FaultEngine {
       : latency_(latency), random_(seed) {}
 
   FaultId add_rule(FaultRule rule, TimePoint now);
-  /// Returns false if no rule ever had this id.
-  bool remove_rule(FaultId id);
+  void remove_rule(FaultId id);
   void remove_all_rules();
+  /// Also for a rule that has ended. Returns nullopt if no rule ever had this id.
+  [[nodiscard]] std::optional<std::uint64_t> get_affected_count(FaultId id) const;
+  void set_latency(const LatencyProfile& latency);
 
   RequestPlan plan_request(const RequestInfo& request, TimePoint now);
-  [[nodiscard]] const LatencyProfile& get_latency() const { return latency_; }
 
  private:
   struct ActiveRule {
     FaultRule rule;
     TimePoint end_time;
     std::uint64_t match_count = 0;
-    std::uint64_t affected_count = 0;
     /// The token bucket of a rate limit holds one second of requests.
     double token_count = 0;
     TimePoint refill_time;
@@ -41,11 +41,12 @@ class FaultEngine {
   bool is_triggered(ActiveRule& active, const RequestInfo& request, TimePoint now);
   void add_fault(const ActiveRule& active, RequestPlan& plan);
 
-  const LatencyProfile latency_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  LatencyProfile latency_;
   SeededRandomGenerator random_;
   std::map<FaultId, ActiveRule> rules_;
-  FaultId next_id_ = 1;
+  /// For every rule that was ever added.
+  std::map<FaultId, std::uint64_t> affected_counts_;
 };
 
 }  // namespace blobpool::emulator

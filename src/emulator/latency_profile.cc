@@ -16,9 +16,4 @@ Duration LatencyProfile::sample_latency(RequestKind kind, RandomGenerator& rando
   return from_seconds(std::lognormal_distribution(std::log(median), sigma)(random));
 }
 
-Duration LatencyProfile::get_transfer_time(std::uint64_t byte_count) const {
-  if (bytes_per_second == 0) return {};
-  return from_seconds(static_cast<double>(byte_count) / bytes_per_second);
-}
-
 }  // namespace blobpool::emulator

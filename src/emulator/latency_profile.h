@@ -25,7 +25,6 @@ struct LatencyProfile {
   }
 
   [[nodiscard]] Duration sample_latency(RequestKind kind, RandomGenerator& random) const;
-  [[nodiscard]] Duration get_transfer_time(std::uint64_t byte_count) const;
 };
 
 }  // namespace blobpool::emulator

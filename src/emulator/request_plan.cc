@@ -4,15 +4,23 @@
 
 namespace blobpool::emulator {
 
-Task<> RequestPlan::share_bandwidth(Timer& timer, std::uint64_t byte_count) const {
+Duration RequestPlan::get_transfer_time(std::uint64_t byte_count) const {
+  if (connection_bytes_per_second == 0) return {};
+  return from_seconds(static_cast<double>(byte_count) / connection_bytes_per_second);
+}
+
+Task<bool> RequestPlan::share_bandwidth(Timer& timer, std::uint64_t byte_count,
+                                        std::function<bool()> is_client_gone) const {
   for (const std::shared_ptr<SharedLink>& link : links) {
     SharedLink::Transfer transfer(link, byte_count, timer.get_time());
     while (true) {
       const Duration delay = transfer.poll_progress(timer.get_time());
       if (delay == Duration::zero()) break;
+      if (is_client_gone()) co_return false;
       co_await timer.sleep_for(delay);
     }
   }
+  co_return true;
 }
 
 ByteChain RequestPlan::corrupt_body(ByteChain body) const {

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "blobpool/bytes.h"
-#include "emulator/latency_profile.h"
 #include "emulator/shared_link.h"
 #include "s3/list_page.h"
 
@@ -28,6 +28,8 @@ class Timer {
 struct RequestPlan {
   Duration request_delay{};
   Duration reply_delay{};
+  /// 0 is unlimited.
+  double connection_bytes_per_second = 0;
   bool is_applied = true;
   /// Replaces the reply.
   std::optional<int> error_status;
@@ -42,8 +44,12 @@ struct RequestPlan {
   /// Selects the bytes and keys that a fault affects.
   std::uint64_t seed = 0;
 
-  /// Waits for as long as the bandwidth rules require for `byte_count` bytes.
-  Task<> share_bandwidth(Timer& timer, std::uint64_t byte_count) const;
+  /// The time that `byte_count` bytes take at `connection_bytes_per_second`.
+  [[nodiscard]] Duration get_transfer_time(std::uint64_t byte_count) const;
+  /// Waits for as long as the bandwidth rules require for `byte_count` bytes. Returns false if the
+  /// client left meanwhile.
+  Task<bool> share_bandwidth(Timer& timer, std::uint64_t byte_count,
+                             std::function<bool()> is_client_gone) const;
 
   /// Each of these returns its argument unchanged unless the plan has the corresponding fault.
   [[nodiscard]] ByteChain corrupt_body(ByteChain body) const;

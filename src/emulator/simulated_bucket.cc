@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/hashing.h"
+#include "blobs/checksums.h"
 
 namespace blobpool::emulator {
 namespace {
@@ -56,12 +57,14 @@ void SimulatedBucket::delete_key(const std::string& key) {
 
 template <typename Reply>
 Task<Result<Reply>> SimulatedBucket::execute_request(
-    const RequestInfo& request, std::uint64_t upload_size,
+    const Caller& caller, const RequestInfo& request, std::uint64_t upload_size,
     std::function<Result<Reply>(const RequestPlan&)> apply) {
   const RequestPlan plan = faults_.plan_request(request, get_time());
   statistics_.record_request(request, plan.has_fault);
   statistics_.record_bytes(request, upload_size, 0);
-  co_await transfer_bytes(plan, upload_size);
+  if (!co_await transfer_bytes(caller, plan, upload_size)) {
+    co_return make_no_reply_error(is_write(request.kind), "the upload was abandoned");
+  }
   co_await sleep_for(plan.request_delay);
   Result<Reply> reply = plan.is_applied ? apply(plan) : Reply{};
   co_await sleep_for(plan.reply_delay);
@@ -77,34 +80,38 @@ Task<Result<Reply>> SimulatedBucket::execute_request(
   if constexpr (requires { reply->body; }) {
     if (plan.is_body_truncated) co_return make_no_reply_error(false, "the body was truncated");
     statistics_.record_bytes(request, 0, reply->body.size());
-    co_await transfer_bytes(plan, reply->body.size());
+    co_await transfer_bytes(caller, plan, reply->body.size());
   }
   co_return reply;
 }
 
-Task<> SimulatedBucket::transfer_bytes(const RequestPlan& plan, std::uint64_t byte_count) {
-  const TimePoint end_time = get_time() + faults_.get_latency().get_transfer_time(byte_count);
-  co_await plan.share_bandwidth(*this, byte_count);
+Task<bool> SimulatedBucket::transfer_bytes(const Caller& caller, const RequestPlan& plan,
+                                           std::uint64_t byte_count) {
+  const TimePoint end_time = get_time() + plan.get_transfer_time(byte_count);
+  const auto is_client_gone = [&] { return caller.connection.expired(); };
+  if (!co_await plan.share_bandwidth(*this, byte_count, is_client_gone)) co_return false;
   co_await sleep_for(end_time - get_time());
+  co_return true;
 }
 
-Task<Result<GetReply>> SimulatedBucket::serve_get(std::string access_key, GetRequest request) {
-  const RequestInfo info{RequestKind::get, std::move(access_key), {request.key}};
+Task<Result<GetReply>> SimulatedBucket::serve_get(Caller caller, GetRequest request) {
+  const RequestInfo info{RequestKind::get, caller.access_key, {request.key}};
   co_return co_await execute_request<GetReply>(
-      info, 0, [&](const RequestPlan& plan) { return apply_get(request, plan); });
+      caller, info, 0, [&](const RequestPlan& plan) { return apply_get(request, plan); });
 }
 
-Task<Result<PutReply>> SimulatedBucket::serve_put(std::string access_key, PutRequest request) {
-  const RequestInfo info{RequestKind::put, access_key, {request.key}, request.is_conditional()};
-  co_return co_await execute_request<PutReply>(info, request.body.size(), [&](const RequestPlan&) {
-    return apply_put(access_key, request);
-  });
+Task<Result<PutReply>> SimulatedBucket::serve_put(Caller caller, PutRequest request) {
+  const RequestInfo info{
+      RequestKind::put, caller.access_key, {request.key}, request.is_conditional()};
+  co_return co_await execute_request<PutReply>(
+      caller, info, request.body.size(),
+      [&](const RequestPlan&) { return apply_put(caller.access_key, request); });
 }
 
-Task<Result<ListReply>> SimulatedBucket::serve_list(std::string access_key, ListRequest request) {
+Task<Result<ListReply>> SimulatedBucket::serve_list(Caller caller, ListRequest request) {
   // The marker keeps the token of an empty first page from being empty.
   constexpr std::string_view kTokenMarker = "after:";
-  const RequestInfo info{RequestKind::list, std::move(access_key), {request.prefix}};
+  const RequestInfo info{RequestKind::list, caller.access_key, {request.prefix}};
   const s3::ListQuery query{
       .prefix = request.prefix,
       .delimiter = request.has_delimiter ? "/" : "",
@@ -112,7 +119,7 @@ Task<Result<ListReply>> SimulatedBucket::serve_list(std::string access_key, List
                          ? request.continuation_token.substr(kTokenMarker.size())
                          : request.start_after,
       .max_key_count = std::min<std::size_t>(request.max_key_count, s3::kMaxListKeyCount)};
-  co_return co_await execute_request<ListReply>(info, 0, [&](const RequestPlan& plan) {
+  co_return co_await execute_request<ListReply>(caller, info, 0, [&](const RequestPlan& plan) {
     s3::ListPage page = plan.omit_keys(bucket_.list_objects(plan.shorten_query(query)));
     ListReply reply{.common_prefixes = std::move(page.common_prefixes)};
     for (s3::ListEntry& entry : page.objects) {
@@ -124,11 +131,11 @@ Task<Result<ListReply>> SimulatedBucket::serve_list(std::string access_key, List
   });
 }
 
-Task<Result<DeleteReply>> SimulatedBucket::serve_delete(std::string access_key,
+Task<Result<DeleteReply>> SimulatedBucket::serve_delete(Caller caller,
                                                         std::vector<std::string> keys) {
   BLOBPOOL_ASSERT(keys.size() <= kMaxDeleteKeyCount);
-  const RequestInfo info{RequestKind::remove, std::move(access_key), std::move(keys)};
-  co_return co_await execute_request<DeleteReply>(info, 0, [&](const RequestPlan& plan) {
+  const RequestInfo info{RequestKind::remove, caller.access_key, std::move(keys)};
+  co_return co_await execute_request<DeleteReply>(caller, info, 0, [&](const RequestPlan& plan) {
     DeleteReply reply;
     for (std::size_t index = 0; index < info.keys.size(); ++index) {
       const std::string& key = info.keys[index];
@@ -162,6 +169,10 @@ Result<PutReply> SimulatedBucket::apply_put(std::string_view access_key,
   const Hash body_hash = compute_hash(request.body);
   if (request.body_hash && *request.body_hash != body_hash) {
     return make_error(ErrorCode::invalid_argument, "body_hash does not match the body of key={}",
+                      request.key);
+  }
+  if (request.body_crc32c && *request.body_crc32c != compute_crc32c(request.body)) {
+    return make_error(ErrorCode::invalid_argument, "body_crc32c does not match the body of key={}",
                       request.key);
   }
   const auto object = bucket_.put_object(request.key, make_object(request.body, body_hash),

@@ -37,6 +37,9 @@ class SimulatedBucket final : private Timer {
   FaultId add_fault(FaultRule rule) { return faults_.add_rule(std::move(rule), get_time()); }
   void remove_fault(FaultId id) { faults_.remove_rule(id); }
   void remove_all_faults() { faults_.remove_all_rules(); }
+  [[nodiscard]] std::uint64_t get_affected_count(FaultId id) const {
+    return faults_.get_affected_count(id).value_or(0);
+  }
 
   /// Calls `observer` right after each write that a request has applied.
   void set_write_observer(std::function<void(const AppliedWrite&)> observer) {
@@ -57,19 +60,27 @@ class SimulatedBucket final : private Timer {
  private:
   friend class SimulatedStore;
 
+  struct Caller {
+    std::string access_key;
+    /// Expires when the client's call returns, which stands for a closed connection.
+    std::weak_ptr<const void> connection;
+  };
+
   [[nodiscard]] TimePoint get_time() const override { return runtime_.get_time(); }
   Task<> sleep_until(TimePoint time) override { return runtime_.sleep_until(time); }
 
-  Task<Result<GetReply>> serve_get(std::string access_key, GetRequest request);
-  Task<Result<PutReply>> serve_put(std::string access_key, PutRequest request);
-  Task<Result<ListReply>> serve_list(std::string access_key, ListRequest request);
-  Task<Result<DeleteReply>> serve_delete(std::string access_key, std::vector<std::string> keys);
+  Task<Result<GetReply>> serve_get(Caller caller, GetRequest request);
+  Task<Result<PutReply>> serve_put(Caller caller, PutRequest request);
+  Task<Result<ListReply>> serve_list(Caller caller, ListRequest request);
+  Task<Result<DeleteReply>> serve_delete(Caller caller, std::vector<std::string> keys);
 
   /// Calls `apply` as the request's plan says. An error is the plan's, or that of `apply`.
   template <typename Reply>
-  Task<Result<Reply>> execute_request(const RequestInfo& request, std::uint64_t upload_size,
+  Task<Result<Reply>> execute_request(const Caller& caller, const RequestInfo& request,
+                                      std::uint64_t upload_size,
                                       std::function<Result<Reply>(const RequestPlan&)> apply);
-  Task<> transfer_bytes(const RequestPlan& plan, std::uint64_t byte_count);
+  Task<bool> transfer_bytes(const Caller& caller, const RequestPlan& plan,
+                            std::uint64_t byte_count);
   Result<GetReply> apply_get(const GetRequest& request, const RequestPlan& plan) const;
   Result<PutReply> apply_put(std::string_view access_key, const PutRequest& request);
   StoredObject make_object(const ByteChain& body, const Hash& body_hash);

@@ -15,9 +15,9 @@ Task<> deliver_reply(Task<Result<Reply>> server_task, Future<Result<Reply>> repl
 
 }  // namespace
 
-template <typename Reply>
-Task<Result<Reply>> SimulatedStore::send_request(Task<Result<Reply>> server_task, bool is_write,
-                                                 TimePoint deadline) {
+template <typename Reply, typename Request>
+Task<Result<Reply>> SimulatedStore::send_request(Handler<Reply, Request> handler, Request request,
+                                                 bool is_write, TimePoint deadline) {
   if (runtime_.is_stopped()) throw RuntimeStopped();
   const TimePoint sent_at = runtime_.get_time();
   if (is_connection_refused_ || deadline <= sent_at) {
@@ -26,7 +26,9 @@ Task<Result<Reply>> SimulatedStore::send_request(Task<Result<Reply>> server_task
   }
 
   const Future<Result<Reply>> future(runtime_);
-  bucket_.get_runtime().spawn(deliver_reply(std::move(server_task), future));
+  const auto connection = std::make_shared<bool>();
+  bucket_.get_runtime().spawn(
+      deliver_reply((bucket_.*handler)({access_key_, connection}, std::move(request)), future));
   if (!co_await future.wait(deadline)) {
     co_return make_no_reply_error(is_write, "the request timed out");
   }
@@ -38,23 +40,23 @@ Task<Result<Reply>> SimulatedStore::send_request(Task<Result<Reply>> server_task
 }
 
 Task<Result<GetReply>> SimulatedStore::get_object(GetRequest request, RequestOptions options) {
-  return send_request(bucket_.serve_get(access_key_, std::move(request)), /*is_write=*/false,
+  return send_request(&SimulatedBucket::serve_get, std::move(request), /*is_write=*/false,
                       options.deadline);
 }
 
 Task<Result<PutReply>> SimulatedStore::put_object(PutRequest request, RequestOptions options) {
-  return send_request(bucket_.serve_put(access_key_, std::move(request)), /*is_write=*/true,
+  return send_request(&SimulatedBucket::serve_put, std::move(request), /*is_write=*/true,
                       options.deadline);
 }
 
 Task<Result<ListReply>> SimulatedStore::list_objects(ListRequest request, RequestOptions options) {
-  return send_request(bucket_.serve_list(access_key_, std::move(request)), /*is_write=*/false,
+  return send_request(&SimulatedBucket::serve_list, std::move(request), /*is_write=*/false,
                       options.deadline);
 }
 
 Task<Result<DeleteReply>> SimulatedStore::delete_objects(std::vector<std::string> keys,
                                                          RequestOptions options) {
-  return send_request(bucket_.serve_delete(access_key_, std::move(keys)), /*is_write=*/true,
+  return send_request(&SimulatedBucket::serve_delete, std::move(keys), /*is_write=*/true,
                       options.deadline);
 }
 

@@ -24,8 +24,11 @@ class SimulatedStore final : public ObjectStore {
                                            RequestOptions options) override;
 
  private:
-  template <typename Reply>
-  Task<Result<Reply>> send_request(Task<Result<Reply>> server_task, bool is_write,
+  template <typename Reply, typename Request>
+  using Handler = Task<Result<Reply>> (SimulatedBucket::*)(SimulatedBucket::Caller, Request);
+
+  template <typename Reply, typename Request>
+  Task<Result<Reply>> send_request(Handler<Reply, Request> handler, Request request, bool is_write,
                                    TimePoint deadline);
 
   Runtime& runtime_;

@@ -20,6 +20,8 @@ struct ServerRequest {
   /// Valid until the handler returns; read it on the handler's executor. The first read answers
   /// `Expect: 100-continue`. A body that is cut short fails with `invalid_argument`.
   ByteSource* body = nullptr;
+  /// Whether the client has closed the connection. Call it after the end of the body.
+  std::function<bool()> is_client_gone;
 };
 
 struct ServerResponse {

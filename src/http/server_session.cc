@@ -112,7 +112,8 @@ Task<ServerResponse> ServerSession::call_handler(MessageHeader header) {
                         .headers = std::move(header.headers),
                         .content_length = header.content_length,
                         .is_from_loopback = is_from_loopback_,
-                        .body = this};
+                        .body = this,
+                        .is_client_gone = [this] { return connection_->is_stale(); }};
   try {
     co_return co_await context_.handler(request);
   } catch (const std::exception& exception) {

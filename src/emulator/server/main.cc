@@ -1,0 +1,116 @@
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "emulator/server/emulator_server.h"
+
+namespace blobpool::emulator {
+namespace {
+
+constexpr int kUsageExitStatus = 2;
+
+void add_storage_options(CLI::App& app, EmulatorOptions& options) {
+  app.add_option("--bucket", options.buckets, "Create this bucket (repeatable)");
+  app.add_option("--data-directory", options.data_directory,
+                 "Store objects here, with fsync, instead of in memory");
+  app.add_option_function<std::string>(
+         "--etag",
+         [&](const std::string& mode) {
+           options.etag_mode = mode == "md5" ? s3::EtagMode::md5 : s3::EtagMode::random;
+         },
+         "How ETags are made (default: md5)")
+      ->check(CLI::IsMember({"md5", "random"}));
+  app.add_flag("--ignore-conditions", options.bucket.is_ignoring_conditions,
+               "Apply writes whatever If-Match and If-None-Match say");
+  CLI::Option* prefix =
+      app.add_option("--sample-prefix", options.sampling.key_prefix,
+                     "Verify uploads under this key prefix, but keep only a sample in full");
+  app.add_option("--sample-fraction", options.sampling.fraction,
+                 "The fraction of keys in the sample")
+      ->check(CLI::Range(0.0, 1.0))
+      ->needs(prefix)
+      ->capture_default_str();
+  app.add_option("--sample-tail-size", options.sampling.tail_size,
+                 "The final bytes that are kept of the other objects")
+      ->transform(CLI::AsSizeValue(false))
+      ->needs(prefix)
+      ->capture_default_str();
+}
+
+void add_server_options(CLI::App& app, EmulatorOptions& options) {
+  app.add_option("--listen", options.server.listen_address, "HOST:PORT; port 0 selects a free port")
+      ->required();
+  app.add_option("--secret-key", options.secret_key, "The secret of every access key id")
+      ->required();
+  app.add_option_function<std::string>(
+         "--latency",
+         [&](const std::string& profile) {
+           if (profile == "s3") options.latency = LatencyProfile::make_s3();
+         },
+         "The latency profile (default: none)")
+      ->check(CLI::IsMember({"none", "s3"}));
+  app.add_option("--seed", options.seed, "Seeds latencies and faults")->capture_default_str();
+  app.add_option("--max-connections", options.server.max_connection_count,
+                 "Further connections get 503")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  app.add_option("--threads", options.thread_count, "I/O threads")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  CLI::Option* certificate = app.add_option(
+      "--tls-certificate", options.server.tls_certificate_file, "PEM file; enables TLS");
+  certificate->needs(
+      app.add_option("--tls-key", options.server.tls_key_file, "PEM file")->needs(certificate));
+}
+
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int run_server(const EmulatorOptions& options) {
+  // Blocked before any thread starts, so that only sigwait() receives them.
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  raise_open_file_limit();
+
+  const Result<std::unique_ptr<EmulatorServer>> server = EmulatorServer::start(options);
+  if (!server) {
+    fmt::println(stderr, "s3-emulator: {}", server.error().message);
+    return EXIT_FAILURE;
+  }
+  fmt::println("s3-emulator is listening on port {}", (*server)->get_port());
+  std::ignore = std::fflush(stdout);
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  // Every acknowledged write is durable already, and freeing millions of objects takes long.
+  std::quick_exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+}  // namespace blobpool::emulator
+
+int main(int argument_count, char** arguments) try {
+  using namespace blobpool::emulator;
+  EmulatorOptions options{.thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U)};
+  CLI::App app("An S3 server for tests, with Amazon S3's conditional writes, latency and faults",
+               "s3-emulator");
+  app.set_version_flag("--version", BLOBPOOL_VERSION);
+  add_server_options(app, options);
+  add_storage_options(app, options);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitStatus;
+  }
+  return run_server(options);
+} catch (const std::exception& exception) {
+  std::cerr << "s3-emulator: " << exception.what() << '\n';
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,241 @@
+#include <absl/strings/escaping.h>
+
+#include "base/clock.h"
+#include "http/fields.h"
+#include "s3/server/handlers.h"
+#include "s3/server/object_headers.h"
+
+namespace blobpool::s3 {
+namespace {
+
+// Amazon S3's limits.
+constexpr std::uint64_t kMaxPartNumber = 10'000;
+constexpr std::uint64_t kMinPartSize = 5 * kMiB;
+
+/// Reads an http::Body as one stream.
+class BodySource final : public ByteSource {
+ public:
+  explicit BodySource(http::Body body) : body_(std::move(body)) {}
+
+  Task<Result<Bytes>> read_next() override {
+    if (segment_index_ < body_.bytes.get_segments().size()) {
+      co_return body_.bytes.get_segments()[segment_index_++];
+    }
+    if (!body_.stream) co_return Bytes();
+    co_return co_await body_.stream->read_next();
+  }
+
+ private:
+  http::Body body_;
+  std::size_t segment_index_ = 0;
+};
+
+std::string get_upload_id(const Request& request) { return request.get_parameter("uploadId"); }
+
+Reply<std::uint32_t> check_part_request(RequestContext context) {
+  const Request& request = context.request;
+  ASSIGN_OR_RETURN(const std::uint64_t number, request.parse_count("partNumber", 0, UINT32_MAX));
+  if (number < 1 || number > kMaxPartNumber) {
+    return make_error(ErrorCode::invalid_argument, "partNumber={} is not between 1 and {}", number,
+                      kMaxPartNumber);
+  }
+  RETURN_IF_ERROR(context.uploads.check_upload(request.name, get_upload_id(request)));
+  return number;
+}
+
+Reply<ByteRange> parse_copy_range(const http::Headers& headers, std::uint64_t size) {
+  const std::optional<std::string_view> header = headers.find("x-amz-copy-source-range");
+  if (!header) return ByteRange{0, size};
+  const http::RangeRequest range = http::parse_range(*header).value_or(http::RangeRequest());
+  if (!range.first || !range.last || *range.first > *range.last) {
+    return make_error(ErrorCode::invalid_argument,
+                      "x-amz-copy-source-range={} is not bytes=FIRST-LAST", *header);
+  }
+  if (*range.last >= size) {
+    return make_service_error(400, "InvalidRange", "x-amz-copy-source-range={}, source_size={}",
+                              *header, size);
+  }
+  return ByteRange{*range.first, *range.last - *range.first + 1};
+}
+
+Task<Reply<OpenObject>> stage_range(RequestContext context, const OpenObject& source,
+                                    ByteRange range) {
+  CO_ASSIGN_OR_RETURN(http::Body body, co_await context.backend.read_object(source, range));
+  BodySource bytes(std::move(body));
+  Payload payload(bytes);
+  co_return co_await stage_payload(context, payload);
+}
+
+Reply<std::vector<OpenObject>> select_parts(const Request& request, const MultipartUpload& upload) {
+  ASSIGN_OR_RETURN(const pugi::xml_document document,
+                   request.parse_document("CompleteMultipartUpload"));
+  std::vector<OpenObject> parts;
+  std::uint32_t previous_number = 0;
+  for (const pugi::xml_node element : document.document_element().children("Part")) {
+    const std::uint32_t number = element.child("PartNumber").text().as_uint();
+    const auto entry = upload.parts.find(number);
+    if (entry == upload.parts.end() ||
+        !are_etags_equal(entry->second.info.etag, element.child_value("ETag"))) {
+      return make_service_error(400, "InvalidPart", "part_number={} is absent or has another ETag",
+                                number);
+    }
+    if (number <= std::exchange(previous_number, number)) {
+      return make_service_error(400, "InvalidPartOrder", "part_number={} is out of order", number);
+    }
+    if (!parts.empty() && parts.back().info.size < kMinPartSize) {
+      return make_service_error(400, "EntityTooSmall",
+                                "the part before part_number={} has fewer than {} bytes", number,
+                                kMinPartSize);
+    }
+    parts.push_back(entry->second);
+  }
+  if (parts.empty()) return make_service_error(400, "MalformedXML", "the document names no part");
+  return parts;
+}
+
+std::string combine_etags(const std::vector<OpenObject>& parts) {
+  const std::unique_ptr<Digest> digest = Digest::create("md5");
+  for (const OpenObject& part : parts) {
+    const std::string& etag = part.info.etag;
+    std::string binary;
+    BLOBPOOL_ASSERT(absl::HexStringToBytes(etag.substr(1, etag.size() - 2), &binary));
+    digest->update(binary);
+  }
+  return fmt::format("\"{}-{}\"", absl::BytesToHexString(digest->finish()), parts.size());
+}
+
+// Amazon S3 refuses a conditional completion after any write to the key, even if the condition
+// holds.
+Task<Reply<>> check_key_unchanged(RequestContext context, const MultipartUpload& upload) {
+  const Request& request = context.request;
+  if (!upload.has_key_changed || !request.condition.is_present()) co_return Reply<>();
+  const Reply<OpenObject> current = co_await context.backend.open_object(request.name);
+  if (!current && current.error().status != 404) co_return std::unexpected(current.error());
+  CO_RETURN_IF_ERROR(request.condition.evaluate(current ? &current->info : nullptr));
+  co_return make_error(ErrorCode::conflict, "key={} changed after the upload was created",
+                       request.name.key);
+}
+
+XmlElement add_object_name(const XmlReply& reply, const ObjectName& name) {
+  return reply.get_root().add_text("Bucket", name.bucket).add_text("Key", name.key);
+}
+
+}  // namespace
+
+Task<Response> create_upload(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(Metadata metadata, extract_metadata(*request.headers));
+  CO_ASSIGN_OR_RETURN(const std::string id,
+                      context.uploads.create_upload(request.name, std::move(metadata)));
+  const XmlReply reply("InitiateMultipartUploadResult");
+  add_object_name(reply, request.name).add_text("UploadId", id);
+  co_return reply.make_response();
+}
+
+Task<Response> upload_part(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const std::uint32_t number, check_part_request(context));
+  CO_ASSIGN_OR_RETURN(const OpenObject part, co_await stage_payload(context, *request.payload));
+  CO_RETURN_IF_ERROR(context.uploads.put_part(request.name, get_upload_id(request), number, part));
+  co_return make_upload_response(part.info);
+}
+
+Task<Response> copy_part(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const std::uint32_t number, check_part_request(context));
+  CO_ASSIGN_OR_RETURN(const OpenObject source, co_await open_copy_source(context));
+  CO_ASSIGN_OR_RETURN(const ByteRange range, parse_copy_range(*request.headers, source.info.size));
+  CO_ASSIGN_OR_RETURN(const OpenObject part, co_await stage_range(context, source, range));
+  CO_RETURN_IF_ERROR(context.uploads.put_part(request.name, get_upload_id(request), number, part));
+  co_return make_copy_response("CopyPartResult", part.info.etag, get_system_wall_time());
+}
+
+Task<Response> complete_upload(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const MultipartUpload upload,
+                      context.uploads.get_upload(request.name, get_upload_id(request)));
+  CO_ASSIGN_OR_RETURN(const std::vector<OpenObject> parts, select_parts(request, upload));
+  CO_RETURN_IF_ERROR(co_await check_key_unchanged(context, upload));
+  // As on Amazon S3, Last-Modified is the time at which the upload began.
+  ObjectInfo info{0, combine_etags(parts), upload.creation_time, upload.metadata};
+  std::vector<ContentPointer> pieces;
+  for (const OpenObject& part : parts) {
+    info.size += part.info.size;
+    pieces.push_back(part.content);
+  }
+  CO_RETURN_IF_ERROR(co_await commit_write(context, std::move(pieces), info));
+  // A concurrent completion or abort may have removed the upload already.
+  std::ignore = context.uploads.remove_upload(request.name, upload.id);
+  const XmlReply reply("CompleteMultipartUploadResult");
+  add_object_name(reply, request.name)
+      .add_text("ETag", info.etag)
+      .add_text("Location", http::encode_path(request.target.path));
+  co_return reply.make_response();
+}
+
+Task<Response> abort_upload(RequestContext context) {
+  CO_RETURN_IF_ERROR(
+      context.uploads.remove_upload(context.request.name, get_upload_id(context.request)));
+  co_return http::ServerResponse{.status = 204};
+}
+
+Task<Response> list_parts(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const MultipartUpload upload,
+                      context.uploads.get_upload(request.name, get_upload_id(request)));
+  CO_ASSIGN_OR_RETURN(const std::uint64_t max_count,
+                      request.parse_count("max-parts", kMaxListKeyCount, kMaxListKeyCount));
+  CO_ASSIGN_OR_RETURN(std::uint64_t marker,
+                      request.parse_count("part-number-marker", 0, kMaxPartNumber));
+  const XmlReply reply("ListPartsResult");
+  XmlElement root = add_object_name(reply, request.name);
+  root.add_text("UploadId", upload.id)
+      .add_number("PartNumberMarker", marker)
+      .add_number("MaxParts", max_count);
+  auto entry = upload.parts.upper_bound(marker);
+  for (std::uint64_t count = 0; count < max_count && entry != upload.parts.end();
+       ++count, ++entry) {
+    marker = entry->first;
+    root.add_element("Part")
+        .add_number("PartNumber", marker)
+        .add_text("ETag", entry->second.info.etag)
+        .add_number("Size", entry->second.info.size)
+        .add_time("LastModified", upload.creation_time);
+  }
+  root.add_number("NextPartNumberMarker", marker)
+      .add_flag("IsTruncated", entry != upload.parts.end());
+  co_return reply.make_response();
+}
+
+Task<Response> list_uploads(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const std::uint64_t max_count,
+                      request.parse_count("max-uploads", kMaxListKeyCount, kMaxListKeyCount));
+  const std::string key_marker = request.get_parameter("key-marker");
+  const std::string id_marker = request.get_parameter("upload-id-marker");
+  std::vector<MultipartUpload> uploads =
+      context.uploads.list_uploads({request.name.bucket, request.get_parameter("prefix")});
+  std::erase_if(uploads, [&](const MultipartUpload& upload) {
+    return upload.name.key < key_marker ||
+           (upload.name.key == key_marker && (id_marker.empty() || upload.id <= id_marker));
+  });
+  const XmlReply reply("ListMultipartUploadsResult");
+  XmlElement root = reply.get_root();
+  root.add_text("Bucket", request.name.bucket)
+      .add_number("MaxUploads", max_count)
+      .add_flag("IsTruncated", uploads.size() > max_count);
+  uploads.resize(std::min<std::size_t>(uploads.size(), max_count));
+  for (const MultipartUpload& upload : uploads) {
+    root.add_element("Upload")
+        .add_text("Key", upload.name.key)
+        .add_text("UploadId", upload.id)
+        .add_time("Initiated", upload.creation_time);
+  }
+  if (!uploads.empty()) {
+    root.add_text("NextKeyMarker", uploads.back().name.key)
+        .add_text("NextUploadIdMarker", uploads.back().id);
+  }
+  co_return reply.make_response();
+}
+
+}  // namespace blobpool::s3

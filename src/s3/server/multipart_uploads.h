@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "s3/server/backend.h"
+
+namespace blobpool::s3 {
+
+struct MultipartUpload {
+  ObjectName name;
+  std::string id;
+  Metadata metadata;
+  WallTime creation_time;
+  TimePoint last_use_time;
+  std::map<std::uint32_t, OpenObject> parts;
+  /// The key was written or deleted after the upload was created.
+  bool has_key_changed = false;
+};
+
+/// The unfinished multipart uploads of one service. They live in memory only. Thread-safe.
+class MultipartUploads {
+ public:
+  static constexpr std::size_t kMaxUploadCount = 10'000;
+  /// An abandoned upload pins its parts, so it is aborted after this time without a request.
+  static constexpr Duration kMaxIdleTime = 24h;
+
+  Reply<std::string> create_upload(const ObjectName& name, Metadata metadata);
+
+  /// Each of these fails with NoSuchUpload.
+  Reply<> check_upload(const ObjectName& name, const std::string& id);
+  Reply<MultipartUpload> get_upload(const ObjectName& name, const std::string& id);
+  Reply<> put_part(const ObjectName& name, const std::string& id, std::uint32_t number,
+                   OpenObject part);
+  Reply<> remove_upload(const ObjectName& name, const std::string& id);
+
+  /// Sorted by key and id, and without their parts.
+  std::vector<MultipartUpload> list_uploads(const ObjectName& prefix);
+  void record_key_change(const ObjectName& name);
+
+ private:
+  Reply<MultipartUpload*> find_upload(const ObjectName& name, const std::string& id);
+  void remove_idle_uploads();
+
+  std::mutex mutex_;
+  std::map<std::pair<ObjectName, std::string>, MultipartUpload> uploads_;
+  TimePoint next_expiry_check_;
+};
+
+}  // namespace blobpool::s3

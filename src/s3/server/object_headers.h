@@ -1,0 +1,22 @@
+#pragma once
+
+#include "s3/server/request.h"
+
+// The header fields that describe an object.
+
+namespace blobpool::s3 {
+
+/// Returns the fields of a PUT, COPY or CreateMultipartUpload that are stored with the object.
+Reply<Metadata> extract_metadata(const http::Headers& headers);
+
+/// Adds the stored fields and the response-* overrides to the reply to a GET or HEAD.
+void add_metadata_headers(const Request& request, const Metadata& metadata, bool is_whole_object,
+                          http::Headers& headers);
+
+enum class ReadCondition : std::uint8_t { satisfied, not_modified, failed };
+
+/// Evaluates If-Match and its three relatives, whose names begin with `header_prefix`.
+ReadCondition evaluate_read_condition(const http::Headers& headers, std::string_view header_prefix,
+                                      const ObjectInfo& info);
+
+}  // namespace blobpool::s3

@@ -1,0 +1,82 @@
+#include <absl/strings/strip.h>
+
+#include "http/fields.h"
+#include "s3/server/handlers.h"
+#include "s3/server/object_headers.h"
+
+namespace blobpool::s3 {
+namespace {
+
+std::unexpected<Error> make_condition_error(const ObjectInfo& info) {
+  return make_error(ErrorCode::precondition_failed, "a condition does not hold for etag={}",
+                    info.etag);
+}
+
+// A malformed Range header is ignored, as RFC 9110 permits and Amazon S3 does.
+Reply<std::optional<ByteRange>> select_range(const http::Headers& headers, std::uint64_t size) {
+  const std::optional<std::string_view> header = headers.find("Range");
+  const std::optional<http::RangeRequest> requested = header.and_then(http::parse_range);
+  if (!requested) return std::nullopt;
+  if (const std::optional<ByteRange> range = requested->resolve_range(size)) return range;
+  return make_error(ErrorCode::invalid_range, "range={}, object_size={}", header.value_or(""),
+                    size);
+}
+
+}  // namespace
+
+Task<Response> get_object(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const OpenObject object, co_await context.backend.open_object(request.name));
+  const ObjectInfo& info = object.info;
+  http::ServerResponse response{
+      .headers = {{"ETag", info.etag},
+                  {"Last-Modified", http::format_date(info.last_modified)},
+                  {"Accept-Ranges", "bytes"}}};
+  const ReadCondition condition = evaluate_read_condition(*request.headers, "", info);
+  if (condition == ReadCondition::failed) co_return make_condition_error(info);
+  if (condition == ReadCondition::not_modified) {
+    response.status = 304;
+    co_return response;
+  }
+
+  CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> selected,
+                      select_range(*request.headers, info.size));
+  add_metadata_headers(request, info.metadata, !selected, response.headers);
+  if (selected) {
+    response.status = 206;
+    response.headers.add("Content-Range", http::format_content_range(*selected, info.size));
+  }
+  const ByteRange range = selected.value_or(ByteRange{0, info.size});
+  if (request.action == Action::get_object && range.length > 0) {
+    CO_ASSIGN_OR_RETURN(response.body, co_await context.backend.read_object(object, range));
+  }
+  response.body.length = range.length;
+  co_return response;
+}
+
+Task<Reply<OpenObject>> open_copy_source(RequestContext context) {
+  const Request& request = context.request;
+  const std::string_view header = request.headers->find("x-amz-copy-source").value_or("");
+  CO_ASSIGN_OR_RETURN(const std::string path,
+                      http::decode_component(absl::StripSuffix(header, "?versionId=null")));
+  CO_ASSIGN_OR_RETURN(const ObjectName name, parse_object_name(path));
+  if (name.key.empty()) {
+    co_return make_error(ErrorCode::invalid_argument, "x-amz-copy-source={} is not BUCKET/KEY",
+                         header);
+  }
+  if (name == request.name && request.action == Action::copy_object &&
+      request.headers->find("x-amz-metadata-directive") != "REPLACE" &&
+      !request.headers->find("x-amz-storage-class")) {
+    co_return make_service_error(
+        400, "InvalidRequest", "a copy of key={} onto itself must replace its metadata", name.key);
+  }
+  CO_RETURN_IF_ERROR(co_await context.backend.check_bucket(name.bucket));
+  CO_ASSIGN_OR_RETURN(OpenObject source, co_await context.backend.open_object(name));
+  if (evaluate_read_condition(*request.headers, "x-amz-copy-source-", source.info) !=
+      ReadCondition::satisfied) {
+    co_return make_condition_error(source.info);
+  }
+  co_return source;
+}
+
+}  // namespace blobpool::s3
