@@ -22,7 +22,7 @@ Result<std::shared_ptr<const StoredObject>> Bucket::put_object(
   const auto stored = std::make_shared<StoredObject>(std::move(object));
   WallTime& stamp = stored->info.last_modified;
   std::shared_ptr<const StoredObject> replaced;
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(evaluate_condition(key, condition));
   stamp = std::chrono::floor<std::chrono::seconds>(stamp == WallTime() ? clock_() : stamp);
   erase_key(key, replaced);
@@ -34,7 +34,7 @@ Result<std::shared_ptr<const StoredObject>> Bucket::put_object(
 
 Result<bool> Bucket::delete_object(const std::string& key, const s3::WriteCondition& condition) {
   std::shared_ptr<const StoredObject> erased;
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(evaluate_condition(key, condition));
   if (!erase_key(key, erased)) return false;
   if (observer_) observer_(key, nullptr);
@@ -45,7 +45,7 @@ Status Bucket::add_placeholders(const std::string& directory,
                                 std::vector<Placeholder> placeholders) {
   PlaceholderSet::SizeByHash batch = PlaceholderSet::build_batch(std::move(placeholders));
   BucketUsage added = sum_usage(batch);
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   for (auto entry = objects_.lower_bound(directory);
        entry != objects_.end() && entry->first.starts_with(directory); ++entry) {
     const std::optional<Hash> hash =
@@ -62,14 +62,14 @@ Status Bucket::add_placeholders(const std::string& directory,
 }
 
 std::shared_ptr<const StoredObject> Bucket::find_object(std::string_view key) const {
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   return look_up_key(key);
 }
 
 s3::ListPage Bucket::list_objects(s3::ListQuery query) const {
   s3::ListPageBuilder builder(std::move(query));
   const std::string& lower_bound = builder.get_lower_bound();
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   auto object = objects_.lower_bound(lower_bound);
   PlaceholderSet::Cursor placeholder(placeholders_, lower_bound);
   while (object != objects_.end() || placeholder.is_valid()) {
@@ -92,7 +92,7 @@ s3::ListPage Bucket::list_objects(s3::ListQuery query) const {
 }
 
 BucketUsage Bucket::get_usage(std::string_view key_prefix) const {
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   BucketUsage usage;
   for (auto entry = usage_by_directory_.lower_bound(key_prefix);
        entry != usage_by_directory_.end() && entry->first.starts_with(key_prefix); ++entry) {

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/synchronization/mutex.h>
 
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <shared_mutex>
 
 #include "blobpool/bytes.h"
 #include "emulator/placeholder_set.h"
@@ -77,8 +78,7 @@ class Bucket {
   Clock clock_;
   BucketOptions options_;
   ChangeObserver observer_;
-  // Unlike std::shared_mutex, it does not let a stream of readers starve the writers.
-  mutable absl::Mutex mutex_;
+  mutable std::shared_mutex mutex_;
   absl::btree_map<std::string, std::shared_ptr<const StoredObject>> objects_;
   PlaceholderSet placeholders_;
   absl::btree_map<std::string, BucketUsage> usage_by_directory_;

@@ -1,14 +1,22 @@
 #include "emulator/simulated_bucket.h"
 
+#include <absl/crc/crc32c.h>
+
 #include <limits>
 
 #include "base/hashing.h"
-#include "blobs/checksums.h"
 
 namespace blobpool::emulator {
 namespace {
 
 bool is_write(RequestKind kind) { return kind == RequestKind::put || kind == RequestKind::remove; }
+
+bool matches_crc32c(const ByteChain& body, std::uint32_t expected) {
+  absl::crc32c_t actual{0};
+  for (const Bytes& segment : body.get_segments())
+    actual = absl::ExtendCrc32c(actual, segment.get_view());
+  return actual == absl::crc32c_t{expected};
+}
 
 std::unexpected<Error> make_status_error(RequestKind kind, int status) {
   const std::string cause = fmt::format("the store answered status={}", status);
@@ -171,7 +179,7 @@ Result<PutReply> SimulatedBucket::apply_put(std::string_view access_key,
     return make_error(ErrorCode::invalid_argument, "body_hash does not match the body of key={}",
                       request.key);
   }
-  if (request.body_crc32c && *request.body_crc32c != compute_crc32c(request.body)) {
+  if (request.body_crc32c && !matches_crc32c(request.body, *request.body_crc32c)) {
     return make_error(ErrorCode::invalid_argument, "body_crc32c does not match the body of key={}",
                       request.key);
   }

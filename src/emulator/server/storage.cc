@@ -73,7 +73,7 @@ Task<> Storage::make_durable() {
 }
 
 void Storage::create_bucket(const std::string& name) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   if (buckets_.contains(name)) return;
   const BucketState& state = add_bucket(name, get_system_wall_time());
   record_bucket(name, state);
@@ -81,7 +81,7 @@ void Storage::create_bucket(const std::string& name) {
 }
 
 s3::Reply<> Storage::delete_bucket(const std::string& name) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto entry = buckets_.find(name);
   if (entry == buckets_.end()) return s3::make_no_such_bucket_error(name);
   if (entry->second.objects->get_usage().object_count > 0)
@@ -92,14 +92,14 @@ s3::Reply<> Storage::delete_bucket(const std::string& name) {
 }
 
 s3::Reply<std::shared_ptr<Bucket>> Storage::find_bucket(const std::string& name) const {
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   const auto entry = buckets_.find(name);
   if (entry == buckets_.end()) return s3::make_no_such_bucket_error(name);
   return entry->second.objects;
 }
 
 std::vector<s3::BucketInfo> Storage::list_buckets() const {
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   std::vector<s3::BucketInfo> buckets;
   buckets.reserve(buckets_.size());
   for (const auto& [name, state] : buckets_) buckets.push_back({name, state.creation_time});
@@ -107,14 +107,14 @@ std::vector<s3::BucketInfo> Storage::list_buckets() const {
 }
 
 BucketUsage Storage::get_usage(std::string_view key_prefix) const {
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   BucketUsage usage;
   for (const auto& [name, state] : buckets_) usage += state.objects->get_usage(key_prefix);
   return usage;
 }
 
 std::string Storage::get_configuration(const std::string& bucket, const std::string& name) const {
-  const absl::ReaderMutexLock lock(mutex_);
+  const std::shared_lock lock(mutex_);
   const auto entry = buckets_.find(bucket);
   if (entry == buckets_.end() || !entry->second.configurations.contains(name)) return "";
   return entry->second.configurations.at(name);
@@ -122,7 +122,7 @@ std::string Storage::get_configuration(const std::string& bucket, const std::str
 
 void Storage::set_configuration(const std::string& bucket, const std::string& name,
                                 const std::string& xml) {
-  const absl::MutexLock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   const auto entry = buckets_.find(bucket);
   if (entry == buckets_.end()) return;
   entry->second.configurations[name] = xml;

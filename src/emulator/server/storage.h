@@ -46,7 +46,7 @@ class Storage {
 
   BucketOptions options_;
   std::unique_ptr<DataDirectory> directory_;
-  mutable absl::Mutex mutex_;
+  mutable std::shared_mutex mutex_;
   std::map<std::string, BucketState> buckets_;
 };
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "s3/object_model.h"
 #include "s3/server/chunked_decoder.h"
 #include "s3/server/digest.h"
 
