@@ -50,6 +50,13 @@ TEST_F(LeaseTest, SurvivesOutageOfFifteenSeconds) {
   EXPECT_EQ(fixture.get_status(writer).lease_lapse_count, 0);
 }
 
+TEST_F(LeaseTest, SurvivesSevenSecondsOfLatencyOnEveryRequest) {
+  fixture.time.run_for(10s);
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .duration = 120s, .delay = 7s});
+  fixture.time.run_for(150s);
+  EXPECT_EQ(fixture.get_status(writer).lease_lapse_count, 0);
+}
+
 TEST_F(LeaseTest, LapsesInLongOutageAndFailsWritesOfThatEpoch) {
   const auto staged = stage_content(fixture, writer, "a");
   fixture.bucket.add_fault({.kind = FaultKind::throttle, .duration = 40s});
