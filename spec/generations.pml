@@ -59,11 +59,14 @@ inline release_pin() { pin_evidence[id] = NONE; is_pin_stored[id] = false }
 inline advance_head(target) {
   head[id].generation = target;
   if
-  :: head[id].has_ref -> head[id].last_named = target; add_evidence(target)
+  :: head[id].has_ref ->
+       head[id].last_named = head[id].generation; add_evidence(head[id].generation)
 #ifdef MUTANT_SHORT_RETENTION
-  :: !head[id].has_ref && head[id].last_named <= target - WINDOW -> head[id].last_named = NONE
+  :: !head[id].has_ref && head[id].last_named <= head[id].generation - WINDOW ->
+       head[id].last_named = NONE
 #else
-  :: !head[id].has_ref && head[id].last_named < target - WINDOW -> head[id].last_named = NONE
+  :: !head[id].has_ref && head[id].last_named < head[id].generation - WINDOW ->
+       head[id].last_named = NONE
 #endif
   :: else
   fi

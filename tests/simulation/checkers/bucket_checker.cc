@@ -1,0 +1,264 @@
+#include "simulation/checkers/bucket_checker.h"
+
+#include <algorithm>
+
+#include "format/manifest.h"
+#include "format/pool.h"
+#include "refs/store_clock.h"
+
+namespace blobpool::simulation {
+
+BucketChecker::BucketChecker(Recorder& recorder, PoolHistory& history,
+                             emulator::SimulatedBucket& bucket, Duration gc_grace,
+                             TransactionObserver observe_transaction)
+    : recorder_(recorder),
+      history_(history),
+      bucket_(bucket),
+      gc_grace_(gc_grace),
+      observe_transaction_(std::move(observe_transaction)) {
+  bucket.set_write_observer([this](const emulator::AppliedWrite& write) {
+    if (!recorder_.has_violation()) check_write(write);
+  });
+}
+
+void BucketChecker::check_write(const emulator::AppliedWrite& write) {
+  const std::string key(write.key);
+  recorder_.record_event("{} {} {:.40} {}", write.access_key, write.object ? "PUT" : "DELETE", key,
+                         write.object ? write.object->info.etag : "");
+  if (!write.object) return check_delete(key);
+
+  const Bytes body = write.object->body.flatten();
+  Status status;
+  if (key.starts_with("heads/")) {
+    status = check_head(write.access_key, *write.object);
+  } else if (key == kPoolStateKey) {
+    status = check_pool_state(body);
+  } else if (parse_content_key(key) && contents_.try_emplace(key, body).first->second != body) {
+    recorder_.report_violation("immutable_object_changed", "key={}", key);
+  }
+  if (!status) recorder_.report_violation("invalid_log", "key={}: {}", key, status.error());
+}
+
+Status BucketChecker::check_pool_state(const Bytes& body) {
+  ASSIGN_OR_RETURN(const PoolState state, decode_pool_state(body));
+  if (state.generation < generation_) {
+    recorder_.report_violation("generation_decreased", "generation={}", state.generation);
+  }
+  if (state.generation != generation_) recorder_.record_event("generation={}", state.generation);
+  generation_ = state.generation;
+  for (const Registration& registration : state.registrations) {
+    history_.namespaces.at(registration.namespace_id).member = registration.name;
+  }
+  for (const auto& [id, history] : history_.namespaces) {
+    if (history.member.empty() || history.is_retired()) continue;
+    const Registration* newest = state.find_registration(history.member);
+    if (newest == nullptr || newest->namespace_id != id) {
+      recorder_.report_violation("registration_lost", "member={}", history.member);
+    }
+  }
+  return {};
+}
+
+Status BucketChecker::check_head(std::string_view writer_name,
+                                 const emulator::StoredObject& object) {
+  ASSIGN_OR_RETURN(Head head, decode_head(object.body.flatten()));
+  NamespaceHistory& history = history_.namespaces[head.namespace_id];
+  history.id = head.namespace_id;
+  history.confirmed_sequence = history.get_sequence();
+  ProcessHistory& writer = history_.processes.find(writer_name)->second;
+  remove_void_batch(history, head, object.info.last_modified);
+  recorder_.record_event("  head of {}: {} epoch={} generation={} sequence={} carried_count={}",
+                         history.member, get_head_state_name(head.state), head.epoch,
+                         head.generation, head.get_sequence(), head.carried_blobs.size());
+  if (history.is_retired() || head.epoch < history.head.epoch ||
+      head.generation < history.head.generation || head.get_sequence() < history.get_sequence()) {
+    recorder_.report_violation("head_regressed", "member={} had epoch={} generation={} sequence={}",
+                               history.member, history.head.epoch, history.head.generation,
+                               history.get_sequence());
+    return {};
+  }
+  if (head.get_sequence() > history.get_sequence() &&
+      (holders_[history.id] != &writer || get_time() >= writer.lease_end)) {
+    recorder_.report_violation("late_write_visible", "process={} has committed without a lease",
+                               writer.name);
+  }
+  update_leases(history, head, writer);
+
+  RefSet exposed_refs;  // Those whose blobs this version may have failed to keep.
+  for (const CarriedBlob& blob : history.head.carried_blobs) {
+    exposed_refs |= refs_by_blob_[make_blob_key(blob.key)];
+  }
+  for (const CarriedBlob& blob : head.carried_blobs) {
+    contents_.try_emplace(make_blob_key(blob.key), blob.content);
+  }
+  exposed_refs |= ~history.states.back().live;
+  RETURN_IF_ERROR(append_batches(history, head, writer));
+  history.head = std::move(head);
+  if (history.is_retired()) return {};
+
+  check_blobs_exist(history, exposed_refs & history.states.back().live);
+  for (const ContentKey& log_key : history.head.get_log_keys()) {
+    if (const std::string key = make_log_key(history.id, log_key); !bucket_.find_body(key)) {
+      recorder_.report_violation("dangling_log_key", "member={} key={}", history.member, key);
+    }
+  }
+  return {};
+}
+
+void BucketChecker::remove_void_batch(const NamespaceHistory& history, Head& head,
+                                      WallTime last_modified) {
+  if (!head.commit_deadline || last_modified + 1s <= *head.commit_deadline) return;
+  const Sequence sequence = history.get_sequence();
+  recorder_.record_probe("store", head.get_sequence() > sequence ? "late_batch" : "late_renewal");
+  head.lease_expires_at = *head.commit_deadline;
+  std::erase_if(head.log, [&](const LogEntry& entry) { return entry.first_sequence > sequence; });
+  std::erase_if(head.carried_blobs,
+                [&](const CarriedBlob& blob) { return blob.sequence > sequence; });
+}
+
+void BucketChecker::update_leases(NamespaceHistory& history, const Head& head,
+                                  ProcessHistory& writer) {
+  ProcessHistory*& holder = holders_[history.id];
+  if (holder != nullptr) holder->lease_end = std::min(holder->lease_end, get_time());
+  holder = head.state == HeadState::mounted ? &writer : nullptr;
+  if (holder != nullptr) {
+    writer.mounted_namespace = &history;
+    writer.lease_end = head.lease_expires_at;
+  }
+
+  // A relink that was shown but not committed is recovered from its source, so the promise that it
+  // stays requires that the source still exists and is still followed (docs/promises.md).
+  if (head.epoch > history.head.epoch && history_.has_changed_rules(history.member)) {
+    history.observed = {};
+  }
+  if (head.state == HeadState::retired) {
+    for (auto& [id, follower] : history_.namespaces) follower.observed = {};
+  }
+}
+
+Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head,
+                                     const ProcessHistory& writer) {
+  std::uint64_t checksum = history.head.get_chain_checksum();
+  for (const LogEntry& entry : head.log) {
+    if (entry.last_sequence <= history.get_sequence()) continue;
+    Bytes segment = entry.segment.inline_content;
+    if (entry.segment.key) {
+      ASSIGN_OR_RETURN(segment, find_content(make_log_key(history.id, *entry.segment.key)));
+    }
+    ASSIGN_OR_RETURN(const std::vector<Bytes> encoded_batches, decode_segment(segment));
+    for (const Bytes& encoded : encoded_batches) {
+      ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
+      if (batch.previous_checksum != std::exchange(checksum, get_chain_checksum(encoded))) {
+        return make_error(ErrorCode::corrupt, "the batch does not continue the committed log");
+      }
+      for (const Transaction& transaction : batch.transactions) {
+        RETURN_IF_ERROR(append_transaction(history, transaction));
+        observe_transaction_(writer, transaction);
+      }
+    }
+  }
+  if (checksum == head.get_chain_checksum() && history.get_sequence() == head.get_sequence()) {
+    return {};
+  }
+  return make_error(ErrorCode::corrupt, "the head's log differs from the committed one");
+}
+
+Status BucketChecker::append_transaction(NamespaceHistory& history,
+                                         const Transaction& transaction) {
+  if (transaction.sequence != history.get_sequence() + 1) {
+    return make_error(ErrorCode::corrupt, "sequence={} leaves a gap", transaction.sequence);
+  }
+  RefCatalog& catalog = history_.catalog;
+  CommittedState state = history.states.back();
+  RefSet drops;
+  RefSet puts;
+  for (const NamedRef& drop : transaction.drops) {
+    const RefId id = catalog.intern_ref(drop);
+    if (std::erase(state.order, id) == 0 || catalog.get_ref(id) != drop) {
+      return make_error(ErrorCode::corrupt, "part={} is dropped but absent", drop.part);
+    }
+    drops.set(id);
+    drop_times_[id] = get_time();
+  }
+  for (const NamedRef& put : transaction.puts) {
+    const std::size_t ref_count = catalog.get_ref_count();
+    const RefId id = catalog.intern_ref(put);
+    if (id == ref_count) RETURN_IF_ERROR(index_blobs(id));
+    if (state.seen[id] || catalog.get_ref(id) != put) {
+      recorder_.report_violation("ref_resurrected", "member={} part={}", history.member, put.part);
+    }
+    state.order.push_back(id);
+    puts.set(id);
+  }
+  state.live = (state.live & ~drops) | puts;
+  state.seen |= puts;
+
+  history.states.push_back(std::move(state));
+  recorder_.record_event("  transaction {}:{} drops={} puts={} touched_count={}", history.member,
+                         transaction.sequence, catalog.describe_refs(drops),
+                         catalog.describe_refs(puts), transaction.touched_blobs.size());
+  return {};
+}
+
+Status BucketChecker::index_blobs(RefId id) {
+  const ManifestId& manifest_id = history_.catalog.get_ref(id).ref.manifest;
+  const std::string key = make_blob_key(manifest_id.blob);
+  const Result<Bytes> blob = find_content(key);
+  if (!blob) {
+    recorder_.report_violation("dangling_ref", "{}", blob.error().message);
+    return {};
+  }
+  ASSIGN_OR_RETURN(
+      const Manifest manifest,
+      decode_manifest(manifest_id, blob->get_slice(manifest_id.offset, manifest_id.length)));
+  refs_by_blob_[key].set(id);
+  for (const ManifestFile& file : manifest.files) {
+    for (const Chunk& chunk : file.chunks)
+      refs_by_blob_[make_blob_key(chunk.location.blob)].set(id);
+  }
+  return {};
+}
+
+void BucketChecker::check_blobs_exist(const NamespaceHistory& history, const RefSet& refs) {
+  if (refs.none()) return;
+  for (const auto& [key, naming_refs] : refs_by_blob_) {
+    const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
+    if ((naming_refs & refs).none() || bucket_.find_body(key) ||
+        std::ranges::any_of(history.head.carried_blobs, is_carried)) {
+      continue;
+    }
+    recorder_.report_violation("dangling_ref", "member={} refs={} key={}", history.member,
+                               history_.catalog.describe_refs(naming_refs & refs), key);
+  }
+}
+
+void BucketChecker::check_delete(const std::string& key) {
+  if (key == kPoolConfigKey || key == kPoolStateKey || key.starts_with("heads/")) {
+    recorder_.report_violation("reachable_object_deleted", "key={}", key);
+  }
+  const RefSet naming_refs = refs_by_blob_.contains(key) ? refs_by_blob_.at(key) : RefSet();
+  for (const auto& [id, history] : history_.namespaces) {
+    if (history.is_retired()) continue;
+    const RefSet live_refs = naming_refs & history.states.back().live;
+    const auto is_key = [&](const ContentKey& log_key) { return make_log_key(id, log_key) == key; };
+    if (live_refs.any() ||
+        (key.starts_with("logs/") && std::ranges::any_of(history.head.get_log_keys(), is_key))) {
+      recorder_.report_violation("reachable_object_deleted", "key={} member={} refs={}", key,
+                                 history.member, history_.catalog.describe_refs(live_refs));
+    }
+  }
+  for (const auto& [id, drop_time] : drop_times_) {
+    if (naming_refs[id] && get_time() - drop_time < gc_grace_ * (1 - kMaxClockDrift)) {
+      recorder_.report_violation("deleted_within_grace", "key={} part={}", key,
+                                 history_.catalog.get_ref(id).part);
+    }
+  }
+}
+
+Result<Bytes> BucketChecker::find_content(const std::string& key) const {
+  const auto entry = contents_.find(key);
+  if (entry != contents_.end()) return entry->second;
+  return make_error(ErrorCode::not_found, "key={} is named but was never written", key);
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "emulator/simulated_bucket.h"
+#include "simulation/model/pool_history.h"
+#include "simulation/recorder.h"
+
+namespace blobpool::simulation {
+
+/// Observes every write that the bucket applies, and builds the PoolHistory from them. It has its
+/// own implementation of the late-write rule.
+///
+/// Checks that a committed log only grows, that a late write never becomes part of it, that
+/// immutable objects do not change, and that whatever a head reaches exists at every moment.
+class BucketChecker {
+ public:
+  /// Called once the transaction's state is the newest of the history.
+  using TransactionObserver =
+      std::function<void(const ProcessHistory& writer, const Transaction& transaction)>;
+
+  BucketChecker(Recorder& recorder, PoolHistory& history, emulator::SimulatedBucket& bucket,
+                Duration gc_grace, TransactionObserver observe_transaction);
+
+  /// The generation in pool/state.
+  [[nodiscard]] Generation get_generation() const { return generation_; }
+
+ private:
+  void check_write(const emulator::AppliedWrite& write);
+  Status check_pool_state(const Bytes& body);
+  Status check_head(std::string_view writer_name, const emulator::StoredObject& object);
+  void remove_void_batch(const NamespaceHistory& history, Head& head, WallTime last_modified);
+  void update_leases(NamespaceHistory& history, const Head& head, ProcessHistory& writer);
+  Status append_batches(NamespaceHistory& history, const Head& head, const ProcessHistory& writer);
+  Status append_transaction(NamespaceHistory& history, const Transaction& transaction);
+  Status index_blobs(RefId id);
+  void check_blobs_exist(const NamespaceHistory& history, const RefSet& refs);
+  void check_delete(const std::string& key);
+
+  [[nodiscard]] Result<Bytes> find_content(const std::string& key) const;
+  [[nodiscard]] WallTime get_time() const { return bucket_.get_runtime().get_wall_time(); }
+
+  Recorder& recorder_;
+  PoolHistory& history_;
+  emulator::SimulatedBucket& bucket_;
+  Duration gc_grace_;
+  TransactionObserver observe_transaction_;
+  Generation generation_ = 0;
+  /// Every immutable object that was ever written or carried.
+  std::map<std::string, Bytes> contents_;
+  std::map<std::string, RefSet> refs_by_blob_;
+  std::map<RefId, WallTime> drop_times_;
+  /// The process that has written each namespace's newest mounted head.
+  std::map<NamespaceId, ProcessHistory*> holders_;
+};
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,193 @@
+#include "simulation/checkers/liveness_checker.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "simulation/checkers/replication_checker.h"
+
+namespace blobpool::simulation {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr Duration kConvergenceTimeout = 30s;
+// The window, the generation of the last drop, and the same again for the log that records it.
+constexpr Generation kMaxReclamationGenerationCount = 16;
+
+std::uint64_t count_transactions(const PoolHistory& history) {
+  std::uint64_t count = 0;
+  for (const auto& [id, entry] : history.namespaces) count += entry.get_sequence();
+  return count;
+}
+
+}  // namespace
+
+Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
+                                         std::function<Task<std::string>()> find_obstacle) {
+  Runtime& runtime = world_.get_runtime();
+  // A watchdog, because `find_obstacle` itself may hang.
+  const Future<bool> is_clear(runtime);
+  const auto obstacle = std::make_shared<std::string>("a call does not return");
+  runtime.spawn(
+      [=, &recorder = world_.get_recorder(), deadline = runtime.get_time() + timeout]() -> Task<> {
+        if (!co_await is_clear.wait(deadline)) recorder.report_violation(check, "{}", *obstacle);
+      });
+  while (!(*obstacle = co_await find_obstacle()).empty()) co_await runtime.sleep_for(kPollInterval);
+  is_clear.set_value(true);
+}
+
+Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
+  for (Server* server : world_.list_running_servers(member.name)) {
+    const MemberStatus status = co_await server->member->get_status();
+    if (status.state == MemberState::live) co_return server;
+    const auto is_dropped = [&](const auto& entry) {
+      return entry.second.member == member.name && entry.second.is_retired();
+    };
+    // A member that was dropped rejoins by a restart. No other failure may need one.
+    if (status.has_failed && std::ranges::any_of(world_.get_history().namespaces, is_dropped)) {
+      world_.kill_server(*server);
+      world_.start_server(member, server->disk);
+    }
+  }
+  co_return nullptr;
+}
+
+Task<> LivenessChecker::run_on_members(std::string check, Duration timeout,
+                                       std::function<Task<Status>(Server&)> operation) {
+  std::vector<MemberScenario>& members = world_.get_scenario().members;
+  const auto run_on_member = [&](std::size_t index) -> Task<Status> {
+    MemberScenario& member = members[index];
+    co_await wait_until_clear(check, timeout, [&]() -> Task<std::string> {
+      Server* server = co_await find_live_server(member);
+      if (server == nullptr) co_return fmt::format("member={} is not live", member.name);
+      const Status status = co_await server->get_runtime().call(operation(*server));
+      co_return status ? "" : fmt::format("process={}: {}", server->get_name(), status.error());
+    });
+    co_return Status();
+  };
+  std::ignore =
+      co_await run_in_parallel(world_.get_runtime(), members.size(), members.size(), run_on_member);
+}
+
+Task<> LivenessChecker::check_recovery() {
+  return run_on_members("no_recovery", kRecoveryTimeout,
+                        std::bind_front(&LivenessChecker::write_and_read, this));
+}
+
+Task<Status> LivenessChecker::write_and_read(Server& server) {
+  constexpr std::uint64_t kFirstSeed = 1'000'000;
+  const RefName name(kTables.front(), fmt::format("recovery_{}", ++write_count_));
+  Write write{{InsertStep{name}}, {.files = {{"file", {kFirstSeed + write_count_, 100}}}}};
+  Client client(world_, server);
+  CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
+  co_return co_await client.read_part(name, /*is_whole=*/true);
+}
+
+Task<> LivenessChecker::wait_until_converged() {
+  const PoolHistory& history = world_.get_history();
+  co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
+    std::vector<std::pair<const Server*, std::vector<FollowRule>>> followers;
+    for (MemberScenario& member : world_.get_scenario().members) {
+      const Server* server = co_await find_live_server(member);
+      if (server == nullptr) co_return fmt::format("member={} is not live", member.name);
+      followers.emplace_back(server, (co_await server->member->get_status()).follow_rules);
+    }
+    for (const auto& [server, rules] : followers) {
+      if (!has_converged(history, *server->history.mounted_namespace, rules)) {
+        co_return fmt::format("process={} lags behind its sources", server->get_name());
+      }
+    }
+    co_return "";
+  });
+}
+
+Task<> LivenessChecker::check_convergence() {
+  co_await wait_until_converged();
+  co_await run_on_members("unreadable_part", kConvergenceTimeout,
+                          [this](Server& server) -> Task<Status> {
+                            co_return co_await Client(world_, server).read_all_parts();
+                          });
+}
+
+Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
+  for (MemberScenario& member : world_.get_scenario().members) {
+    const Server* live_server = co_await find_live_server(member);
+    for (Server* server : world_.list_running_servers(member.name)) world_.kill_server(*server);
+    world_.start_server(member, has_empty_disks || live_server == nullptr ? "" : live_server->disk);
+  }
+  co_await check_convergence();
+  Server& server = *world_.list_running_servers().front();
+  co_await wait_until_clear("fsck_failed", kConvergenceTimeout, [&]() -> Task<std::string> {
+    Client client(world_, server);
+    const Status status = co_await server.get_runtime().call(client.check_pool(/*is_deep=*/false));
+    co_return status ? "" : format_as(status.error());
+  });
+}
+
+Task<> LivenessChecker::check_reclamation() {
+  const PoolHistory& history = world_.get_history();
+  co_await run_on_members("drop_failed", kConvergenceTimeout,
+                          std::bind_front(&LivenessChecker::drop_everything, this));
+  co_await wait_until_converged();
+
+  // Only a full round finds a PUT that has landed late, or a key that a listing has omitted.
+  const Generation first_generation = world_.get_generation();
+  const auto has_waited_for = [&](Generation count) {
+    return world_.get_generation() > first_generation + count;
+  };
+  const Duration generation_timeout = 30s + world_.get_scenario().gc_grace;
+  Server& server = *world_.list_running_servers().front();
+  const std::uint64_t transaction_count = count_transactions(history);
+  while (!find_garbage().empty() && !has_waited_for(kMaxReclamationGenerationCount)) {
+    const Generation generation = world_.get_generation();
+    co_await wait_until_clear("collector_stuck", generation_timeout, [&]() -> Task<std::string> {
+      if (world_.get_generation() > generation || find_garbage().empty()) co_return "";
+      if (generation == first_generation + (2 * kEvidenceWindow)) {
+        Maintenance* maintenance = (co_await server.member->get_maintenance()).value();
+        const auto result = co_await maintenance->collect_garbage({.is_full = true});
+        if (!result) co_return format_as(result.error());
+      }
+      co_return fmt::format("generation={} does not end", generation);
+    });
+  }
+  if (const std::string key = find_garbage(); !key.empty()) {
+    world_.get_recorder().report_violation("garbage_remains", "key={} generation={}", key,
+                                           world_.get_generation());
+  }
+  // Each follower may still log one resynchronization per source.
+  const std::size_t member_count = world_.get_scenario().members.size();
+  if (count_transactions(history) > transaction_count + (member_count * member_count)) {
+    world_.get_recorder().report_violation("idle_pool_writes", "transaction_count={}",
+                                           count_transactions(history) - transaction_count);
+  }
+}
+
+Task<Status> LivenessChecker::drop_everything(Server& server) {
+  Client client(world_, server);
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await server.member->list_snapshots());
+  for (const SnapshotInfo& snapshot : snapshots) {
+    Write write{{SnapshotStep{SnapshotStep::Kind::remove, snapshot.name}}};
+    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
+  }
+  // The drop of a name can expose a ref that a conflict has hidden.
+  while (true) {
+    Write write;
+    for (const std::string& table : kTables) {
+      CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await client.list_parts(table));
+      for (const PartInfo& part : parts) write.steps.emplace_back(DropStep{{table, part.name}});
+    }
+    if (write.steps.empty()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
+  }
+}
+
+std::string LivenessChecker::find_garbage() const {
+  for (const std::string prefix : {"blobs/", "logs/", "index/"}) {
+    const s3::ListPage page =
+        world_.get_bucket().get_objects().list_objects({.prefix = prefix, .max_key_count = 1});
+    if (!page.objects.empty()) return page.objects.front().key;
+  }
+  return {};
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "simulation/client.h"
+
+namespace blobpool::simulation {
+
+/// The checks of a pool without faults. Each reports a violation if it fails, and runs on the
+/// world's runtime.
+class LivenessChecker {
+ public:
+  explicit LivenessChecker(World& world) : world_(world) {}
+
+  /// Within 30 s and without a restart, every member is live and serves a write and a read.
+  Task<> check_recovery();
+  /// Every follower commits all that its sources have, and every part reads back right.
+  Task<> check_convergence();
+  /// The same holds after every process is killed and restarted, and fsck finds no problem.
+  Task<> check_cold_restart(bool has_empty_disks);
+  /// Once everything is dropped, no blob or log object remains, and no transaction is written.
+  Task<> check_reclamation();
+
+  /// Polls until `find_obstacle` returns an empty string, or reports that string after `timeout`.
+  Task<> wait_until_clear(std::string check, Duration timeout,
+                          std::function<Task<std::string>()> find_obstacle);
+  /// Returns nullptr if no process of the member is live.
+  Task<Server*> find_live_server(MemberScenario& member);
+
+ private:
+  /// Waits until `operation` has succeeded on the live process of each member.
+  Task<> run_on_members(std::string check, Duration timeout,
+                        std::function<Task<Status>(Server&)> operation);
+  Task<Status> write_and_read(Server& server);
+  Task<Status> drop_everything(Server& server);
+  Task<> wait_until_converged();
+  [[nodiscard]] std::string find_garbage() const;
+
+  World& world_;
+  std::uint64_t write_count_ = 0;
+};
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,108 @@
+#include "simulation/checkers/read_checker.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace blobpool::simulation {
+namespace {
+
+void append_distinct(std::vector<RefState>& states, const RefState& state) {
+  if (!std::ranges::contains(states, state)) states.push_back(state);
+}
+
+/// Returns the states, within `mask`, that `process` can show on top of `committed`.
+std::vector<RefState> list_showable_states(const PoolHistory& history,
+                                           const ProcessHistory& process, const RefState& committed,
+                                           const std::string& table, const RefSet& mask) {
+  std::vector<RefState> states{RefState().merge_with(committed, mask)};
+  for (const NamespaceHistory& source : history.namespaces | std::views::values) {
+    const auto is_source = [&](const auto& rules) {
+      return is_followed(rules, source.member, table);
+    };
+    if (std::ranges::none_of(process.rule_sets, is_source)) continue;
+    std::vector<RefState> source_states;
+    for (const RefState& state : source.states | std::views::reverse) {
+      if (committed.includes(state, mask)) break;
+      append_distinct(source_states, RefState().merge_with(state, mask));
+    }
+    for (const RefState& state : std::vector(states)) {
+      for (const RefState& source_state : source_states) {
+        append_distinct(states, state.merge_with(source_state, mask));
+      }
+    }
+  }
+  return states;
+}
+
+/// Of several refs of one name, the oldest is visible. The order of those that are not committed
+/// yet is unknown.
+bool is_shown_as(const RefCatalog& catalog, const CommittedState& committed, const RefSet& live,
+                 const std::map<std::string, PartValue>& parts) {
+  std::map<std::string_view, bool> matches;
+  const auto is_match = [&](RefId id) {
+    const auto entry = parts.find(catalog.get_ref(id).part);
+    return entry != parts.end() && entry->second == catalog.get_value(id);
+  };
+  for (const RefId id : catalog.list_ids(live & ~committed.live)) {
+    matches[catalog.get_ref(id).part] |= is_match(id);
+  }
+  for (const RefId id : committed.order | std::views::reverse) {
+    if (live[id]) matches[catalog.get_ref(id).part] = is_match(id);
+  }
+  return matches.size() == parts.size() &&
+         std::ranges::all_of(matches | std::views::values, std::identity());
+}
+
+RefSet get_observed_refs(const RefCatalog& catalog, const Observation& observation) {
+  RefSet refs = catalog.get_table_refs(observation.table);
+  if (!observation.part) return refs;
+  for (const RefId id : catalog.list_ids(refs))
+    refs[id] = catalog.get_ref(id).part == observation.part;
+  return refs;
+}
+
+}  // namespace
+
+bool check_lease(Recorder& recorder, const ProcessHistory& process, const CallStart& start) {
+  if (process.mounted_namespace != nullptr && start.time < process.lease_end) return true;
+  recorder.report_violation("served_without_lease", "process={}", process.name);
+  return false;
+}
+
+void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHistory& process,
+                       const CallStart& start, const Observation& observation) {
+  if (!check_lease(recorder, process, start)) return;
+  NamespaceHistory& own = *process.mounted_namespace;
+  const RefSet mask = get_observed_refs(history.catalog, observation);
+  const RefState required = start.observed.merge_with(observation.required, mask);
+
+  bool has_consistent_state = false;
+  // What every state that explains the observation has seen, and what any of them has live.
+  std::optional<RefState> certain;
+  const RefState* previous = nullptr;
+  for (const CommittedState& committed : own.states | std::views::drop(start.get_sequence(own))) {
+    if (previous != nullptr && previous->includes(committed, mask)) continue;
+    previous = &committed;
+    for (const RefState& state :
+         list_showable_states(history, process, committed, observation.table, mask)) {
+      if (!is_shown_as(history.catalog, committed, state.live, observation.parts)) continue;
+      has_consistent_state = true;
+      if (!state.includes(required, mask)) continue;
+      certain = certain ? RefState{certain->live | state.live, certain->seen & state.seen} : state;
+    }
+  }
+
+  if (certain) {
+    own.observed = own.observed.merge_with({certain->live & certain->seen, certain->seen}, mask);
+    return;
+  }
+  recorder.report_violation(has_consistent_state ? "read_regressed" : "inconsistent_read",
+                            "process={} table={} shown={} committed={} required_live={}",
+                            process.name, observation.table, observation.parts | std::views::keys,
+                            history.catalog.describe_refs(own.states.back().live & mask),
+                            history.catalog.describe_refs(required.live & mask));
+}
+
+}  // namespace blobpool::simulation

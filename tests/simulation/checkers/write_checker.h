@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "simulation/model/pool_history.h"
+#include "simulation/model/request_model.h"
+#include "simulation/recorder.h"
+
+namespace blobpool::simulation {
+
+/// A write and all its retries under one idempotency key.
+struct TrackedWrite {
+  std::uint64_t id = 0;
+  std::vector<Step> steps;
+  CallStart first_start;
+  /// The processes on which an attempt is pending, or has ended with an unknown outcome.
+  std::multiset<const ProcessHistory*> open_attempts;
+  /// The transactions that it may have caused.
+  std::vector<std::pair<const NamespaceHistory*, Sequence>> matches;
+};
+
+/// Matches the members' own transactions with the clients' writes.
+///
+/// Checks that every transaction is exactly the effect of a write in progress, that no write takes
+/// effect twice or after it has failed, and that every answer is right for a committed state.
+class WriteChecker {
+ public:
+  WriteChecker(Recorder& recorder, PoolHistory& history) : recorder_(recorder), history_(history) {}
+
+  /// The result lives as long as the checker.
+  TrackedWrite& add_write(std::vector<Step> steps, CallStart start);
+  static void begin_attempt(TrackedWrite& write, const ProcessHistory& process) {
+    write.open_attempts.insert(&process);
+  }
+  /// After a success, returns a state that every later read of the namespace includes.
+  RefState end_attempt(TrackedWrite& write, const ProcessHistory& process, const CallStart& start,
+                       const Status& status);
+
+  /// Checks the newest transaction of `writer`.
+  void check_transaction(const ProcessHistory& writer);
+
+ private:
+  using Outcome = std::expected<Parts, ErrorCode>;
+
+  /// What the source of a relink has had under its name during the write.
+  [[nodiscard]] std::set<std::optional<PartValue>> list_source_parts(
+      const TrackedWrite& write) const;
+  /// True if the write turns the state at `sequence` into `expected`.
+  [[nodiscard]] bool has_outcome(const TrackedWrite& write, const NamespaceHistory& own,
+                                 Sequence sequence, const Outcome& expected) const;
+  /// Returns the first sequence since `start` at which the write changes nothing, and either
+  /// succeeds or fails with `error`.
+  [[nodiscard]] std::optional<Sequence> find_idle_outcome(const TrackedWrite& write,
+                                                          const NamespaceHistory& own,
+                                                          const CallStart& start,
+                                                          std::optional<ErrorCode> error) const;
+  void retract_matches(TrackedWrite& write);
+  void check_single_effect(const TrackedWrite& write);
+  [[nodiscard]] std::size_t count_causes(std::pair<const NamespaceHistory*, Sequence> match) const;
+
+  Recorder& recorder_;
+  PoolHistory& history_;
+  std::list<TrackedWrite> writes_;
+};
+
+}  // namespace blobpool::simulation

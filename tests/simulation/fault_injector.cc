@@ -1,0 +1,342 @@
+#include "simulation/fault_injector.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "simulation/random_choice.h"
+
+namespace blobpool::simulation {
+namespace {
+
+using emulator::FaultKind;
+using emulator::FaultOperation;
+using emulator::FaultRule;
+
+constexpr std::size_t kMaxProcessesPerMember = 2;
+constexpr Duration kMaxStallAfterFaults = 5s;
+
+}  // namespace
+
+const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
+    {&FaultInjector::add_error_rule, 6},      {&FaultInjector::add_delay_rule, 5},
+    {&FaultInjector::add_late_write_rule, 4}, {&FaultInjector::add_listing_rule, 2},
+    {&FaultInjector::add_body_rule, 2},       {&FaultInjector::refuse_connections, 2},
+    {&FaultInjector::add_network_fault, 4},   {&FaultInjector::pause_process, 4},
+    {&FaultInjector::pause_collector, 2},     {&FaultInjector::crash_process, 4},
+    {&FaultInjector::crash_all_processes, 1}, {&FaultInjector::shut_down_process, 2},
+    {&FaultInjector::start_duplicate, 2},     {&FaultInjector::shift_wall_clock, 1},
+    {&FaultInjector::drop_member, 1},         {&FaultInjector::damage_manifest, 1},
+};
+
+FaultInjector::FaultInjector(World& world)
+    : world_(world),
+      random_(world.get_random()),
+      recorder_(world.get_recorder()),
+      fault_mix_(draw_action_mix(random_, kFaults, draw_value(random_, {0.2, 0.5, 0.8}))) {}
+
+Task<> FaultInjector::run() {
+  Runtime& runtime = world_.get_runtime();
+  end_time_ = stall_end_time_ = runtime.get_time() + world_.get_scenario().fault_duration;
+  const double mean_interval = draw_magnitude(random_, 0.7, 7);
+  while (true) {
+    const Duration interval =
+        from_seconds(-mean_interval * std::log1p(-random_.generate_fraction()));
+    co_await runtime.sleep_until(std::min(end_time_, runtime.get_time() + interval));
+    if (runtime.get_time() >= end_time_) break;
+    (this->*kFaults[draw_element(random_, fault_mix_)].inject)();
+  }
+  co_await runtime.sleep_for(1ms);  // Lets the scheduled actions run.
+  end_faults();
+}
+
+void FaultInjector::end_faults() {
+  recorder_.record_event("faults end");
+  world_.get_bucket().remove_all_faults();
+  world_.get_network().remove_all_faults();
+  for (Server* server : world_.list_running_servers()) {
+    server->process.resume();
+    server->store.set_connection_refused(false);
+  }
+  for (MemberScenario& member : world_.get_scenario().members) {
+    if (world_.list_running_servers(member.name).empty()) world_.start_server(member);
+  }
+}
+
+void FaultInjector::add_error_rule() {
+  FaultRule rule = draw_store_rule(
+      draw_value(random_, {FaultKind::throttle, FaultKind::error, FaultKind::lost_reply}));
+  if (rule.kind == FaultKind::throttle && draw_boolean(random_)) {
+    rule.max_requests_per_second = draw_magnitude(random_, 2, 100);
+  }
+  rule.status = draw_value(random_, {500, 409, 504});
+  rule.applied_probability = draw_value(random_, {0.0, 0.5, 1.0});
+  add_store_rule(rule);
+}
+
+void FaultInjector::add_delay_rule() {
+  FaultRule rule = draw_store_rule(
+      draw_value(random_, {FaultKind::stall, FaultKind::stall_reply, FaultKind::bandwidth}));
+  rule.delay = draw_fault_duration();
+  rule.bytes_per_second = draw_magnitude(random_, 2e3, 1e6);
+  add_store_rule(rule);
+}
+
+// Head writes land around the end of their lease. Other writes land up to many generations late.
+void FaultInjector::add_late_write_rule() {
+  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  FaultRule rule = draw_store_rule(FaultKind::stall);
+  rule.key_prefix = draw_value(random_, {"heads/", "heads/", "blobs/", "pool/", "logs/", ""});
+  rule.operations = {rule.key_prefix.empty() ? FaultOperation::remove : FaultOperation::put};
+  rule.delay = draw_duration(random_, 3s, 40s);
+  if (rule.key_prefix == "heads/") {
+    rule.delay = draw_duration(random_, lease_ttl / 2, lease_ttl * 3 / 2);
+    rule.duration = rule.delay;
+    rule.probability = 1;
+    rule.max_count.reset();
+  }
+  add_store_rule(rule);
+}
+
+void FaultInjector::add_listing_rule() {
+  FaultRule rule = draw_store_rule(draw_value(
+      random_, {FaultKind::short_list, FaultKind::omit_list_keys, FaultKind::partial_delete}));
+  rule.operations.clear();
+  add_store_rule(rule);
+}
+
+void FaultInjector::add_body_rule() {
+  FaultRule rule =
+      draw_store_rule(draw_value(random_, {FaultKind::truncate_body, FaultKind::corrupt_body}));
+  rule.operations.clear();
+  add_store_rule(rule);
+}
+
+void FaultInjector::refuse_connections() {
+  const Server* only_server = draw_boolean(random_) ? draw_server() : nullptr;
+  const Duration duration = draw_fault_duration();
+  for (Server* server : world_.list_running_servers()) {
+    if (only_server != nullptr && server != only_server) continue;
+    recorder_.record_event("{} cannot connect for {:.3f} s", server->get_name(),
+                           to_seconds(duration));
+    server->store.set_connection_refused(true);
+    schedule_action(duration, [server] { server->store.set_connection_refused(false); });
+  }
+}
+
+void FaultInjector::add_network_fault() {
+  using enum NetworkFault::Kind;
+  const auto draw_address = [&] {
+    const Server* server = draw_server();
+    return server == nullptr || draw_boolean(random_, 0.4) ? "" : server->address;
+  };
+  const NetworkFault fault{draw_value(random_, {drop, drop, reset, delay, duplicate, corrupt}),
+                           draw_address(),
+                           draw_address(),
+                           draw_value(random_, {0.3, 1.0, 1.0}),
+                           draw_duration(random_, 20ms, 10s),
+                           world_.get_time() + (2 * draw_fault_duration())};
+  recorder_.record_event("network fault: kind={} sender={} receiver={} until {:.3f}",
+                         std::to_underlying(fault.kind), fault.sender, fault.receiver,
+                         to_seconds(fault.end_time.time_since_epoch()));
+  world_.get_network().add_fault(fault);
+}
+
+void FaultInjector::pause_process() {
+  interrupt_process([this](Server& server) {
+    const Duration duration = draw_fault_duration();
+    recorder_.record_event("{} is paused for {:.3f} s", server.get_name(), to_seconds(duration));
+    server.process.pause_for(duration);
+  });
+}
+
+// The collector's requests are the only ones to these prefixes. While one process is stuck in a
+// round, its member stays live, so others take the collector's lease and advance the generation.
+void FaultInjector::pause_collector() {
+  const Server* server = draw_server();
+  if (server == nullptr) return;
+  FaultRule rule = draw_store_rule(draw_value(random_, {FaultKind::stall, FaultKind::stall_reply}));
+  rule.access_key = server->get_name();
+  rule.key_prefix = draw_value(random_, {"index/", "pool/", ""});
+  rule.operations.clear();
+  if (rule.key_prefix.empty()) rule.operations = {FaultOperation::list};
+  rule.delay = draw_duration(random_, 1s, 20s);
+  add_store_rule(rule);
+}
+
+void FaultInjector::crash_process() {
+  interrupt_process([this](Server& server) {
+    world_.kill_server(server);
+    restart_later(server);
+  });
+}
+
+void FaultInjector::crash_all_processes() {
+  for (Server* server : world_.list_running_servers()) {
+    world_.kill_server(*server);
+    restart_later(*server);
+  }
+}
+
+void FaultInjector::shut_down_process() {
+  Server* server = draw_server();
+  if (server == nullptr) return;
+  recorder_.record_event("{} shuts down", server->get_name());
+  const Duration timeout = draw_duration(random_, 100ms, 5s);
+  // As a service manager, kills the process if it takes too long.
+  const auto end_process = [this, server] {
+    if (!server->is_running()) return;
+    world_.kill_server(*server);
+    restart_later(*server);
+  };
+  schedule_action(timeout + 1s, end_process);
+  world_.get_runtime().spawn([=]() -> Task<> {
+    std::ignore = co_await server->member->release(timeout);
+    end_process();
+  });
+}
+
+void FaultInjector::start_duplicate() {
+  MemberScenario& member = draw_element(random_, world_.get_scenario().members);
+  if (world_.list_running_servers(member.name).size() < kMaxProcessesPerMember) {
+    world_.start_server(member);
+  }
+}
+
+void FaultInjector::shift_wall_clock() {
+  if (Server* server = draw_server()) {
+    server->process.shift_wall_clock(draw_value(random_, {-1, 1}) * draw_duration(random_, 1s, 9h));
+  }
+}
+
+// The member's processes are dead or merely paused, and some try to come back meanwhile.
+void FaultInjector::drop_member() {
+  Server* client = draw_server();
+  const std::string& name = draw_element(random_, world_.get_scenario().members).name;
+  if (client == nullptr || client->scenario.name == name) return;
+  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  for (Server* server : world_.list_running_servers(name)) {
+    recorder_.record_event("{} is paused for its drop", server->get_name());
+    server->process.pause_for(draw_duration(random_, lease_ttl, 2 * lease_ttl));
+    schedule_action(draw_duration(random_, lease_ttl, 3 * lease_ttl), [this, server] {
+      if (!server->is_running()) return;
+      world_.kill_server(*server);
+      restart_later(*server);
+    });
+  }
+  world_.get_runtime().spawn([=, this]() -> Task<> {
+    co_await world_.get_runtime().sleep_for(lease_ttl);
+    const Result<Maintenance*> maintenance = co_await client->member->get_maintenance();
+    if (!maintenance || world_.get_time() >= end_time_) co_return;
+    const auto result = co_await (*maintenance)->drop_member(name, /*is_dry_run=*/false);
+    recorder_.record_event("{} drops member={}: {}", client->get_name(), name,
+                           result ? "ok" : format_as(result.error()));
+    if (result) recorder_.record_probe(client->get_name(), "member_dropped");
+  });
+}
+
+// Corrupts a stored manifest, and later restores it as an operator would from a backup.
+void FaultInjector::damage_manifest() {
+  PoolHistory& history = world_.get_history();
+  const Server* server = draw_server();
+  if (server == nullptr || server->history.mounted_namespace == nullptr) return;
+  const std::vector<RefId>& ids = server->history.mounted_namespace->states.back().order;
+  const WallTime now = world_.get_runtime().get_wall_time();
+  if (ids.empty() || now <= history.damage_end) return;
+  const ManifestId& manifest = history.catalog.get_ref(ids.back()).ref.manifest;
+  const std::string key = make_blob_key(manifest.blob);
+  emulator::SimulatedBucket& bucket = world_.get_bucket();
+  const std::optional<Bytes> body = bucket.find_body(key);
+  if (!body) return;
+
+  std::string damaged(body->get_view());
+  damaged.at(manifest.offset + random_.generate_below(manifest.length)) ^= 1;
+  bucket.put_body(key, Bytes(std::move(damaged)));
+  recorder_.record_event("key={} is damaged", key);
+  history.damage_end = WallTime::max();
+  schedule_action(draw_duration(random_, 2s, 20s), [=, this, &bucket, &history] {
+    recorder_.record_event("key={} is repaired", key);
+    if (bucket.find_body(key)) bucket.put_body(key, *body);
+    history.damage_end = world_.get_runtime().get_wall_time();
+  });
+}
+
+void FaultInjector::add_store_rule(FaultRule rule) {
+  rule.duration = std::min(rule.duration.value(), end_time_ - world_.get_time());
+  const TimePoint rule_end_time = world_.get_time() + *rule.duration;
+  rule.delay = std::min(rule.delay, end_time_ + kMaxStallAfterFaults - rule_end_time);
+  stall_end_time_ = std::max(stall_end_time_, rule_end_time + rule.delay);
+  recorder_.record_event(
+      "store fault: kind={} duration={:.3f} probability={} max_count={} access_key={} "
+      "key_prefix={} operations={} delay={:.3f}",
+      std::to_underlying(rule.kind), to_seconds(*rule.duration), rule.probability,
+      rule.max_count.value_or(0), rule.access_key, rule.key_prefix,
+      rule.operations | std::views::transform(&std::to_underlying<FaultOperation>),
+      to_seconds(rule.delay));
+  world_.get_bucket().add_fault(std::move(rule));
+}
+
+FaultRule FaultInjector::draw_store_rule(FaultKind kind) {
+  FaultRule rule{.kind = kind,
+                 .duration = draw_fault_duration(),
+                 .probability = draw_value(random_, {0.1, 0.5, 0.8, 1.0, 1.0})};
+  if (draw_boolean(random_, 0.2)) rule.max_count = draw_integer(random_, 1, 3);
+  if (const Server* server = draw_server(); server != nullptr && draw_boolean(random_)) {
+    rule.access_key = server->get_name();
+  }
+  rule.key_prefix =
+      draw_value(random_, {"", "", "", "heads/", "blobs/", "logs/", "pool/", "index/"});
+  using enum FaultOperation;
+  if (draw_boolean(random_)) {
+    rule.operations = {draw_value(random_, {put, put, conditional_put, get, list, remove})};
+  }
+  return rule;
+}
+
+void FaultInjector::interrupt_process(std::function<void(Server&)> fault) {
+  if (Server* server = draw_server()) {
+    server->process.set_interrupt(draw_integer(random_, 1, 200),
+                                  [server, fault = std::move(fault)] { fault(*server); });
+  }
+}
+
+void FaultInjector::restart_later(Server& server) {
+  const Duration delay =
+      draw_boolean(random_, 0.8) ? draw_duration(random_, 1ms, 2s) : 2 * draw_fault_duration();
+  schedule_action(delay, [this, &server] { restart_member(server); });
+}
+
+void FaultInjector::restart_member(Server& previous) {
+  const std::vector<Server*> running = world_.list_running_servers(previous.scenario.name);
+  if (running.size() >= kMaxProcessesPerMember) return;
+  std::string disk = draw_boolean(random_, 0.7) ? previous.disk : "";
+  if (const Server& other = draw_element(random_, world_.get_servers());
+      disk.empty() && &other.scenario == &previous.scenario) {
+    disk = other.disk;
+  }
+  if (std::ranges::contains(running, disk, &Server::disk)) disk.clear();
+  world_.start_server(previous.scenario, disk);
+}
+
+void FaultInjector::schedule_action(Duration delay, std::function<void()> action) {
+  Runtime& runtime = world_.get_runtime();
+  runtime.spawn([&runtime, time = std::min(end_time_, runtime.get_time() + delay),
+                 action = std::move(action)]() -> Task<> {
+    co_await runtime.sleep_until(time);
+    action();
+  });
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  return draw_boolean(random_) ? draw_duration(random_, 20ms, lease_ttl)
+                               : draw_duration(random_, lease_ttl / 2, lease_ttl + 12s);
+}
+
+Server* FaultInjector::draw_server() {
+  const std::vector<Server*> servers = world_.list_running_servers();
+  return servers.empty() ? nullptr : draw_element(random_, servers);
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "simulation/world.h"
+
+namespace blobpool::simulation {
+
+/// Injects a random subset of the kinds of faults, at random times.
+class FaultInjector {
+ public:
+  explicit FaultInjector(World& world);
+
+  /// Injects faults for the scenario's `fault_duration`, and then ends them all. Afterwards every
+  /// member has a running process, but requests that were stalled may still land.
+  Task<> run();
+
+  /// After this time, no stalled request remains.
+  [[nodiscard]] TimePoint get_stall_end_time() const { return stall_end_time_; }
+
+ private:
+  struct WeightedFault {
+    void (FaultInjector::*inject)() = nullptr;
+    std::size_t weight = 1;
+  };
+  static const std::vector<WeightedFault> kFaults;
+
+  void add_error_rule();
+  void add_delay_rule();
+  void add_late_write_rule();
+  void add_listing_rule();
+  void add_body_rule();
+  void refuse_connections();
+  void add_network_fault();
+  void pause_process();
+  void pause_collector();
+  void crash_process();
+  void crash_all_processes();
+  void shut_down_process();
+  void start_duplicate();
+  void shift_wall_clock();
+  void drop_member();
+  void damage_manifest();
+
+  void add_store_rule(emulator::FaultRule rule);
+  /// Has a random scope, probability and duration.
+  emulator::FaultRule draw_store_rule(emulator::FaultKind kind);
+  /// Calls `fault` with a random process, between two of its handlers.
+  void interrupt_process(std::function<void(Server&)> fault);
+  void restart_later(Server& server);
+  /// With the disk of `previous`, with an older one, or with an empty one.
+  void restart_member(Server& previous);
+  /// Runs `action` after `delay`, or when the faults end if that is earlier.
+  void schedule_action(Duration delay, std::function<void()> action);
+  /// From much shorter than a head write to several leases and generations.
+  Duration draw_fault_duration();
+  /// Returns nullptr if no process is running.
+  Server* draw_server();
+  void end_faults();
+
+  World& world_;
+  RandomGenerator& random_;
+  Recorder& recorder_;
+  std::vector<std::size_t> fault_mix_;
+  TimePoint end_time_;
+  TimePoint stall_end_time_;
+};
+
+}  // namespace blobpool::simulation

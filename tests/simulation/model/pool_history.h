@@ -1,0 +1,91 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "format/head.h"
+#include "simulation/model/ref_model.h"
+
+namespace blobpool::simulation {
+
+/// Everything that one namespace has committed.
+struct NamespaceHistory {
+  NamespaceId id{};
+  /// The member's name. Empty until the namespace is registered.
+  std::string member;
+  /// Indexed by sequence.
+  std::vector<CommittedState> states{1};
+  /// The newest version, without a void batch.
+  Head head;
+  /// The holder may not know of later transactions yet, because their reply is in flight.
+  Sequence confirmed_sequence = 0;
+  /// What clients have observed. No later read may show less.
+  RefState observed;
+
+  [[nodiscard]] Sequence get_sequence() const { return states.size() - 1; }
+  [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
+};
+
+/// One process of a member.
+struct ProcessHistory {
+  std::string name;
+  std::string member;
+  /// Null until its first mount has landed.
+  NamespaceHistory* mounted_namespace = nullptr;
+  /// When its newest lease expires or was taken, on the store's clock.
+  WallTime lease_end;
+  /// Every list of follow rules that it has been given.
+  std::vector<std::vector<FollowRule>> rule_sets;
+};
+
+/// The state of the pool when a client's call began.
+struct CallStart {
+  WallTime time;
+  std::map<NamespaceId, Sequence> confirmed_sequences;
+  RefState observed;
+
+  [[nodiscard]] Sequence get_sequence(const NamespaceHistory& history) const {
+    const auto entry = confirmed_sequences.find(history.id);
+    return entry == confirmed_sequences.end() ? 0 : entry->second;
+  }
+};
+
+/// The ground truth of a run, which the checkers share. Elements keep their addresses.
+struct PoolHistory {
+  RefCatalog catalog;
+  std::map<NamespaceId, NamespaceHistory> namespaces;
+  std::map<std::string, ProcessHistory, std::less<>> processes;
+
+  /// When an injected corruption of a stored object was or will be repaired.
+  WallTime damage_end;
+
+  [[nodiscard]] CallStart begin_call(const ProcessHistory& process, WallTime now) const {
+    CallStart start{.time = now};
+    for (const auto& [id, history] : namespaces) {
+      start.confirmed_sequences[id] = history.confirmed_sequence;
+      if (history.member == process.member && !history.is_retired()) {
+        start.observed = history.observed;
+      }
+    }
+    return start;
+  }
+
+  /// Returns nullptr if the member is not registered, or is retired.
+  [[nodiscard]] const NamespaceHistory* find_namespace(std::string_view member) const {
+    const auto entry = std::ranges::find_if(namespaces, [&](const auto& candidate) {
+      return candidate.second.member == member && !candidate.second.is_retired();
+    });
+    return entry == namespaces.end() ? nullptr : &entry->second;
+  }
+
+  [[nodiscard]] bool has_changed_rules(std::string_view member) const {
+    return std::ranges::any_of(processes, [&](const auto& entry) {
+      return entry.second.member == member && entry.second.rule_sets.size() > 1;
+    });
+  }
+};
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/concurrency.h"
+#include "blobpool/member.h"
+#include "replication/peer_transport.h"
+
+namespace blobpool::simulation {
+
+/// Affects each message that is sent from `sender` to `receiver`, in that direction only.
+struct NetworkFault {
+  enum class Kind : std::uint8_t { drop, reset, delay, duplicate, corrupt };
+
+  Kind kind = Kind::drop;
+  /// An empty address matches all.
+  std::string sender;
+  std::string receiver;
+  double probability = 1;
+  Duration delay{};
+  TimePoint end_time;
+};
+
+/// Carries the messages between members. Its runtime has true time and never stops.
+class Network {
+ public:
+  /// One process's connection to the network.
+  class Transport final : public PeerTransport {
+   public:
+    Transport(Network& network, Runtime& runtime, std::string address)
+        : network_(network), runtime_(runtime), address_(std::move(address)) {}
+
+    Task<Result<Bytes>> exchange_message(std::string address, Bytes message,
+                                         TimePoint deadline) override;
+
+   private:
+    Network& network_;
+    Runtime& runtime_;
+    std::string address_;
+  };
+
+  explicit Network(Runtime& runtime) : runtime_(runtime) {}
+
+  /// Returns an address at which no running process listens. Addresses are reused, also by other
+  /// members, as ports are.
+  [[nodiscard]] std::string find_free_address() const;
+  /// The member listens until its runtime stops.
+  void add_listener(const std::string& address, Runtime& runtime, Member& member) {
+    listeners_[address] = {&runtime, &member};
+  }
+
+  void add_fault(NetworkFault fault) { faults_.push_back(std::move(fault)); }
+  void remove_all_faults() { faults_.clear(); }
+
+ private:
+  struct Listener {
+    Runtime* runtime = nullptr;
+    Member* member = nullptr;
+  };
+
+  [[nodiscard]] const Listener* find_listener(const std::string& address) const;
+  [[nodiscard]] const NetworkFault* draw_fault(const std::string& sender,
+                                               const std::string& receiver) const;
+  Task<> deliver_request(std::string client, std::string server, Bytes message,
+                         Future<Result<Bytes>> reply);
+  /// Returns nullopt if the message is lost.
+  Task<std::optional<Result<Bytes>>> transmit_message(std::string sender, std::string receiver,
+                                                      Result<Bytes> message);
+
+  Runtime& runtime_;
+  std::map<std::string, Listener> listeners_;
+  std::vector<NetworkFault> faults_;
+};
+
+}  // namespace blobpool::simulation

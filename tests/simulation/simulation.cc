@@ -1,0 +1,30 @@
+#include "simulation/simulation.h"
+
+#include "simulation/checkers/liveness_checker.h"
+#include "simulation/fault_injector.h"
+#include "simulation/random_choice.h"
+#include "simulation/workload.h"
+
+namespace blobpool::simulation {
+
+RunResult run_simulation(const Scenario& scenario) {
+  World world(scenario);
+  Workload workload(world);
+  FaultInjector faults(world);
+  LivenessChecker liveness(world);
+  return world.run_script([&]() -> Task<> {
+    for (MemberScenario& member : world.get_scenario().members) world.start_server(member);
+    co_await faults.run();
+    workload.stop();
+    co_await liveness.check_recovery();
+    // The slowest operation idles for 12 grace windows, or waits for a round.
+    co_await liveness.wait_until_clear(
+        "call_hangs", 60s, [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
+    co_await world.get_runtime().sleep_until(faults.get_stall_end_time());
+    co_await liveness.check_convergence();
+    co_await liveness.check_cold_restart(draw_boolean(world.get_random(), 0.2));
+    co_await liveness.check_reclamation();
+  });
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,294 @@
+#include "simulation/workload.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "simulation/random_choice.h"
+
+namespace blobpool::simulation {
+namespace {
+
+constexpr std::size_t kClientsPerProcess = 2;
+/// Several members write these names with different content. Every other name has one content.
+constexpr std::string_view kSharedPrefix = "shared_";
+constexpr std::uint64_t kRepeatedContentCount = 4;
+
+}  // namespace
+
+const std::vector<Workload::WeightedAction> Workload::kActions = {
+    {&Workload::insert_part, 8},
+    {&Workload::insert_part_slowly, 1},
+    {&Workload::insert_burst, 1},
+    {&Workload::insert_shared_name, 3},
+    {&Workload::merge_parts, 4},
+    {&Workload::mutate_part, 3},
+    {&Workload::drop_parts, 6},
+    {&Workload::rename_part, 2},
+    {&Workload::relink_part, 3},
+    {&Workload::change_snapshot, 1},
+    {&Workload::retry_write, 4},
+    {&Workload::read_part, 10, false},
+    {&Workload::read_own_write, 4, false},
+    {&Workload::change_follow_rules, 1, false},
+    {&Workload::collect_garbage, 1, false},
+    {&Workload::check_pool, 1, false},
+};
+
+Workload::Workload(World& world)
+    : world_(world),
+      random_(world.get_random()),
+      action_mix_(draw_action_mix(random_, kActions, 0.3)),
+      mean_idle_time_(draw_duration(random_, 300ms, 2s)),
+      repeated_content_probability_(draw_value(random_, {0.0, 0.3, 0.9})) {
+  world.set_start_observer([this](Server& server) {
+    if (is_stopped_) return;
+    client_counts_[server.get_name()] = kClientsPerProcess;
+    for (std::size_t index = 0; index < kClientsPerProcess; ++index) {
+      server.get_runtime().spawn(run_client(server));
+    }
+  });
+}
+
+std::string Workload::find_busy_process() const {
+  for (const Server* server : world_.list_running_servers()) {
+    const auto entry = client_counts_.find(server->get_name());
+    if (entry != client_counts_.end() && entry->second > 0) return entry->first;
+  }
+  return {};
+}
+
+Task<> Workload::run_client(Server& server) {
+  Runtime& runtime = server.get_runtime();
+  while (!is_stopped_) {
+    const WeightedAction& choice = kActions[draw_element(random_, action_mix_)];
+    const bool can_write = server.scenario.is_writer && has_room_for_refs(0);
+    co_await (this->*(can_write || !choice.is_write ? choice.action : &Workload::read_part))(
+        server);
+    // Frequent listings catch a state that is wrong only briefly, as right after a mount.
+    for (int count = 0; count < 2 && !is_stopped_; ++count) {
+      co_await runtime.sleep_for(
+          from_seconds(to_seconds(mean_idle_time_) * random_.generate_fraction()));
+      if (count == 0) std::ignore = co_await pick_parts(server, 0);
+    }
+  }
+  --client_counts_[server.get_name()];
+}
+
+Task<> Workload::insert_part(Server& server) {
+  return submit_write(server, {make_insert(make_unique_name(draw_element(random_, kTables)))},
+                      draw_plan());
+}
+
+Task<> Workload::insert_part_slowly(Server& server) {
+  PartPlan plan = draw_plan();
+  plan.delay = draw_duration(random_, 500ms, 6 * world_.get_scenario().gc_grace);
+  return submit_write(server, {make_insert(make_unique_name(draw_element(random_, kTables)))},
+                      plan);
+}
+
+Task<> Workload::insert_burst(Server& server) {
+  const std::size_t count = draw_integer(random_, 2, 6);
+  std::ignore = co_await run_in_parallel(server.get_runtime(), count, count,
+                                         [&](std::size_t) -> Task<Status> {
+                                           co_await insert_part(server);
+                                           co_return Status();
+                                         });
+}
+
+Task<> Workload::insert_shared_name(Server& server) {
+  InsertStep insert = make_insert(
+      {kTables.front(), fmt::format("{}{}", kSharedPrefix, draw_integer(random_, 1, 2))});
+  insert.is_overwrite = draw_boolean(random_, 0.3);
+  std::vector<Step> steps{insert};
+  if (draw_boolean(random_, 0.3)) steps.insert(steps.begin(), DropStep{insert.name});
+  return submit_write(server, steps, draw_plan());
+}
+
+Task<> Workload::merge_parts(Server& server) {
+  const std::vector<RefName> names = co_await pick_parts(server, draw_integer(random_, 1, 4));
+  if (names.empty()) co_return;
+  std::vector<Step> steps{make_insert(make_unique_name(names.front().first))};
+  for (const RefName& name : names) steps.emplace_back(DropStep{name});
+  co_await submit_write(server, steps, draw_plan());
+}
+
+Task<> Workload::mutate_part(Server& server) {
+  const std::vector<RefName> names = co_await pick_parts(server, 1);
+  if (names.empty() || names.front().second.starts_with(kSharedPrefix)) co_return;
+  PartPlan plan = draw_plan();
+  plan.base = names.front();
+  if (!plan.files.contains("file_1")) plan.removed_paths = {"file_1"};
+  if (draw_boolean(random_, 0.2)) plan.delay = 4 * world_.get_scenario().gc_grace;
+  std::vector<Step> steps{make_insert(make_unique_name(draw_element(random_, kTables)))};
+  if (draw_boolean(random_, 0.8)) steps.emplace_back(DropStep{names.front()});
+  co_await submit_write(server, steps, plan);
+}
+
+Task<> Workload::drop_parts(Server& server) {
+  std::vector<Step> steps;
+  for (int count = draw_value(random_, {1, 1, 2}); count > 0; --count) {
+    for (const RefName& name :
+         co_await pick_parts(server, draw_value<std::size_t>(random_, {1, 2, 99}))) {
+      steps.emplace_back(DropStep{name});
+    }
+  }
+  if (!steps.empty()) co_await submit_write(server, steps);
+}
+
+Task<> Workload::rename_part(Server& server) {
+  for (const RefName& name : co_await pick_parts(server, 1)) {
+    RefName target = make_unique_name(draw_element(random_, kTables));
+    // The content of a shared name is uncertain, so that of its target is too.
+    if (name.second.starts_with(kSharedPrefix)) {
+      target.second = fmt::format("{}{}", kSharedPrefix, draw_integer(random_, 1, 2));
+    }
+    if (target != name) co_await submit_write(server, {RenameStep{name, target}});
+  }
+}
+
+Task<> Workload::relink_part(Server& server) {
+  const PoolHistory& history = world_.get_history();
+  const std::string& source = draw_element(random_, world_.get_scenario().members).name;
+  const NamespaceHistory* source_history = history.find_namespace(source);
+  if (source == server.scenario.name || source_history == nullptr) co_return;
+  // The newest part is the likeliest to be carried still, and any other may be dropped by now.
+  const std::vector<RefId> ids = history.catalog.list_ids(source_history->states.back().seen);
+  if (ids.empty()) co_return;
+  const RefName name =
+      history.catalog.get_ref(draw_boolean(random_) ? ids.back() : draw_element(random_, ids))
+          .get_name();
+  if (is_hidden_table(name.first)) co_return;
+  std::vector<Step> steps{RelinkStep{source, name}};
+  if (draw_boolean(random_, 0.2)) steps.insert(steps.begin(), DropStep{name});
+  co_await submit_write(server, steps);
+}
+
+Task<> Workload::change_snapshot(Server& server) {
+  using enum SnapshotStep::Kind;
+  const NamespaceHistory* own = server.history.mounted_namespace;
+  if (own == nullptr || !has_room_for_refs(2 * own->states.back().seen.count())) co_return;
+  const std::uint64_t number = draw_integer(random_, 0, 1);
+  co_await submit_write(
+      server,
+      {SnapshotStep{draw_value(random_, {create, create, restore, remove}),
+                    fmt::format("snapshot_{}", number), number == 0 ? "" : kTables.front()}});
+}
+
+Task<> Workload::retry_write(Server& server) {
+  for (RetriableWrite& entry : writes_ | std::views::reverse) {
+    const bool is_in_progress = entry.is_pending && entry.server->is_running();
+    if (entry.write.idempotency_key.empty() || is_in_progress ||
+        &entry.server->scenario != &server.scenario || draw_boolean(random_, 0.3)) {
+      continue;
+    }
+    co_return co_await attempt_write(server, entry);
+  }
+}
+
+Task<> Workload::read_part(Server& server) {
+  for (const RefName& name : co_await pick_parts(server, 1)) {
+    const Duration delay = draw_boolean(random_, 0.1) ? world_.get_scenario().gc_grace / 2 : 0s;
+    std::ignore = co_await Client(world_, server).read_part(name, draw_boolean(random_), delay);
+  }
+}
+
+Task<> Workload::read_own_write(Server& server) {
+  if (acknowledgements_.empty()) co_return;
+  const auto [writer, acknowledgement] = draw_element(random_, acknowledgements_);
+  const std::string& table = draw_element(random_, kTables);
+  const PoolHistory& history = world_.get_history();
+  const bool is_applied_here =
+      writer == server.scenario.name ||
+      std::ranges::all_of(server.history.rule_sets,
+                          [&](const auto& rules) { return is_followed(rules, writer, table); });
+  if (!is_applied_here || history.namespaces.at(acknowledgement.namespace_id).is_retired())
+    co_return;
+  std::ignore = co_await Client(world_, server).list_parts(table, acknowledgement);
+}
+
+Task<> Workload::change_follow_rules(Server& server) {
+  if (draw_boolean(random_, 0.6)) co_return;
+  const std::vector<FollowRule> rules =
+      draw_follow_rules(random_, world_.get_scenario().members, server.scenario.name);
+  world_.get_recorder().record_event("{} follows {}", server.get_name(), describe_rules(rules));
+  server.history.rule_sets.push_back(rules);
+  if (co_await server.member->set_follow_rules(rules)) server.scenario.follow_rules = rules;
+}
+
+Task<> Workload::collect_garbage(Server& server) {
+  const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
+  if (!maintenance) co_return;
+  const CollectionOptions options{draw_boolean(random_), draw_boolean(random_, 0.2)};
+  const Result<CollectionResult> result = co_await (*maintenance)->collect_garbage(options);
+  world_.get_recorder().record_event("{} collects: {}", server.get_name(),
+                                     result ? "ok" : format_as(result.error()));
+}
+
+Task<> Workload::check_pool(Server& server) {
+  if (draw_boolean(random_)) co_return;
+  std::ignore = co_await Client(world_, server).check_pool(draw_boolean(random_, 0.2));
+}
+
+Task<> Workload::submit_write(Server& server, std::vector<Step> steps, PartPlan plan) {
+  const bool has_key =
+      !std::holds_alternative<SnapshotStep>(steps.front()) && draw_boolean(random_);
+  Write write{std::move(steps), std::move(plan),
+              has_key ? fmt::format("key_{}", next_number_++) : ""};
+  RetriableWrite& entry = writes_.emplace_back(std::move(write), &server);
+  co_await attempt_write(server, entry);
+}
+
+Task<> Workload::attempt_write(Server& server, RetriableWrite& entry) {
+  entry.server = &server;
+  entry.is_pending = true;
+  const Result<Acknowledgement> result = co_await Client(world_, server).attempt_write(entry.write);
+  entry.is_pending = entry.server != &server && entry.is_pending;
+  if (result) acknowledgements_[server.scenario.name] = *result;
+}
+
+Task<std::vector<RefName>> Workload::pick_parts(Server& server, std::size_t max_count) {
+  const std::string& table = draw_element(random_, kTables);
+  std::vector<PartInfo> parts =
+      (co_await Client(world_, server).list_parts(table)).value_or(std::vector<PartInfo>());
+  std::vector<RefName> names;
+  while (names.size() < max_count && !parts.empty()) {
+    std::swap(draw_element(random_, parts), parts.back());
+    names.emplace_back(table, parts.back().name);
+    parts.pop_back();
+  }
+  co_return names;
+}
+
+InsertStep Workload::make_insert(RefName name) {
+  return {std::move(name), {.attributes = fmt::format("v{}", next_number_++)}};
+}
+
+RefName Workload::make_unique_name(const std::string& table) {
+  return {table, fmt::format("part_{}", next_number_++)};
+}
+
+// Repeated content is inserted and dropped again and again, on every writer.
+PartPlan Workload::draw_plan() {
+  const std::uint32_t chunk_size = world_.get_scenario().tuning.chunk_size;
+  const auto make_file = [&](std::uint64_t seed) -> FileContent {
+    const std::size_t variant = seed % 8;
+    if (variant < 3) return {seed, variant == 2 && seed > 2 ? 0 : 20 + (seed % 30)};
+    if (chunk_size == 0) return {seed, variant == 3 ? kMinDeduplicatedChunkSize + seed : 1000};
+    return {seed, (chunk_size * (variant - 2)) + (seed % 3 * 20)};
+  };
+  PartPlan plan;
+  for (std::uint64_t index = draw_integer(random_, 1, 3); index > 0; --index) {
+    const std::uint64_t seed = draw_boolean(random_, repeated_content_probability_)
+                                   ? 1 + draw_integer(random_, 1, kRepeatedContentCount)
+                                   : 1 + kRepeatedContentCount + next_number_++;
+    plan.files[fmt::format("file_{}", index - 1)] = make_file(seed);
+  }
+  return plan;
+}
+
+// Half of the model's capacity is left for the writes in progress.
+bool Workload::has_room_for_refs(std::size_t ref_count) const {
+  return world_.get_history().catalog.get_ref_count() + ref_count < kMaxRefCount / 2;
+}
+
+}  // namespace blobpool::simulation
