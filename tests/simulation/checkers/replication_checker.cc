@@ -1,9 +1,21 @@
 #include "simulation/checkers/replication_checker.h"
 
 #include <algorithm>
-#include <optional>
+
+#include "replication/table_filter.h"
 
 namespace blobpool::simulation {
+namespace {
+
+std::uint64_t get_filter_checksum(const std::vector<FollowRule>& rules, std::string_view source) {
+  TableFilter filter;
+  for (const FollowRule& rule : rules) {
+    if (rule.member == source) filter.patterns.insert(rule.table_pattern);
+  }
+  return filter.get_checksum();
+}
+
+}  // namespace
 
 void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
                                   const ProcessHistory& writer, const FollowCursor& cursor) {
@@ -16,20 +28,15 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
     return;
   }
 
-  const CommittedState& previous = follower.states.at(follower.get_sequence() - 1);
-  CommittedState& current = follower.states.back();
-  RefState expected;
-  // If several lists of rules explain the transaction, only what all of them have seen is certain.
-  std::optional<RefSet> seen;
-  for (const std::vector<FollowRule>& rules : writer.rule_sets) {
-    expected = previous.merge_with(source.states.at(cursor.sequence),
-                                   history.catalog.get_followed_refs(rules, source.member));
-    if (expected.live == current.live) seen = expected.seen & seen.value_or(expected.seen);
-  }
-  if (seen) {
-    current.seen = *seen;
+  const auto rules = std::ranges::find(writer.rule_sets, cursor.filter_checksum, [&](const auto& candidate) { return get_filter_checksum(candidate, source.member); });
+  if (rules == writer.rule_sets.end()) {
+    recorder.report_violation("wrong_replication", "member={} does not follow source={}", follower.member, source.member);
     return;
   }
+  CommittedState& current = follower.states.back();
+  const RefState expected = follower.states.at(follower.get_sequence() - 1).merge_with(source.states.at(cursor.sequence), history.catalog.get_followed_refs(*rules, source.member));
+  current.seen = expected.seen;
+  if (expected.live == current.live) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",
                             follower.member, source.member, cursor.sequence,
                             history.catalog.describe_refs(expected.live & ~current.live),

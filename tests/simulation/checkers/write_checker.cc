@@ -15,7 +15,15 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
                                    const CallStart& start, const Status& status) {
   if (has_error(status, ErrorCode::outcome_unknown)) return {};
   write.open_attempts.erase(write.open_attempts.find(&process));
-  if (!status && write.open_attempts.empty()) retract_matches(write);
+  if (!status) {
+    const bool is_settled = write.open_attempts.empty() && write.acknowledging_namespace == nullptr;
+    // A retry of a committed write may fail, but only with a transient error.
+    retract_matches(write, [&](TransactionId transaction) {
+      return is_settled ||
+             (!status.error().is_transient() && transaction.first == process.mounted_namespace &&
+              transaction.second <= start.get_sequence(*transaction.first));
+    });
+  }
   if ((!status && status.error().is_transient()) || !check_lease(recorder_, process, start)) {
     return {};
   }
@@ -36,8 +44,7 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
     return {};
   }
   if (!status) return {};
-  // Attempts on a namespace that was dropped since are void, and the others now have no effect.
-  write.open_attempts.clear();
+  write.acknowledging_namespace = &own;
   check_single_effect(write);
   own.confirmed_sequence = std::max(own.confirmed_sequence, *sequence);
   return own.states.at(*sequence);
@@ -50,7 +57,8 @@ void WriteChecker::check_transaction(const ProcessHistory& writer) {
   const Outcome outcome = history_.catalog.make_parts(own.states.back(), own.id);
   bool has_cause = false;
   for (TrackedWrite& write : writes_) {
-    if (!write.open_attempts.contains(&writer) || !has_outcome(write, own, previous, outcome)) {
+    if (!write.open_attempts.contains(&writer) || write.acknowledging_namespace == &own ||
+        !has_outcome(write, own, previous, outcome)) {
       continue;
     }
     write.matches.emplace_back(&own, own.get_sequence());
@@ -131,12 +139,14 @@ std::optional<Sequence> WriteChecker::find_idle_outcome(const TrackedWrite& writ
   return std::nullopt;
 }
 
-void WriteChecker::retract_matches(TrackedWrite& write) {
-  for (const auto& match : std::exchange(write.matches, {})) {
-    if (count_causes(match) > 0) continue;
+void WriteChecker::retract_matches(TrackedWrite& write,
+                                   const std::function<bool(TransactionId)>& is_excluded) {
+  for (const TransactionId& match : write.matches | std::views::filter(is_excluded)) {
+    if (count_causes(match) > 1) continue;
     recorder_.report_violation("failed_write_committed", "write={} member={} sequence={}", write.id,
                                match.first->member, match.second);
   }
+  std::erase_if(write.matches, is_excluded);
 }
 
 void WriteChecker::check_single_effect(const TrackedWrite& write) {
@@ -148,9 +158,9 @@ void WriteChecker::check_single_effect(const TrackedWrite& write) {
   }
 }
 
-std::size_t WriteChecker::count_causes(std::pair<const NamespaceHistory*, Sequence> match) const {
+std::size_t WriteChecker::count_causes(TransactionId transaction) const {
   return std::ranges::count_if(writes_, [&](const TrackedWrite& write) {
-    return std::ranges::contains(write.matches, match);
+    return std::ranges::contains(write.matches, transaction);
   });
 }
 

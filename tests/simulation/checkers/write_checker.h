@@ -9,6 +9,8 @@
 
 namespace blobpool::simulation {
 
+using TransactionId = std::pair<const NamespaceHistory*, Sequence>;
+
 /// A write and all its retries under one idempotency key.
 struct TrackedWrite {
   std::uint64_t id = 0;
@@ -17,7 +19,9 @@ struct TrackedWrite {
   /// The processes on which an attempt is pending, or has ended with an unknown outcome.
   std::multiset<const ProcessHistory*> open_attempts;
   /// The transactions that it may have caused.
-  std::vector<std::pair<const NamespaceHistory*, Sequence>> matches;
+  std::vector<TransactionId> matches;
+  /// No later attempt may have an effect there. A member that rejoins has another namespace.
+  const NamespaceHistory* acknowledging_namespace = nullptr;
 };
 
 /// Matches the members' own transactions with the clients' writes.
@@ -55,9 +59,10 @@ class WriteChecker {
                                                           const NamespaceHistory& own,
                                                           const CallStart& start,
                                                           std::optional<ErrorCode> error) const;
-  void retract_matches(TrackedWrite& write);
+  /// The write has not caused the transactions for which `is_excluded` is true.
+  void retract_matches(TrackedWrite& write, const std::function<bool(TransactionId)>& is_excluded);
   void check_single_effect(const TrackedWrite& write);
-  [[nodiscard]] std::size_t count_causes(std::pair<const NamespaceHistory*, Sequence> match) const;
+  [[nodiscard]] std::size_t count_causes(TransactionId transaction) const;
 
   Recorder& recorder_;
   PoolHistory& history_;
