@@ -18,6 +18,8 @@ struct MemberTuning {
   std::uint32_t pack_size = 0;
   /// Divides the size limits of heads, segments, checkpoint shards and the log kept for followers.
   std::uint32_t log_size_divisor = 1;
+  /// Divides the memory limit of the BlobStore.
+  std::uint32_t memory_divisor = 1;
   CollectorTuning collector;
 };
 

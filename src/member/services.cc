@@ -24,15 +24,15 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
   };
   const bool has_disk = !options.state_directory.empty();
   // The other half of the memory is for refs, the collector and connections.
-  blobs =
-      BlobStore::create(runtime, pool->get_store(),
-                        {.memory_limit = options.memory_limit / 2,
-                         .cache_directory = has_disk ? options.state_directory / "cache" : "",
-                         .cache_size = options.cache_size,
-                         .chunk_size = environment.tuning.chunk_size,
-                         .pack_size = environment.tuning.pack_size,
-                         .find_carried_blob = find_carried_blob,
-                         .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
+  blobs = BlobStore::create(
+      runtime, pool->get_store(),
+      {.memory_limit = options.memory_limit / 2 / environment.tuning.memory_divisor,
+       .cache_directory = has_disk ? options.state_directory / "cache" : "",
+       .cache_size = options.cache_size,
+       .chunk_size = environment.tuning.chunk_size,
+       .pack_size = environment.tuning.pack_size,
+       .find_carried_blob = find_carried_blob,
+       .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
   peer_chunk_locator.serve_chunks(*blobs);
   serve_proofs(runtime, channel, own_namespace, follower);
 }

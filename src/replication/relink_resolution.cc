@@ -35,9 +35,6 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
     if (is_new(put.table, put.ref.version) || is_repeated_by_mistake)
       transaction.puts.push_back(put);
   }
-  for (const TableVersion& skipped : source_transaction.skipped_versions) {
-    if (is_new(skipped.table, skipped.version)) transaction.skipped_versions.push_back(skipped);
-  }
   return transaction;
 }
 

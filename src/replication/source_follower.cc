@@ -157,14 +157,16 @@ Task<Status> SourceFollower::apply_batch(Batch batch) {
   for (const Transaction& transaction : batch.transactions) {
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor()) continue;
-    const auto resolve = [&]() -> Result<Transaction> {
-      Transaction resolved =
-          resolve_transaction(transaction, filter_, context_.memory.get_state(), runtime_);
-      // It omits the drops of refs that the source never had, but that this member may have.
-      if (transaction.is_resynchronization && resolved.has_effect()) {
-        return make_error(ErrorCode::unproven, "the source has resynchronized");
-      }
-      return resolved;
+    // The source has no drops for the versions that it skipped, but this member may have their
+    // refs.
+    const auto is_followed = [&](const TableVersion& skipped) {
+      return filter_.matches_table(skipped.table);
+    };
+    if (std::ranges::any_of(transaction.skipped_versions, is_followed)) {
+      co_return make_error(ErrorCode::unproven, "the source has resynchronized");
+    }
+    const auto resolve = [&] {
+      return resolve_transaction(transaction, filter_, context_.memory.get_state(), runtime_);
     };
     CO_RETURN_IF_ERROR(co_await apply_relink(transaction.sequence, batch.generation, resolve));
   }
