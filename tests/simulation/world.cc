@@ -93,7 +93,7 @@ Server& World::start_server(MemberScenario& member, std::string disk) {
                                      disk_directory_.empty() ? "" : disk_directory_ / server.disk,
                                  .follow_rules = member.follow_rules,
                                  .cache_size = scenario_.cache_size,
-                                 .memory_limit = scenario_.memory_limit,
+                                 
                                  .is_gc_enabled = member.is_gc_enabled})
                       .value();
   network_.add_listener(address, runtime, *server.member);

@@ -28,13 +28,19 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
     return;
   }
 
-  const auto rules = std::ranges::find(writer.rule_sets, cursor.filter_checksum, [&](const auto& candidate) { return get_filter_checksum(candidate, source.member); });
+  const auto rules = std::ranges::find(
+      writer.rule_sets, cursor.filter_checksum,
+      [&](const auto& candidate) { return get_filter_checksum(candidate, source.member); });
   if (rules == writer.rule_sets.end()) {
-    recorder.report_violation("wrong_replication", "member={} does not follow source={}", follower.member, source.member);
+    recorder.report_violation("wrong_replication", "member={} does not follow source={}",
+                              follower.member, source.member);
     return;
   }
   CommittedState& current = follower.states.back();
-  const RefState expected = follower.states.at(follower.get_sequence() - 1).merge_with(source.states.at(cursor.sequence), history.catalog.get_followed_refs(*rules, source.member));
+  const RefState expected =
+      follower.states.at(follower.get_sequence() - 1)
+          .merge_with(source.states.at(cursor.sequence),
+                      history.catalog.get_followed_refs(*rules, source.member));
   current.seen = expected.seen;
   if (expected.live == current.live) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",
