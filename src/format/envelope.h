@@ -18,15 +18,16 @@ inline constexpr std::uint8_t kFormatVersion = 1;
 enum class ObjectType : std::uint8_t {
   pool_config = 1,
   pool_state = 2,
-  collector_lease = 3,
+  index_root = 3,
   head = 4,
   log_segment = 5,
   ref_shard = 6,
   namespace_summary = 7,
   manifest = 8,
-  index_run = 9,
+  index_block = 9,
   delete_list = 10,
-  collector_progress = 11,
+  saved_round = 11,
+  filter_page = 12,
 };
 
 enum class Compression : std::uint8_t { none, zstd };

@@ -8,13 +8,10 @@
 #include <vector>
 
 namespace blobpool {
-namespace {
 
 std::string format_content_key(const ContentKey& key) {
   return fmt::format("{}/{}", format_generation(key.generation), key.hash.to_hex());
 }
-
-}  // namespace
 
 std::string format_as(NamespaceId id) { return fmt::format("{:016x}", std::to_underlying(id)); }
 

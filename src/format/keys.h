@@ -47,7 +47,6 @@ using BlobKey = ContentKey;
 
 inline constexpr std::string_view kPoolConfigKey = "pool/config";
 inline constexpr std::string_view kPoolStateKey = "pool/state";
-inline constexpr std::string_view kCollectorLeaseKey = "pool/gc-lease";
 
 /// heads/<namespace id>
 std::string make_head_key(NamespaceId id);
@@ -60,6 +59,8 @@ std::string make_index_key(const ContentKey& key);
 
 /// Ten decimal digits, so that keys sort by generation.
 std::string format_generation(Generation generation);
+/// <generation>/<hash>
+std::string format_content_key(const ContentKey& key);
 /// Parses the last two components of a blob, log or index key.
 std::optional<ContentKey> parse_content_key(std::string_view object_key);
 

@@ -134,15 +134,8 @@ class RefChanges {
 Task<Result<Bytes>> read_log_object(Pool& pool, NamespaceId id, LogObject object,
                                     RequestOptions options) {
   if (!object.key) co_return object.inline_content;
-  const ContentKey key = *object.key;
-  co_return co_await get_verified(pool.get_store(), {.key = make_log_key(id, key)}, options,
-                                  [&](const GetReply& reply) -> Task<Result<Bytes>> {
-                                    const Hash hash = co_await pool.get_runtime().offload(
-                                        [&] { return compute_hash(reply.body.get_view()); });
-                                    if (hash == key.hash) co_return reply.body;
-                                    co_return make_error(ErrorCode::corrupt,
-                                                         "the content has hash={}", hash.to_hex());
-                                  });
+  co_return co_await get_by_hash(pool.get_runtime(), pool.get_store(),
+                                 make_log_key(id, *object.key), object.key->hash, options);
 }
 
 Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,

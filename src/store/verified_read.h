@@ -3,6 +3,7 @@
 #include <type_traits>
 
 #include "base/errors.h"
+#include "base/hashing.h"
 #include "base/runtime.h"
 #include "store/object_store.h"
 
@@ -28,6 +29,17 @@ auto get_verified(ObjectStore& store, GetRequest request, RequestOptions options
                            "key={}: {}", request.key, decoded.error().message);
     }
   }
+}
+
+/// Gets an object whose SHA-256 is `expected_hash`, as get_verified() does.
+inline Task<Result<Bytes>> get_by_hash(Runtime& runtime, ObjectStore& store, std::string key,
+                                       Hash expected_hash, RequestOptions options) {
+  const auto verify_body = [&](const GetReply& reply) -> Task<Result<Bytes>> {
+    const Hash hash = co_await runtime.offload([&] { return compute_hash(reply.body.get_view()); });
+    if (hash == expected_hash) co_return reply.body;
+    co_return make_error(ErrorCode::corrupt, "the content has hash={}", hash.to_hex());
+  };
+  co_return co_await get_verified(store, {.key = std::move(key)}, options, verify_body);
 }
 
 }  // namespace blobpool

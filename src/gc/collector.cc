@@ -1,0 +1,84 @@
+#include "gc/collector.h"
+
+#include "gc/control.h"
+#include "gc/fsck.h"
+#include "gc/index_locator.h"
+#include "gc/inspect.h"
+#include "gc/members.h"
+#include "gc/usage.h"
+
+namespace blobpool {
+namespace {
+
+class PoolCollector final : public Collector {
+ public:
+  PoolCollector(Pool& pool, CollectorOptions options) : pool_(pool), options_(std::move(options)) {}
+
+  Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) override {
+    return runtime_.call(options.is_dry_run
+                             ? gc::preview_collection(shared_, options_.tuning, std::move(options))
+                             : gc::request_collection(shared_, leader_, std::move(options)));
+  }
+
+  Task<Result<CollectorStatus>> get_collector_status() override {
+    return runtime_.call(gc::read_status(shared_, leader_));
+  }
+
+  Task<Result<CollectorStatus>> get_cached_collector_status() override {
+    const auto get_status = [this]() -> Task<Result<CollectorStatus>> {
+      co_return gc::get_cached_status(shared_, leader_);
+    };
+    co_return co_await runtime_.call(get_status());
+  }
+
+  Task<Status> configure_collector(CollectorSettings settings) override {
+    return runtime_.call(gc::change_settings(shared_, settings));
+  }
+
+  Task<Result<CheckReport>> check_pool(CheckOptions options) override {
+    gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(options.observe_progress)});
+    co_return co_await runtime_.call(gc::check_pool(job, shared_, options.is_deep));
+  }
+
+  Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) override {
+    gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(observe_progress)});
+    co_return co_await runtime_.call(gc::measure_usage(job));
+  }
+
+  Task<Result<std::vector<MemberInfo>>> list_members() override {
+    return runtime_.call(gc::list_members(pool_));
+  }
+
+  Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) override {
+    return runtime_.call(gc::drop_member(pool_, options_.tuning, std::move(name), is_dry_run));
+  }
+
+  Task<Result<std::string>> inspect_object(std::string key) override {
+    return runtime_.call(gc::inspect_object(pool_, std::move(key)));
+  }
+
+  [[nodiscard]] bool is_leader() const override { return leader_.is_leading(); }
+  ChunkLocator& get_chunk_locator() override { return locator_; }
+
+  Task<> resign(TimePoint deadline) override {
+    leader_.resign();
+    co_await shared_.get_changed().wait_until([&] { return !leader_.is_stepping_down(); },
+                                              deadline);
+  }
+
+ private:
+  Pool& pool_;
+  Runtime& runtime_ = pool_.get_runtime();
+  CollectorOptions options_;
+  gc::SharedState shared_{pool_};
+  gc::Leader leader_{shared_, options_};
+  gc::IndexLocator locator_{shared_, options_.tuning};
+};
+
+}  // namespace
+
+std::unique_ptr<Collector> Collector::create(Pool& pool, CollectorOptions options) {
+  return std::make_unique<PoolCollector>(pool, std::move(options));
+}
+
+}  // namespace blobpool

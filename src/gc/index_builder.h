@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "gc/snapshot.h"
+
+namespace blobpool::gc {
+
+/// 256 GETs in flight make about 8,000 a second.
+inline constexpr std::size_t kManifestConcurrency = 256;
+
+struct BuildRequest {
+  Generation generation = 0;
+  /// The published index, to which the log since its cursors is applied. Null for a full build.
+  const proto::PublishedIndex* base = nullptr;
+  /// An interrupted build of the same generation and kind.
+  std::optional<proto::SavedRound> saved_round;
+  /// Called from time to time, if it is set.
+  std::function<Task<Status>(proto::SavedRound)> save_round;
+};
+
+struct BuiltIndex {
+  /// Its blob table still holds the blobs that have left the window in this generation.
+  IndexRoot root;
+  google::protobuf::RepeatedPtrField<proto::LogCursor> cursors;
+  std::uint64_t read_manifest_count = 0;
+};
+
+/// Builds the index of `snapshot`. A full build is an incremental one from the empty index, in
+/// which every live ref counts as a put. If is_damage() holds for the error, it names the damage.
+Task<Result<BuiltIndex>> build_index(Job& job, const Snapshot& snapshot, BuildRequest request);
+
+}  // namespace blobpool::gc

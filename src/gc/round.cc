@@ -1,0 +1,249 @@
+#include "gc/round.h"
+
+#include <algorithm>
+
+#include "base/hashing.h"
+#include "format/proto_conversion.h"
+#include "gc/index_digest.h"
+#include "gc/sweep.h"
+
+namespace blobpool::gc {
+namespace {
+
+// Every member polls the history, as part of pool/state.
+constexpr int kMaxRoundRecordCount = 32;
+constexpr std::size_t kMaxErrorSize = 1024;
+// What changes in one generation expires three rounds later. One more round deletes the index
+// objects that the expiry wrote.
+constexpr Generation kSettlingGenerationCount = kEvidenceWindow + 2;
+// An upload that is abandoned changes no head, so even an idle pool is listed: hourly by default.
+constexpr Generation kMaxUnlistedGenerationCount = 12;
+
+std::uint64_t compute_activity_checksum(const Snapshot& snapshot) {
+  std::uint64_t checksum = 0;
+  for (const MemberHead& member : snapshot) {
+    const Head& head = member.head;
+    checksum = compute_checksum(
+        fmt::format("{} {} {}", head.namespace_id, head.get_sequence(), member.is_retired()),
+        checksum);
+    for (const ContentKey& key : head.get_log_keys()) {
+      checksum = compute_checksum(key.hash.get_view(), checksum + key.generation);
+    }
+  }
+  return checksum;
+}
+
+class Round {
+ public:
+  Round(Job& job, const State& state, const Snapshot& snapshot, RoundRequest request)
+      : job_(job), state_(state.collector), snapshot_(snapshot), request_(std::move(request)) {}
+
+  Task<Result<RoundOutcome>> compute() {
+    index_ = state_.index();
+    index_.set_generation(generation_);
+    index_.set_activity_checksum(compute_activity_checksum(snapshot_));
+    if (request_.is_full || index_.activity_checksum() != state_.index().activity_checksum()) {
+      index_.set_changed_generation(generation_);
+    }
+    outcome_.record.set_generation(generation_);
+    if (is_idle()) {
+      job_.get_runtime().record_probe("gc_idle_round");
+      co_return std::move(outcome_);
+    }
+    CO_ASSIGN_OR_RETURN(BuiltIndex built, co_await build());
+    *index_.mutable_cursors() = built.cursors;
+    outcome_.record.set_is_full(request_.is_full);
+    outcome_.record.set_read_manifest_count(built.read_manifest_count);
+    if (request_.is_full) index_.set_full_round_generation(generation_);
+    CO_RETURN_IF_ERROR(co_await sweep(built.root));
+    co_return std::move(outcome_);
+  }
+
+ private:
+  [[nodiscard]] bool is_small() const {
+    return state_.index().blob_count() < job_.get_tuning().small_pool_blob_count;
+  }
+
+  [[nodiscard]] bool is_idle() const {
+    return generation_ > index_.changed_generation() + kSettlingGenerationCount &&
+           generation_ < index_.unlisted_generation() + kMaxUnlistedGenerationCount &&
+           generation_ > state_.requested_generation() && !is_small();
+  }
+
+  Task<Result<BuiltIndex>> build() {
+    BuildRequest request{.generation = generation_};
+    if (request_.save_round) {
+      request.save_round = [this](proto::SavedRound saved) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const ContentKey key,
+                            co_await job_.write_message(ObjectType::saved_round, std::move(saved)));
+        co_return co_await request_.save_round(key);
+      };
+    }
+    if (request_.save_round && state_.progress().has_saved_round()) {
+      CO_ASSIGN_OR_RETURN(
+          auto saved, co_await job_.read_message<proto::SavedRound>(
+                          ObjectType::saved_round, read_message(state_.progress().saved_round())));
+      if (saved.generation() == generation_ && (saved.is_full() || !request_.is_full)) {
+        request_.is_full = saved.is_full();
+        request.saved_round = std::move(saved);
+        // The heads have moved on from the saved cursors, so the next round must not be idle.
+        index_.clear_activity_checksum();
+        index_.set_changed_generation(generation_);
+      }
+    }
+    if (!request_.is_full) request.base = &state_.index();
+    const bool is_verified = job_.get_tuning().verify_incremental_rounds && request_.save_round &&
+                             !request_.is_full && !request.saved_round;
+    CO_ASSIGN_OR_RETURN(BuiltIndex built,
+                        co_await build_index(job_, snapshot_, std::move(request)));
+    if (is_verified) CO_RETURN_IF_ERROR(co_await compare_with_full_build(built.root));
+    co_return built;
+  }
+
+  Task<Status> compare_with_full_build(const IndexRoot& root) {
+    Job job(job_.get_pool(), job_.get_tuning(),
+            {.check_active = [this] { return job_.check_active(); }});
+    CO_ASSIGN_OR_RETURN(const BuiltIndex full,
+                        co_await build_index(job, snapshot_, {.generation = generation_}));
+    CO_ASSIGN_OR_RETURN(const std::uint64_t expected_digest,
+                        co_await compute_index_digest(job, full.root, generation_));
+    CO_ASSIGN_OR_RETURN(const std::uint64_t digest,
+                        co_await compute_index_digest(job_, root, generation_));
+    job_.get_runtime().record_probe(digest == expected_digest ? "gc_rounds_agree"
+                                                              : "gc_rounds_disagree");
+    co_return Status();
+  }
+
+  Task<Status> sweep(IndexRoot& root) {
+    Sweep sweep(job_, generation_);
+    // Blobs that await their deletion would be found, and counted, again.
+    const bool has_no_backlog = std::ranges::all_of(
+        state_.pending_deletes(), [](const auto& deletes) { return deletes.blob_count() == 0; });
+    const bool is_listing_small =
+        is_small() && has_no_backlog &&
+        root.blobs.get_record_count() < job_.get_tuning().small_pool_blob_count;
+    const bool is_listing_complete = request_.is_full || is_listing_small;
+    CO_RETURN_IF_ERROR(co_await sweep.find_orphans(
+        root.blobs, is_listing_complete ? 0 : index_.unlisted_generation(), is_listing_small));
+    index_.set_unlisted_generation(get_window_start(generation_));
+    job_.begin_phase("writing delete lists");
+    CO_RETURN_IF_ERROR(co_await sweep.remove_expired_blobs(root.blobs));
+    CO_ASSIGN_OR_RETURN(std::vector<ContentKey> named_keys, co_await write_root(root));
+    for (const proto::PendingDeletes& deletes : state_.pending_deletes()) {
+      named_keys.push_back(read_message(deletes.list()));
+    }
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(job_.get_runtime(), 2, 2, [&](std::size_t index) {
+      return index == 0 ? sweep.find_unnamed_log_objects(snapshot_)
+                        : sweep.find_unnamed_index_objects(named_keys);
+    }));
+    CO_ASSIGN_OR_RETURN(outcome_.deletes, co_await sweep.finish());
+    proto::RoundRecord& record = outcome_.record;
+    for (const proto::PendingDeletes& deletes : outcome_.deletes) {
+      record.set_dead_blob_count(record.dead_blob_count() + deletes.blob_count());
+      record.set_dead_bytes(record.dead_bytes() + deletes.blob_bytes());
+    }
+    co_return Status();
+  }
+
+  /// Returns the keys of all objects of the index.
+  Task<Result<std::vector<ContentKey>>> write_root(const IndexRoot& root) {
+    std::vector<ContentKey> keys = root.get_object_keys();
+    index_.set_blob_count(root.blobs.get_record_count());
+    index_.clear_byte_count();
+    for (const IndexShard& shard : root.blobs.shards) {
+      index_.set_byte_count(index_.byte_count() + shard.byte_count);
+    }
+    if (keys.empty()) {
+      index_.clear_root();
+      co_return keys;
+    }
+    proto::IndexRoot message;
+    write_message(root, message);
+    const Bytes content = co_await job_.get_runtime().offload(
+        [&] { return seal_envelope(ObjectType::index_root, message); });
+    if (compute_hash(content.get_view()) != read_message(index_.root()).hash) {
+      CO_ASSIGN_OR_RETURN(const ContentKey key, co_await job_.write_object(content));
+      write_message(key, *index_.mutable_root());
+    }
+    keys.push_back(read_message(index_.root()));
+    co_return keys;
+  }
+
+  Job& job_;
+  const proto::CollectorState& state_;
+  const Snapshot& snapshot_;
+  RoundRequest request_;
+  Generation generation_ = request_.generation;
+  RoundOutcome outcome_;
+  proto::PublishedIndex& index_ = outcome_.index;
+};
+
+/// Lets the heads trim what the index covers, and removes the members that it no longer covers.
+void update_registrations(const proto::PublishedIndex& index, const Snapshot& snapshot,
+                          std::vector<Registration>& registrations) {
+  for (const proto::LogCursor& cursor : index.cursors()) {
+    const NamespaceId id{cursor.namespace_id()};
+    const auto registration = std::ranges::find(registrations, id, &Registration::namespace_id);
+    if (registration == registrations.end()) continue;
+    registration->collected_sequence = cursor.sequence();
+    const bool has_left_window = std::ranges::any_of(snapshot, [&](const MemberHead& member) {
+      return member.head.namespace_id == id &&
+             !is_in_window(member.head.generation, index.generation());
+    });
+    if (cursor.is_retired() && has_left_window) registrations.erase(registration);
+  }
+}
+
+}  // namespace
+
+bool is_full_round_due(const State& state, Generation generation, const CollectorTuning& tuning) {
+  const Generation last_full = state.collector.index().full_round_generation();
+  const Generation requested = state.collector.requested_full_generation();
+  const auto& rounds = state.collector.rounds();
+  return last_full == 0 || generation >= last_full + tuning.full_round_interval ||
+         (requested > last_full && requested <= generation) ||
+         (!rounds.empty() && !rounds.rbegin()->error().empty());
+}
+
+Task<Result<RoundOutcome>> compute_round(Job& job, const State& state, const Snapshot& snapshot,
+                                         RoundRequest request) {
+  Round round(job, state, snapshot, std::move(request));
+  co_return co_await round.compute();
+}
+
+RoundOutcome make_damage_outcome(const RoundRequest& request, const Error& damage) {
+  RoundOutcome outcome;
+  outcome.record.set_generation(request.generation);
+  outcome.record.set_is_full(request.is_full);
+  outcome.record.set_error(damage.message.substr(0, kMaxErrorSize));
+  return outcome;
+}
+
+Status publish_round(const RoundOutcome& outcome, const Snapshot& snapshot, State& state) {
+  if (state.pool.generation != outcome.record.generation()) {
+    return make_error(ErrorCode::conflict, "the pool has advanced to generation={}",
+                      state.pool.generation);
+  }
+  if (state.has_round_ended()) return {};
+  proto::CollectorState& collector = state.collector;
+  collector.clear_progress();
+  *collector.add_rounds() = outcome.record;
+  if (collector.rounds_size() > kMaxRoundRecordCount)
+    collector.mutable_rounds()->DeleteSubrange(0, 1);
+  if (outcome.record.error().empty()) {
+    *collector.mutable_index() = outcome.index;
+    collector.mutable_pending_deletes()->Add(outcome.deletes.begin(), outcome.deletes.end());
+    update_registrations(outcome.index, snapshot, state.pool.registrations);
+    return {};
+  }
+  // The full round that follows needs no log before its window, so heads need not grow meanwhile.
+  for (Registration& registration : state.pool.registrations) {
+    for (const MemberHead& member : snapshot) {
+      if (member.head.namespace_id != registration.namespace_id) continue;
+      registration.collected_sequence = member.head.get_sequence();
+    }
+  }
+  return {};
+}
+
+}  // namespace blobpool::gc

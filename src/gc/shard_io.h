@@ -1,0 +1,139 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "format/index.h"
+#include "gc/job.h"
+
+// Reads and writes the shards of a run, in parallel.
+
+namespace blobpool::gc {
+
+/// One connection moves a shard in about 10 ms, so latency dominates.
+inline constexpr std::size_t kShardConcurrency = 32;
+
+struct KeyRange {
+  ContentKey first;
+  /// Exclusive. Absent if the range is unbounded.
+  std::optional<ContentKey> end;
+
+  [[nodiscard]] bool contains(const ContentKey& key) const {
+    return key >= first && (!end || key < *end);
+  }
+};
+
+/// Receives all records of a range, sorted. Successive ranges are adjacent.
+template <typename Record>
+using WindowVisitor = std::function<Task<Status>(KeyRange range, std::vector<Record> records)>;
+
+template <IndexRecord Record>
+struct WrittenShard {
+  IndexShard shard;
+  std::span<const Record> records;
+  std::vector<std::uint32_t> block_offsets;
+};
+
+/// Returns the number of `records` whose shard key is less than `key`.
+template <typename Records>
+std::size_t count_records_before(const Records& records, const ContentKey& key) {
+  const auto get_key = [](const auto& record) { return ContentKey(record.get_shard_key()); };
+  return std::ranges::lower_bound(records, key, {}, get_key) - records.begin();
+}
+
+/// Appends the records of `shards` to `records`.
+template <IndexRecord Record>
+Task<Status> read_shards(Job& job, std::span<const IndexShard> shards,
+                         std::vector<Record>& records) {
+  std::vector<std::size_t> offsets{records.size()};
+  for (const IndexShard& shard : shards) offsets.push_back(offsets.back() + shard.record_count);
+  co_await job.get_runtime().offload([&] {
+    records.reserve(offsets.back());
+    records.resize(offsets.back());
+  });
+  co_return co_await run_in_parallel(
+      job.get_runtime(), shards.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const Bytes object, co_await job.read_object(shards[index].object));
+        co_return co_await job.get_runtime().offload([&]() -> Status {
+          ASSIGN_OR_RETURN(const auto decoded, decode_index_records<Record>(object));
+          if (decoded.size() != shards[index].record_count) {
+            return make_error(ErrorCode::corrupt, "key={} has record_count={}",
+                              make_index_key(shards[index].object), decoded.size());
+          }
+          std::ranges::copy(decoded, &records[offsets[index]]);
+          return {};
+        });
+      });
+}
+
+/// Splits sorted records into shards of about equal size.
+template <IndexRecord Record>
+std::vector<WrittenShard<Record>> split_into_shards(std::span<const Record> records,
+                                                    std::size_t max_record_count) {
+  std::vector<WrittenShard<Record>> shards;
+  while (!records.empty()) {
+    const std::size_t shard_count = (records.size() - 1) / max_record_count + 1;
+    std::size_t size = records.size() / shard_count;
+    while (size < records.size() &&
+           records[size].get_shard_key() == records[size - 1].get_shard_key()) {
+      ++size;
+    }
+    shards.push_back({{.first_key = records.front().get_shard_key(), .record_count = size},
+                      records.first(size)});
+    records = records.subspan(size);
+  }
+  return shards;
+}
+
+inline void summarize_blobs(std::span<const BlobRecord> records, IndexShard& shard) {
+  for (const BlobRecord& record : records) {
+    shard.byte_count += record.size;
+    if (record.count > 0) continue;
+    shard.oldest_last_seen =
+        std::min(shard.oldest_last_seen.value_or(record.last_seen), record.last_seen);
+  }
+}
+
+/// Writes sorted records, and appends their shards to `run`.
+template <IndexRecord Record>
+Task<Result<std::vector<WrittenShard<Record>>>> write_shards(Job& job,
+                                                             std::span<const Record> records,
+                                                             IndexRun& run) {
+  auto shards = split_into_shards(records, job.get_tuning().shard_record_count);
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(
+      job.get_runtime(), shards.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
+        WrittenShard<Record>& written = shards[index];
+        EncodedShard encoded = co_await job.get_runtime().offload([&] {
+          if constexpr (std::is_same_v<Record, BlobRecord>) {
+            summarize_blobs(written.records, written.shard);
+          }
+          return encode_index_records(written.records, job.get_tuning().block_record_count);
+        });
+        written.block_offsets = std::move(encoded.block_offsets);
+        CO_ASSIGN_OR_RETURN(written.shard.object, co_await job.write_object(encoded.object));
+        co_return Status();
+      }));
+  for (const WrittenShard<Record>& written : shards) run.shards.push_back(written.shard);
+  co_return shards;
+}
+
+/// Visits windows that cover `range`. A window may also hold records outside the range.
+template <IndexRecord Record>
+Task<Status> scan_run(Job& job, const IndexRun& run, KeyRange range, WindowVisitor<Record> visit) {
+  auto shards = std::span(run.shards).subspan(run.find_shard(range.first));
+  while (range.end && !shards.empty() && shards.back().first_key >= *range.end) {
+    shards = shards.first(shards.size() - 1);
+  }
+  while (true) {
+    const std::size_t count = std::min(shards.size(), job.get_tuning().window_shard_count);
+    std::vector<Record> records;
+    CO_RETURN_IF_ERROR(co_await read_shards(job, shards.first(count), records));
+    shards = shards.subspan(count);
+    if (shards.empty()) co_return co_await visit(range, std::move(records));
+    CO_RETURN_IF_ERROR(co_await visit({range.first, shards.front().first_key}, std::move(records)));
+    range.first = shards.front().first_key;
+  }
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "format/log.h"
+#include "gc/job.h"
+#include "refs/head_store.h"
+
+namespace blobpool::gc {
+
+/// Each scan reads up to 48 MiB ahead.
+inline constexpr std::size_t kNamespaceConcurrency = 4;
+inline constexpr std::size_t kHeadConcurrency = 32;
+
+/// One version of a registered namespace.
+struct MemberHead {
+  std::string name;
+  Head head;
+
+  [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
+  /// True if the head has replaced an unreadable one, so that its former refs are unknown.
+  [[nodiscard]] bool is_lost() const { return is_retired() && head.epoch == 0; }
+};
+
+/// The roots of a round.
+using Snapshot = std::vector<MemberHead>;
+
+/// Reads each head as it is. Errors name the member.
+Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration);
+Task<Result<Snapshot>> read_snapshot(Job& job, const PoolState& state);
+
+/// How long the barrier waits between reads of a head that is behind.
+Duration get_barrier_poll_interval(const PoolConfig& config);
+
+/// Waits until every registered head has reached the state's generation, and fences the heads that
+/// have no live holder to do so. Every blob that the result names is in the bucket.
+Task<Result<Snapshot>> pass_barrier(Job& job, const PoolState& state);
+
+/// Both prefix an error with the member's name.
+Task<Status> scan_member_refs(Job& job, const MemberHead& member,
+                              std::function<Task<Status>(std::vector<NamedRef>)> visit);
+Task<Status> scan_member_log(Job& job, const MemberHead& member, Sequence after_sequence,
+                             std::function<Task<Status>(Batch)> visit);
+
+/// The sequence after which the log holds every batch of `generation` or later.
+Sequence find_sequence_before(const Head& head, Generation generation);
+
+/// Reads a manifest from a head that carries it, or from the bucket.
+Task<Result<Manifest>> read_manifest(Job& job, const Snapshot& snapshot, ManifestId id);
+/// Returns nullptr if no head carries the blob.
+const CarriedBlob* find_carried_blob(const Snapshot& snapshot, const BlobKey& key);
+/// Returns a record for each distinct blob that the manifest names or lies in.
+std::vector<BlobRecord> list_manifest_blobs(const ManifestRecord& change, const Manifest& manifest);
+
+/// A table's name as users know it.
+struct TableName {
+  std::string table;
+  /// Empty unless the table belongs to a named snapshot.
+  std::string snapshot;
+
+  static TableName parse(std::string_view stored_name);
+};
+
+/// "member:table/part", or "member@snapshot:table/part".
+std::string format_ref_name(std::string_view member, const NamedRef& ref);
+
+}  // namespace blobpool::gc
