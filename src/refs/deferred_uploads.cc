@@ -56,7 +56,8 @@ Task<> DeferredUploads::upload_blob(BlobKey key, Bytes content) {
   // Every head write is larger until this PUT is confirmed, so it must not queue behind bulk data.
   co_await retry_forever(pool_.get_runtime(), "deferred_upload_failed", [&]() -> Task<Status> {
     CO_RETURN_IF_ERROR(co_await pool_.get_store().put_object(
-        {.key = make_blob_key(key), .body = content}, {RequestClass::metadata}));
+        {.key = make_blob_key(key), .body = content},
+        {.request_class = RequestClass::metadata, .is_hedged = false}));
     co_return Status();
   });
   uploads_.erase(key);

@@ -55,8 +55,10 @@ Task<Status> Lease::write_head(Head next, bool is_urgent) {
   CO_RETURN_IF_ERROR(check());
   next.commit_deadline = head_.lease_expires_at;
   next.confirmed_sequence = head_.get_sequence();
+  // For a part whose blob is carried, this write is the whole latency, so it is hedged sooner.
+  const Duration urgent_delay = next.carried_blobs.empty() ? write_latency_ : write_latency_ / 3;
   const Duration hedge_delay =
-      is_urgent ? std::clamp(write_latency_, kMinHedgeDelay, kLateHedgeDelay) : kLateHedgeDelay;
+      is_urgent ? std::clamp(urgent_delay, kMinHedgeDelay, kLateHedgeDelay) : kLateHedgeDelay;
   co_return co_await renew(std::move(next), expiry_time_, hedge_delay);
 }
 

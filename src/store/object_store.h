@@ -21,6 +21,8 @@ struct RequestOptions {
   RequestClass request_class = RequestClass::metadata;
   /// The call returns by this time, on the caller's clock.
   TimePoint deadline = kNoDeadline;
+  /// False for a PUT that no client waits for, whose latency is not worth a second request.
+  bool is_hedged = true;
 };
 
 /// A reading of the store's clock: it showed a time in [date, date + 1 s) at some moment between

@@ -41,7 +41,7 @@ class DispatchingScheduler final : public RequestScheduler {
                                  .transfer_size = request.body.size(),
                                  .is_write = true,
                                  .is_conditional = request.is_conditional(),
-                                 .hedge_policy = &put_hedge_policy_};
+                                 .hedge_policy = options.is_hedged ? &put_hedge_policy_ : nullptr};
     return dispatch<PutReply>(std::move(dispatched), options,
                               [this, request = std::move(request)](RequestOptions attempt) {
                                 bytes_sent_ += request.body.size();
