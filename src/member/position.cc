@@ -23,8 +23,8 @@ Result<Version> parse_position(std::string_view position) {
   return make_error(ErrorCode::invalid_argument, "position={:?} is malformed", position);
 }
 
-Task<Result<const NamespaceState*>> wait_for_position(Services& services,
-                                                      std::string min_position) {
+static Task<Result<const NamespaceState*>> wait_until_applied(Services& services,
+                                                              std::string min_position) {
   if (min_position.empty()) co_return services.get_live_state();
   CO_ASSIGN_OR_RETURN(const Version position, parse_position(min_position));
   const auto is_decided = [&] {
@@ -44,6 +44,19 @@ Task<Result<const NamespaceState*>> wait_for_position(Services& services,
                        "min_position={} was not applied within {} s; it must come from this member "
                        "or from one that it follows",
                        min_position, to_seconds(kPositionTimeout));
+}
+
+// Answers only once the relinks that the answer depends on are durable.
+Task<Result<const NamespaceState*>> wait_for_position(Services& services,
+                                                      std::string min_position) {
+  CO_RETURN_IF_ERROR(co_await wait_until_applied(services, std::move(min_position)));
+  NamespaceMemory& memory = services.own_namespace.get_memory();
+  const TimePoint start_time = services.runtime.get_time();
+  co_await memory.get_changed().wait_until([&] {
+    const auto& relinks = memory.get_relinks().get_relinks();
+    return relinks.empty() || relinks.front().applied_at > start_time || !services.get_live_state();
+  });
+  co_return services.get_live_state();
 }
 
 }  // namespace blobpool

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxQueueLength = 16384;
 // Long enough to ride out throttling, and shorter than the timeouts of most clients.
 constexpr Duration kCommitTimeout = 10s;
 // One head write per relink would cost a fleet of 20 readers $9,900 a month; this costs $260.
-constexpr Duration kRelinkCommitDelay = 1s;
+constexpr Duration kRelinkCommitDelay = 0s;
 // About 50 MB. Beyond it a follower waits for its own commits.
 constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
 // An upper estimate of an encoded change with ordinary names, for batches not yet encoded.
