@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace blobpool {
-namespace {
-
-// If head writes are slower than this, the store is struggling and heads must stay small.
-constexpr Duration kMaxWriteLatencyToCarry = 400ms;
-
-}  // namespace
 
 Status Pin::check_lease() const { return pin_set_->lease_->check(); }
 
@@ -21,18 +15,7 @@ bool Pin::add_blob(const BlobKey& key, Generation evidence) {
   return true;
 }
 
-bool Pin::defer_upload(const BlobKey& key, const ByteChain& content) {
-  DeferredUploads& uploads = pin_set_->deferred_uploads_;
-  const Lease& lease = *pin_set_->lease_;
-  if (uploads.find_blob(key)) return true;
-  if (!lease.is_valid() || lease.get_write_latency() > kMaxWriteLatencyToCarry ||
-      pin_set_->runtime_.get_time() > lease.get_renewal_time() + kMaxWriteLatencyToCarry ||
-      uploads.get_size() + content.size() > pin_set_->max_carried_size_) {
-    return false;
-  }
-  uploads.add_blob(key, content.flatten());
-  return true;
-}
+bool Pin::defer_upload(const BlobKey&, const ByteChain&) { return false; }
 
 PinSet::PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease,
                DeferredUploads& deferred_uploads, const LogLimits& limits)
