@@ -10,5 +10,6 @@ int main(int argument_count, char** arguments) {
   cli::add_read_commands(command_line);
   cli::add_snapshot_commands(command_line);
   cli::add_follow_commands(command_line);
+  cli::add_bench_command(command_line);
   return command_line.run(argument_count, arguments);
 }

@@ -1,0 +1,1 @@
+blobpool_add_module(bench blobpool_api)
