@@ -65,8 +65,8 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
 
   Runtime& runtime_;
   std::shared_ptr<const Lease> lease_;
-  DeferredUploads& deferred_uploads_;
-  std::uint64_t max_carried_size_;
+  [[maybe_unused]] DeferredUploads& deferred_uploads_;
+  [[maybe_unused]] std::uint64_t max_carried_size_;
   Generation generation_;
   boost::intrusive::list<Pin, boost::intrusive::constant_time_size<false>> pins_;
 };
