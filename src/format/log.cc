@@ -54,7 +54,6 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
     write_message(*transaction.idempotency, *message.mutable_idempotency());
   }
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
-  message.set_is_resynchronization(transaction.is_resynchronization);
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
 }
 
@@ -63,7 +62,6 @@ static Transaction read_message(const proto::Transaction& message) {
       .drops = read_refs(message.drops()),
       .puts = read_refs(message.puts()),
       .touched_blobs = read_messages<BlobKey>(message.touched_blobs(), read_message),
-      .is_resynchronization = message.is_resynchronization(),
       .skipped_versions = read_messages<TableVersion>(message.skipped_versions(), read_message)};
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());

@@ -84,9 +84,8 @@ struct Transaction {
   std::vector<BlobKey> touched_blobs;
   std::optional<IdempotencyRecord> idempotency;
   std::optional<FollowCursor> cursor;
-  /// The result of a comparison with a source's whole state, instead of one of its transactions.
-  bool is_resynchronization = false;
-  /// Versions that a resynchronization has skipped.
+  /// Set by a comparison with a source's whole state: the version vectors moved up to these, past
+  /// refs that the log never puts or drops.
   std::vector<TableVersion> skipped_versions;
 
   [[nodiscard]] std::size_t get_change_count() const { return drops.size() + puts.size(); }

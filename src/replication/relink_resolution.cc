@@ -40,7 +40,7 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
 
 Transaction resolve_resynchronization(const NamespaceState& source, const TableFilter& filter,
                                       const NamespaceState& own) {
-  Transaction transaction{.is_resynchronization = true};
+  Transaction transaction;
   visit_refs(own.refs, filter, [&](const auto& table, const auto& part, const Ref& ref) {
     if (source.summary.has_seen(table, ref.version) &&
         !std::ranges::contains(source.refs.get_refs(table, part), ref.version, &Ref::version)) {
