@@ -19,12 +19,12 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # Each module depends only on modules that precede it.
-foreach(directory base http api s3 format store blobs refs replication gc member server emulator bench
-                  cli)
-  if(EXISTS ${CMAKE_SOURCE_DIR}/src/${directory}/CMakeLists.txt)
-    add_subdirectory(src/${directory})
-  endif()
+foreach(directory base http api s3 format store blobs refs replication gc member server emulator
+                  bench cli)
+  add_subdirectory(src/${directory})
 endforeach()
+
+include(cmake/install.cmake)
 
 if(BLOBPOOL_BUILD_TESTS)
   enable_testing()

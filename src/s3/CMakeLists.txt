@@ -1,6 +1,3 @@
-find_package(pugixml REQUIRED)
-find_package(aws-crt-cpp REQUIRED)
-find_package(utf8_range REQUIRED)
 blobpool_add_module(s3 blobpool_http pugixml::pugixml)
 target_link_libraries(blobpool_s3 PRIVATE AWS::aws-crt-cpp AWS::aws-checksums
                       utf8_range::utf8_validity)
