@@ -45,7 +45,8 @@ struct MemberStatus {
 
 struct ReadOptions {
   /// A position from this member or from one that it follows. The read waits until that write is
-  /// applied here, or fails with a transient error.
+  /// applied here, or fails with a transient error. The position of an insert also works for
+  /// reads of its table on a member that follows the writer through others.
   std::string min_position;
 };
 

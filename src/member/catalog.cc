@@ -46,7 +46,7 @@ Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string t
                                                ListOptions options) {
   CO_RETURN_IF_ERROR(check_name("table", table));
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
-                      co_await wait_for_position(services, options.min_position));
+                      co_await wait_for_position(services, options.min_position, table));
   co_return list_entries<PartInfo>(state->refs.get_parts(table), options, "",
                                    [](const std::string& name, const RefList& refs) {
                                      return make_part_info(name, refs.front());
@@ -55,8 +55,9 @@ Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string t
 
 Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options) {
   CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
-  CO_ASSIGN_OR_RETURN(const NamespaceState* state,
-                      co_await wait_for_position(services, std::move(options.min_position)));
+  CO_ASSIGN_OR_RETURN(
+      const NamespaceState* state,
+      co_await wait_for_position(services, std::move(options.min_position), name.first));
   const RefList& refs = state->refs.get_refs(name.first, name.second);
   if (refs.empty()) co_return make_part_not_found(name);
   co_return refs.front();

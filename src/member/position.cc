@@ -23,8 +23,8 @@ Result<Version> parse_position(std::string_view position) {
   return make_error(ErrorCode::invalid_argument, "position={:?} is malformed", position);
 }
 
-Task<Result<const NamespaceState*>> wait_for_position(Services& services,
-                                                      std::string min_position) {
+Task<Result<const NamespaceState*>> wait_for_position(Services& services, std::string min_position,
+                                                      std::string table) {
   if (min_position.empty()) co_return services.get_live_state();
   CO_ASSIGN_OR_RETURN(const Version position, parse_position(min_position));
   const auto is_decided = [&] {
@@ -33,8 +33,11 @@ Task<Result<const NamespaceState*>> wait_for_position(Services& services,
     if (position.origin == services.own_namespace.get_id()) {
       return (*state)->sequence >= position.sequence;
     }
-    return (*state)->summary.find_cursor(position.origin).value_or(FollowCursor()).sequence >=
-           position.sequence;
+    // For an origin that is followed through another member there is only the version vector.
+    const NamespaceSummary& summary = (*state)->summary;
+    return summary.find_cursor(position.origin).value_or(FollowCursor()).sequence >=
+               position.sequence ||
+           summary.has_seen(table, position);
   };
   if (co_await services.own_namespace.get_memory().get_changed().wait_until(
           is_decided, services.runtime.get_time() + kPositionTimeout)) {

@@ -13,7 +13,9 @@ std::string format_position(const Services& services, Sequence sequence);
 Result<Version> parse_position(std::string_view position);
 
 /// Returns the state of the live member, once the write at `min_position`, if any, is applied.
-/// The caller must use it before its next suspension.
-Task<Result<const NamespaceState*>> wait_for_position(Services& services, std::string min_position);
+/// `table` is the one that the caller reads, if there is just one. The caller must use it before
+/// its next suspension.
+Task<Result<const NamespaceState*>> wait_for_position(Services& services, std::string min_position,
+                                                      std::string table = {});
 
 }  // namespace blobpool

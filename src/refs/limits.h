@@ -19,6 +19,8 @@ struct LogLimits {
   std::uint64_t max_carried_size = 256 * kKiB;
   /// A checkpoint object up to this size stays inside the head.
   std::uint64_t max_inline_object_size = 4 * kKiB;
+  /// So does the summary of a namespace without refs, which then leaves nothing under logs/.
+  std::uint64_t max_lone_summary_size = 32 * kKiB;
   /// Above this count, the smallest `merge_width` adjacent segments are merged.
   std::size_t max_segment_count = 48;
   std::size_t merge_width = 16;

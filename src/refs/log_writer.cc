@@ -29,8 +29,11 @@ class CheckpointWriter {
 
   Task<Result<Checkpoint>> finish(const Head& head, const SummaryRecords& records) {
     if (!pending_refs_.empty()) CO_RETURN_IF_ERROR(co_await flush_shard());
-    CO_ASSIGN_OR_RETURN(LogObject summary,
-                        co_await write_object([&] { return encode_summary(records); }));
+    const std::uint64_t max_inline_size =
+        shards_.empty() ? limits_.max_lone_summary_size : limits_.max_inline_object_size;
+    CO_ASSIGN_OR_RETURN(
+        LogObject summary,
+        co_await write_object([&] { return encode_summary(records); }, max_inline_size));
     co_return Checkpoint{head.get_sequence(), head.get_chain_checksum(), std::move(shards_),
                          std::move(summary)};
   }
@@ -38,15 +41,17 @@ class CheckpointWriter {
  private:
   Task<Status> flush_shard() {
     CO_ASSIGN_OR_RETURN(LogObject content,
-                        co_await write_object([&] { return encode_ref_shard(pending_refs_); }));
+                        co_await write_object([&] { return encode_ref_shard(pending_refs_); },
+                                              limits_.max_inline_object_size));
     shards_.push_back({pending_refs_.size(), std::move(content)});
     pending_refs_.clear();
     co_return Status();
   }
 
-  Task<Result<LogObject>> write_object(std::function<Bytes()> encode) {
+  Task<Result<LogObject>> write_object(std::function<Bytes()> encode,
+                                       std::uint64_t max_inline_size) {
     const Bytes content = co_await pool_.get_runtime().offload(std::move(encode));
-    if (content.size() <= limits_.max_inline_object_size) {
+    if (content.size() <= max_inline_size) {
       co_return LogObject{.inline_content = content, .size = content.size()};
     }
     co_return co_await store_log_object(pool_, lease_, content, RequestClass::background);

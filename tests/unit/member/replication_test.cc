@@ -25,6 +25,15 @@ TEST_F(ReplicationTest, FollowerReadsAtPositionAndUploadsNoBlob) {
   EXPECT_EQ(fixture.bucket.get_report("blobs/").by_access_key["follower"].bytes_received, 0);
 }
 
+TEST_F(ReplicationTest, IndirectFollowerReadsAtPositionOfInsert) {
+  const auto& writer = fixture.start_live_member("writer");
+  fixture.start_live_member("relay", {{"writer"}});
+  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
+  const std::string position = fixture.insert_part(writer, "t", "p", make_files("a"))->position;
+  EXPECT_EQ(fixture.time.run(testing::read_part(*sink.member, "t", "p", {position})),
+            make_files("a"));
+}
+
 TEST_F(ReplicationTest, RestartedFollowerHasWhatItShowed) {
   auto& writer = fixture.start_live_member("writer");
   auto& follower = fixture.start_live_member("follower", {{"writer"}}, "disk");
