@@ -73,6 +73,8 @@ class Endpoint:
         self.restart_count = 0
         self.last_status: StatusSample | None = None
         self.last_live_epoch = 0
+        # min_position is promised only for a source that the member follows directly.
+        self.has_indirect_sources = False
         self._url = url
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         timeout = urllib3.Timeout(connect=REQUEST_TIMEOUT_SECONDS, read=REQUEST_TIMEOUT_SECONDS)

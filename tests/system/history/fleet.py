@@ -77,9 +77,9 @@ class LocalFleet(Fleet):
         for name in [*sources, writers[0]]:
             process = cluster.create_member(name, follow=sources[name], gateway=has_gateway)
             gateway = Gateway(process.gateway_url, GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY)
-            self.processes[Endpoint(name, process.url, "", gateway if has_gateway else None)] = (
-                process
-            )
+            endpoint = Endpoint(name, process.url, "", gateway if has_gateway else None)
+            endpoint.has_indirect_sources = name == f"reader-{reader_count - 1}"
+            self.processes[endpoint] = process
             process.start()
         super().__init__(cluster.emulator, list(self.processes), lease_ttl)
         self._unexpected_exits: list[str] = []

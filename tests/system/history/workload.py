@@ -152,11 +152,11 @@ class Workload:
         query = self._generate_query(log, generator)
         prefer_gateway = self._has_gateway and generator.random() < 0.2
         min_version, min_position = log.positions[-1] if log.positions else (0, None)
-        if prefer_gateway or query.kind == QueryKind.OBJECTS or generator.random() < 0.7:
+        endpoint = self._choose_endpoint(member, generator)
+        uses_gateway = prefer_gateway or query.kind == QueryKind.OBJECTS
+        if uses_gateway or endpoint.has_indirect_sources or generator.random() < 0.7:
             min_position = None
-        exchange, answer = self._choose_endpoint(member, generator).run_query(
-            log.table.name, query, min_position, prefer_gateway
-        )
+        exchange, answer = endpoint.run_query(log.table.name, query, min_position, prefer_gateway)
         self._history.reads.append(
             Read(log.table, query, exchange, answer, min_version if min_position else 0)
         )
