@@ -25,6 +25,9 @@ constexpr int kParallelTransferTimeoutFactor = 3;
 constexpr Duration kInitialRetryDelay = 20ms;
 // Short, so that a retry adds little to the recovery time; the limiter bounds the rate.
 constexpr Duration kMaxRetryDelay = 400ms;
+// A duplicate that loses to its original shows congestion, which more duplicates would sustain.
+// For this long, attempts are then repeated four times later.
+constexpr Duration kRepeatPenaltyDuration = 5s;
 constexpr Duration kOverduePollInterval = 50ms;
 // A second of renewal resends. A store that fails half of the attempts does this to 6% of them.
 constexpr int kMaxRenewalFailureCount = 4;
@@ -190,7 +193,8 @@ bool RequestDispatcher::should_repeat_attempt(const Call& call) const {
     return false;
   }
   constexpr int kMaxDoublingCount = 4;
-  const int factor = 1 << std::min(call.repeat_count, kMaxDoublingCount);
+  const int penalty = runtime_.get_time() < repeat_penalty_ends_at_ ? 2 : 0;
+  const int factor = 1 << std::min(call.repeat_count + penalty, kMaxDoublingCount);
   return runtime_.get_time() >= call.sent_at + factor * call.get_overdue_age();
 }
 
@@ -238,6 +242,9 @@ Task<> RequestDispatcher::run_attempt(std::shared_ptr<Call> call, RequestLimiter
   if (call->result) co_return;
 
   if (status || !status.error().is_transient() || call->is_sent_once()) {
+    if (call->repeat_count > 0 && attempt_index == 0) {
+      repeat_penalty_ends_at_ = runtime_.get_time() + kRepeatPenaltyDuration;
+    }
     call->result = std::move(status);
   } else {
     call->last_error = std::move(status).error();

@@ -65,6 +65,7 @@ class RequestDispatcher {
   Runtime& runtime_;
   StallDetector stall_detector_;
   std::deque<RequestClassState> classes_;
+  TimePoint repeat_penalty_ends_at_;
   int renewal_failure_count_ = 0;
 };
 

@@ -20,8 +20,13 @@ constexpr double kMaxByteCreditCount = 256 * kMiB;
 constexpr double kByteCreditCountAfterStall = 64 * kMiB;
 // Byte credits per second while no large transfer is in flight.
 constexpr double kIdleByteRefillRate = 64 * kMiB;
-// The share of its bytes that a late transfer returns.
-constexpr double kLateTransferRefund = 0.5;
+// A late transfer that is about as fast as a lone one is limited by its connection or by latency,
+// not by a shared link, so more transfers raise the throughput.
+constexpr double kMaxSlowdown = 1.3;
+// The multiples of its bytes that a transfer returns.
+constexpr double kTimelyTransferRefund = 3;
+constexpr double kUnimpededTransferRefund = 1.5;
+constexpr double kImpededTransferRefund = 0.5;
 
 bool is_large(std::uint64_t transfer_size) { return transfer_size > kMaxSmallTransferSize; }
 
@@ -73,20 +78,22 @@ std::size_t RequestLimiter::get_waiter_count() const {
 RequestLimiter::Permit RequestLimiter::acquire(double credit_count, std::uint64_t transfer_size) {
   refill_credits();
   const double byte_count = is_large(transfer_size) ? static_cast<double>(transfer_size) : 0;
-  const bool is_bandwidth_assumed =
-      byte_count > 0 && in_flight_byte_count_ > 0 && !is_bandwidth_limited_;
+  const bool is_alone = in_flight_byte_count_ == 0;
   credit_count_ -= credit_count;
   in_flight_credit_count_ += credit_count;
   byte_credit_count_ -= byte_count;
   in_flight_byte_count_ += byte_count;
-  return {credit_count, byte_count, reset_count_, is_bandwidth_assumed};
+  return {
+      credit_count, byte_count,
+      reset_count_, runtime_.get_time(),
+      is_alone,     /*is_bandwidth_assumed=*/byte_count > 0 && !is_alone && !is_bandwidth_limited_};
 }
 
 void RequestLimiter::release(const Permit& permit, AttemptOutcome outcome) {
   if (permit.reset_count != reset_count_) return;
   refill_credits();
   release_credits(permit.credit_count, outcome);
-  if (permit.byte_count > 0) release_bytes(permit.byte_count, outcome);
+  if (permit.byte_count > 0) release_bytes(permit, outcome);
   notify_next_waiter();
 }
 
@@ -102,16 +109,26 @@ void RequestLimiter::release_credits(double credit_count, AttemptOutcome outcome
   credit_count_ += credit_count * (has_recovered ? kRecoveryGain : limits_.success_gain);
 }
 
-void RequestLimiter::release_bytes(double byte_count, AttemptOutcome outcome) {
+void RequestLimiter::release_bytes(const Permit& permit, AttemptOutcome outcome) {
+  const double byte_count = permit.byte_count;
+  const double seconds_per_byte = to_seconds(runtime_.get_time() - permit.acquired_at) / byte_count;
+  const bool can_grow = runtime_.get_time() >= growth_resumes_at_;
+  if (permit.is_alone &&
+      (outcome == AttemptOutcome::succeeded || outcome == AttemptOutcome::succeeded_late)) {
+    lone_seconds_per_byte_ = seconds_per_byte;
+  }
   in_flight_byte_count_ -= byte_count;
   switch (outcome) {
     case AttemptOutcome::succeeded:
       is_bandwidth_limited_ = false;
-      byte_credit_count_ += byte_count * (runtime_.get_time() < growth_resumes_at_ ? 1 : 3);
+      byte_credit_count_ += byte_count * (can_grow ? kTimelyTransferRefund : 1);
       break;
     case AttemptOutcome::succeeded_late:
       is_bandwidth_limited_ = true;
-      byte_credit_count_ += byte_count * kLateTransferRefund;
+      byte_credit_count_ +=
+          byte_count * (can_grow && seconds_per_byte < kMaxSlowdown * lone_seconds_per_byte_
+                            ? kUnimpededTransferRefund
+                            : kImpededTransferRefund);
       break;
     case AttemptOutcome::timed_out:
       is_bandwidth_limited_ = true;

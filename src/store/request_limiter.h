@@ -41,6 +41,9 @@ class RequestLimiter {
     double credit_count = 1;
     double byte_count = 0;
     std::uint64_t reset_count = 0;
+    TimePoint acquired_at;
+    /// No other large transfer was in flight.
+    bool is_alone = false;
     /// A large transfer joined others on the assumption that the bandwidth is ample.
     bool is_bandwidth_assumed = false;
   };
@@ -89,7 +92,7 @@ class RequestLimiter {
  private:
   void refill_credits();
   void release_credits(double credit_count, AttemptOutcome outcome);
-  void release_bytes(double byte_count, AttemptOutcome outcome);
+  void release_bytes(const Permit& permit, AttemptOutcome outcome);
   [[nodiscard]] bool has_byte_credits() const;
   [[nodiscard]] Waiter* find_next_waiter() const;
   void notify_next_waiter() const;
@@ -105,6 +108,8 @@ class RequestLimiter {
   std::uint64_t consecutive_success_count_ = 0;
   std::uint64_t reset_count_ = 0;
   bool is_bandwidth_limited_ = false;
+  /// Of the last large transfer that began alone.
+  double lone_seconds_per_byte_ = 0;
   std::uint64_t arrival_count_ = 0;
   std::list<Waiter*> small_queue_;
   std::list<Waiter*> large_queue_;

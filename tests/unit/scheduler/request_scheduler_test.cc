@@ -120,6 +120,16 @@ TEST_F(RequestSchedulerTest, StoreWithHighLatencyMakesProgressWithoutDuplicates)
   EXPECT_TRUE(time.run(put_key(RequestClass::metadata, /*is_conditional=*/true)).has_value());
 }
 
+TEST_F(RequestSchedulerTest, LateLargeTransfersRunInParallelIfThatDoesNotSlowThem) {
+  bucket.add_fault({.kind = FaultKind::stall, .delay = 3s});
+  const TimePoint start_time = time.get_time();
+  measure_latencies(300, 16, [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await read_range(8 * kMiB, 5min));
+    co_return Status();
+  });
+  EXPECT_LT(to_seconds(time.get_time() - start_time), 120);  // One at a time, they take 940 s.
+}
+
 TEST_F(RequestSchedulerTest, StoreWithLowBandwidthMakesProgress) {
   bucket.add_fault({.kind = FaultKind::bandwidth, .bytes_per_second = 1e6});
   const TimePoint start_time = time.get_time();

@@ -20,6 +20,7 @@ constexpr int kWriterCount = 4;
 constexpr Duration kWarmUpDuration = 10s;
 constexpr Duration kStormDuration = 40s;
 constexpr Duration kCallTimeout = 10s;
+constexpr Duration kLargeCallTimeout = 26s;
 constexpr Duration kRenewalInterval = 3s;
 constexpr Duration kRenewalResendInterval = 250ms;
 constexpr std::uint64_t kLargeTransferSize = 8 * kMiB;
@@ -158,7 +159,8 @@ class StormTest : public ::testing::Test, public testing::StoreFixture {
   Task<bool> send_request(int member_index, RequestClass request_class, bool is_large) {
     RequestScheduler& scheduler = *schedulers_[member_index];
     const TimePoint started_at = time.get_time();
-    const RequestOptions options{request_class, started_at + kCallTimeout};
+    const RequestOptions options{request_class,
+                                 started_at + (is_large ? kLargeCallTimeout : kCallTimeout)};
     bool has_succeeded = false;
     if (request_class == RequestClass::background) {
       const std::vector<std::string> keys(kMaxDeleteKeyCount, "absent");
@@ -208,6 +210,7 @@ TEST_F(StormTest, LeasesSurviveBandwidthLimitWithGigabytesQueued) {
   add_large_transfers();
   run_storm({.kind = FaultKind::bandwidth, .bytes_per_second = 20e6});
   EXPECT_LT(get_longest_renewal_gap(), 10);
+  EXPECT_GT(get_success_rate(RequestClass::upload, /*is_large=*/true), 0.5);
   EXPECT_LT(get_recovery_time(), 1.5);
   EXPECT_LT(get_recovery_time(/*is_large=*/true), 5);
 }
