@@ -54,7 +54,7 @@ class Process::QueueExecutor {
 Process::Process(EventLoop& loop, const ProcessOptions& options)
     : loop_(loop),
       options_(options),
-      monotonic_offset_(from_seconds(1e5 * loop.random_.generate_fraction())),
+
       random_(loop.random_.generate_bits()),
       runtime_(QueueExecutor(*this, /*is_worker=*/false), *this, random_,
                QueueExecutor(*this, /*is_worker=*/true)) {}
@@ -81,12 +81,12 @@ void Process::set_interrupt(std::uint64_t handler_count, std::function<void()> i
 TimePoint Process::get_time() const {
   const double drift = static_cast<double>(loop_.now_.time_since_epoch().count()) *  //
                        options_.clock_drift;
-  return loop_.now_ + monotonic_offset_ + Duration(static_cast<Duration::rep>(drift));
+  return loop_.now_ + options_.monotonic_offset + Duration(static_cast<Duration::rep>(drift));
 }
 
 WallTime Process::get_wall_time() const {
   return std::chrono::floor<WallTime::duration>(
-      kStartDate + (get_time() - monotonic_offset_).time_since_epoch() +
+      kStartDate + (get_time() - options_.monotonic_offset).time_since_epoch() +
       options_.wall_clock_offset);
 }
 

@@ -17,6 +17,8 @@ struct ProcessOptions {
   double clock_drift = 0;
   /// An offloaded function runs after a random delay of up to this long.
   Duration max_offload_delay{};
+  /// The monotonic clocks of two machines have unrelated origins.
+  Duration monotonic_offset{};
   /// The calendar clock's error.
   Duration wall_clock_offset{};
 };
@@ -53,8 +55,6 @@ class Process final : private Clock {
 
   EventLoop& loop_;
   ProcessOptions options_;
-  /// The monotonic clocks of two machines have unrelated origins.
-  Duration monotonic_offset_;
   std::deque<Handler> ready_handlers_;
   std::multimap<TimePoint, Handler> offloaded_handlers_;
   TimePoint alarm_time_ = kNoDeadline;

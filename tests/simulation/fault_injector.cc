@@ -185,8 +185,8 @@ void FaultInjector::shut_down_process() {
   recorder_.record_event("{} shuts down", server->get_name());
   const Duration timeout = draw_duration(random_, 100ms, 5s);
   // As a service manager, kills the process if it takes too long.
-  const auto end_process = [this, server] {
-    if (!server->is_running()) return;
+  const auto end_process = [this, server, has_ended = std::make_shared<bool>()] {
+    if (std::exchange(*has_ended, true)) return;
     world_.kill_server(*server);
     restart_later(*server);
   };

@@ -51,9 +51,9 @@ MemberTuning draw_tuning(RandomGenerator& random) {
   tuning.chunk_size = draw_value<std::uint32_t>(random, {0, 64, 256, 256, 1024});
   tuning.pack_size = tuning.chunk_size * draw_value<std::uint32_t>(random, {1, 2, 8});
   if (tuning.chunk_size != 0 && draw_boolean(random, 0.2)) {
- tuning.memory_divisor = MemberOptions().memory_limit / (std::uint64_t{64} * tuning.pack_size);
-}
-tuning.log_size_divisor = draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096});
+    tuning.memory_divisor = MemberOptions().memory_limit / (std::uint64_t{64} * tuning.pack_size);
+  }
+  tuning.log_size_divisor = draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096});
   if (draw_boolean(random, 0.6)) {
     tuning.collector = CollectorTuning::make_minimal();
     tuning.collector.verify_incremental_rounds = draw_boolean(random);
@@ -76,7 +76,7 @@ Scenario generate_scenario(std::uint64_t seed) {
   scenario.bucket.latency = draw_boolean(random) ? LatencyProfile::make_s3() : local_latency;
   scenario.bucket.has_random_etags = draw_boolean(random);
   scenario.tuning = draw_tuning(random);
-  
+
   scenario.cache_size = draw_boolean(random, 0.03) ? 64 * kMiB : 0;
   // Two clocks that drift in opposite directions stay just inside the protocol's bound.
   scenario.max_clock_drift = draw_value(random, {0.0, 0.49 * kMaxClockDrift});
@@ -114,7 +114,8 @@ std::string describe_scenario(const Scenario& scenario) {
   const MemberTuning& tuning = scenario.tuning;
   return fmt::format(
       "seed={} lease_ttl={} gc_grace={} write_latency={} chunk_size={} pack_size={} "
-      "log_size_divisor={} shard_record_count={} memory_divisor={} cache_size={} max_clock_drift={} "
+      "log_size_divisor={} shard_record_count={} memory_divisor={} cache_size={} "
+      "max_clock_drift={} "
       "max_offload_delay={} fault_duration={:.1f}",
       scenario.seed, to_seconds(scenario.lease_ttl), to_seconds(scenario.gc_grace),
       to_seconds(scenario.bucket.latency.write.p50), tuning.chunk_size, tuning.pack_size,

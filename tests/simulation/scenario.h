@@ -30,7 +30,7 @@ struct Scenario {
   Duration gc_grace = 1s;
   emulator::SimulatedBucketOptions bucket;
   MemberTuning tuning;
-  
+
   /// Zero turns the disk cache off. Otherwise the members use a temporary directory.
   std::uint64_t cache_size = 0;
   double max_clock_drift = 0;

@@ -72,6 +72,7 @@ Server& World::start_server(MemberScenario& member, std::string disk) {
   Process& process = loop_.add_process(
       {.clock_drift = scenario_.max_clock_drift * draw_value(random, {-1, 0, 1}),
        .max_offload_delay = scenario_.max_offload_delay,
+       .monotonic_offset = draw_duration(random, 1s, 1000h),
        .wall_clock_offset = draw_value<Duration>(random, {0s, 0s, -48h, 7s, 48h})});
   Runtime& runtime = process.get_runtime();
   configure_runtime(runtime, name);
@@ -93,7 +94,7 @@ Server& World::start_server(MemberScenario& member, std::string disk) {
                                      disk_directory_.empty() ? "" : disk_directory_ / server.disk,
                                  .follow_rules = member.follow_rules,
                                  .cache_size = scenario_.cache_size,
-                                 
+
                                  .is_gc_enabled = member.is_gc_enabled})
                       .value();
   network_.add_listener(address, runtime, *server.member);

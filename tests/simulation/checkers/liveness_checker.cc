@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kConvergenceTimeout = 30s;
+// With the smallest sizes, a round has hundreds of dependent requests.
+constexpr Duration kGenerationTimeout = 180s;
 // The window, the generation of the last drop, and the same again for the log that records it.
 constexpr Generation kMaxReclamationGenerationCount = 16;
 
@@ -52,21 +54,29 @@ Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
   co_return nullptr;
 }
 
+Task<> LivenessChecker::run_on_member(MemberScenario& member, std::string check, Duration timeout,
+                                      std::function<Task<Status>(Server&)> operation) {
+  co_await wait_until_clear(check, timeout, [&]() -> Task<std::string> {
+    Server* server = co_await find_live_server(member);
+    if (server == nullptr) co_return fmt::format("member={} is not live", member.name);
+    const Status status = co_await server->get_runtime().call(operation(*server));
+    co_return status ? "" : fmt::format("process={}: {}", server->get_name(), status.error());
+  });
+}
+
 Task<> LivenessChecker::run_on_members(std::string check, Duration timeout,
                                        std::function<Task<Status>(Server&)> operation) {
   std::vector<MemberScenario>& members = world_.get_scenario().members;
-  const auto run_on_member = [&](std::size_t index) -> Task<Status> {
-    MemberScenario& member = members[index];
-    co_await wait_until_clear(check, timeout, [&]() -> Task<std::string> {
-      Server* server = co_await find_live_server(member);
-      if (server == nullptr) co_return fmt::format("member={} is not live", member.name);
-      const Status status = co_await server->get_runtime().call(operation(*server));
-      co_return status ? "" : fmt::format("process={}: {}", server->get_name(), status.error());
-    });
-    co_return Status();
-  };
-  std::ignore =
-      co_await run_in_parallel(world_.get_runtime(), members.size(), members.size(), run_on_member);
+  std::ignore = co_await run_in_parallel(
+      world_.get_runtime(), members.size(), members.size(), [&](std::size_t index) -> Task<Status> {
+        co_await run_on_member(members[index], check, timeout, operation);
+        co_return Status();
+      });
+}
+
+Task<> LivenessChecker::check_recovery_of(MemberScenario& member) {
+  return run_on_member(member, "no_recovery", kRecoveryTimeout,
+                       std::bind_front(&LivenessChecker::write_and_read, this));
 }
 
 Task<> LivenessChecker::check_recovery() {
@@ -135,12 +145,12 @@ Task<> LivenessChecker::check_reclamation() {
   const auto has_waited_for = [&](Generation count) {
     return world_.get_generation() > first_generation + count;
   };
-  const Duration generation_timeout = 30s + world_.get_scenario().gc_grace;
+
   Server& server = *world_.list_running_servers().front();
   const std::uint64_t transaction_count = count_transactions(history);
   while (!find_garbage().empty() && !has_waited_for(kMaxReclamationGenerationCount)) {
     const Generation generation = world_.get_generation();
-    co_await wait_until_clear("collector_stuck", generation_timeout, [&]() -> Task<std::string> {
+    co_await wait_until_clear("collector_stuck", kGenerationTimeout, [&]() -> Task<std::string> {
       if (world_.get_generation() > generation || find_garbage().empty()) co_return "";
       if (generation == first_generation + (2 * kEvidenceWindow)) {
         Maintenance* maintenance = (co_await server.member->get_maintenance()).value();
@@ -181,11 +191,20 @@ Task<Status> LivenessChecker::drop_everything(Server& server) {
   }
 }
 
+// A namespace keeps its version vectors and idempotency keys, in its checkpoint's summary.
 std::string LivenessChecker::find_garbage() const {
-  for (const std::string prefix : {"blobs/", "logs/", "index/"}) {
-    const s3::ListPage page =
-        world_.get_bucket().get_objects().list_objects({.prefix = prefix, .max_key_count = 1});
-    if (!page.objects.empty()) return page.objects.front().key;
+  std::set<std::string> summary_keys;
+  for (const auto& [id, history] : world_.get_history().namespaces) {
+    const std::optional<LogObject>& summary = history.head.checkpoint.summary;
+    if (summary && summary->key && !history.is_retired())
+      summary_keys.insert(make_log_key(id, *summary->key));
+  }
+  for (const std::string prefix : {"blobs/", "index/", "logs/"}) {
+    const s3::ListPage page = world_.get_bucket().get_objects().list_objects(
+        {.prefix = prefix, .max_key_count = summary_keys.size() + 1});
+    for (const s3::ListEntry& entry : page.objects) {
+      if (!summary_keys.contains(entry.key)) return entry.key;
+    }
   }
   return {};
 }

@@ -12,11 +12,12 @@ class LivenessChecker {
 
   /// Within 30 s and without a restart, every member is live and serves a write and a read.
   Task<> check_recovery();
+  Task<> check_recovery_of(MemberScenario& member);
   /// Every follower commits all that its sources have, and every part reads back right.
   Task<> check_convergence();
   /// The same holds after every process is killed and restarted, and fsck finds no problem.
   Task<> check_cold_restart(bool has_empty_disks);
-  /// Once everything is dropped, no blob or log object remains, and no transaction is written.
+  /// Once everything is dropped, no blob, segment or index remains, and no transaction is written.
   Task<> check_reclamation();
 
   /// Polls until `find_obstacle` returns an empty string, or reports that string after `timeout`.
@@ -29,6 +30,8 @@ class LivenessChecker {
   /// Waits until `operation` has succeeded on the live process of each member.
   Task<> run_on_members(std::string check, Duration timeout,
                         std::function<Task<Status>(Server&)> operation);
+  Task<> run_on_member(MemberScenario& member, std::string check, Duration timeout,
+                       std::function<Task<Status>(Server&)> operation);
   Task<Status> write_and_read(Server& server);
   Task<Status> drop_everything(Server& server);
   Task<> wait_until_converged();

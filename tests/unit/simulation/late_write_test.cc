@@ -1,0 +1,106 @@
+#include <gmock/gmock.h>
+
+#include "script_support.h"
+
+namespace blobpool::simulation {
+namespace {
+
+using emulator::FaultKind;
+using emulator::FaultOperation;
+
+enum class Sequel : std::uint8_t { holder_remounts, holder_restarts, collector_fences };
+
+struct LateWriteOutcome {
+  RunResult run;
+  std::optional<ErrorCode> error;
+  /// Counts the successful listings on all members, and those among them that show the part.
+  std::size_t listing_count = 0;
+  std::size_t visible_count = 0;
+};
+
+/// The store holds the head write of an insert for `delay`, and then applies it. Nothing replaces
+/// the head meanwhile, so its condition holds.
+LateWriteOutcome run_late_write(Duration delay, Sequel sequel, SafetyRule disabled_rule = {}) {
+  Scenario scenario = make_pair_scenario();
+  scenario.disabled_rule = disabled_rule;
+  World world(scenario);
+  LivenessChecker liveness(world);
+  LateWriteOutcome outcome;
+  Write write = make_insert("late", 1);
+
+  const auto watch_listings = [&]() -> Task<> {
+    while (true) {
+      co_await world.get_runtime().sleep_for(50ms);
+      for (Server* server : world.list_running_servers()) {
+        Client client(world, *server);
+        const auto parts = co_await server->get_runtime().call(client.list_parts(kTables.front()));
+        if (!parts) continue;
+        ++outcome.listing_count;
+        outcome.visible_count += std::ranges::count(*parts, "late", &PartInfo::name);
+      }
+    }
+  };
+  outcome.run = world.run_script([&]() -> Task<> {
+    co_await start_members(world, liveness);
+    world.get_runtime().spawn(watch_listings());
+    Server& source = world.get_servers().front();
+    const std::string head_key = make_head_key(source.history.mounted_namespace->id);
+    const emulator::FaultRule stall{.kind = FaultKind::stall,
+                                    .duration = delay,
+                                    .key_prefix = head_key,
+                                    .operations = {FaultOperation::put},
+                                    .delay = delay};
+    // Right after a confirmed write the lane is idle, so the next head write is the insert's.
+    Write earlier_write = make_insert("earlier", 2);
+    std::ignore = co_await attempt_write(world, source, earlier_write);
+    world.get_bucket().add_fault(stall);
+    const Result<Acknowledgement> result = co_await attempt_write(world, source, write);
+    if (!result) outcome.error = result.error().code;
+
+    if (sequel != Sequel::holder_remounts) world.kill_server(source);
+    if (sequel == Sequel::collector_fences) co_await world.get_runtime().sleep_for(30s);
+    if (sequel != Sequel::holder_remounts) world.start_server(source.scenario, source.disk);
+    co_await liveness.check_recovery();
+    co_await liveness.check_cold_restart(/*has_empty_disks=*/true);
+    co_await liveness.check_reclamation();
+  });
+  return outcome;
+}
+
+class LateWriteTest : public ::testing::TestWithParam<Sequel> {};
+
+TEST_P(LateWriteTest, WriteAppliedAfterTheLeaseIsNeverVisible) {
+  LateWriteOutcome outcome = run_late_write(Scenario().lease_ttl + 500ms, GetParam());
+  EXPECT_TRUE(has_no_violation(outcome.run));
+  EXPECT_EQ(outcome.run.probe_counts["late_batch"], 1);
+  EXPECT_EQ(outcome.error, ErrorCode::outcome_unknown);
+  EXPECT_GT(outcome.listing_count, 100);
+  EXPECT_EQ(outcome.visible_count, 0);
+}
+
+TEST_P(LateWriteTest, WriteAppliedWithinTheLeaseIsAcknowledged) {
+  const LateWriteOutcome outcome = run_late_write(Scenario().lease_ttl / 4, GetParam());
+  EXPECT_TRUE(has_no_violation(outcome.run));
+  EXPECT_EQ(outcome.error, std::nullopt);
+  EXPECT_GT(outcome.visible_count, 0);
+}
+
+// Around the deadline the write may count or not, but all members and the checkers must agree.
+TEST_P(LateWriteTest, MembersAgreeOnEveryDelayAroundTheDeadline) {
+  for (Duration delay = Scenario().lease_ttl - 3s; delay < Scenario().lease_ttl; delay += 300ms) {
+    EXPECT_TRUE(has_no_violation(run_late_write(delay, GetParam()).run)) << to_seconds(delay);
+  }
+}
+
+TEST_P(LateWriteTest, CheckersNoticeIfTheLateWriteCounts) {
+  const LateWriteOutcome outcome =
+      run_late_write(Scenario().lease_ttl + 500ms, GetParam(), SafetyRule::void_late_write);
+  EXPECT_FALSE(has_no_violation(outcome.run));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sequels, LateWriteTest,
+                         ::testing::Values(Sequel::holder_remounts, Sequel::holder_restarts,
+                                           Sequel::collector_fences));
+
+}  // namespace
+}  // namespace blobpool::simulation
