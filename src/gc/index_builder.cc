@@ -240,6 +240,8 @@ class IndexBuilder {
   Task<Status> save_round_if_due() {
     const TimePoint due_time = saved_at_ + job_.get_tuning().progress_save_interval;
     if (!request_.save_round || runtime_.get_time() < due_time) co_return Status();
+    // The round of an empty pool must leave no object behind.
+    if (changes_.shards.empty() && built_.root.get_object_keys().empty()) co_return Status();
     proto::SavedRound saved;
     saved.set_generation(request_.generation);
     saved.set_is_full(request_.base == nullptr);

@@ -151,13 +151,17 @@ Task<Result<PartContent>> Client::keep_files(PartWriter& writer, const PartPlan&
 Task<Result<std::vector<PartInfo>>> Client::list_parts(std::string table,
                                                        std::optional<Acknowledgement> after) {
   const CallStart start = world_.begin_call(server_);
+  const std::size_t rule_set_count = server_.history.rule_sets.size();
   Result<std::vector<PartInfo>> parts =
       co_await member_.list_parts(table, {.min_position = after ? after->position : ""});
   if (!parts) {
     check_error(start, "list_parts", parts.error());
     co_return parts;
   }
-  Observation observation{.table = table, .required = after ? after->state : RefState()};
+  Observation observation{.table = table};
+  // New rules may no longer cover the table.
+  if (after && server_.history.rule_sets.size() == rule_set_count)
+    observation.required = after->state;
   for (const PartInfo& part : *parts) {
     observation.parts[part.name] = {part.content_hash, part.attributes};
   }

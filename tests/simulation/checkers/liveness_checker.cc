@@ -127,7 +127,7 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
   }
   co_await check_convergence();
   Server& server = *world_.list_running_servers().front();
-  co_await wait_until_clear("fsck_failed", kConvergenceTimeout, [&]() -> Task<std::string> {
+  co_await wait_until_clear("fsck_failed", kGenerationTimeout, [&]() -> Task<std::string> {
     Client client(world_, server);
     const Status status = co_await server.get_runtime().call(client.check_pool(/*is_deep=*/false));
     co_return status ? "" : format_as(status.error());
