@@ -4,6 +4,4 @@ find_package(indicators REQUIRED)
 find_package(Boost REQUIRED COMPONENTS process)
 blobpool_add_module(cli blobpool_server blobpool_bench Boost::process
                     CLI11::CLI11 tomlplusplus::tomlplusplus indicators::indicators)
-if(TARGET blobpool_member)
-  blobpool_add_program(blobpool main.cc blobpool_cli)
-endif()
+blobpool_add_program(blobpool main.cc blobpool_cli)

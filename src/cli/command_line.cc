@@ -23,8 +23,8 @@ Status run_to_completion(Task<Status> task) {
   context.run();
   try {
     return status.get();
-  } catch (const std::system_error& error) {
-    // From std::filesystem, or from writing the output.
+  } catch (const std::runtime_error& error) {
+    // From the file system, from writing the output, or from a reply of an unexpected shape.
     return make_error(ErrorCode::internal, "{}", error.what());
   }
 }

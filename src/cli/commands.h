@@ -9,6 +9,7 @@ namespace blobpool::cli {
 void add_init_command(CommandLine& command_line);
 void add_serve_command(CommandLine& command_line);
 void add_cluster_command(CommandLine& command_line);
+void add_status_command(CommandLine& command_line);
 void add_write_commands(CommandLine& command_line);
 void add_read_commands(CommandLine& command_line);
 void add_snapshot_commands(CommandLine& command_line);

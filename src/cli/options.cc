@@ -118,7 +118,6 @@ std::string get_environment_variable(const char* name) {
 void add_client_options(CLI::App& command, api::ClientOptions& options) {
   options.server_url = fmt::format("http://{}", kDefaultListenAddress);
   options.token = get_environment_variable("BLOBPOOL_TOKEN");
-  options.retry_timeout = kDefaultRetryTimeout;
   command.add_option("--server", options.server_url, "The member; its token is $BLOBPOOL_TOKEN")
       ->type_name("URL")
       ->envname("BLOBPOOL_SERVER")
@@ -142,6 +141,7 @@ void add_client_options(CLI::App& command, api::ClientOptions& options) {
 CLI::App& add_client_command(CommandLine& command_line, CLI::App& parent, const std::string& name,
                              const std::string& description, ClientFunction function) {
   const auto options = std::make_shared<api::ClientOptions>();
+  options->retry_timeout = kDefaultRetryTimeout;
   options->retry_observer = [is_reported = false](const Error& error) mutable {
     if (!std::exchange(is_reported, true)) {
       write_output(stderr, fmt::format("blobpool: retrying after {}\n", error));

@@ -8,11 +8,11 @@
 #include <limits>
 #include <memory>
 
-#include "base/concurrency.h"
 #include "cli/commands.h"
 #include "cli/download.h"
 #include "cli/options.h"
 #include "cli/output.h"
+#include "cli/parallel_calls.h"
 #include "cli/progress_bar.h"
 
 namespace blobpool::cli {
@@ -120,13 +120,9 @@ Task<Status> export_files(const api::Client& client, api::FileRequest request,
   const auto count_bytes = [&](std::size_t size) {
     progress.set_byte_progress(done_bytes += size, part.bytes);
   };
-  const Executor executor = co_await asio::this_coro::executor;
-  const std::unique_ptr<Clock> clock = make_system_clock(executor);
-  SystemRandomGenerator random;
-  Runtime runtime(executor, *clock, random);
   request.content_hash = part.content_hash;
-  co_return co_await run_in_parallel(
-      runtime, part.files.size(), kExportConcurrency, [&](std::size_t index) {
+  co_return co_await call_in_parallel(
+      part.files.size(), kExportConcurrency, [&](std::size_t index) {
         request.path = part.files[index].path;
         return export_file(client, request, part.files[index].size, directory, count_bytes);
       });

@@ -14,7 +14,7 @@
 namespace blobpool::cli {
 namespace {
 
-constexpr Duration kFailurePollInterval = 200ms;
+constexpr Duration kCheckInterval = 250ms;
 
 struct ServeArguments {
   CLI::App* command = nullptr;
@@ -119,9 +119,8 @@ Task<Status> run_daemon(const CommandContext& context, server::DaemonOptions opt
                        "");
 
   Status result;
-  while (result && !co_await signals.wait_for_signal(kFailurePollInterval)) {
-    const MemberStatus status = co_await daemon->get_member().get_status();
-    if (status.has_failed) result = std::unexpected(status.mount_error.value_or(Error{}));
+  while (result && !co_await signals.wait_for_signal(kCheckInterval)) {
+    result = co_await daemon->check_member();
   }
   log_event(LogLevel::info, "shutting_down", "member={}", options.member.name);
   if (const Status released = co_await daemon->shut_down(); !released && result) {

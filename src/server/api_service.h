@@ -2,6 +2,7 @@
 
 #include "server/access_policy.h"
 #include "server/drain_gate.h"
+#include "server/history.h"
 #include "server/metrics.h"
 #include "server/router.h"
 
@@ -15,6 +16,7 @@ class ApiService {
 
   Task<http::ServerResponse> handle_request(http::ServerRequest& message);
 
+  History& get_history() { return history_; }
   DrainGate& get_drain_gate() { return drain_gate_; }
 
  private:
@@ -24,6 +26,7 @@ class ApiService {
   AccessPolicy access_policy_;
   DrainGate drain_gate_;
   RequestMetrics metrics_;
+  History history_;
   Router router_;
 };
 

@@ -121,6 +121,13 @@ Task<http::ServerResponse> Daemon::handle_request(http::ServerRequest& request) 
   co_return make_error_response({ErrorCode::not_mounted, "the member has failed to start"});
 }
 
+Task<Status> Daemon::check_member() {
+  const MemberObservation observation = co_await observe_member(*member_);
+  service_->get_history().record_observation(observation, get_system_wall_time());
+  if (!observation.status.has_failed) co_return Status();
+  co_return std::unexpected(observation.status.mount_error.value_or(Error{}));
+}
+
 Task<Status> Daemon::shut_down() {
   const TimePoint drain_deadline = get_boot_time() + options_.drain_timeout;
   DrainGate& gate = service_->get_drain_gate();

@@ -50,10 +50,13 @@ class Daemon {
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();
 
-  [[nodiscard]] Member& get_member() const { return *member_; }
   [[nodiscard]] const std::string& get_url() const { return url_; }
   /// Empty if there is no gateway.
   [[nodiscard]] const std::string& get_gateway_url() const { return gateway_url_; }
+
+  /// Samples the member for the status page, and fails if the member has given up. Call it several
+  /// times a second.
+  Task<Status> check_member();
 
   /// Refuses new requests, lets the pending ones finish, and releases the lease.
   Task<Status> shut_down();

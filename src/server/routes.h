@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/drain_gate.h"
+#include "server/history.h"
 #include "server/metrics.h"
 #include "server/router.h"
 
@@ -13,7 +14,9 @@ void add_write_routes(Router& router);
 void add_list_routes(Router& router);
 void add_file_routes(Router& router);
 void add_snapshot_routes(Router& router);
+void add_pool_routes(Router& router);
 void add_replication_routes(Router& router);
 void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate);
+void add_status_page_routes(Router& router, const History& history);
 
 }  // namespace blobpool::server
