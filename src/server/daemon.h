@@ -50,6 +50,7 @@ class Daemon {
   Daemon& operator=(const Daemon&) = delete;
   ~Daemon();
 
+  [[nodiscard]] Member& get_member() const { return *member_; }
   [[nodiscard]] const std::string& get_url() const { return url_; }
   /// Empty if there is no gateway.
   [[nodiscard]] const std::string& get_gateway_url() const { return gateway_url_; }
