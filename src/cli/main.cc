@@ -6,7 +6,6 @@ int main(int argument_count, char** arguments) {
   cli::add_init_command(command_line);
   cli::add_serve_command(command_line);
   cli::add_cluster_command(command_line);
-  cli::add_status_command(command_line);
   cli::add_write_commands(command_line);
   cli::add_read_commands(command_line);
   cli::add_snapshot_commands(command_line);

@@ -45,7 +45,9 @@ def assert_failure(result, exit_status, cause):
 
 def test_insert_list_cat_export_and_drop(run_command, part_directory, tmp_path):
     assert run_command("insert", "events", "p1", part_directory).stdout.startswith("inserted")
-    repeated = json.loads(run_command("insert", "events", "p1", f"{part_directory}/", "--json").stdout)
+    repeated = json.loads(
+        run_command("insert", "events", "p1", f"{part_directory}/", "--json").stdout
+    )
     assert (repeated["is_created"], repeated["bytes"]) == (False, 3_000_010)
 
     assert run_command("ls").stdout.splitlines()[1].split() == ["events", "1", "2.9", "MiB"]

@@ -42,7 +42,9 @@ def check_configuration(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "text", [CONFIGURATION, "\ufeff" + CONFIGURATION.replace("\n", "\r\n")], ids=["plain", "Windows"]
+    "text",
+    [CONFIGURATION, "\ufeff" + CONFIGURATION.replace("\n", "\r\n")],
+    ids=["plain", "Windows"],
 )
 def test_every_kind_of_value_is_read(check_configuration, text):
     assert json.loads(check_configuration(text).stdout) == {

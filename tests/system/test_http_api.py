@@ -16,7 +16,9 @@ FILE_PATH = f"{PART_PATH}/files/a.bin"
 
 
 def put_part(member, target, files, **headers):
-    return send_request(member, "PUT", f"/v1/tables/events/parts/{target}", make_tar(files), headers)
+    return send_request(
+        member, "PUT", f"/v1/tables/events/parts/{target}", make_tar(files), headers
+    )
 
 
 def get_document(member, target):
