@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "server/api_service.h"
+#include "server/gateway/gateway.h"
 
 namespace blobpool::server {
 namespace {
@@ -105,6 +106,20 @@ Status Daemon::start_services() {
   }
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   service_ = std::make_unique<ApiService>(*member_, options_.access_policy);
+  return options_.gateway_listen_address.empty() ? Status() : start_gateway();
+}
+
+Status Daemon::start_gateway() {
+  gateway_ = std::make_unique<gateway::Gateway>(*member_, options_.gateway_keys);
+  http::ServerOptions listener = options_.listener;
+  listener.listen_address = options_.gateway_listen_address;
+  listener.format_error = [](const Error& error) { return s3::make_error_response(error); };
+  ASSIGN_OR_RETURN(gateway_server_, http::Server::start(threads_, listener, [this](auto& request) {
+                     return gateway_->handle_request(request);
+                   }));
+  ASSIGN_OR_RETURN(const http::Origin origin,
+                   get_origin(listener.listen_address, *gateway_server_));
+  gateway_url_ = origin.to_string();
   return {};
 }
 

@@ -10,16 +10,15 @@
 #include "http/server.h"
 #include "http/url.h"
 #include "server/access_policy.h"
+#include "server/gateway/gateway_key.h"
+
+namespace blobpool::gateway {
+class Gateway;
+}
 
 namespace blobpool::server {
 
 class ApiService;
-
-struct GatewayKey {
-  std::string access_key;
-  std::string secret_key;
-  bool is_read_only = false;
-};
 
 struct DaemonOptions {
   StoreOptions store;
@@ -64,6 +63,7 @@ class Daemon {
 
  private:
   Status start_services();
+  Status start_gateway();
   [[nodiscard]] Result<http::Origin> get_origin(const std::string& listen_address,
                                                 const http::Server& server) const;
   Task<http::ServerResponse> handle_request(http::ServerRequest& request);
@@ -74,6 +74,7 @@ class Daemon {
   std::latch startup_ended_{1};
   std::unique_ptr<Member> member_;
   std::unique_ptr<ApiService> service_;
+  std::unique_ptr<gateway::Gateway> gateway_;
   std::unique_ptr<http::Server> server_;
   std::unique_ptr<http::Server> gateway_server_;
   std::string url_;

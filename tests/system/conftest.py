@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, make_environment
+from harness.s3_endpoint import S3Endpoint
 
 # Short enough that takeover and collection take seconds, long enough for a loaded machine.
 TEST_POOL_SETTINGS = {"lease_ttl": "10s", "gc_grace": "1s"}
@@ -86,3 +87,11 @@ def require_tool():
         return Path(path)
 
     return find
+
+
+@pytest.fixture(params=["emulator", "gateway"])
+def s3_endpoint(request, start_cluster):
+    """Each S3 server of the project in turn, with the empty bucket BUCKET."""
+    if request.param == "emulator":
+        return S3Endpoint.from_store(start_cluster(initialize=False).store)
+    return S3Endpoint.from_gateway(start_cluster().start_member("writer", gateway=True))

@@ -101,8 +101,7 @@ Task<Reply<http::Body>> StorageBackend::read_object(const s3::OpenObject& object
   co_return http::Body{body.get_slice(range.offset - discarded_size, range.length)};
 }
 
-Task<Reply<s3::ContentPointer>> StorageBackend::stage_content(
-    ByteSource& source, std::optional<std::uint64_t> /*size*/) {
+Task<Reply<s3::ContentPointer>> StorageBackend::stage_content(ByteSource& source) {
   CO_ASSIGN_OR_RETURN(StoredObject upload, co_await read_upload(source, upload_options_.kept_size));
   if (upload_options_.admit_upload)
     CO_RETURN_IF_ERROR(co_await upload_options_.admit_upload(upload.info.size));

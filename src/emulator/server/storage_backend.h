@@ -32,8 +32,7 @@ class StorageBackend final : public s3::Backend {
                                              const s3::ListQuery& query) override;
   Task<s3::Reply<s3::OpenObject>> open_object(const s3::ObjectName& name) override;
   Task<s3::Reply<http::Body>> read_object(const s3::OpenObject& object, ByteRange range) override;
-  Task<s3::Reply<s3::ContentPointer>> stage_content(ByteSource& source,
-                                                    std::optional<std::uint64_t> size) override;
+  Task<s3::Reply<s3::ContentPointer>> stage_content(ByteSource& source) override;
   Task<s3::Reply<WallTime>> commit_object(const s3::ObjectWrite& write) override;
   Task<s3::Reply<std::vector<s3::Reply<>>>> delete_objects(
       const std::string& bucket, const std::vector<s3::KeyDelete>& keys) override;

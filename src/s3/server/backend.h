@@ -76,9 +76,8 @@ class Backend {
   /// `range` lies inside the object. The body may outlive the backend object.
   virtual Task<Reply<http::Body>> read_object(const OpenObject& object, ByteRange range) = 0;
 
-  /// Reads `source` to its end. `size` is absent if the client has not announced it.
-  virtual Task<Reply<ContentPointer>> stage_content(ByteSource& source,
-                                                    std::optional<std::uint64_t> size) = 0;
+  /// Reads `source` to its end.
+  virtual Task<Reply<ContentPointer>> stage_content(ByteSource& source) = 0;
   /// Returns the object's Last-Modified once it is durable.
   virtual Task<Reply<WallTime>> commit_object(const ObjectWrite& write) = 0;
   /// Returns one outcome per key. An absent key without a condition counts as deleted.

@@ -29,7 +29,6 @@ class Payload final : public ByteSource {
   void enable_md5() { add_digest("md5"); }
   Task<Result<Bytes>> read_next() override;
 
-  [[nodiscard]] std::optional<std::uint64_t> get_announced_size() const { return announced_size_; }
   /// Why a read failed, with the S3 error code that an Error cannot hold.
   [[nodiscard]] const std::optional<ServiceError>& get_failure() const { return failure_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }

@@ -57,8 +57,9 @@ Task<Response> get_object(RequestContext context) {
 Task<Reply<OpenObject>> open_copy_source(RequestContext context) {
   const Request& request = context.request;
   const std::string_view header = request.headers->find("x-amz-copy-source").value_or("");
-  CO_ASSIGN_OR_RETURN(const std::string path,
-                      http::decode_component(absl::StripSuffix(header, "?versionId=null")));
+  CO_ASSIGN_OR_RETURN(
+      const std::string path,
+      http::decode_component(absl::StripSuffix(header, "?versionId=null"), /*is_plus_space=*/true));
   CO_ASSIGN_OR_RETURN(const ObjectName name, parse_object_name(path));
   if (name.key.empty()) {
     co_return make_error(ErrorCode::invalid_argument, "x-amz-copy-source={} is not BUCKET/KEY",

@@ -28,8 +28,7 @@ Task<Reply<std::vector<Reply<>>>> delete_keys(RequestContext context) {
 Task<Reply<OpenObject>> stage_payload(RequestContext context, Payload& payload) {
   const bool has_md5_etag = context.etag_mode == EtagMode::md5;
   if (has_md5_etag) payload.enable_md5();
-  Reply<ContentPointer> content =
-      co_await context.backend.stage_content(payload, payload.get_announced_size());
+  Reply<ContentPointer> content = co_await context.backend.stage_content(payload);
   if (!content) co_return std::unexpected(payload.get_failure().value_or(content.error()));
   std::string etag = has_md5_etag ? fmt::format("\"{}\"", absl::BytesToHexString(payload.get_md5()))
                                   : make_random_etag();

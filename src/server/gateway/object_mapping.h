@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "blobpool/member.h"
+#include "s3/server/backend.h"
+
+// How keys map to parts. An *object part* is named by its key, has the one file kObjectPath, and
+// keeps its ETag, time and metadata in its attributes. Each file of any other part has the key
+// PART/FILE.
+
+namespace blobpool::gateway {
+
+inline constexpr std::string_view kObjectPath = "object";
+/// For tables and files, which have no time. Some clients take 1970 for a missing value.
+inline constexpr std::chrono::sys_days kUnknownTime = std::chrono::January / 1 / 2000;
+
+[[nodiscard]] bool is_object_part(const PartInfo& part);
+std::string encode_attributes(const s3::ObjectInfo& info);
+/// Fails with `unsupported` for a newer format.
+Result<s3::ObjectInfo> describe_object(const PartInfo& part);
+s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file);
+
+/// One version of the file behind a key.
+struct StoredFile final : s3::Content {
+  std::string table;
+  PartInfo part;
+  std::string path;
+  s3::ObjectInfo info;
+  /// Null for an object part that was found without `needs_reader`.
+  std::shared_ptr<const PartReader> reader;
+};
+
+/// Returns nullopt if `part` is absent, or is not a valid name.
+Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,
+                                                           std::string part);
+
+/// Returns null if nothing has the key. An object part hides a file with the same key.
+Task<Result<std::shared_ptr<StoredFile>>> resolve_key(Member& member, s3::ObjectName name,
+                                                      bool needs_reader);
+
+}  // namespace blobpool::gateway
