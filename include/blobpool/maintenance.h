@@ -173,7 +173,7 @@ class Maintenance {
  public:
   /// Opens a pool without joining it, on threads of its own. Blocks until the pool's configuration
   /// is read. Fails with `not_found` if the prefix holds no pool.
-  static Result<std::unique_ptr<Maintenance>> open(const StoreOptions& store_options);
+  static Result<std::shared_ptr<Maintenance>> open(const StoreOptions& store_options);
 
   virtual ~Maintenance() = default;
 

@@ -16,6 +16,7 @@ namespace {
 
 constexpr int kUsageExitStatus = 2;
 constexpr std::string_view kUsagePrefix = "wrong usage: ";
+constexpr std::string_view kReportedSuffix = "; see the report";
 
 Status run_to_completion(Task<Status> task) {
   asio::io_context context(1);
@@ -37,6 +38,10 @@ void CommandContext::print_result(const json::value& document, std::string_view 
 
 std::unexpected<Error> make_usage_error(std::string_view message) {
   return make_error(ErrorCode::invalid_argument, "{}{}", kUsagePrefix, message);
+}
+
+std::unexpected<Error> make_reported_error(ErrorCode code, std::string_view message) {
+  return make_error(code, "{}{}", message, kReportedSuffix);
 }
 
 CommandLine::CommandLine()
@@ -90,7 +95,9 @@ int CommandLine::report_error(const Error& error) const {
   const bool is_usage_error = error.message.starts_with(kUsagePrefix);
   write_output(stderr,
                fmt::format("blobpool: {}\n", is_usage_error ? error.message : format_as(error)));
-  if (context_.is_json) context_.print_result(api::encode_error(error), "");
+  if (context_.is_json && !error.message.ends_with(kReportedSuffix)) {
+    context_.print_result(api::encode_error(error), "");
+  }
   if (is_usage_error) return kUsageExitStatus;
   return error.is_transient() ? EX_TEMPFAIL : 1;
 }

@@ -25,6 +25,9 @@ using CommandFunction = std::function<Task<Status>(const CommandContext&)>;
 /// Returned by a command whose arguments are wrong; the exit status is 2.
 std::unexpected<Error> make_usage_error(std::string_view message);
 
+/// Returned by a command whose printed result is a failure, so that --json prints nothing more.
+std::unexpected<Error> make_reported_error(ErrorCode code, std::string_view message);
+
 /// Parses the arguments, runs one command, and maps its result to output and an exit status.
 class CommandLine {
  public:

@@ -10,6 +10,7 @@ void add_init_command(CommandLine& command_line);
 void add_serve_command(CommandLine& command_line);
 void add_cluster_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);
+void add_maintenance_commands(CommandLine& command_line);
 void add_write_commands(CommandLine& command_line);
 void add_read_commands(CommandLine& command_line);
 void add_snapshot_commands(CommandLine& command_line);

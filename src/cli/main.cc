@@ -8,6 +8,7 @@ int main(int argument_count, char** arguments) {
   cli::add_cluster_command(command_line);
   cli::add_write_commands(command_line);
   cli::add_read_commands(command_line);
+  cli::add_maintenance_commands(command_line);
   cli::add_snapshot_commands(command_line);
   cli::add_follow_commands(command_line);
   cli::add_bench_command(command_line);

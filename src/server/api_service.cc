@@ -49,6 +49,7 @@ ApiService::ApiService(Member& member, AccessPolicy access_policy)
     : member_(member), access_policy_(std::move(access_policy)) {
   add_file_routes(router_);
   add_write_routes(router_);
+  add_maintenance_routes(router_);
   add_list_routes(router_);
   add_snapshot_routes(router_);
   add_pool_routes(router_);

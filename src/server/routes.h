@@ -11,6 +11,7 @@
 namespace blobpool::server {
 
 void add_write_routes(Router& router);
+void add_maintenance_routes(Router& router);
 void add_list_routes(Router& router);
 void add_file_routes(Router& router);
 void add_snapshot_routes(Router& router);

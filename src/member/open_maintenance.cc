@@ -1,0 +1,42 @@
+#include "blobpool/maintenance.h"
+#include "gc/collector.h"
+#include "member/host.h"
+#include "store/request_scheduler.h"
+
+namespace blobpool {
+namespace {
+
+// Long enough for a short outage, and short enough for a wrong endpoint.
+constexpr Duration kOpenTimeout = 10s;
+
+/// A collector that works only on request, with its own threads.
+struct HostedCollector {
+  ~HostedCollector() {
+    if (host) host->stop();
+  }
+
+  std::unique_ptr<Host> host;
+  std::unique_ptr<RequestScheduler> scheduler;
+  std::unique_ptr<Pool> pool;
+  std::unique_ptr<Collector> collector;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Maintenance>> Maintenance::open(const StoreOptions& store_options) {
+  const auto hosted = std::make_shared<HostedCollector>();
+  ASSIGN_OR_RETURN(hosted->host, Host::create(store_options));
+  RETURN_IF_ERROR(hosted->host->run([&]() -> Task<Status> {
+    Runtime& runtime = hosted->host->get_runtime();
+    S3Store& store = hosted->host->get_store();
+    hosted->scheduler = RequestScheduler::create(runtime, store);
+    CO_ASSIGN_OR_RETURN(hosted->pool,
+                        co_await Pool::open(runtime, *hosted->scheduler, store.get_location(),
+                                            runtime.get_time() + kOpenTimeout));
+    hosted->collector = Collector::create(*hosted->pool, {.is_enabled = false});
+    co_return Status();
+  }));
+  return std::shared_ptr<Maintenance>(hosted, hosted->collector.get());
+}
+
+}  // namespace blobpool

@@ -1,0 +1,110 @@
+#include "server/maintenance_operations.h"
+
+#include "server/pool_documents.h"
+
+namespace blobpool::server {
+namespace {
+
+using Document = Result<json::value>;
+
+json::object describe_usage(const Usage& usage, json::object document) {
+  document.insert({{"part_count", usage.part_count},
+                   {"logical_bytes", usage.logical_bytes},
+                   {"physical_bytes", usage.physical_bytes},
+                   {"reclaimable_bytes", usage.reclaimable_bytes}});
+  return document;
+}
+
+Task<Document> collect_garbage(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const CollectionResult result,
+                      co_await maintenance.collect_garbage(
+                          {arguments.is_full, arguments.is_dry_run, arguments.observe_progress}));
+  json::value document = json::value_from(result);
+  document.as_object()["is_dry_run"] = arguments.is_dry_run;
+  co_return document;
+}
+
+Task<Document> get_collector_status(Maintenance& maintenance, MaintenanceArguments /*unused*/) {
+  co_return (co_await maintenance.get_collector_status()).transform(describe_collector);
+}
+
+Task<Document> configure_collector(Maintenance& maintenance, CollectorSettings settings) {
+  CO_RETURN_IF_ERROR(co_await maintenance.configure_collector(settings));
+  co_return co_await get_collector_status(maintenance, {});
+}
+
+Task<Document> pause_collector(Maintenance& maintenance, const MaintenanceArguments& /*unused*/) {
+  return configure_collector(maintenance, {.is_paused = true});
+}
+
+Task<Document> resume_collector(Maintenance& maintenance, const MaintenanceArguments& /*unused*/) {
+  return configure_collector(maintenance, {.is_paused = false});
+}
+
+Task<Document> limit_deletes(Maintenance& maintenance, MaintenanceArguments arguments) {
+  if (!arguments.delete_rate_limit) {
+    co_return make_error(ErrorCode::invalid_argument, "keys_per_second is required");
+  }
+  co_return co_await configure_collector(maintenance,
+                                         {.delete_rate_limit = arguments.delete_rate_limit});
+}
+
+Task<Document> check_pool(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(
+      const CheckReport report,
+      co_await maintenance.check_pool({arguments.is_deep, arguments.observe_progress}));
+  co_return json::value_from(report);
+}
+
+Task<Document> measure_usage(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const PoolUsage pool,
+                      co_await maintenance.measure_usage(arguments.observe_progress));
+  json::array members;
+  for (const MemberUsage& member : pool.members) {
+    json::array tables;
+    for (const TableUsage& table : member.tables) {
+      tables.push_back(
+          describe_usage(table.usage, {{"name", table.name}, {"snapshot", table.snapshot}}));
+    }
+    members.push_back(
+        describe_usage(member.usage, {{"name", member.name}, {"tables", std::move(tables)}}));
+  }
+  co_return describe_usage(pool.usage, {{"members", std::move(members)}});
+}
+
+Task<Document> list_members(Maintenance& maintenance, MaintenanceArguments /*unused*/) {
+  co_return (co_await maintenance.list_members()).transform(describe_members);
+}
+
+Task<Document> drop_member(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const DroppedMember dropped,
+                      co_await maintenance.drop_member(arguments.name, arguments.is_dry_run));
+  json::value document = json::value_from(dropped);
+  document.as_object()["is_dry_run"] = arguments.is_dry_run;
+  co_return document;
+}
+
+Task<Document> inspect_object(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const std::string text, co_await maintenance.inspect_object(arguments.name));
+  co_return api::parse_document<json::value>(text);
+}
+
+}  // namespace
+
+std::span<const MaintenanceOperation> get_maintenance_operations() {
+  // `fsck` and `du` change nothing, but they cost many requests, so they need the right to write.
+  static const std::vector<MaintenanceOperation> kOperations{
+      {"gc", "POST", "/v1/gc", {"full", "dry_run"}, collect_garbage},
+      {"gc status", "GET", "/v1/gc", {}, get_collector_status},
+      {"gc pause", "POST", "/v1/gc/pause", {}, pause_collector},
+      {"gc resume", "POST", "/v1/gc/resume", {}, resume_collector},
+      {"gc limit", "POST", "/v1/gc/limit", {"keys_per_second"}, limit_deletes},
+      {"fsck", "POST", "/v1/fsck", {"deep"}, check_pool},
+      {"du", "POST", "/v1/du", {}, measure_usage},
+      {"member ls", "GET", "/v1/members", {}, list_members},
+      {"member drop", "DELETE", "/v1/members", {"name", "dry_run"}, drop_member},
+      {"inspect", "GET", "/v1/objects", {"name"}, inspect_object}};
+  return kOperations;
+}
+
+}  // namespace blobpool::server
