@@ -1,0 +1,1 @@
+blobpool_add_unit_test(gc blobpool_member)

@@ -1,0 +1,220 @@
+#include "collector_fixture.h"
+#include "format/keys.h"
+
+namespace blobpool {
+namespace {
+
+struct SafetyTest : ::testing::Test, CollectorFixture {
+  /// Expects that collections fail with `expected_text`, and delete nothing.
+  void expect_collection_is_blocked(const std::string& expected_text) {
+    const std::vector<std::string> blobs = list_blobs();
+    for (int count = 0; count <= kCollectionsUntilDeletion; ++count) {
+      const Result<CollectionResult> result = collect();
+      ASSERT_TRUE(has_error(result, ErrorCode::corrupt));
+      EXPECT_THAT(result.error().message, HasSubstr(expected_text));
+    }
+    EXPECT_EQ(list_blobs(), blobs);
+  }
+
+  /// Collects until a round succeeds.
+  void wait_until_cured() {
+    int failure_count = 0;
+    while (!collect()) ASSERT_LE(++failure_count, kCollectionsUntilDeletion);
+  }
+};
+
+/// Drops a part, so that the next collection deletes it, beside one that stays.
+void prepare_garbage(CollectorFixture& fixture) {
+  fixture.insert(*fixture.writer, "kept", 1);
+  fixture.insert(*fixture.writer, "dropped", 2);
+  fixture.collect_repeatedly(1);
+  fixture.drop(*fixture.writer, "dropped");
+  fixture.collect_repeatedly(CollectorFixture::kCollectionsUntilDeletion - 1);
+  fixture.insert(*fixture.writer, "new", 3);
+}
+
+enum class Interruption : std::uint8_t { kill, pause };
+
+/// The parameter is what happens to the leader, and whether its round is a full one.
+struct InterruptedLeaderTest : ::testing::TestWithParam<std::tuple<Interruption, bool>> {};
+
+TEST_P(InterruptedLeaderTest, AtEachRequestLosesNothingAndLeavesNothing) {
+  const auto [interruption, is_full] = GetParam();
+  constexpr Duration kPause = 60s;
+  int resumed_count = 0;
+  for (std::uint64_t request_index = 0;; ++request_index) {
+    SCOPED_TRACE(request_index);
+    CollectorFixture fixture;
+    prepare_garbage(fixture);
+    fixture.tuning.collector.verify_incremental_rounds = false;
+    const auto& victim = fixture.start_collector("victim");
+    fixture.time.run_for(2s);
+    // The requests that are in flight at the interruption land generations late.
+    fixture.bucket.add_fault({.kind = FaultKind::stall,
+                              .duration = 15s,
+                              .skip_count = request_index,
+                              .access_key = "victim",
+                              .delay = kPause});
+    const auto result = fixture.start_task(victim.collector->collect_garbage({.is_full = is_full}));
+    fixture.time.run_for(15s);
+    if (fixture.bucket.get_report().total.fault_count == 0) {
+      ASSERT_TRUE(result.is_ready() && result.get_value());
+      break;
+    }
+    if (interruption == Interruption::kill) victim.runtime->stop();
+
+    fixture.insert(*fixture.other, "again", 2);
+    fixture.collect_repeatedly(4);
+    fixture.time.run_for(kPause);
+    EXPECT_THAT(fixture.check_pool().problems, IsEmpty());
+    fixture.drop(*fixture.other, "again");
+    for (const char* part : {"kept", "new"}) fixture.drop(*fixture.writer, part);
+    fixture.expect_nothing_remains();
+    resumed_count += fixture.probe_counts["gc_round_resumed"];
+    if (HasFailure()) return;
+  }
+  EXPECT_GT(resumed_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, InterruptedLeaderTest,
+                         ::testing::Combine(::testing::Values(Interruption::kill,
+                                                              Interruption::pause),
+                                            ::testing::Bool()));
+
+TEST(ReinsertionTest, SameBytesOnAnotherWriterSurviveAtEveryPhaseOfTheRounds) {
+  for (Duration delay = 0s; delay < 20s; delay += 370ms) {
+    SCOPED_TRACE(to_seconds(delay));
+    CollectorFixture fixture;
+    fixture.start_collector("background", true);
+    fixture.insert(*fixture.writer, "first", 1);
+    fixture.time.run_for(8s);
+    fixture.drop(*fixture.writer, "first");
+    fixture.time.run_for(delay);
+    fixture.insert(*fixture.other, "second", 1);
+    fixture.time.run_for(30s);
+    const CheckReport report = fixture.check_pool();
+    EXPECT_EQ(report.ref_count, 1);
+    EXPECT_EQ(report.unreferenced_blob_count, 0);
+    ASSERT_THAT(report.problems, IsEmpty());
+  }
+}
+
+TEST(RelinkRaceTest, RelinkThatRacesADropEitherFailsOrKeepsTheBlobs) {
+  std::set<bool> outcomes;
+  for (Duration delay = 0s; delay < 400ms; delay += 20ms) {
+    CollectorFixture fixture;
+    fixture.start_collector("background", true);
+    fixture.insert(*fixture.writer, "p", 1);
+    fixture.time.run_for(20s);
+    const auto dropped =
+        fixture.start_task(fixture.writer->member->commit({{DropOperation{"t", "p"}}}));
+    fixture.time.run_for(delay);
+    const auto relinked = fixture.commit(*fixture.other, {RelinkOperation{"writer", "t", "p"}});
+    fixture.time.run_for(30s);
+    ASSERT_TRUE(dropped.get_value());
+    outcomes.insert(relinked.has_value());
+    EXPECT_EQ(fixture.list_blobs().empty(), !relinked);
+    EXPECT_THAT(fixture.check_pool().problems, IsEmpty());
+  }
+  EXPECT_THAT(outcomes, ElementsAre(false, true));
+}
+
+TEST_F(SafetyTest, DeleteThatLandsGenerationsLateSparesTheSameBytesInsertedAgain) {
+  prepare_garbage(*this);
+  bucket.add_fault({.kind = FaultKind::stall,
+                    .max_count = 1,
+                    .operations = {FaultOperation::remove},
+                    .delay = 2min});
+  while (!collect()) continue;
+  insert(*other, "again", 2);
+  collect_repeatedly(5);
+  time.run_for(2min);
+  EXPECT_EQ(bucket.get_report().total.fault_count, 1);
+  EXPECT_THAT(check_pool().problems, IsEmpty());
+}
+
+TEST_F(SafetyTest, PartlyFailingDeletesAndShortListingsLeaveNothing) {
+  insert(*writer, "p", 1);
+  ASSERT_TRUE(time.run(testing::stage_part(*writer->member, make_files(2))));
+  drop(*writer, "p");
+  bucket.add_fault({.kind = FaultKind::partial_delete, .probability = 0.7});
+  bucket.add_fault({.kind = FaultKind::short_list});
+  expect_nothing_remains();
+  EXPECT_GT(bucket.get_report().total.fault_count, 0);
+}
+
+TEST_F(SafetyTest, WriteThatOutlastsManyGraceWindowsCommitsIntact) {
+  const auto staged = time.run(testing::stage_part(*writer->member, make_files(1))).value();
+  EXPECT_EQ(collect_repeatedly(5), 0);
+  EXPECT_EQ(collect({.is_full = true}).value().deleted_blob_count, 0);
+  ASSERT_TRUE(commit(*writer, {InsertOperation{"t", "p", staged}}));
+  collect_repeatedly(4);
+  EXPECT_THAT(check_pool().problems, IsEmpty());
+}
+
+TEST_F(SafetyTest, DeadMemberIsFencedKeepsItsPartsAndHoldsNothingBack) {
+  insert(*other, "kept", 1);
+  other->kill();
+  insert(*writer, "dropped", 2);
+  drop(*writer, "dropped");
+  EXPECT_GT(collect_repeatedly(kCollectionsUntilDeletion), 0);
+  EXPECT_GT(probe_counts["gc_fence"], 0);
+  expect_part(start_live_member("other"), "kept", 1);
+}
+
+TEST_F(SafetyTest, DamagedManifestIsNamedAndFreesNothingUntilItsRefIsDropped) {
+  prepare_garbage(*this);
+  const std::vector<std::string> old_blobs = list_blobs();
+  insert(*other, "damaged", 4);
+  time.run_for(2s);
+  for (const std::string& key : list_blobs()) {
+    if (!std::ranges::contains(old_blobs, key)) bucket.put_body(key, Bytes("damage"));
+  }
+  expect_collection_is_blocked("other:t/damaged");
+  drop(*other, "damaged");
+  wait_until_cured();
+  const CheckReport report = check_pool();
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_EQ(report.unreferenced_blob_count, 0);
+}
+
+TEST_F(SafetyTest, DamagedIndexIsNamedFreesNothingAndIsRebuilt) {
+  prepare_garbage(*this);
+  for (const std::string& key : bucket.list_keys("index/")) bucket.put_body(key, Bytes("damage"));
+  EXPECT_EQ(check_pool().problems.size(), 1);
+  const std::vector<std::string> blobs = list_blobs();
+  EXPECT_THAT(collect().error().message, HasSubstr("key=index/"));
+  EXPECT_EQ(list_blobs(), blobs);
+  const CollectionResult result = collect().value();
+  EXPECT_TRUE(result.is_full);
+  EXPECT_GT(result.deleted_blob_count, 0);
+  EXPECT_THAT(check_pool().problems, IsEmpty());
+}
+
+TEST_F(SafetyTest, DamagedHeadFreesNothingUntilItsMemberIsDropped) {
+  prepare_garbage(*this);
+  insert(*other, "lost", 4);
+  time.run_for(2s);
+  other->kill();
+  const MemberInfo member = time.run(collector->list_members()).value().back();
+  bucket.put_body("heads/" + member.namespace_id, Bytes("damage"));
+  expect_collection_is_blocked("member=other");
+  EXPECT_TRUE(time.run(collector->drop_member("other", false)).value().was_damaged);
+  EXPECT_THAT(collect().error().message, HasSubstr("collection resumes"));
+  wait_until_cured();
+  EXPECT_EQ(check_pool().unreferenced_blob_count, 0);
+  expect_part(*writer, "kept", 1);
+}
+
+TEST_F(SafetyTest, OutageGivesTransientErrorAndCollectionResumes) {
+  prepare_garbage(*this);
+  const auto result = start_task(collector->collect_garbage({}));
+  time.run_for(2500ms);
+  bucket.add_fault({.kind = FaultKind::throttle, .duration = 60s});
+  time.run_for(65s);
+  EXPECT_TRUE(result.get_value().error().is_transient());
+  EXPECT_GT(collect_repeatedly(1), 0);
+}
+
+}  // namespace
+}  // namespace blobpool
