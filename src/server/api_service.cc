@@ -52,7 +52,6 @@ ApiService::ApiService(Member& member, AccessPolicy access_policy)
   add_maintenance_routes(router_);
   add_list_routes(router_);
   add_snapshot_routes(router_);
-  add_pool_routes(router_);
   add_replication_routes(router_);
   add_monitoring_routes(router_, metrics_, drain_gate_);
   add_status_page_routes(router_, history_);

@@ -15,7 +15,6 @@ void add_maintenance_routes(Router& router);
 void add_list_routes(Router& router);
 void add_file_routes(Router& router);
 void add_snapshot_routes(Router& router);
-void add_pool_routes(Router& router);
 void add_replication_routes(Router& router);
 void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate);
 void add_status_page_routes(Router& router, const History& history);
