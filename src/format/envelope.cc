@@ -21,20 +21,26 @@ constexpr std::size_t kChecksumSize = 8;
 constexpr std::uint64_t kMaxPayloadSize = 2 * kGiB - 1;  // The limit of protobuf.
 constexpr int kZstdLevel = 1;  // Payloads are mostly hashes, so higher levels gain little.
 
+// Creating a context takes longer than coding a small object.
 void append_compressed(std::string& output, std::string_view payload) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
   const std::size_t offset = output.size();
   output.resize(offset + ZSTD_compressBound(payload.size()));
-  const std::size_t size = ZSTD_compress(&output[offset], output.size() - offset, payload.data(),
-                                         payload.size(), kZstdLevel);
+  const std::size_t size = ZSTD_compressCCtx(context.get(), &output[offset], output.size() - offset,
+                                             payload.data(), payload.size(), kZstdLevel);
   BLOBPOOL_ASSERT(ZSTD_isError(size) == 0);
   output.resize(offset + size);
 }
 
 Result<Bytes> decompress(const Bytes& frame) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
   const std::uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
   if (size <= kMaxPayloadSize) {
     const MutableBuffer buffer(size);
-    if (ZSTD_decompress(buffer.data(), size, frame.data(), frame.size()) == size) {
+    if (ZSTD_decompressDCtx(context.get(), buffer.data(), size, frame.data(), frame.size()) ==
+        size) {
       return buffer.share_range(0, size);
     }
   }
