@@ -54,12 +54,13 @@ MemberTuning draw_tuning(RandomGenerator& random) {
     tuning.memory_divisor = MemberOptions().memory_limit / (std::uint64_t{64} * tuning.pack_size);
   }
   tuning.log_size_divisor = draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096});
-  if (draw_boolean(random, 0.6)) {
+  if (draw_boolean(random)) {
     tuning.collector = CollectorTuning::make_minimal();
     tuning.collector.verify_incremental_rounds = draw_boolean(random);
     tuning.collector.full_round_interval = draw_value<std::uint64_t>(random, {3, 6, 100});
-    tuning.collector.shard_record_count *= draw_value<std::size_t>(random, {1, 4});
-    tuning.collector.sort_buffer_size *= draw_value<std::size_t>(random, {1, 16});
+    tuning.collector.shard_record_count *= draw_value<std::size_t>(random, {1, 4, 8});
+    tuning.collector.sort_buffer_size *= draw_value<std::size_t>(random, {1, 16, 64});
+    tuning.collector.delete_list_key_count *= draw_value<std::size_t>(random, {1, 16, 16, 16});
   }
   return tuning;
 }
@@ -80,7 +81,8 @@ Scenario generate_scenario(std::uint64_t seed) {
   scenario.cache_size = draw_boolean(random, 0.03) ? 64 * kMiB : 0;
   // Two clocks that drift in opposite directions stay just inside the protocol's bound.
   scenario.max_clock_drift = draw_value(random, {0.0, 0.49 * kMaxClockDrift});
-  scenario.max_offload_delay = draw_value<Duration>(random, {0ms, 1ms, 20ms, 200ms});
+  scenario.max_offload_delay =
+      draw_value<Duration>(random, {0ms, 1ms, 1ms, 1ms, 20ms, 20ms, 200ms});
   scenario.members = draw_members(random);
   scenario.fault_duration =
       from_seconds(to_seconds(scenario.lease_ttl) + 10 + (25 * random.generate_fraction()));

@@ -53,6 +53,9 @@ class World {
   emulator::SimulatedBucket& get_bucket() { return bucket_; }
   Network& get_network() { return network_; }
   [[nodiscard]] Generation get_generation() const { return bucket_checker_.get_generation(); }
+  [[nodiscard]] Generation get_delete_generation() const {
+    return bucket_checker_.get_delete_generation();
+  }
   /// The files of every part that a client has staged.
   std::map<Hash, PartContent>& get_contents() { return contents_; }
   [[nodiscard]] CallStart begin_call(const Server& server) const {

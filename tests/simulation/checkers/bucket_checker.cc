@@ -233,6 +233,7 @@ void BucketChecker::check_blobs_exist(const NamespaceHistory& history, const Ref
 }
 
 void BucketChecker::check_delete(const std::string& key) {
+  delete_generation_ = generation_;
   if (key == kPoolConfigKey || key == kPoolStateKey || key.starts_with("heads/")) {
     recorder_.report_violation("reachable_object_deleted", "key={}", key);
   }

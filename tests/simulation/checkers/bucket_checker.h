@@ -26,6 +26,8 @@ class BucketChecker {
 
   /// The generation in pool/state.
   [[nodiscard]] Generation get_generation() const { return generation_; }
+  /// The generation in which the bucket last applied a delete.
+  [[nodiscard]] Generation get_delete_generation() const { return delete_generation_; }
 
  private:
   void check_write(const emulator::AppliedWrite& write);
@@ -48,6 +50,7 @@ class BucketChecker {
   Duration gc_grace_;
   TransactionObserver observe_transaction_;
   Generation generation_ = 0;
+  Generation delete_generation_ = 0;
   /// Every immutable object that was ever written or carried.
   std::map<std::string, Bytes> contents_;
   std::map<std::string, RefSet> refs_by_blob_;

@@ -13,8 +13,10 @@ constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kConvergenceTimeout = 30s;
 // With the smallest sizes, a round has hundreds of dependent requests.
 constexpr Duration kGenerationTimeout = 180s;
-// The window, the generation of the last drop, and the same again for the log that records it.
-constexpr Generation kMaxReclamationGenerationCount = 16;
+// The collector lists an idle pool in every twelfth generation.
+constexpr Generation kMaxIdleGenerationCount = 16;
+// With the smallest delete lists, a backlog takes dozens of generations.
+constexpr Generation kMaxReclamationGenerationCount = 200;
 
 std::uint64_t count_transactions(const PoolHistory& history) {
   std::uint64_t count = 0;
@@ -142,13 +144,16 @@ Task<> LivenessChecker::check_reclamation() {
 
   // Only a full round finds a PUT that has landed late, or a key that a listing has omitted.
   const Generation first_generation = world_.get_generation();
-  const auto has_waited_for = [&](Generation count) {
-    return world_.get_generation() > first_generation + count;
+  const auto is_making_progress = [&] {
+    const Generation generation = world_.get_generation();
+    return generation <= std::max(first_generation, world_.get_delete_generation()) +
+                             kMaxIdleGenerationCount &&
+           generation <= first_generation + kMaxReclamationGenerationCount;
   };
 
   Server& server = *world_.list_running_servers().front();
   const std::uint64_t transaction_count = count_transactions(history);
-  while (!find_garbage().empty() && !has_waited_for(kMaxReclamationGenerationCount)) {
+  while (!find_garbage().empty() && is_making_progress()) {
     const Generation generation = world_.get_generation();
     co_await wait_until_clear("collector_stuck", kGenerationTimeout, [&]() -> Task<std::string> {
       if (world_.get_generation() > generation || find_garbage().empty()) co_return "";
