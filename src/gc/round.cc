@@ -129,13 +129,7 @@ class Round {
     job_.begin_phase("writing delete lists");
     CO_RETURN_IF_ERROR(co_await sweep.remove_expired_blobs(root.blobs));
     CO_ASSIGN_OR_RETURN(std::vector<ContentKey> named_keys, co_await write_root(root));
-    for (const proto::PendingDeletes& deletes : state_.pending_deletes()) {
-      named_keys.push_back(read_message(deletes.list()));
-    }
-    CO_RETURN_IF_ERROR(co_await run_in_parallel(job_.get_runtime(), 2, 2, [&](std::size_t index) {
-      return index == 0 ? sweep.find_unnamed_log_objects(snapshot_)
-                        : sweep.find_unnamed_index_objects(named_keys);
-    }));
+    CO_RETURN_IF_ERROR(co_await find_unnamed_objects(sweep, std::move(named_keys)));
     CO_ASSIGN_OR_RETURN(outcome_.deletes, co_await sweep.finish());
     proto::RoundRecord& record = outcome_.record;
     for (const proto::PendingDeletes& deletes : outcome_.deletes) {
@@ -143,6 +137,22 @@ class Round {
       record.set_dead_bytes(record.dead_bytes() + deletes.blob_bytes());
     }
     co_return Status();
+  }
+
+  Task<Status> find_unnamed_objects(Sweep& sweep, std::vector<ContentKey> named_keys) {
+    for (const proto::PendingDeletes& deletes : state_.pending_deletes()) {
+      // Objects that await their deletion would be found again by every round, so a backlog would
+      // grow by its own size each time. A later round, which must not be idle, lists them.
+      if (deletes.key_count() > deletes.blob_count()) {
+        index_.set_changed_generation(generation_);
+        co_return Status();
+      }
+      named_keys.push_back(read_message(deletes.list()));
+    }
+    co_return co_await run_in_parallel(job_.get_runtime(), 2, 2, [&](std::size_t index) {
+      return index == 0 ? sweep.find_unnamed_log_objects(snapshot_)
+                        : sweep.find_unnamed_index_objects(named_keys);
+    });
   }
 
   /// Returns the keys of all objects of the index.
