@@ -21,7 +21,6 @@ enum class SafetyRule : std::uint8_t {
   round_barrier,
   mark_dropped_refs,
   publish_before_delete,
-  generation_in_blob_key,
   damage_forbids_deletes,
   // Blobs.
   carry_unconfirmed_blobs,

@@ -12,7 +12,7 @@ namespace {
 
 struct Options {
   std::uint64_t first_seed = 1;
-  std::uint64_t seed_count = 1;
+  std::uint64_t seed_count = 3000;
   std::size_t job_count = std::thread::hardware_concurrency();
   std::uint64_t max_failure_count = 20;
   SafetyRule disabled_rule = SafetyRule::none;
@@ -94,9 +94,11 @@ int main(int argc, char** argv) {
   blobpool::simulation::Options options;
   CLI::App app("Runs members, followers and collectors under random faults, in virtual time.");
   app.option_defaults()->always_capture_default();
-  app.add_option("--seed", options.first_seed, "The first seed");
-  app.add_option("--count", options.seed_count, "The number of consecutive seeds")
-      ->envname("BLOBPOOL_SIMULATION_SEEDS");
+  const CLI::Option* seed_option =
+      app.add_option("--seed", options.first_seed, "The first seed; without --count, the only one");
+  const CLI::Option* count_option =
+      app.add_option("--count", options.seed_count, "The number of consecutive seeds")
+          ->envname("BLOBPOOL_SIMULATION_SEEDS");
   app.add_option("--jobs", options.job_count, "Parallel processes")->check(CLI::PositiveNumber);
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_option("--disable-rule", options.disabled_rule, "Switch one safety rule off")
@@ -104,5 +106,6 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", options.is_tracing, "Print every event and log line to standard error");
   app.add_flag("--probes", options.is_listing_probes, "Print how often each probe was reached");
   CLI11_PARSE(app, argc, argv);
+  if (!seed_option->empty() && count_option->empty()) options.seed_count = 1;
   return blobpool::simulation::run_program(options);
 }

@@ -1,29 +1,61 @@
 #include "simulation/safety_rules.h"
 
-namespace blobpool::simulation {
+#include <string_view>
 
-const std::map<std::string, SafetyRule>& get_safety_rules() {
+namespace blobpool::simulation {
+namespace {
+
+/// Empty for a value that is no rule. The compiler reports a rule that the switch lacks.
+std::string_view get_rule_name(SafetyRule rule) {
   using enum SafetyRule;
-  static const std::map<std::string, SafetyRule> rules = {
-      {"conditional_head_write", conditional_head_write},
-      {"void_late_write", void_late_write},
-      {"holder_stops_first", holder_stops_first},
-      {"takeover_needs_expiry", takeover_needs_expiry},
-      {"reconcile_on_mount", reconcile_on_mount},
-      {"commit_needs_evidence", commit_needs_evidence},
-      {"touch_pinned_blobs", touch_pinned_blobs},
-      {"retain_recent_log", retain_recent_log},
-      {"round_barrier", round_barrier},
-      {"mark_dropped_refs", mark_dropped_refs},
-      {"publish_before_delete", publish_before_delete},
-      {"generation_in_blob_key", generation_in_blob_key},
-      {"damage_forbids_deletes", damage_forbids_deletes},
-      {"carry_unconfirmed_blobs", carry_unconfirmed_blobs},
-      {"verify_reads", verify_reads},
-      {"skip_seen_versions", skip_seen_versions},
-      {"catch_up_before_live", catch_up_before_live},
-      {"relink_needs_uploaded_blobs", relink_needs_uploaded_blobs},
-  };
+  switch (rule) {
+    case conditional_head_write:
+      return "conditional_head_write";
+    case void_late_write:
+      return "void_late_write";
+    case holder_stops_first:
+      return "holder_stops_first";
+    case takeover_needs_expiry:
+      return "takeover_needs_expiry";
+    case reconcile_on_mount:
+      return "reconcile_on_mount";
+    case commit_needs_evidence:
+      return "commit_needs_evidence";
+    case touch_pinned_blobs:
+      return "touch_pinned_blobs";
+    case retain_recent_log:
+      return "retain_recent_log";
+    case round_barrier:
+      return "round_barrier";
+    case mark_dropped_refs:
+      return "mark_dropped_refs";
+    case publish_before_delete:
+      return "publish_before_delete";
+    case damage_forbids_deletes:
+      return "damage_forbids_deletes";
+    case carry_unconfirmed_blobs:
+      return "carry_unconfirmed_blobs";
+    case verify_reads:
+      return "verify_reads";
+    case skip_seen_versions:
+      return "skip_seen_versions";
+    case catch_up_before_live:
+      return "catch_up_before_live";
+    case relink_needs_uploaded_blobs:
+      return "relink_needs_uploaded_blobs";
+    case none:
+      break;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::map<std::string, SafetyRule> get_safety_rules() {
+  std::map<std::string, SafetyRule> rules;
+  for (std::uint8_t value = 1; !get_rule_name(SafetyRule{value}).empty(); ++value) {
+    rules.emplace(get_rule_name(SafetyRule{value}), SafetyRule{value});
+  }
   return rules;
 }
 

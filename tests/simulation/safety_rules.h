@@ -8,6 +8,6 @@
 namespace blobpool::simulation {
 
 /// Every SafetyRule but `none`, by name.
-const std::map<std::string, SafetyRule>& get_safety_rules();
+std::map<std::string, SafetyRule> get_safety_rules();
 
 }  // namespace blobpool::simulation

@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "base/log.h"
+#include "simulation/safety_rules.h"
+#include "simulation/seed_runner.h"
+#include "simulation/simulation.h"
+
+namespace blobpool::simulation {
+namespace {
+
+// The rule that is hardest to notice fails about one seed in 200.
+constexpr std::uint64_t kMaxSeedCount = 5000;
+
+class SafetyRuleTest : public ::testing::TestWithParam<std::pair<const std::string, SafetyRule>> {};
+
+TEST_P(SafetyRuleTest, SimulatorNoticesDisabledRule) {
+  set_log_level(LogLevel::off);
+  const auto run_without_rule = [](std::uint64_t seed) {
+    Scenario scenario = generate_scenario(seed);
+    scenario.disabled_rule = GetParam().second;
+    return run_simulation(scenario);
+  };
+  std::optional<std::uint64_t> failed_seed;
+  run_seeds(1, kMaxSeedCount, std::thread::hardware_concurrency(), run_without_rule,
+            [&](std::uint64_t seed, const RunResult& result) {
+              // An assertion of the product is not one of the simulator's checks.
+              if (result.violation && result.violation->check != "process_aborted")
+                failed_seed = seed;
+              return !failed_seed;
+            });
+  ASSERT_TRUE(failed_seed.has_value());
+  EXPECT_FALSE(run_simulation(generate_scenario(failed_seed.value_or(0))).violation.has_value())
+      << "the seed also fails with the rule enforced";
+}
+
+INSTANTIATE_TEST_SUITE_P(Rules, SafetyRuleTest, ::testing::ValuesIn(get_safety_rules()),
+                         [](const auto& info) { return info.param.first; });
+
+}  // namespace
+}  // namespace blobpool::simulation
