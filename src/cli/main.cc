@@ -6,6 +6,7 @@ int main(int argument_count, char** arguments) {
   cli::add_init_command(command_line);
   cli::add_serve_command(command_line);
   cli::add_cluster_command(command_line);
+  cli::add_status_command(command_line);
   cli::add_write_commands(command_line);
   cli::add_read_commands(command_line);
   cli::add_maintenance_commands(command_line);

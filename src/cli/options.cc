@@ -151,8 +151,9 @@ CLI::App& add_client_command(CommandLine& command_line, CLI::App& parent, const 
       parent, name, description,
       [options, function = std::move(function)](const CommandContext& context) -> Task<Status> {
         IoThreads threads(1, "client");
-        CO_ASSIGN_OR_RETURN(const api::Client client, api::Client::create(threads, *options));
-        co_return co_await function(context, client);
+        const Result<api::Client> client = api::Client::create(threads, *options);
+        if (!client) co_return make_usage_error(client.error().message);
+        co_return co_await function(context, *client);
       });
   add_client_options(command, *options);
   return command;

@@ -131,25 +131,32 @@ Task<Status> export_files(const api::Client& client, api::FileRequest request,
 Task<Status> export_part(const CommandContext& context, const api::Client& client,
                          ReadArguments arguments) {
   const api::FileRequest& request = arguments.file;
-  const fs::path directory =
-      fs::weakly_canonical(fs::absolute(arguments.directory) / "x").parent_path();
-  if (fs::exists(directory) && !(fs::is_directory(directory) && fs::is_empty(directory))) {
+  const fs::path directory = (fs::absolute(arguments.directory) / "").parent_path();
+  const bool is_existing = fs::exists(directory);
+  if (is_existing && !(fs::is_directory(directory) && fs::is_empty(directory))) {
     co_return make_error(ErrorCode::conflict, "{:?} exists and is not an empty directory",
                          arguments.directory);
   }
   CO_ASSIGN_OR_RETURN(const api::PartDetailDocument part,
                       co_await client.get_part(request.table, request.part, request.min_position));
 
-  // A database that watches the directory must never see half of a part.
-  const fs::path staging_directory =
-      directory.parent_path() / (".blobpool-export-" + api::make_idempotency_key());
+  // A new directory appears with all its files. An existing one is not replaced, because it can be
+  // a mount point or a working directory.
+  const fs::path staging_directory = (is_existing ? directory : directory.parent_path()) /
+                                     (".blobpool-export-" + api::make_idempotency_key());
   fs::create_directories(staging_directory);
   const boost::scope::scope_exit remove_staging_directory([&] {
     std::error_code ignored_error;
     fs::remove_all(staging_directory, ignored_error);
   });
   CO_RETURN_IF_ERROR(co_await export_files(client, request, part, staging_directory));
-  fs::rename(staging_directory, directory);
+  if (is_existing) {
+    for (const fs::path& entry : fs::directory_iterator(staging_directory)) {
+      fs::rename(entry, directory / entry.filename());
+    }
+  } else {
+    fs::rename(staging_directory, directory);
+  }
 
   context.print_result(json::value_from(part),
                        fmt::format("exported {} files, {}, to {}\n", part.files.size(),

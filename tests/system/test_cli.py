@@ -61,6 +61,11 @@ def test_insert_list_cat_export_and_drop(run_command, part_directory, tmp_path):
     run_command("export", "events", "p1", f"{tmp_path}/new/copy/")
     assert read_directory(tmp_path / "new/copy") == FILES
     assert os.listdir(tmp_path / "new") == ["copy"]
+    (tmp_path / "existing").mkdir()
+    inode = (tmp_path / "existing").stat().st_ino
+    run_command("export", "events", "p1", tmp_path / "existing")
+    assert read_directory(tmp_path / "existing") == FILES
+    assert (tmp_path / "existing").stat().st_ino == inode
 
     run_command("drop", "events", "p1", "absent")
     assert json.loads(run_command("ls", "--json").stdout) == {"tables": []}
