@@ -73,6 +73,7 @@ Task<Report> Benchmark::run_workload() {
                std::bind_front(&Benchmark::read_range, this));
 
   co_await task_ended_.wait_until([&] { return pending_write_count_ == 0; });
+  report_.workload = workload;
   report_.duration_seconds = to_seconds(end_time_ - start_time_);
   report_.elapsed_seconds = to_seconds(runtime_.get_time() - start_time_);
   Status status = co_await wait_for_replicas();

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/workload.h"
 #include "blobpool/result.h"
 #include "blobpool/time.h"
 
@@ -35,6 +36,7 @@ BOOST_DESCRIBE_STRUCT(StoreUsage, (), (requests, bytes_received, bytes_sent, cos
 
 /// The result of a run. Each field's name is its JSON key; docs/bench.md defines them.
 struct Report {
+  Workload workload;
   /// The period in which operations were scheduled.
   double duration_seconds = 0;
   /// Until the last write ended.
@@ -66,7 +68,7 @@ struct Report {
   void record_wrong_answer(std::string description);
 };
 BOOST_DESCRIBE_STRUCT(Report, (),
-                      (duration_seconds, elapsed_seconds, acknowledged_count, acknowledged_bytes,
+                      (workload, duration_seconds, elapsed_seconds, acknowledged_count, acknowledged_bytes,
                        merge_count, drop_count, verified_bytes, acknowledged_bytes_by_second,
                        acknowledged_count_by_second, acknowledgement, replica_lag,
                        replica_durability_lag, read, schedule_delay, convergence_seconds,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/describe/class.hpp>
 #include <cstdint>
 #include <map>
 #include <random>
@@ -19,6 +20,7 @@ struct PartShape {
   /// The shape's number of parts in each cycle of the workload.
   std::uint32_t weight = 1;
 };
+BOOST_DESCRIBE_STRUCT(PartShape, (), (size, file_count, weight))
 
 /// Rates are per second, for the whole fleet.
 struct Workload {
@@ -34,6 +36,7 @@ struct Workload {
   /// For each writer. Their popularity follows Zipf's law.
   std::uint32_t table_count = 1000;
 };
+BOOST_DESCRIBE_STRUCT(Workload, (), (shapes, part_rate, read_rate, drop_rate, merge_share, hot_table_share, table_count))
 
 const std::map<std::string, Workload>& get_workloads();
 

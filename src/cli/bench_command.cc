@@ -90,7 +90,7 @@ Task<Status> run_bench(const CommandContext& context, const BenchArguments& argu
     report.store = subtract_usage(*final_usage, *initial_usage);
   }
   report.retries_by_code = fleet.get_retry_counts();
-  context.print_result(json::value_from(report), format_bench_report(report, options.workload));
+  context.print_result(json::value_from(report), format_bench_report(report));
 
   if (report.wrong_answer_count > 0) {
     co_return make_error(ErrorCode::corrupt, "wrong_answer_count={}; the parts were kept",

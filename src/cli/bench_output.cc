@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kSecondsPerMonth = 30 * 24 * 3600;
 
-std::string format_latency_table(const bench::Report& report, const bench::Workload& workload) {
+std::string format_latency_table(const bench::Report& report) {
   std::vector<std::vector<std::string>> rows = {
       {"LATENCY (ms)", "COUNT", "P50", "P90", "P99", "MAX"}};
   const auto add_row = [&](std::string name, const bench::LatencySummary& summary) {
@@ -24,7 +24,7 @@ std::string format_latency_table(const bench::Report& report, const bench::Workl
     if (found != report.acknowledgement.end())
       add_row(fmt::format("insert, {}", name), found->second);
   };
-  for (const bench::PartShape& shape : workload.shapes) {
+  for (const bench::PartShape& shape : report.workload.shapes) {
     add_acknowledgement_row(format_size(shape.size), std::to_string(shape.size));
   }
   add_acknowledgement_row("hot table", "hot_table");
@@ -47,9 +47,9 @@ std::string format_counts(const std::map<std::string, std::uint64_t>& counts) {
 
 }  // namespace
 
-std::string format_bench_report(const bench::Report& report, const bench::Workload& workload) {
+std::string format_bench_report(const bench::Report& report) {
   const double seconds = std::max(report.elapsed_seconds, report.duration_seconds);
-  std::string text = format_latency_table(report, workload);
+  std::string text = format_latency_table(report);
   text += fmt::format(
       "\nAcknowledged: {} parts ({} merges) and {} drops in {:.1f} s: {:.1f} parts/s, {:.1f} "
       "MB/s\n",

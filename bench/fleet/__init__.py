@@ -1,0 +1,1 @@
+"""The scenarios of measure_fleet.py."""

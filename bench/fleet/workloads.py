@@ -1,0 +1,126 @@
+"""Scenarios that drive the HTTP API or the C++ API with `blobpool bench`."""
+
+import os
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from functools import partial
+from statistics import fmean
+
+import psutil
+from data_path.measurement import get_peak_memory_mib
+
+from fleet.generator import (
+    READER_COUNT,
+    SECONDS_PER_MONTH,
+    WRITER_COUNT,
+    Report,
+    RunSettings,
+    Scenario,
+    get_percentiles,
+    run_generator,
+)
+from harness import BLOB_PREFIX, Cluster, Member, ServerProcess
+
+# The first parts are still in flight during these seconds.
+_RAMP_SECONDS = 3
+# A sampling emulator keeps only small blobs whole.
+_SAMPLED_READS = ("--max-read-part-size", "100KB")
+
+
+def _sum_cpu_seconds(processes: Iterable[ServerProcess]) -> float:
+    return sum(sum(psutil.Process(process.pid).cpu_times()[:2]) for process in processes)
+
+
+def _read_totals(cluster: Cluster, writers: Sequence[Member], readers: Sequence[Member]) -> Report:
+    by_access_key = cluster.emulator.get_statistics()["by_access_key"]
+
+    def get_mean_request_count(members: Sequence[Member]) -> float:
+        return fmean(sum(by_access_key[member.name]["requests"].values()) for member in members)
+
+    blob_statistics = cluster.emulator.get_statistics(BLOB_PREFIX)
+    return {
+        "writer_cores": _sum_cpu_seconds(writers),
+        "reader_cores": _sum_cpu_seconds(readers),
+        "emulator_cores": _sum_cpu_seconds([cluster.emulator]),
+        "generator_cores": sum(os.times()[2:4]),
+        "requests_per_writer": get_mean_request_count(writers),
+        "requests_per_reader": get_mean_request_count(readers),
+        "data_puts": blob_statistics["requests"]["PUT"],
+        "data_gets": blob_statistics["requests"]["GET"],
+        "batch_deletes": blob_statistics["requests"]["DELETE"],
+    }
+
+
+def _summarize_report(report: Report) -> Report:
+    window = slice(_RAMP_SECONDS, int(report["duration_seconds"]))
+    return {
+        "gb_per_second": fmean(report["acknowledged_bytes_by_second"][window]) / 1e9,
+        "parts_per_second": fmean(report["acknowledged_count_by_second"][window]),
+        "usd_per_month": report["store"]["cost_usd"] / report["elapsed_seconds"] * SECONDS_PER_MONTH,
+        "insert_ms": {
+            size: get_percentiles(summary)
+            for size, summary in report["acknowledgement"].items()
+            if size != "all"
+        },
+        "lag_ms": get_percentiles(report["replica_lag"]),
+        "durable_ms": get_percentiles(report["replica_durability_lag"]),
+        "read_ms": get_percentiles(report["read"]),
+        "failure_count": sum(report["failures_by_code"].values()),
+        "retry_count": sum(report["retries_by_code"].values()),
+        "details": report,
+    }
+
+
+def measure_workload(
+    arguments: Sequence[str],
+    settings: RunSettings,
+    *,
+    reader_count: int = READER_COUNT,
+    is_sampled: bool = False,
+    part_rate: float | None = None,
+) -> Report:
+    settings = replace(settings, part_rate=settings.part_rate or part_rate)
+    with settings.create_cluster(is_sampled=is_sampled) as cluster:
+        writers, readers = cluster.start_fleet(WRITER_COUNT, reader_count)
+        initial_totals = _read_totals(cluster, writers, readers)
+        arguments = [*arguments, *(_SAMPLED_READS if is_sampled else ())]
+        report = run_generator(cluster, settings, arguments, writers, readers)
+        rates = {
+            name: (total - initial_totals[name]) / report["elapsed_seconds"]
+            for name, total in _read_totals(cluster, writers, readers).items()
+        }
+        statuses = [member.client.get_status() for member in cluster.members]
+        return _summarize_report(report) | {
+            "per_second": {name: round(rate, 2) for name, rate in rates.items()},
+            "lapse_count": sum(status.lease_lapse_count for status in statuses),
+            "writer_mib": round(max(map(get_peak_memory_mib, writers))),
+            "reader_mib": round(max(map(get_peak_memory_mib, readers))),
+        }
+
+
+def measure_interface(size: str, part_rate: float, is_embedded: bool, settings: RunSettings) -> Report:
+    """One writer gets parts of one size, through the C++ API if `is_embedded`."""
+    settings = replace(settings, part_rate=settings.part_rate or part_rate)
+    arguments = ["small", "--part-size", size, "--merge-share", "0", "--read-rate", "0"]
+    with settings.create_cluster(is_sampled=True) as cluster:
+        if is_embedded:
+            arguments += ["--embedded-writer", "writer", *cluster.pool_arguments]
+            arguments += ["--state-directory", str(settings.directory)]
+        writers = [] if is_embedded else [cluster.start_member("writer")]
+        report = run_generator(cluster, settings, arguments, writers, [])
+    return {"insert_ms": get_percentiles(report["acknowledgement"]["all"]), "details": report}
+
+
+SCENARIOS: dict[str, Scenario] = {
+    "mixed": partial(measure_workload, ["mixed"]),
+    "small": partial(measure_workload, ["small"]),
+    "ingest": partial(measure_workload, ["ingest"], is_sampled=True),
+    # Keeps every byte, so that parts of every size are read back: 2 GB of memory a second.
+    "ingest-unsampled": partial(measure_workload, ["ingest"]),
+    "burst": partial(measure_workload, ["burst", "--threads", "8"], part_rate=10_000),
+    "240-members": partial(measure_workload, ["mixed"], reader_count=240 - WRITER_COUNT),
+    "cpp-44kb": partial(measure_interface, "44KB", 8, True),
+    "http-44kb": partial(measure_interface, "44KB", 8, False),
+    "cpp-60mb": partial(measure_interface, "60MB", 8, True),
+    "http-60mb": partial(measure_interface, "60MB", 8, False),
+}

@@ -1,0 +1,46 @@
+"""Measures a fleet of real processes under `blobpool bench`, with the `s3` latency profile.
+
+Each scenario runs on a new pool, with the collector running, and prints one JSON line. A scenario
+fails on a wrong answer. $BLOBPOOL_BIN_DIRECTORY selects the binaries of another commit.
+"""
+
+import argparse
+import json
+import tempfile
+from pathlib import Path
+
+from fleet import commands, workloads
+from fleet.generator import RunSettings
+
+SCENARIOS = workloads.SCENARIOS | commands.SCENARIOS
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", nargs="*", choices=list(SCENARIOS), help="default: all")
+    parser.add_argument("--duration", type=float, default=30, help="seconds (default: 30)")
+    parser.add_argument("--rate", type=float, help="parts per second (default: the scenario's)")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--gc-grace", default="10s", help="short, so that a run spans rounds")
+    parser.add_argument("--output-directory", type=Path, help="keeps the full reports, for plots")
+    arguments = parser.parse_args()
+    for name in arguments.scenario or SCENARIOS:
+        with tempfile.TemporaryDirectory() as directory:
+            settings = RunSettings(
+                Path(directory),
+                arguments.duration,
+                arguments.rate,
+                arguments.seed,
+                arguments.gc_grace,
+            )
+            report = SCENARIOS[name](settings)
+        if arguments.output_directory:
+            arguments.output_directory.mkdir(parents=True, exist_ok=True)
+            (arguments.output_directory / f"{name}.json").write_text(json.dumps(report))
+        summary = {key: value for key, value in report.items() if key != "details"}
+        line = json.loads(json.dumps(summary), parse_float=lambda text: float(f"{float(text):.4g}"))
+        print(json.dumps({"scenario": name, **line}, separators=(",", ":")), flush=True)
+
+
+if __name__ == "__main__":
+    main()
