@@ -9,6 +9,7 @@ namespace blobpool::simulation {
 namespace {
 
 constexpr const char* kLinkPath = "link";
+constexpr const char* kAppendedPath = "appended";
 
 struct OperationMaker {
   std::shared_ptr<const StagedPart> content;
@@ -88,33 +89,44 @@ Task<Result<CommitResult>> Client::send_write(const Write& write,
   return member_.commit(std::move(request));
 }
 
-Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(const PartPlan& plan) {
-  Runtime& runtime = server_.get_runtime();
-  PartContent content = plan.files;
-  const auto write_files = [&]() -> Task<Result<std::shared_ptr<const StagedPart>>> {
+Task<Status> Client::write_files(PartWriter& writer, const PartPlan& plan, PartContent& content) {
+  for (const auto& [path, file] : plan.files) {
+    CO_RETURN_IF_ERROR(co_await writer.begin_file(path));
+    const Bytes bytes = file.generate_bytes();
+    const std::size_t split = draw_integer(world_.get_random(), 0, bytes.size());
+    CO_RETURN_IF_ERROR(co_await writer.append_bytes(bytes.get_slice(0, split)));
+    CO_RETURN_IF_ERROR(co_await writer.append_bytes(bytes.get_slice(split)));
+    content[path] = file;
+    if (content.size() > 1 || plan.delay == 0s) continue;
+    // Unlike small appends, this call is not buffered, so the upload begins before the delay.
+    CO_RETURN_IF_ERROR(co_await writer.begin_file(kLinkPath));
+    CO_RETURN_IF_ERROR(co_await writer.append_written_file(path));
+    content[kLinkPath] = file;
+    co_await server_.get_runtime().sleep_for(plan.delay);
+  }
+  if (plan.appended_file) {
+    CO_ASSIGN_OR_RETURN(auto part, co_await stage_part({.files = {{kAppendedPath, *plan.appended_file}}}));
+    co_await server_.get_runtime().sleep_for(plan.delay);
+    CO_RETURN_IF_ERROR(co_await writer.begin_file(kAppendedPath));
+    CO_RETURN_IF_ERROR(co_await writer.append_staged_part(std::move(part)));
+    content[kAppendedPath] = *plan.appended_file;
+  }
+  if (plan.base) {
+    CO_ASSIGN_OR_RETURN(PartContent kept_files, co_await keep_files(writer, plan));
+    content.merge(kept_files);
+  }
+  co_return Status();
+}
+
+Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(PartPlan plan) {
+  PartContent content;
+  const auto write_part = [&]() -> Task<Result<std::shared_ptr<const StagedPart>>> {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartWriter> writer, co_await member_.begin_part());
-    for (const auto& [path, file] : plan.files) {
-      CO_RETURN_IF_ERROR(co_await writer->begin_file(path));
-      const Bytes bytes = file.generate_bytes();
-      const std::size_t split = draw_integer(world_.get_random(), 0, bytes.size());
-      CO_RETURN_IF_ERROR(co_await writer->append_bytes(bytes.get_slice(0, split)));
-      CO_RETURN_IF_ERROR(co_await writer->append_bytes(bytes.get_slice(split)));
-      if (path != plan.files.begin()->first || plan.delay == 0s) continue;
-      // Unlike small appends, this call is not buffered, so the upload begins before the delay.
-      CO_RETURN_IF_ERROR(co_await writer->begin_file(kLinkPath));
-      CO_RETURN_IF_ERROR(co_await writer->append_written_file(path));
-      content[kLinkPath] = file;
-      co_await runtime.sleep_for(plan.delay);
-    }
-    if (plan.base) {
-      CO_ASSIGN_OR_RETURN(PartContent kept_files, co_await keep_files(*writer, plan));
-      content.merge(kept_files);
-    }
+    CO_RETURN_IF_ERROR(co_await write_files(*writer, plan, content));
     co_return co_await writer->finish();
   };
-
   const CallStart start = world_.begin_call(server_);
-  Result<std::shared_ptr<const StagedPart>> part = co_await write_files();
+  Result<std::shared_ptr<const StagedPart>> part = co_await write_part();
   if (!part) {
     // keep_files() has checked the absence of its base.
     if (!plan.base || part.error().code != ErrorCode::not_found) {
@@ -126,7 +138,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(const PartPla
       content) {
     world_.get_recorder().report_violation("wrong_content_hash", "process={}", server_.get_name());
   }
-  co_await runtime.sleep_for(plan.delay);
+  co_await server_.get_runtime().sleep_for(plan.delay);
   co_return part;
 }
 
@@ -223,6 +235,18 @@ Task<Status> Client::compare_files(const PartReader& reader, bool is_whole) {
   co_return Status();
 }
 
+Task<Result<std::string>> Client::read_changes(std::string position) {
+  const CallStart start = world_.begin_call(server_);
+  const Result<ChangeList> changes = co_await member_.read_changes(position, 300ms);
+  if (!changes) {
+    // The log may be trimmed, or the position may be from before the member rejoined.
+    if (!has_error(changes, ErrorCode::not_found) && !has_error(changes, ErrorCode::invalid_argument)) check_error(start, "read_changes", changes.error());
+    co_return std::unexpected(changes.error());
+  }
+  if (!position.empty()) check_changes(world_.get_recorder(), world_.get_history(), position, *changes);
+  co_return changes->position;
+}
+
 Task<Status> Client::read_all_parts() {
   for (const std::string& table : kTables) {
     CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await list_parts(table));
@@ -259,9 +283,7 @@ void Client::check_part(const CallStart& start, const RefName& name, const PartI
 }
 
 void Client::check_error(const CallStart& start, std::string_view operation, const Error& error) {
-  const bool is_damaged =
-      error.code == ErrorCode::corrupt && start.time <= world_.get_history().damage_end;
-  if (error.is_transient() || is_damaged) return;
+  if (error.is_transient() || world_.get_history().is_explained_by_damage(error, start)) return;
   world_.get_recorder().report_violation(fmt::format("permanent_error_in_{}", operation),
                                          "process={}: {}", server_.get_name(), error);
 }

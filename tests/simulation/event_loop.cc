@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/asio/execution.hpp>
 
+#include "simulation/random_choice.h"
+
 namespace blobpool::simulation {
 namespace {
 
@@ -85,9 +87,10 @@ TimePoint Process::get_time() const {
 }
 
 WallTime Process::get_wall_time() const {
+const Duration jitter = options_.wall_clock_jitter * draw_value(loop_.random_, {-1, 0, 1});
   return std::chrono::floor<WallTime::duration>(
       kStartDate + (get_time() - options_.monotonic_offset).time_since_epoch() +
-      options_.wall_clock_offset);
+      options_.wall_clock_offset + jitter);
 }
 
 // Rounding can make the alarm a nanosecond early, in which case the runtime sets it again.

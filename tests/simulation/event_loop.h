@@ -21,6 +21,8 @@ struct ProcessOptions {
   Duration monotonic_offset{};
   /// The calendar clock's error.
   Duration wall_clock_offset{};
+/// Each reading of the calendar clock may be off by this much, as if from another machine.
+Duration wall_clock_jitter{};
 };
 
 /// A Runtime with its own run queue and clocks, which can be paused and stopped by itself.

@@ -27,7 +27,7 @@ const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::pause_collector, 2},     {&FaultInjector::crash_process, 4},
     {&FaultInjector::crash_all_processes, 1}, {&FaultInjector::shut_down_process, 2},
     {&FaultInjector::start_duplicate, 2},     {&FaultInjector::shift_wall_clock, 1},
-    {&FaultInjector::drop_member, 1},         {&FaultInjector::damage_manifest, 1},
+    {&FaultInjector::drop_member, 1},         {&FaultInjector::damage_manifest, 1},{&FaultInjector::damage_metadata, 1},
 };
 
 FaultInjector::FaultInjector(World& world)
@@ -236,22 +236,29 @@ void FaultInjector::drop_member() {
   });
 }
 
-// Corrupts a stored manifest, and later restores it as an operator would from a backup.
 void FaultInjector::damage_manifest() {
-  PoolHistory& history = world_.get_history();
   const Server* server = draw_server();
   if (server == nullptr || server->history.mounted_namespace == nullptr) return;
   const std::vector<RefId>& ids = server->history.mounted_namespace->states.back().order;
-  const WallTime now = world_.get_runtime().get_wall_time();
-  if (ids.empty() || now <= history.damage_end) return;
-  const ManifestId& manifest = history.catalog.get_ref(ids.back()).ref.manifest;
-  const std::string key = make_blob_key(manifest.blob);
+  if (ids.empty()) return;
+  const ManifestId& manifest = world_.get_history().catalog.get_ref(ids.back()).ref.manifest;
+  damage_object(make_blob_key(manifest.blob), ByteRange{manifest.offset, manifest.length});
+}
+
+void FaultInjector::damage_metadata() {
+  const std::vector<std::string> keys = world_.get_bucket().list_keys(draw_value(random_, {"index/", "logs/"}));
+  if (!keys.empty()) damage_object(draw_element(random_, keys), std::nullopt);
+}
+
+void FaultInjector::damage_object(const std::string& key, std::optional<ByteRange> range) {
+  PoolHistory& history = world_.get_history();
   emulator::SimulatedBucket& bucket = world_.get_bucket();
   const std::optional<Bytes> body = bucket.find_body(key);
-  if (!body) return;
+  if (!body || world_.get_runtime().get_wall_time() <= history.damage_end) return;
 
   std::string damaged(body->get_view());
-  damaged.at(manifest.offset + random_.generate_below(manifest.length)) ^= 1;
+  const auto [offset, length] = range.value_or(ByteRange{0, damaged.size()});
+  damaged.at(offset + random_.generate_below(length)) ^= 1;
   bucket.put_body(key, Bytes(std::move(damaged)));
   recorder_.record_event("key={} is damaged", key);
   history.damage_end = WallTime::max();

@@ -41,8 +41,11 @@ class FaultInjector {
   void shift_wall_clock();
   void drop_member();
   void damage_manifest();
+void damage_metadata();
 
-  void add_store_rule(emulator::FaultRule rule);
+  /// Flips a bit in `range`, and later restores the object, as an operator would from a backup.
+void damage_object(const std::string& key, std::optional<ByteRange> range);
+void add_store_rule(emulator::FaultRule rule);
   /// Has a random scope, probability and duration.
   emulator::FaultRule draw_store_rule(emulator::FaultKind kind);
   /// Calls `fault` with a random process, between two of its handlers.

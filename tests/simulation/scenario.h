@@ -34,7 +34,9 @@ struct Scenario {
   /// Zero turns the disk cache off. Otherwise the members use a temporary directory.
   std::uint64_t cache_size = 0;
   double max_clock_drift = 0;
-  Duration max_offload_delay{};
+  /// The greatest difference between the clocks of the store's nodes.
+Duration store_clock_skew{};
+Duration max_offload_delay{};
   std::vector<MemberScenario> members;
   /// How long the workload runs under faults.
   Duration fault_duration{};

@@ -27,11 +27,14 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::relink_part, 3},
     {&Workload::change_snapshot, 1},
     {&Workload::retry_write, 4},
-    {&Workload::read_part, 10, false},
+    {&Workload::abandon_part, 1},
+{&Workload::read_part, 10, false},
+{&Workload::read_changes, 2, false},
     {&Workload::read_own_write, 4, false},
     {&Workload::change_follow_rules, 1, false},
     {&Workload::collect_garbage, 1, false},
-    {&Workload::check_pool, 1, false},
+    {&Workload::configure_collector, 1, false},
+{&Workload::check_pool, 1, false},
 };
 
 Workload::Workload(World& world)
@@ -185,6 +188,16 @@ Task<> Workload::retry_write(Server& server) {
   }
 }
 
+Task<> Workload::abandon_part(Server& server) {
+  std::ignore = co_await Client(world_, server).stage_part(draw_plan());
+}
+
+Task<> Workload::read_changes(Server& server) {
+  std::string& position = feed_positions_[server.scenario.name];
+  const Result<std::string> next = co_await Client(world_, server).read_changes(position);
+  if (next || !next.error().is_transient()) position = next.value_or("");
+}
+
 Task<> Workload::read_part(Server& server) {
   for (const RefName& name : co_await pick_parts(server, 1)) {
     const Duration delay = draw_boolean(random_, 0.1) ? world_.get_scenario().gc_grace / 2 : 0s;
@@ -222,6 +235,14 @@ Task<> Workload::collect_garbage(Server& server) {
   const Result<CollectionResult> result = co_await (*maintenance)->collect_garbage(options);
   world_.get_recorder().record_event("{} collects: {}", server.get_name(),
                                      result ? "ok" : format_as(result.error()));
+}
+
+Task<> Workload::configure_collector(Server& server) {
+  const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
+  if (!maintenance) co_return;
+  const CollectorSettings settings{draw_boolean(random_, 0.2), draw_value<std::uint64_t>(random_, {0, 0, 20})};
+  world_.get_recorder().record_event("{} configures the collector: is_paused={}", server.get_name(), settings.is_paused == true);
+  std::ignore = co_await (*maintenance)->configure_collector(settings);
 }
 
 Task<> Workload::check_pool(Server& server) {
@@ -283,7 +304,8 @@ PartPlan Workload::draw_plan() {
                                    : 1 + kRepeatedContentCount + next_number_++;
     plan.files[fmt::format("file_{}", index - 1)] = make_file(seed);
   }
-  return plan;
+  if (draw_boolean(random_, 0.15)) plan.appended_file = make_file(1 + kRepeatedContentCount + next_number_++);
+return plan;
 }
 
 // Half of the model's capacity is left for the writes in progress.

@@ -25,12 +25,13 @@ World::World(Scenario scenario)
     : scenario_(std::move(scenario)),
       loop_(scenario_.seed),
       recorder_(loop_, scenario_.is_verbose),
-      driver_(loop_.add_process()),
-      bucket_(get_runtime(), scenario_.bucket),
+      history_{.store_clock_skew = scenario_.store_clock_skew},
+driver_(loop_.add_process()),
+      bucket_(loop_.add_process({.wall_clock_jitter = scenario_.store_clock_skew / 2}).get_runtime(), scenario_.bucket),
       operator_store_(get_runtime(), bucket_, std::string(kOperatorName)),
       network_(get_runtime()),
       write_checker_(recorder_, history_),
-      bucket_checker_(recorder_, history_, bucket_, scenario_.gc_grace,
+      bucket_checker_(loop_, recorder_, history_, bucket_, scenario_.gc_grace,
                       std::bind_front(&World::check_transaction, this)) {
   if (scenario_.cache_size > 0) disk_directory_ = create_temporary_directory();
   recorder_.record_event("{}", describe_scenario(scenario_));

@@ -21,7 +21,7 @@ class BucketChecker {
   using TransactionObserver =
       std::function<void(const ProcessHistory& writer, const Transaction& transaction)>;
 
-  BucketChecker(Recorder& recorder, PoolHistory& history, emulator::SimulatedBucket& bucket,
+  BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history, emulator::SimulatedBucket& bucket,
                 Duration gc_grace, TransactionObserver observe_transaction);
 
   /// The generation in pool/state.
@@ -42,9 +42,10 @@ class BucketChecker {
   void check_delete(const std::string& key);
 
   [[nodiscard]] Result<Bytes> find_content(const std::string& key) const;
-  [[nodiscard]] WallTime get_time() const { return bucket_.get_runtime().get_wall_time(); }
+  [[nodiscard]] WallTime get_time() const { return loop_.get_wall_time(); }
 
-  Recorder& recorder_;
+  const EventLoop& loop_;
+Recorder& recorder_;
   PoolHistory& history_;
   emulator::SimulatedBucket& bucket_;
   Duration gc_grace_;

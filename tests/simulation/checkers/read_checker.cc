@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
+
+#include "member/position.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -63,17 +66,35 @@ RefSet get_observed_refs(const RefCatalog& catalog, const Observation& observati
   return refs;
 }
 
+using ChangeSet = std::multiset<std::pair<RefName, PartValue>>;
+
+ChangeSet make_change_set(const std::vector<PartChange>& changes) {
+  ChangeSet change_set;
+  for (const auto& [table, part] : changes) change_set.insert({{table, part.name}, {part.content_hash, part.attributes}});
+  return change_set;
+}
+
+ChangeSet make_change_set(const RefCatalog& catalog, const RefSet& refs) {
+  ChangeSet change_set;
+  for (const RefId id : catalog.list_ids(refs)) {
+    if (is_hidden_table(catalog.get_ref(id).table)) continue;
+    change_set.emplace(catalog.get_ref(id).get_name(), catalog.get_value(id));
+  }
+  return change_set;
+}
+
 }  // namespace
 
-bool check_lease(Recorder& recorder, const ProcessHistory& process, const CallStart& start) {
-  if (process.mounted_namespace != nullptr && start.time < process.lease_end) return true;
+bool check_lease(Recorder& recorder, const PoolHistory& history, const ProcessHistory& process, const CallStart& start) {
+  if (start.time >= process.lease_end + history.store_clock_skew) {
   recorder.report_violation("served_without_lease", "process={}", process.name);
-  return false;
+}
+return start.time < process.lease_end;
 }
 
 void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHistory& process,
                        const CallStart& start, const Observation& observation) {
-  if (!check_lease(recorder, process, start)) return;
+  if (!check_lease(recorder, history, process, start)) return;
   NamespaceHistory& own = *process.mounted_namespace;
   const RefSet mask = get_observed_refs(history.catalog, observation);
   const RefState required = start.observed.merge_with(observation.required, mask);
@@ -103,6 +124,24 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
                             process.name, observation.table, observation.parts | std::views::keys,
                             history.catalog.describe_refs(own.states.back().live & mask),
                             history.catalog.describe_refs(required.live & mask));
+}
+
+void check_changes(Recorder& recorder, const PoolHistory& history, std::string_view after_position, const ChangeList& changes) {
+  const Version last = parse_position(changes.position).value();
+  const NamespaceHistory& own = history.namespaces.at(last.origin);
+  std::vector<std::pair<ChangeSet, ChangeSet>> actual;
+  for (const CommittedTransaction& transaction : changes.transactions) {
+    actual.emplace_back(make_change_set(transaction.drops), make_change_set(transaction.inserts));
+  }
+  std::vector<std::pair<ChangeSet, ChangeSet>> expected;
+  for (Sequence sequence = parse_position(after_position).value().sequence; sequence < std::min(last.sequence, own.get_sequence()); ++sequence) {
+    const RefSet& before = own.states[sequence].live;
+    const RefSet& after = own.states[sequence + 1].live;
+    const auto& [drops, inserts] = expected.emplace_back(make_change_set(history.catalog, before & ~after), make_change_set(history.catalog, after & ~before));
+    if (drops.empty() && inserts.empty()) expected.pop_back();
+  }
+  if (actual == expected && last.sequence <= own.get_sequence()) return;
+  recorder.report_violation("wrong_change_feed", "member={} after_position={}", own.member, after_position);
 }
 
 }  // namespace blobpool::simulation

@@ -61,6 +61,12 @@ struct PoolHistory {
 
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
+/// What depends on the store's clock is uncertain by this much.
+Duration store_clock_skew{};
+
+[[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const {
+return error.code == ErrorCode::corrupt && start.time <= damage_end;
+}
 
   [[nodiscard]] CallStart begin_call(const ProcessHistory& process, WallTime now) const {
     CallStart start{.time = now};
