@@ -110,10 +110,14 @@ class Member {
   virtual Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) = 0;
 
   /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
-  /// bytes. Restoring it makes its tables equal to it, atomically.
-  virtual Task<Result<CommitResult>> create_snapshot(std::string name, std::string table) = 0;
-  virtual Task<Result<CommitResult>> restore_snapshot(std::string name) = 0;
-  virtual Task<Result<CommitResult>> delete_snapshot(std::string name) = 0;
+  /// bytes. Restoring it makes its tables equal to it, atomically. `idempotency_key` may be empty;
+  /// see CommitRequest.
+  virtual Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
+                                                     std::string idempotency_key) = 0;
+  virtual Task<Result<CommitResult>> restore_snapshot(std::string name,
+                                                      std::string idempotency_key) = 0;
+  virtual Task<Result<CommitResult>> delete_snapshot(std::string name,
+                                                     std::string idempotency_key) = 0;
   virtual Task<Result<std::vector<SnapshotInfo>>> list_snapshots() = 0;
 
   /// Replaces the rules until the process ends. Parts that were relinked stay.

@@ -1,22 +1,15 @@
 #include "member/commit.h"
 
-#include <boost/endian/conversion.hpp>
 #include <map>
 
-#include "base/hashing.h"
 #include "member/catalog.h"
+#include "member/idempotency.h"
 #include "member/names.h"
 #include "member/part_writer.h"
 #include "member/position.h"
 
 namespace blobpool {
 namespace {
-
-IdempotencyRecord make_idempotency_record(std::string_view key, std::uint64_t request_checksum) {
-  const Hash hash = compute_hash(key);
-  return {boost::endian::load_big_u64(hash.bytes.data()),
-          boost::endian::load_big_u64(&hash.bytes[sizeof(std::uint64_t)]), request_checksum};
-}
 
 Status check_precondition(TransactionBuilder& builder, const RefName& name,
                           const Precondition& precondition) {
@@ -52,9 +45,7 @@ class PendingCommit {
           },
           operation));
     }
-    if (!idempotency_key.empty()) {
-      request.idempotency = make_idempotency_record(idempotency_key, request_checksum_);
-    }
+    request.idempotency = make_idempotency_record(idempotency_key, request_checksum_);
     return request;
   }
 
@@ -92,9 +83,7 @@ class PendingCommit {
 
  private:
   void add_to_checksum(std::initializer_list<std::string_view> fields) {
-    for (const std::string_view field : fields) {
-      request_checksum_ = compute_checksum(field, request_checksum_);
-    }
+    request_checksum_ = compute_request_checksum(fields, request_checksum_);
   }
 
   [[nodiscard]] const UploadedPart& get_content(const InsertOperation& insert) const {
@@ -222,8 +211,9 @@ Task<Result<CommitResult>> commit_request(Services& services, CommitRequest requ
 
 Result<CommitResult> find_commit(Services& services, std::string_view idempotency_key) {
   ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
-  const auto record =
-      state->summary.find_idempotency_record(make_idempotency_record(idempotency_key, 0));
+  const auto record = make_idempotency_record(idempotency_key, 0).and_then([&](const auto& key) {
+    return state->summary.find_idempotency_record(key);
+  });
   if (!record) return make_error(ErrorCode::not_found, "no commit has that idempotency key");
   return CommitResult{format_position(services, record->sequence)};
 }

@@ -173,19 +173,22 @@ Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Du
   return call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout);
 }
 
-Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table) {
-  return call_services<CommitResult, ErrorCode::outcome_unknown>(blobpool::create_snapshot,
-                                                                 std::move(name), std::move(table));
+Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table,
+                                                       std::string idempotency_key) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(
+      blobpool::create_snapshot, std::move(name), std::move(table), std::move(idempotency_key));
 }
 
-Task<Result<CommitResult>> MemberCore::restore_snapshot(std::string name) {
-  return call_services<CommitResult, ErrorCode::outcome_unknown>(blobpool::restore_snapshot,
-                                                                 std::move(name));
+Task<Result<CommitResult>> MemberCore::restore_snapshot(std::string name,
+                                                        std::string idempotency_key) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(
+      blobpool::restore_snapshot, std::move(name), std::move(idempotency_key));
 }
 
-Task<Result<CommitResult>> MemberCore::delete_snapshot(std::string name) {
-  return call_services<CommitResult, ErrorCode::outcome_unknown>(blobpool::delete_snapshot,
-                                                                 std::move(name));
+Task<Result<CommitResult>> MemberCore::delete_snapshot(std::string name,
+                                                       std::string idempotency_key) {
+  return call_services<CommitResult, ErrorCode::outcome_unknown>(
+      blobpool::delete_snapshot, std::move(name), std::move(idempotency_key));
 }
 
 Task<Result<std::vector<SnapshotInfo>>> MemberCore::list_snapshots() {

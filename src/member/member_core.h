@@ -28,9 +28,12 @@ class MemberCore : public Member {
   Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table, std::string part,
                                                             ReadOptions options) override;
   Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) override;
-  Task<Result<CommitResult>> create_snapshot(std::string name, std::string table) override;
-  Task<Result<CommitResult>> restore_snapshot(std::string name) override;
-  Task<Result<CommitResult>> delete_snapshot(std::string name) override;
+  Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
+                                             std::string idempotency_key) override;
+  Task<Result<CommitResult>> restore_snapshot(std::string name,
+                                              std::string idempotency_key) override;
+  Task<Result<CommitResult>> delete_snapshot(std::string name,
+                                             std::string idempotency_key) override;
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots() override;
   Task<Status> set_follow_rules(std::vector<FollowRule> rules) override;
   Task<Result<Maintenance*>> get_maintenance() override;

@@ -1,7 +1,6 @@
 #include "member/snapshots.h"
 
-#include <map>
-
+#include "member/idempotency.h"
 #include "member/names.h"
 #include "member/position.h"
 
@@ -16,11 +15,13 @@ std::string make_table_prefix(std::string_view snapshot) {
 using SnapshotBuilder = std::function<Status(TransactionBuilder&, const std::string& table_prefix)>;
 
 Task<Result<CommitResult>> commit_snapshot_change(Services& services, std::string name,
+                                                  std::optional<IdempotencyRecord> idempotency,
                                                   SnapshotBuilder build) {
   CO_RETURN_IF_ERROR(check_name("snapshot", name));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
   LaneRequest request{.build = [build = std::move(build), prefix = make_table_prefix(name)](
-                                   TransactionBuilder& builder) { return build(builder, prefix); }};
+                                   TransactionBuilder& builder) { return build(builder, prefix); },
+                      .idempotency = idempotency};
   CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, co_await lane->commit(std::move(request)));
   co_return CommitResult{format_position(services, outcome.sequence)};
 }
@@ -44,11 +45,13 @@ void copy_table(TransactionBuilder& builder, const std::string& from_table,
 
 }  // namespace
 
-Task<Result<CommitResult>> create_snapshot(Services& services, std::string name,
-                                           std::string table) {
+Task<Result<CommitResult>> create_snapshot(Services& services, std::string name, std::string table,
+                                           std::string idempotency_key) {
   if (!table.empty()) CO_RETURN_IF_ERROR(check_name("table", table));
   co_return co_await commit_snapshot_change(
-      services, name, [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
+      services, name,
+      make_idempotency_record(idempotency_key, compute_request_checksum({"create", name, table})),
+      [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
         if (!builder.list_tables(prefix).empty()) {
           return make_error(ErrorCode::conflict, "snapshot={} exists", name);
         }
@@ -62,9 +65,12 @@ Task<Result<CommitResult>> create_snapshot(Services& services, std::string name,
       });
 }
 
-Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name) {
+Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name,
+                                            std::string idempotency_key) {
   co_return co_await commit_snapshot_change(
-      services, name, [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
+      services, name,
+      make_idempotency_record(idempotency_key, compute_request_checksum({"restore", name})),
+      [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
         const std::vector<std::string> tables = builder.list_tables(prefix);
         if (tables.empty())
           return make_error(ErrorCode::not_found, "there is no snapshot={}", name);
@@ -75,15 +81,17 @@ Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name
       });
 }
 
-Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name) {
-  return commit_snapshot_change(services, std::move(name),
-                                [](TransactionBuilder& builder, const std::string& prefix) {
-                                  for (const std::string& table : builder.list_tables(prefix)) {
-                                    for (const RefName& part : builder.list_parts(table))
-                                      builder.drop_part(part);
-                                  }
-                                  return Status();
-                                });
+Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name,
+                                           std::string idempotency_key) {
+  return commit_snapshot_change(
+      services, name,
+      make_idempotency_record(idempotency_key, compute_request_checksum({"delete", name})),
+      [](TransactionBuilder& builder, const std::string& prefix) {
+        for (const std::string& table : builder.list_tables(prefix)) {
+          for (const RefName& part : builder.list_parts(table)) builder.drop_part(part);
+        }
+        return Status();
+      });
 }
 
 Result<std::vector<SnapshotInfo>> list_snapshots(Services& services) {

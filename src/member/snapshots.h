@@ -7,9 +7,12 @@
 
 namespace blobpool {
 
-Task<Result<CommitResult>> create_snapshot(Services& services, std::string name, std::string table);
-Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name);
-Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name);
+Task<Result<CommitResult>> create_snapshot(Services& services, std::string name, std::string table,
+                                           std::string idempotency_key);
+Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name,
+                                            std::string idempotency_key);
+Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name,
+                                           std::string idempotency_key);
 Result<std::vector<SnapshotInfo>> list_snapshots(Services& services);
 
 }  // namespace blobpool

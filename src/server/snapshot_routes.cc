@@ -22,16 +22,23 @@ Task<ApiResult> list_snapshots(const ApiRequest& request) {
 
 Task<ApiResult> create_snapshot(const ApiRequest& request) {
   return reply_after_commit(
-      request.member.create_snapshot(request.variables.at("name"), request.get_parameter("table")),
+      request.member.create_snapshot(request.variables.at("name"), request.get_parameter("table"),
+                                     request.get_header(api::kIdempotencyKeyHeader)),
       201);
 }
 
 Task<ApiResult> restore_snapshot(const ApiRequest& request) {
-  return reply_after_commit(request.member.restore_snapshot(request.variables.at("name")), 200);
+  return reply_after_commit(
+      request.member.restore_snapshot(request.variables.at("name"),
+                                      request.get_header(api::kIdempotencyKeyHeader)),
+      200);
 }
 
 Task<ApiResult> delete_snapshot(const ApiRequest& request) {
-  return reply_after_commit(request.member.delete_snapshot(request.variables.at("name")), 204);
+  return reply_after_commit(
+      request.member.delete_snapshot(request.variables.at("name"),
+                                     request.get_header(api::kIdempotencyKeyHeader)),
+      204);
 }
 
 }  // namespace

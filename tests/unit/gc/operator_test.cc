@@ -158,7 +158,7 @@ TEST_F(OperatorTest, UsageSeparatesSharedExclusiveAndUnreferencedBytes) {
   const std::uint64_t own_bytes = get_stored_bytes() - shared_bytes;
   insert(*writer, "dropped", 3);
   drop(*writer, "dropped");
-  ASSERT_TRUE(time.run(other->member->create_snapshot("s", "t")));
+  ASSERT_TRUE(time.run(other->member->create_snapshot("s", "t", "")));
   const std::uint64_t stored_bytes = get_stored_bytes();
 
   const PoolUsage pool = time.run(collector->measure_usage({})).value();

@@ -98,21 +98,31 @@ TEST_F(CommitTest, SnapshotIsHiddenAndRestoresItsTable) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   ASSERT_TRUE(fixture.insert_part(writer, "t", "old", make_files("a")));
   ASSERT_TRUE(fixture.insert_part(writer, "t2", "other", make_files("b")));
-  ASSERT_TRUE(fixture.time.run(writer.member->create_snapshot("s", "t")));
-  EXPECT_TRUE(
-      has_error(fixture.time.run(writer.member->create_snapshot("s", "")), ErrorCode::conflict));
+  ASSERT_TRUE(fixture.time.run(writer.member->create_snapshot("s", "t", "")));
+  EXPECT_TRUE(has_error(fixture.time.run(writer.member->create_snapshot("s", "", "")),
+                        ErrorCode::conflict));
   ASSERT_TRUE(fixture.commit(writer, {RenameOperation{"t", "old", "t", "new"}}));
   EXPECT_EQ(fixture.time.run(writer.member->list_tables({}))->size(), 2);
   EXPECT_EQ(fixture.time.run(writer.member->list_snapshots())->at(0).part_count, 1);
 
-  ASSERT_TRUE(fixture.time.run(writer.member->restore_snapshot("s")));
+  ASSERT_TRUE(fixture.time.run(writer.member->restore_snapshot("s", "")));
   fixture.time.run_for(1s);
   EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("old"));
   EXPECT_THAT(fixture.time.run(follower.member->list_snapshots()).value(), IsEmpty());
-  ASSERT_TRUE(fixture.time.run(writer.member->delete_snapshot("s")));
+  ASSERT_TRUE(fixture.time.run(writer.member->delete_snapshot("s", "")));
   EXPECT_TRUE(
-      has_error(fixture.time.run(writer.member->restore_snapshot("s")), ErrorCode::not_found));
+      has_error(fixture.time.run(writer.member->restore_snapshot("s", "")), ErrorCode::not_found));
   EXPECT_EQ(fixture.read_part(writer, "t", "old"), make_files("a"));
+}
+
+TEST_F(CommitTest, RepeatedSnapshotRestoreKeepsLaterWrites) {
+  ASSERT_TRUE(fixture.insert_part(writer, "t", "old", make_files("a")));
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    ASSERT_TRUE(fixture.time.run(writer.member->create_snapshot("s", "t", "create key")));
+    ASSERT_TRUE(fixture.time.run(writer.member->restore_snapshot("s", "restore key")));
+    if (attempt == 0) ASSERT_TRUE(fixture.insert_part(writer, "t", "new", make_files("b")));
+  }
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("new", "old"));
 }
 
 TEST_F(CommitTest, ChangesContinueFromPositionAfterRestart) {
