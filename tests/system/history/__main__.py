@@ -16,7 +16,8 @@ from history.runner import Runner, RunOptions
 MAX_PRINTED_VIOLATION_COUNT = 5
 REMOTE_HELP = """\
 Start the members and the emulator yourself. Members named writer-N are written to. A member named
-relinker follows nobody; every other member follows every writer. Credentials come from
+relinker follows nobody; every other member follows writer-N:writer-N-* of every other writer.
+Credentials come from
 BLOBPOOL_TOKEN, BLOBPOOL_GATEWAY_ACCESS_KEY, BLOBPOOL_GATEWAY_SECRET_KEY and AWS_SECRET_ACCESS_KEY.
 The program prints when to inject the external faults and when to restart the members."""
 

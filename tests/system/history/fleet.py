@@ -69,7 +69,10 @@ class LocalFleet(Fleet):
         has_gateway: bool,
     ) -> None:
         writers = [f"writer-{index}" for index in range(writer_count)]
-        sources = {name: [other for other in writers if other != name] for name in writers}
+        # The gateway refuses writes to every table that a follow rule matches.
+        sources = {
+            name: [f"{other}:{other}-*" for other in writers if other != name] for name in writers
+        }
         sources |= {f"reader-{index}": writers for index in range(reader_count)}
         sources |= {f"reader-{reader_count - 1}": writers[:1], RELINKER: []}
         self.cluster = cluster

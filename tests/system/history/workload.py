@@ -91,7 +91,7 @@ class Workload:
 
     def _create_log(self, origin: str, generator: random.Random) -> TableLog | None:
         if origin != RELINKER:
-            return TableLog(Table(origin, f"table-{next(self._table_indexes)}"))
+            return TableLog(Table(origin, f"{origin}-table-{next(self._table_indexes)}"))
         used_names = {log.table.name for log in self._logs if log.source}
         sources = [
             log
