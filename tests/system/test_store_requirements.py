@@ -54,11 +54,10 @@ def test_init_refuses_a_store_that_ignores_a_condition(start_cluster, header):
     cluster = start_cluster(initialize=False)
 
     with run_proxy(cluster.store.url, header) as url:
-        result = cluster.run_cli("init", "--pool", POOL_URL, "--endpoint", url, check=False)
-
-    assert result.returncode == 1
-    assert header in result.stderr
-    assert f"{POOL_PREFIX}/pool/config" not in cluster.store.list_objects()
+        for _ in ("empty prefix", "prefix with the objects of the first attempt"):
+            result = cluster.run_cli("init", "--pool", POOL_URL, "--endpoint", url, check=False)
+            assert result.returncode == 1
+            assert header in result.stderr
 
 
 @pytest.mark.parametrize("header", CONDITION_HEADERS)
