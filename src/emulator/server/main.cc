@@ -50,6 +50,7 @@ void add_server_options(CLI::App& app, EmulatorOptions& options) {
          },
          "The latency profile (default: none)")
       ->check(CLI::IsMember({"none", "s3"}));
+  app.add_flag("--log-requests", options.is_logging_requests, "Print one line per request");
   app.add_option("--seed", options.seed, "Seeds latencies and faults")->capture_default_str();
   app.add_option("--max-connections", options.server.max_connection_count,
                  "Further connections get 503")

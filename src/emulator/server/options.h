@@ -31,6 +31,8 @@ struct EmulatorOptions {
   BucketOptions bucket;
   SamplingOptions sampling;
   std::size_t thread_count = 2;
+  /// Prints one line per request to standard output.
+  bool is_logging_requests = false;
 };
 
 }  // namespace blobpool::emulator

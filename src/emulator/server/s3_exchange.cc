@@ -102,6 +102,7 @@ class Exchange {
     const bool has_body = !response.is_dropped && http_request_.method != "HEAD";
     state_.statistics.record_bytes(info_, request_.payload->get_size(),
                                    has_body ? response.body.bytes.size() : 0);
+    if (state_.options.is_logging_requests) log_request(response);
     if (has_body) pace_body(response.body);
     co_return response;
   }
@@ -144,6 +145,17 @@ class Exchange {
     const bool is_in_sample =
         static_cast<double>(compute_checksum(key)) * 0x1p-64 < sampling.fraction;
     return is_in_sample ? std::nullopt : std::optional(sampling.tail_size);
+  }
+
+  void log_request(const http::ServerResponse& response) const {
+    fmt::println(
+        "arrival={:.4f} seconds={:.4f} access_key={:?} {} key={:?} received={} sent={} status={}",
+        to_seconds(arrival_time_.time_since_epoch()),
+        to_seconds(state_.timer.get_time() - arrival_time_), info_.access_key,
+        kRequestKindNames.at(std::to_underlying(info_.kind)), info_.keys.front(),
+        request_.payload->get_size(), response.body.bytes.size(),
+        response.is_dropped ? 0 : response.status);
+    std::ignore = std::fflush(stdout);
   }
 
   void damage_body(http::Body& body) const {
