@@ -141,7 +141,8 @@ TEST(IdleRoundTest, CostsOneReadPerMemberAndTwoStateUpdates) {
   const int round_count = fixture.probe_counts["gc_idle_round"];
   fixture.time.run_for(10min + 5s);
   ASSERT_EQ(fixture.probe_counts["gc_idle_round"] - round_count, 2);
-  EXPECT_LE(count_requests() - request_count, 2 * (2 + 4));
+  // The barrier and the hedging of slow requests can each repeat a read.
+  EXPECT_LE(count_requests() - request_count, 2 * (2 + 4 + 2));
 }
 
 TEST(GarbageAgeTest, StaysBelowFourGraceWindows) {

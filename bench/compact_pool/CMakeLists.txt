@@ -1,0 +1,3 @@
+find_package(CLI11 REQUIRED)
+blobpool_add_module(compact_pool blobpool_emulator blobpool_refs)
+blobpool_add_program(compact-pool main.cc blobpool_compact_pool CLI11::CLI11)

@@ -1,0 +1,83 @@
+// An s3-emulator that holds a generated pool in compact form, and keeps merging its parts.
+// bench/measure_collector.py runs it.
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "churn.h"
+#include "emulator/server/emulator_server.h"
+
+namespace blobpool::bench {
+namespace {
+
+constexpr Duration kCommitInterval = 2s;
+
+std::atomic<bool> is_accelerated = false;  // NOLINT(*-avoid-non-const-global-variables)
+
+struct Arguments {
+  emulator::EmulatorOptions emulator{.latency = emulator::LatencyProfile::make_s3(),
+                                     .etag_mode = s3::EtagMode::random,
+                                     .thread_count = 8};
+  std::string prefix;
+  std::uint64_t blob_count = 0;
+  PoolShape shape;
+  double grace_seconds = 0;
+  double merge_rate = 0;
+  double accelerated_merge_rate = 0;
+};
+
+[[noreturn]] void run_churn(const SyntheticPool& pool, const Arguments& arguments) {
+  Churn churn(pool, arguments.shape);
+  std::ignore = std::signal(SIGUSR1, [](int) { is_accelerated = true; });
+  for (auto time = std::chrono::steady_clock::now();; time += kCommitInterval) {
+    std::this_thread::sleep_until(time);
+    const double rate = is_accelerated ? arguments.accelerated_merge_rate : arguments.merge_rate;
+    churn.commit_merges(static_cast<std::uint64_t>(rate * to_seconds(kCommitInterval)));
+    churn.observe_deletions();
+    fmt::println(stderr, R"({{"max_garbage_age_seconds": {}, "observed_deletion_count": {}}})",
+                 to_seconds(churn.get_max_garbage_age()), churn.get_observed_deletion_count());
+  }
+}
+
+int run_program(int argument_count, char** argument_values) {
+  Arguments arguments;
+  CLI::App app("An s3-emulator with a generated pool, whose parts are merged continuously");
+  app.option_defaults()->required();
+  app.add_option("--listen", arguments.emulator.server.listen_address);
+  app.add_option("--secret-key", arguments.emulator.secret_key);
+  app.add_option("--bucket", arguments.emulator.buckets);
+  app.add_option("--prefix", arguments.prefix);
+  app.add_option("--blob-count", arguments.blob_count)->check(CLI::Range(1e5, 1e10));
+  app.add_option("--orphan-count", arguments.shape.orphan_count);
+  app.add_option("--reader-count", arguments.shape.reader_count);
+  app.add_option("--grace-seconds", arguments.grace_seconds);
+  app.add_option("--merge-rate", arguments.merge_rate, "Parts per second");
+  app.add_option("--accelerated-merge-rate", arguments.accelerated_merge_rate, "After SIGUSR1");
+  CLI11_PARSE(app, argument_count, argument_values);
+  arguments.shape.part_count = arguments.blob_count / kBlobsPerPart;
+
+  const auto server = emulator::EmulatorServer::start(arguments.emulator);
+  if (!server) {
+    fmt::println(stderr, "{}", server.error());
+    return 1;
+  }
+  const SyntheticPool pool(
+      *(*server)->get_state().storage.find_bucket(arguments.emulator.buckets.front()).value(),
+      arguments.prefix);
+  generate_pool(pool,
+                {.pool_id = 1,
+                 .lease_ttl = 20s,
+                 .gc_grace = from_seconds(arguments.grace_seconds),
+                 .peer_secret = arguments.emulator.secret_key},
+                arguments.shape);
+  run_churn(pool, arguments);
+}
+
+}  // namespace
+}  // namespace blobpool::bench
+
+int main(int argument_count, char** argument_values) {
+  return blobpool::bench::run_program(argument_count, argument_values);
+}
