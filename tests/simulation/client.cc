@@ -105,7 +105,8 @@ Task<Status> Client::write_files(PartWriter& writer, const PartPlan& plan, PartC
     co_await server_.get_runtime().sleep_for(plan.delay);
   }
   if (plan.appended_file) {
-    CO_ASSIGN_OR_RETURN(auto part, co_await stage_part({.files = {{kAppendedPath, *plan.appended_file}}}));
+    CO_ASSIGN_OR_RETURN(auto part,
+                        co_await stage_part({.files = {{kAppendedPath, *plan.appended_file}}}));
     co_await server_.get_runtime().sleep_for(plan.delay);
     CO_RETURN_IF_ERROR(co_await writer.begin_file(kAppendedPath));
     CO_RETURN_IF_ERROR(co_await writer.append_staged_part(std::move(part)));
@@ -206,7 +207,8 @@ Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
   // A part that was dropped stays readable for one grace window only.
   const bool has_expired =
       has_error(status, ErrorCode::not_found) &&
-      world_.get_runtime().get_wall_time() - start.time > world_.get_scenario().gc_grace;
+      (world_.get_scenario().has_faulty_clocks ||
+       world_.get_runtime().get_wall_time() - start.time > world_.get_scenario().gc_grace);
   if (!status && !has_expired) check_error(start, "read_file", status.error());
   co_return status;
 }
@@ -240,10 +242,13 @@ Task<Result<std::string>> Client::read_changes(std::string position) {
   const Result<ChangeList> changes = co_await member_.read_changes(position, 300ms);
   if (!changes) {
     // The log may be trimmed, or the position may be from before the member rejoined.
-    if (!has_error(changes, ErrorCode::not_found) && !has_error(changes, ErrorCode::invalid_argument)) check_error(start, "read_changes", changes.error());
+    if (!has_error(changes, ErrorCode::not_found) &&
+        !has_error(changes, ErrorCode::invalid_argument))
+      check_error(start, "read_changes", changes.error());
     co_return std::unexpected(changes.error());
   }
-  if (!position.empty()) check_changes(world_.get_recorder(), world_.get_history(), position, *changes);
+  if (!position.empty())
+    check_changes(world_.get_recorder(), world_.get_history(), position, *changes);
   co_return changes->position;
 }
 

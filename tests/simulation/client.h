@@ -15,8 +15,8 @@ struct PartPlan {
   std::vector<std::string> removed_paths;
   /// The writer idles this long after the first file, and again before the commit.
   Duration delay{};
-/// Is staged as a part of its own first, and then appended, as by a multipart upload.
-std::optional<FileContent> appended_file;
+  /// Is staged as a part of its own first, and then appended, as by a multipart upload.
+  std::optional<FileContent> appended_file;
 };
 
 /// A write that a client can attempt several times, on any process of one member.
@@ -43,20 +43,20 @@ class Client {
 
   Task<Result<Acknowledgement>> attempt_write(Write& write);
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part(PartPlan plan);
-Task<Result<std::vector<PartInfo>>> list_parts(std::string table,
+  Task<Result<std::vector<PartInfo>>> list_parts(std::string table,
                                                  std::optional<Acknowledgement> after = {});
   /// Opens the part, waits for `delay`, and compares a range of each file, or all of it.
   Task<Status> read_part(RefName name, bool is_whole, Duration delay = {});
   /// Reads the transactions after `position`, and returns the next position.
-Task<Result<std::string>> read_changes(std::string position);
-/// Reads every part of every table.
+  Task<Result<std::string>> read_changes(std::string position);
+  /// Reads every part of every table.
   Task<Status> read_all_parts();
   /// Runs fsck, which must find no problem.
   Task<Status> check_pool(bool is_deep);
 
  private:
   /// Adds the files that it writes to `content`.
-Task<Status> write_files(PartWriter& writer, const PartPlan& plan, PartContent& content);
+  Task<Status> write_files(PartWriter& writer, const PartPlan& plan, PartContent& content);
   Task<Result<PartContent>> keep_files(PartWriter& writer, const PartPlan& plan);
   Task<Result<CommitResult>> send_write(const Write& write,
                                         std::shared_ptr<const StagedPart> content);

@@ -70,6 +70,11 @@ void Process::resume() {
   interrupt_countdown_ = 0;
 }
 
+void Process::shift_monotonic_clock(Duration offset) {
+  options_.monotonic_offset += offset;
+  if (alarm_time_ != kNoDeadline) set_alarm(local_alarm_time_, std::move(alarm_callback_));
+}
+
 void Process::stop() {
   resume();
   runtime_.stop();
@@ -87,7 +92,7 @@ TimePoint Process::get_time() const {
 }
 
 WallTime Process::get_wall_time() const {
-const Duration jitter = options_.wall_clock_jitter * draw_value(loop_.random_, {-1, 0, 1});
+  const Duration jitter = options_.wall_clock_jitter * draw_value(loop_.random_, {-1, 0, 1});
   return std::chrono::floor<WallTime::duration>(
       kStartDate + (get_time() - options_.monotonic_offset).time_since_epoch() +
       options_.wall_clock_offset + jitter);
@@ -96,6 +101,7 @@ const Duration jitter = options_.wall_clock_jitter * draw_value(loop_.random_, {
 // Rounding can make the alarm a nanosecond early, in which case the runtime sets it again.
 void Process::set_alarm(TimePoint time, std::function<void()> callback) {
   alarm_callback_ = std::move(callback);
+  local_alarm_time_ = time;
   const TimePoint now = get_time();
   if (time == kNoDeadline || time <= now) {
     alarm_time_ = time == kNoDeadline ? kNoDeadline : loop_.now_;

@@ -21,8 +21,8 @@ struct ProcessOptions {
   Duration monotonic_offset{};
   /// The calendar clock's error.
   Duration wall_clock_offset{};
-/// Each reading of the calendar clock may be off by this much, as if from another machine.
-Duration wall_clock_jitter{};
+  /// Each reading of the calendar clock may be off by this much, as if from another machine.
+  Duration wall_clock_jitter{};
 };
 
 /// A Runtime with its own run queue and clocks, which can be paused and stopped by itself.
@@ -36,6 +36,9 @@ class Process final : private Clock {
   void pause_for(Duration duration);
   void resume();
   void shift_wall_clock(Duration offset) { options_.wall_clock_offset += offset; }
+  /// The calendar clock stays. A negative offset is for a pause of that length, during which they
+  /// stand.
+  void shift_monotonic_clock(Duration offset);
   /// Stops the runtime. Its tasks unwind at the current instant.
   void stop();
   /// Calls `interrupt` once the process has run `handler_count` more handlers, so that a fault can
@@ -59,6 +62,8 @@ class Process final : private Clock {
   ProcessOptions options_;
   std::deque<Handler> ready_handlers_;
   std::multimap<TimePoint, Handler> offloaded_handlers_;
+  /// On the process's clock, and in true time.
+  TimePoint local_alarm_time_ = kNoDeadline;
   TimePoint alarm_time_ = kNoDeadline;
   std::function<void()> alarm_callback_;
   TimePoint resume_time_;

@@ -26,8 +26,9 @@ const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::add_network_fault, 4},   {&FaultInjector::pause_process, 4},
     {&FaultInjector::pause_collector, 2},     {&FaultInjector::crash_process, 4},
     {&FaultInjector::crash_all_processes, 1}, {&FaultInjector::shut_down_process, 2},
-    {&FaultInjector::start_duplicate, 2},     {&FaultInjector::shift_wall_clock, 1},
-    {&FaultInjector::drop_member, 1},         {&FaultInjector::damage_manifest, 1},{&FaultInjector::damage_metadata, 1},
+    {&FaultInjector::start_duplicate, 2},     {&FaultInjector::shift_clock, 2},
+    {&FaultInjector::drop_member, 1},         {&FaultInjector::damage_manifest, 1},
+    {&FaultInjector::damage_metadata, 1},
 };
 
 FaultInjector::FaultInjector(World& world)
@@ -70,7 +71,7 @@ void FaultInjector::add_error_rule() {
   if (rule.kind == FaultKind::throttle && draw_boolean(random_)) {
     rule.max_requests_per_second = draw_magnitude(random_, 2, 100);
   }
-  rule.status = draw_value(random_, {500, 409, 504});
+  rule.status = draw_value(random_, {500, 409, 503});
   rule.applied_probability = draw_value(random_, {0.0, 0.5, 1.0});
   add_store_rule(rule);
 }
@@ -204,10 +205,20 @@ void FaultInjector::start_duplicate() {
   }
 }
 
-void FaultInjector::shift_wall_clock() {
-  if (Server* server = draw_server()) {
-    server->process.shift_wall_clock(draw_value(random_, {-1, 1}) * draw_duration(random_, 1s, 9h));
-  }
+void FaultInjector::shift_clock() {
+  interrupt_process([this](Server& server) {
+    Process& process = server.process;
+    process.shift_wall_clock(draw_value(random_, {-1, 1}) * draw_duration(random_, 1s, 9h));
+    if (!world_.get_scenario().has_faulty_clocks || world_.get_time() >= end_time_) return;
+    Duration offset = std::min(draw_fault_duration(), end_time_ - world_.get_time());
+    if (draw_boolean(random_)) {  // As in a virtual machine that is suspended.
+      process.pause_for(offset);
+      offset = -offset;
+    }
+    recorder_.record_event("{} has its clock shifted by {:.3f} s", server.get_name(),
+                           to_seconds(offset));
+    process.shift_monotonic_clock(offset);
+  });
 }
 
 // The member's processes are dead or merely paused, and some try to come back meanwhile.
@@ -246,7 +257,8 @@ void FaultInjector::damage_manifest() {
 }
 
 void FaultInjector::damage_metadata() {
-  const std::vector<std::string> keys = world_.get_bucket().list_keys(draw_value(random_, {"index/", "logs/"}));
+  const std::vector<std::string> keys =
+      world_.get_bucket().list_keys(draw_value(random_, {"index/", "logs/"}));
   if (!keys.empty()) damage_object(draw_element(random_, keys), std::nullopt);
 }
 

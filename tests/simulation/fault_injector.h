@@ -38,14 +38,14 @@ class FaultInjector {
   void crash_all_processes();
   void shut_down_process();
   void start_duplicate();
-  void shift_wall_clock();
+  void shift_clock();
   void drop_member();
   void damage_manifest();
-void damage_metadata();
+  void damage_metadata();
 
   /// Flips a bit in `range`, and later restores the object, as an operator would from a backup.
-void damage_object(const std::string& key, std::optional<ByteRange> range);
-void add_store_rule(emulator::FaultRule rule);
+  void damage_object(const std::string& key, std::optional<ByteRange> range);
+  void add_store_rule(emulator::FaultRule rule);
   /// Has a random scope, probability and duration.
   emulator::FaultRule draw_store_rule(emulator::FaultKind kind);
   /// Calls `fault` with a random process, between two of its handlers.

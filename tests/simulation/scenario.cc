@@ -81,14 +81,16 @@ Scenario generate_scenario(std::uint64_t seed) {
   scenario.cache_size = draw_boolean(random, 0.03) ? 64 * kMiB : 0;
   // Two clocks that drift in opposite directions stay just inside the protocol's bound.
   scenario.max_clock_drift = draw_value(random, {0.0, 0.49 * kMaxClockDrift});
-  if (draw_boolean(random, 0.1)) scenario.store_clock_skew = draw_value<Duration>(random, {100ms, scenario.lease_ttl / 4});
-scenario.max_offload_delay =
+  if (draw_boolean(random, 0.1))
+    scenario.store_clock_skew = draw_value<Duration>(random, {100ms, scenario.lease_ttl / 4});
+  scenario.has_faulty_clocks = draw_boolean(random, 0.1);
+  scenario.max_offload_delay =
       draw_value<Duration>(random, {0ms, 1ms, 1ms, 1ms, 20ms, 20ms, 200ms});
   scenario.members = draw_members(random);
   scenario.fault_duration =
       from_seconds(to_seconds(scenario.lease_ttl) + 10 + (25 * random.generate_fraction()));
   if (draw_boolean(random, 0.03)) scenario.fault_duration *= 4;
-return scenario;
+  return scenario;
 }
 
 std::vector<FollowRule> draw_follow_rules(RandomGenerator& random,
@@ -120,11 +122,12 @@ std::string describe_scenario(const Scenario& scenario) {
       "seed={} lease_ttl={} gc_grace={} write_latency={} chunk_size={} pack_size={} "
       "log_size_divisor={} shard_record_count={} memory_divisor={} cache_size={} "
       "max_clock_drift={} "
-      "store_clock_skew={} max_offload_delay={} fault_duration={:.1f}",
+      "has_faulty_clocks={} store_clock_skew={} max_offload_delay={} fault_duration={:.1f}",
       scenario.seed, to_seconds(scenario.lease_ttl), to_seconds(scenario.gc_grace),
       to_seconds(scenario.bucket.latency.write.p50), tuning.chunk_size, tuning.pack_size,
       tuning.log_size_divisor, tuning.collector.shard_record_count, tuning.memory_divisor,
-      scenario.cache_size, scenario.max_clock_drift, to_seconds(scenario.store_clock_skew), to_seconds(scenario.max_offload_delay),
+      scenario.cache_size, scenario.max_clock_drift, scenario.has_faulty_clocks,
+      to_seconds(scenario.store_clock_skew), to_seconds(scenario.max_offload_delay),
       to_seconds(scenario.fault_duration));
 }
 

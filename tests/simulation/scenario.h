@@ -34,9 +34,11 @@ struct Scenario {
   /// Zero turns the disk cache off. Otherwise the members use a temporary directory.
   std::uint64_t cache_size = 0;
   double max_clock_drift = 0;
+  /// Monotonic clocks jump and stand still, which the protocol tolerates for writes only.
+  bool has_faulty_clocks = false;
   /// The greatest difference between the clocks of the store's nodes.
-Duration store_clock_skew{};
-Duration max_offload_delay{};
+  Duration store_clock_skew{};
+  Duration max_offload_delay{};
   std::vector<MemberScenario> members;
   /// How long the workload runs under faults.
   Duration fault_duration{};

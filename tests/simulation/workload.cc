@@ -28,13 +28,13 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::change_snapshot, 1},
     {&Workload::retry_write, 4},
     {&Workload::abandon_part, 1},
-{&Workload::read_part, 10, false},
-{&Workload::read_changes, 2, false},
+    {&Workload::read_part, 10, false},
+    {&Workload::read_changes, 2, false},
     {&Workload::read_own_write, 4, false},
     {&Workload::change_follow_rules, 1, false},
     {&Workload::collect_garbage, 1, false},
     {&Workload::configure_collector, 1, false},
-{&Workload::check_pool, 1, false},
+    {&Workload::check_pool, 1, false},
 };
 
 Workload::Workload(World& world)
@@ -224,7 +224,7 @@ Task<> Workload::change_follow_rules(Server& server) {
   const std::vector<FollowRule> rules =
       draw_follow_rules(random_, world_.get_scenario().members, server.scenario.name);
   world_.get_recorder().record_event("{} follows {}", server.get_name(), describe_rules(rules));
-  server.history.rule_sets.push_back(rules);
+  server.history.add_rule_set(rules);
   if (co_await server.member->set_follow_rules(rules)) server.scenario.follow_rules = rules;
 }
 
@@ -240,8 +240,10 @@ Task<> Workload::collect_garbage(Server& server) {
 Task<> Workload::configure_collector(Server& server) {
   const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
   if (!maintenance) co_return;
-  const CollectorSettings settings{draw_boolean(random_, 0.2), draw_value<std::uint64_t>(random_, {0, 0, 20})};
-  world_.get_recorder().record_event("{} configures the collector: is_paused={}", server.get_name(), settings.is_paused == true);
+  const CollectorSettings settings{draw_boolean(random_, 0.2),
+                                   draw_value<std::uint64_t>(random_, {0, 0, 20})};
+  world_.get_recorder().record_event("{} configures the collector: is_paused={}", server.get_name(),
+                                     settings.is_paused == true);
   std::ignore = co_await (*maintenance)->configure_collector(settings);
 }
 
@@ -304,8 +306,9 @@ PartPlan Workload::draw_plan() {
                                    : 1 + kRepeatedContentCount + next_number_++;
     plan.files[fmt::format("file_{}", index - 1)] = make_file(seed);
   }
-  if (draw_boolean(random_, 0.15)) plan.appended_file = make_file(1 + kRepeatedContentCount + next_number_++);
-return plan;
+  if (draw_boolean(random_, 0.15))
+    plan.appended_file = make_file(1 + kRepeatedContentCount + next_number_++);
+  return plan;
 }
 
 // Half of the model's capacity is left for the writes in progress.

@@ -50,13 +50,13 @@ class Workload {
   Task<> change_snapshot(Server& server);
   Task<> retry_write(Server& server);
   Task<> abandon_part(Server& server);
-Task<> read_part(Server& server);
-Task<> read_changes(Server& server);
+  Task<> read_part(Server& server);
+  Task<> read_changes(Server& server);
   Task<> read_own_write(Server& server);
   Task<> change_follow_rules(Server& server);
   Task<> collect_garbage(Server& server);
   Task<> configure_collector(Server& server);
-Task<> check_pool(Server& server);
+  Task<> check_pool(Server& server);
 
   Task<> submit_write(Server& server, std::vector<Step> steps, PartPlan plan = {});
   Task<> attempt_write(Server& server, RetriableWrite& entry);
@@ -78,7 +78,7 @@ Task<> check_pool(Server& server);
   std::list<RetriableWrite> writes_;
   /// The newest of each member.
   std::map<std::string, Acknowledgement> acknowledgements_;
-std::map<std::string, std::string> feed_positions_;
+  std::map<std::string, std::string> feed_positions_;
 };
 
 }  // namespace blobpool::simulation

@@ -11,7 +11,8 @@ namespace blobpool::simulation {
 BucketChecker::BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
                              emulator::SimulatedBucket& bucket, Duration gc_grace,
                              TransactionObserver observe_transaction)
-    : loop_(loop), recorder_(recorder),
+    : loop_(loop),
+      recorder_(recorder),
       history_(history),
       bucket_(bucket),
       gc_grace_(gc_grace),
@@ -78,7 +79,8 @@ Status BucketChecker::check_head(std::string_view writer_name,
     return {};
   }
   if (head.get_sequence() > history.get_sequence() &&
-      (holders_[history.id] != &writer || get_time() >= writer.lease_end + history_.store_clock_skew)) {
+      (holders_[history.id] != &writer ||
+       get_time() >= writer.lease_end + history_.store_clock_skew)) {
     recorder_.report_violation("late_write_visible", "process={} has committed without a lease",
                                writer.name);
   }
@@ -248,8 +250,10 @@ void BucketChecker::check_delete(const std::string& key) {
                                  history.member, history_.catalog.describe_refs(live_refs));
     }
   }
+  if (history_.has_faulty_clocks) return;
   for (const auto& [id, drop_time] : drop_times_) {
-    if (naming_refs[id] && get_time() - drop_time + history_.store_clock_skew < gc_grace_ * (1 - kMaxClockDrift)) {
+    if (naming_refs[id] &&
+        get_time() - drop_time + history_.store_clock_skew < gc_grace_ * (1 - kMaxClockDrift)) {
       recorder_.report_violation("deleted_within_grace", "key={} part={}", key,
                                  history_.catalog.get_ref(id).part);
     }

@@ -21,8 +21,9 @@ class BucketChecker {
   using TransactionObserver =
       std::function<void(const ProcessHistory& writer, const Transaction& transaction)>;
 
-  BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history, emulator::SimulatedBucket& bucket,
-                Duration gc_grace, TransactionObserver observe_transaction);
+  BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
+                emulator::SimulatedBucket& bucket, Duration gc_grace,
+                TransactionObserver observe_transaction);
 
   /// The generation in pool/state.
   [[nodiscard]] Generation get_generation() const { return generation_; }
@@ -45,7 +46,7 @@ class BucketChecker {
   [[nodiscard]] WallTime get_time() const { return loop_.get_wall_time(); }
 
   const EventLoop& loop_;
-Recorder& recorder_;
+  Recorder& recorder_;
   PoolHistory& history_;
   emulator::SimulatedBucket& bucket_;
   Duration gc_grace_;

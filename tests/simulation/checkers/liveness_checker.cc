@@ -141,12 +141,13 @@ Task<> LivenessChecker::check_reclamation() {
   co_await run_on_members("drop_failed", kConvergenceTimeout,
                           std::bind_front(&LivenessChecker::drop_everything, this));
   co_await wait_until_converged();
-Server& server = *world_.list_running_servers().front();
-Maintenance& maintenance = *(co_await server.member->get_maintenance()).value();
-co_await wait_until_clear("collector_stuck", kConvergenceTimeout, [&]() -> Task<std::string> {
-  const Status status = co_await maintenance.configure_collector({.is_paused = false, .delete_rate_limit = 0});
-  co_return status ? "" : format_as(status.error());
-});
+  Server& server = *world_.list_running_servers().front();
+  Maintenance& maintenance = *(co_await server.member->get_maintenance()).value();
+  co_await wait_until_clear("collector_stuck", kConvergenceTimeout, [&]() -> Task<std::string> {
+    const Status status =
+        co_await maintenance.configure_collector({.is_paused = false, .delete_rate_limit = 0});
+    co_return status ? "" : format_as(status.error());
+  });
 
   // Only a full round finds a PUT that has landed late, or a key that a listing has omitted.
   const Generation first_generation = world_.get_generation();
@@ -163,7 +164,6 @@ co_await wait_until_clear("collector_stuck", kConvergenceTimeout, [&]() -> Task<
     co_await wait_until_clear("collector_stuck", kGenerationTimeout, [&]() -> Task<std::string> {
       if (world_.get_generation() > generation || find_garbage().empty()) co_return "";
       if (generation == first_generation + (2 * kEvidenceWindow)) {
-        
         const auto result = co_await maintenance.collect_garbage({.is_full = true});
         if (!result) co_return format_as(result.error());
       }

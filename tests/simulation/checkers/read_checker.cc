@@ -70,7 +70,8 @@ using ChangeSet = std::multiset<std::pair<RefName, PartValue>>;
 
 ChangeSet make_change_set(const std::vector<PartChange>& changes) {
   ChangeSet change_set;
-  for (const auto& [table, part] : changes) change_set.insert({{table, part.name}, {part.content_hash, part.attributes}});
+  for (const auto& [table, part] : changes)
+    change_set.insert({{table, part.name}, {part.content_hash, part.attributes}});
   return change_set;
 }
 
@@ -85,11 +86,12 @@ ChangeSet make_change_set(const RefCatalog& catalog, const RefSet& refs) {
 
 }  // namespace
 
-bool check_lease(Recorder& recorder, const PoolHistory& history, const ProcessHistory& process, const CallStart& start) {
-  if (start.time >= process.lease_end + history.store_clock_skew) {
-  recorder.report_violation("served_without_lease", "process={}", process.name);
-}
-return start.time < process.lease_end;
+bool check_lease(Recorder& recorder, const PoolHistory& history, const ProcessHistory& process,
+                 const CallStart& start) {
+  if (start.time >= process.lease_end + history.store_clock_skew && !history.has_faulty_clocks) {
+    recorder.report_violation("served_without_lease", "process={}", process.name);
+  }
+  return start.time < process.lease_end;
 }
 
 void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHistory& process,
@@ -116,6 +118,7 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
   }
 
   if (certain) {
+    own.observed_epoch = own.head.epoch;
     own.observed = own.observed.merge_with({certain->live & certain->seen, certain->seen}, mask);
     return;
   }
@@ -126,7 +129,8 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
                             history.catalog.describe_refs(required.live & mask));
 }
 
-void check_changes(Recorder& recorder, const PoolHistory& history, std::string_view after_position, const ChangeList& changes) {
+void check_changes(Recorder& recorder, const PoolHistory& history, std::string_view after_position,
+                   const ChangeList& changes) {
   const Version last = parse_position(changes.position).value();
   const NamespaceHistory& own = history.namespaces.at(last.origin);
   std::vector<std::pair<ChangeSet, ChangeSet>> actual;
@@ -134,14 +138,18 @@ void check_changes(Recorder& recorder, const PoolHistory& history, std::string_v
     actual.emplace_back(make_change_set(transaction.drops), make_change_set(transaction.inserts));
   }
   std::vector<std::pair<ChangeSet, ChangeSet>> expected;
-  for (Sequence sequence = parse_position(after_position).value().sequence; sequence < std::min(last.sequence, own.get_sequence()); ++sequence) {
+  for (Sequence sequence = parse_position(after_position).value().sequence;
+       sequence < std::min(last.sequence, own.get_sequence()); ++sequence) {
     const RefSet& before = own.states[sequence].live;
     const RefSet& after = own.states[sequence + 1].live;
-    const auto& [drops, inserts] = expected.emplace_back(make_change_set(history.catalog, before & ~after), make_change_set(history.catalog, after & ~before));
+    const auto& [drops, inserts] =
+        expected.emplace_back(make_change_set(history.catalog, before & ~after),
+                              make_change_set(history.catalog, after & ~before));
     if (drops.empty() && inserts.empty()) expected.pop_back();
   }
   if (actual == expected && last.sequence <= own.get_sequence()) return;
-  recorder.report_violation("wrong_change_feed", "member={} after_position={}", own.member, after_position);
+  recorder.report_violation("wrong_change_feed", "member={} after_position={}", own.member,
+                            after_position);
 }
 
 }  // namespace blobpool::simulation

@@ -19,8 +19,10 @@ struct Observation {
 };
 
 /// Checks that the process held its lease at some moment since `start`, as it must for every call
-/// that does not fail with a transient error. Returns false if it did not, also if the skew of the store's clock excuses that.
-bool check_lease(Recorder& recorder, const PoolHistory& history, const ProcessHistory& process, const CallStart& start);
+/// that does not fail with a transient error. Returns false if it did not, also if a clock fault
+/// excuses that.
+bool check_lease(Recorder& recorder, const PoolHistory& history, const ProcessHistory& process,
+                 const CallStart& start);
 
 /// Checks that an observation equals a state that the namespace has committed, merged with a state
 /// that each of its sources has committed, and that this includes all that was observed before the
@@ -29,6 +31,7 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
                        const CallStart& start, const Observation& observation);
 
 /// Checks that a change feed has exactly the committed transactions between its positions.
-void check_changes(Recorder& recorder, const PoolHistory& history, std::string_view after_position, const ChangeList& changes);
+void check_changes(Recorder& recorder, const PoolHistory& history, std::string_view after_position,
+                   const ChangeList& changes);
 
 }  // namespace blobpool::simulation

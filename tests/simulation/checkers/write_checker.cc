@@ -15,14 +15,14 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
                                    const CallStart& start, const Status& status) {
   if (has_error(status, ErrorCode::outcome_unknown)) return {};
   write.open_attempts.erase(write.open_attempts.find(&process));
-  const bool is_retriable = !status && (status.error().is_transient() || history_.is_explained_by_damage(status.error(), start));
-if (!status) {
- const bool is_settled = write.open_attempts.empty() && write.acknowledging_namespace == nullptr;
+  const bool is_retriable = !status && (status.error().is_transient() ||
+                                        history_.is_explained_by_damage(status.error(), start));
+  if (!status) {
+    const bool is_settled = write.open_attempts.empty() && write.acknowledging_namespace == nullptr;
     // A retry of a committed write may fail, but only with a transient error.
     retract_matches(write, [&](TransactionId transaction) {
-      return is_settled ||
-             (!is_retriable && transaction.first == process.mounted_namespace &&
-              transaction.second <= start.get_sequence(*transaction.first));
+      return is_settled || (!is_retriable && transaction.first == process.mounted_namespace &&
+                            transaction.second <= start.get_sequence(*transaction.first));
     });
   }
   if (is_retriable || !check_lease(recorder_, history_, process, start)) return {};

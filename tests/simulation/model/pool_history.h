@@ -24,6 +24,8 @@ struct NamespaceHistory {
   Sequence confirmed_sequence = 0;
   /// What clients have observed. No later read may show less.
   RefState observed;
+  /// The newest epoch in which it has answered a read, and so has caught up with its sources.
+  std::uint64_t observed_epoch = 0;
 
   [[nodiscard]] Sequence get_sequence() const { return states.size() - 1; }
   [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
@@ -39,6 +41,14 @@ struct ProcessHistory {
   WallTime lease_end;
   /// Every list of follow rules that it has been given.
   std::vector<std::vector<FollowRule>> rule_sets;
+
+  /// New rules can end a catch-up before it has recovered what an earlier epoch has shown.
+  void add_rule_set(std::vector<FollowRule> rules) {
+    rule_sets.push_back(std::move(rules));
+    if (mounted_namespace != nullptr &&
+        mounted_namespace->observed_epoch < mounted_namespace->head.epoch)
+      mounted_namespace->observed = {};
+  }
 };
 
 /// The state of the pool when a client's call began.
@@ -61,12 +71,14 @@ struct PoolHistory {
 
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
-/// What depends on the store's clock is uncertain by this much.
-Duration store_clock_skew{};
+  /// What depends on the store's clock is uncertain by this much.
+  Duration store_clock_skew{};
+  /// Nothing that depends on a member's monotonic clock is certain.
+  bool has_faulty_clocks = false;
 
-[[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const {
-return error.code == ErrorCode::corrupt && start.time <= damage_end;
-}
+  [[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const {
+    return error.code == ErrorCode::corrupt && start.time <= damage_end;
+  }
 
   [[nodiscard]] CallStart begin_call(const ProcessHistory& process, WallTime now) const {
     CallStart start{.time = now};
