@@ -34,7 +34,7 @@ CXX_FILES = $(CXX_SOURCES) $(call find_files,h)
 PYTHON_FILES = $(call find_files,py)
 TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
-.PHONY: build configure programs demo install package wheel clean toolchain test-tools \
+.PHONY: build configure programs demo install package wheel clean toolchain test-tools clickhouse \
   test test-unit test-models test-system format lint lint-format lint-python lint-cpp
 
 build: configure
@@ -72,6 +72,10 @@ toolchain:
 
 test-tools:
 	@scripts/ensure-environment.sh $(TEST_TOOLS) environment/test-tools.txt
+
+# ClickHouse for the engine tests. It comes from npm and takes 550 MB, so `make test` leaves it out.
+clickhouse: test-tools
+	npm install --prefix tests/system/clickhouse --ignore-scripts --no-audit --no-fund --no-package-lock
 
 # A system test mostly waits, but it runs several processes.
 SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))

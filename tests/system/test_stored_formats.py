@@ -1,0 +1,29 @@
+"""A pool that an earlier version wrote stays readable, writable and collectable."""
+
+import json
+
+import pytest
+
+from format_fixture import hash_tables, restore_objects
+from harness import BUCKET, ROOT_DIRECTORY
+from pool_checks import collect_dead_blobs
+
+FIXTURES_DIRECTORY = ROOT_DIRECTORY / "tests/fixtures"
+
+
+@pytest.mark.parametrize("fixture_name", ["format_v1"])
+def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
+    expected = json.loads((FIXTURES_DIRECTORY / fixture_name / "expected.json").read_text())
+    cluster = start_cluster(initialize=False)
+    restore_objects(cluster, FIXTURES_DIRECTORY / fixture_name, "restored")
+    cluster.pool_arguments = ["--pool", f"s3://{BUCKET}/restored", "--endpoint", cluster.store.url]
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+
+    # Without --follow, the follower can show only what its own namespace stores.
+    follower, writer = cluster.start_member("follower"), cluster.start_member("writer")
+    writer.client.insert_part("events", "retried", {"data": b"3"}, idempotency_key="fixture-key")
+    collect_dead_blobs(writer)
+
+    assert hash_tables(writer.client) == hash_tables(follower.client) == expected["tables"]
+    cluster.run_cli("snapshot", "restore", "backup", "--server", writer.url)
+    assert hash_tables(writer.client)["events"] == expected["events_in_snapshot"]
