@@ -56,7 +56,9 @@ def _summarize_report(report: Report) -> Report:
     return {
         "gb_per_second": fmean(report["acknowledged_bytes_by_second"][window]) / 1e9,
         "parts_per_second": fmean(report["acknowledged_count_by_second"][window]),
-        "usd_per_month": report["store"]["cost_usd"] / report["elapsed_seconds"] * SECONDS_PER_MONTH,
+        "usd_per_month": report["store"]["cost_usd"]
+        / report["elapsed_seconds"]
+        * SECONDS_PER_MONTH,
         "insert_ms": {
             size: get_percentiles(summary)
             for size, summary in report["acknowledgement"].items()
@@ -98,7 +100,9 @@ def measure_workload(
         }
 
 
-def measure_interface(size: str, part_rate: float, is_embedded: bool, settings: RunSettings) -> Report:
+def measure_interface(
+    size: str, part_rate: float, is_embedded: bool, settings: RunSettings
+) -> Report:
     """One writer gets parts of one size, through the C++ API if `is_embedded`."""
     settings = replace(settings, part_rate=settings.part_rate or part_rate)
     arguments = ["small", "--part-size", size, "--merge-share", "0", "--read-rate", "0"]

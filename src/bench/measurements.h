@@ -68,11 +68,11 @@ struct Report {
   void record_wrong_answer(std::string description);
 };
 BOOST_DESCRIBE_STRUCT(Report, (),
-                      (workload, duration_seconds, elapsed_seconds, acknowledged_count, acknowledged_bytes,
-                       merge_count, drop_count, verified_bytes, acknowledged_bytes_by_second,
-                       acknowledged_count_by_second, acknowledgement, replica_lag,
-                       replica_durability_lag, read, schedule_delay, convergence_seconds,
-                       failures_by_code, retries_by_code, first_failure_by_code, wrong_answer_count,
-                       first_wrong_answers, store))
+                      (workload, duration_seconds, elapsed_seconds, acknowledged_count,
+                       acknowledged_bytes, merge_count, drop_count, verified_bytes,
+                       acknowledged_bytes_by_second, acknowledged_count_by_second, acknowledgement,
+                       replica_lag, replica_durability_lag, read, schedule_delay,
+                       convergence_seconds, failures_by_code, retries_by_code,
+                       first_failure_by_code, wrong_answer_count, first_wrong_answers, store))
 
 }  // namespace blobpool::bench

@@ -36,7 +36,9 @@ struct Workload {
   /// For each writer. Their popularity follows Zipf's law.
   std::uint32_t table_count = 1000;
 };
-BOOST_DESCRIBE_STRUCT(Workload, (), (shapes, part_rate, read_rate, drop_rate, merge_share, hot_table_share, table_count))
+BOOST_DESCRIBE_STRUCT(Workload, (),
+                      (shapes, part_rate, read_rate, drop_rate, merge_share, hot_table_share,
+                       table_count))
 
 const std::map<std::string, Workload>& get_workloads();
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/io_threads.h"
@@ -45,6 +46,8 @@ struct ServerOptions {
   std::string tls_key_file;
   /// A connection above the limit gets an immediate 503.
   std::size_t max_connection_count = 16384;
+  /// Targets that are served above that limit too, such as a liveness probe.
+  std::set<std::string> unlimited_targets;
   /// Closes a connection on which a pending read or write makes no progress for this long.
   Duration idle_timeout = 120s;
   /// Gives the headers and body of the server's own error replies: `overloaded` (503),

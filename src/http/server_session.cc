@@ -64,7 +64,13 @@ Task<> ServerSession::serve_requests() {
 Task<> ServerSession::refuse_request() {
   connection_->set_deadline(get_boot_time() + kRefusalTimeout);
   if (!co_await connection_->accept_client(context_.tls_context)) co_return;
-  if (!co_await reader_.read_request_header()) co_return;
+  Result<MessageHeader> header = co_await reader_.read_request_header();
+  if (!header) co_return;
+  if (context_.options.unlimited_targets.contains(header->target)) {
+    is_draining_ = true;
+    co_await serve_request(*std::move(header));
+    co_return;
+  }
   co_await reply_with_error(
       503, {ErrorCode::overloaded, fmt::format("the server has reached max_connection_count={}",
                                                context_.options.max_connection_count)});

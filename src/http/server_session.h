@@ -23,7 +23,7 @@ class ServerSession final : private ByteSource {
 
   /// Returns when the connection has ended.
   Task<> serve_requests();
-  /// Answers the first request with `overloaded`.
+  /// Answers the first request with `overloaded`, unless its target is unlimited.
   Task<> refuse_request();
 
   /// Closes the connection once it has no request in progress.

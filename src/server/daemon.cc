@@ -90,6 +90,7 @@ Daemon::~Daemon() {
 Status Daemon::start_services() {
   http::ServerOptions listener = options_.listener;
   listener.format_error = make_error_response;
+  listener.unlimited_targets = {"/healthz", "/readyz", "/metrics"};
   ASSIGN_OR_RETURN(server_, http::Server::start(threads_, listener, [this](auto& request) {
                      return handle_request(request);
                    }));

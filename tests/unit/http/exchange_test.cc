@@ -149,6 +149,12 @@ TEST_F(ExchangeTest, ConnectionAboveTheServerLimitGets503) {
   EXPECT_EQ(first.get().value().status, 200);
 }
 
+TEST_F(ExchangeTest, UnlimitedTargetIsServedAboveTheServerLimit) {
+  start_server(echo_body, {.max_connection_count = 0, .unlimited_targets = {"/probe"}});
+  EXPECT_EQ(start_request({.target = "/probe"}).get().value().status, 200);
+  EXPECT_EQ(send_get().value().status, 503);
+}
+
 TEST_F(ExchangeTest, StopLetsARequestInProgressFinish) {
   start_blocking_server();
   auto pending = start_request();
