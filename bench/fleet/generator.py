@@ -51,7 +51,7 @@ def run_generator(
         *(("--rate", str(settings.part_rate)) if settings.part_rate is not None else ()),
         *(f"--writer={writer.url}" for writer in writers),
         *(f"--reader={reader.url}" for reader in readers),
-        timeout=settings.duration_seconds + 600,
+        timeout=settings.duration_seconds + 120,
     )
     report: Report = json.loads(result.stdout)
     return report

@@ -32,11 +32,12 @@ void ConnectionPool::Returner::operator()(PooledConnection* pooled) const {
 }
 
 Task<Result<ConnectionPool::Handle>> ConnectionPool::acquire_connection(TimePoint deadline) {
-  Waiter waiter;
+  const std::uint64_t arrival_number = arrival_count_++;
   while (true) {
+    Waiter waiter;
     {
       const std::scoped_lock lock(mutex_);
-      if (waiter) waiters_.remove(waiter);
+      waiters_.erase(arrival_number);
       if (is_closed_) co_return make_error(ErrorCode::storage_unavailable, "{}", kClosedReason);
       if (borrowed_connections_.size() < max_connection_count_) co_return lend_connection();
       const TimePoint now = get_boot_time();
@@ -45,10 +46,8 @@ Task<Result<ConnectionPool::Handle>> ConnectionPool::acquire_connection(TimePoin
                              "timeout while all max_connection_count={} connections are busy",
                              max_connection_count_);
       }
-      // A waiter that was overtaken keeps its position.
-      const auto position = waiter ? waiters_.begin() : waiters_.end();
       waiter = std::make_shared<asio::steady_timer>(threads_.get_next_executor(), deadline - now);
-      waiters_.insert(position, waiter);
+      waiters_.emplace(arrival_number, waiter);
     }
     co_await run_on(waiter->get_executor(), wait_for_timer(waiter));
   }
@@ -89,9 +88,8 @@ ConnectionPool::Handle ConnectionPool::lend_connection() {
 void ConnectionPool::notify_first_waiter() {
   if (waiters_.empty()) return;
   // Unlike a cancellation, a past expiry also ends a wait that has not yet begun.
-  asio::post(waiters_.front()->get_executor(),
-             [timer = waiters_.front()] { timer->expires_after(0s); });
-  waiters_.pop_front();
+  const Waiter timer = waiters_.extract(waiters_.begin()).mapped();
+  asio::post(timer->get_executor(), [timer] { timer->expires_after(0s); });
 }
 
 }  // namespace blobpool::http

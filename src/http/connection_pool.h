@@ -1,7 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
-#include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <set>
@@ -56,7 +57,9 @@ class ConnectionPool : public std::enable_shared_from_this<ConnectionPool> {
   std::mutex mutex_;
   std::deque<std::unique_ptr<PooledConnection>> idle_connections_;
   std::set<PooledConnection*> borrowed_connections_;
-  std::list<Waiter> waiters_;
+  /// By arrival number, so a waiter that is woken and overtaken keeps its position.
+  std::map<std::uint64_t, Waiter> waiters_;
+  std::atomic<std::uint64_t> arrival_count_ = 0;
   bool is_closed_ = false;
 };
 
