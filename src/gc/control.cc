@@ -49,7 +49,11 @@ struct AwaitedRounds {
         return make_error(ErrorCode::corrupt, "generation={} freed nothing: {}", round.generation(),
                           round.error());
       }
-      if (is_full && !round.is_full()) continue;
+      // The full round itself may have left the history.
+      const Generation last_full = state.collector.index().full_round_generation();
+      const bool has_full_ended =
+          last_full >= min_last_generation && last_full <= round.generation();
+      if (is_full && !round.is_full() && !has_full_ended) continue;
       const auto& pending = state.collector.pending_deletes();
       if (!pending.empty() && pending[0].generation() <= round.generation()) break;
       return result;

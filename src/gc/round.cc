@@ -188,6 +188,15 @@ class Round {
   proto::PublishedIndex& index_ = outcome_.index;
 };
 
+/// A round stays while it has pending deletes, because callers wait for them and report them.
+void trim_history(proto::CollectorState& collector) {
+  const auto& pending = collector.pending_deletes();
+  while (collector.rounds_size() > kMaxRoundRecordCount &&
+         (pending.empty() || pending[0].generation() > collector.rounds(0).generation())) {
+    collector.mutable_rounds()->DeleteSubrange(0, 1);
+  }
+}
+
 /// Lets the heads trim what the index covers, and removes the members that it no longer covers.
 void update_registrations(const proto::PublishedIndex& index, const Snapshot& snapshot,
                           std::vector<Registration>& registrations) {
@@ -238,8 +247,7 @@ Status publish_round(const RoundOutcome& outcome, const Snapshot& snapshot, Stat
   proto::CollectorState& collector = state.collector;
   collector.clear_progress();
   *collector.add_rounds() = outcome.record;
-  if (collector.rounds_size() > kMaxRoundRecordCount)
-    collector.mutable_rounds()->DeleteSubrange(0, 1);
+  trim_history(collector);
   if (outcome.record.error().empty()) {
     *collector.mutable_index() = outcome.index;
     collector.mutable_pending_deletes()->Add(outcome.deletes.begin(), outcome.deletes.end());
