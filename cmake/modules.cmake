@@ -8,6 +8,8 @@ endif()
 if(BLOBPOOL_SANITIZERS)
   add_compile_options(-fsanitize=${BLOBPOOL_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${BLOBPOOL_SANITIZERS})
+  # Keeps the layout of Abseil's hash tables equal to that in the prebuilt libraries.
+  add_compile_definitions(NDEBUG_SANITIZER)
 endif()
 
 # Builds everything that clang-tidy reads apart from the sources.
