@@ -1,7 +1,8 @@
 """Measures a fleet of real processes under `blobpool bench`, with the `s3` latency profile.
 
 Each scenario runs on a new pool, with the collector running, and prints one JSON line. A scenario
-fails on a wrong answer. $BLOBPOOL_BIN_DIRECTORY selects the binaries of another commit.
+fails on a wrong answer. $BLOBPOOL_BIN_DIRECTORY selects the members and the emulator of another
+commit; the load generator stays the same.
 """
 
 import argparse
@@ -11,6 +12,8 @@ from pathlib import Path
 
 from fleet import commands, workloads
 from fleet.generator import RunSettings
+
+from harness import ROOT_DIRECTORY
 
 SCENARIOS = workloads.SCENARIOS | commands.SCENARIOS
 
@@ -23,6 +26,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--gc-grace", default="10s", help="short, so that a run spans rounds")
     parser.add_argument("--output-directory", type=Path, help="keeps the full reports, for plots")
+    parser.add_argument("--generator", type=Path, default=ROOT_DIRECTORY / "build/bin/blobpool")
     arguments = parser.parse_args()
     for name in arguments.scenario or SCENARIOS:
         with tempfile.TemporaryDirectory() as directory:
@@ -32,6 +36,7 @@ def main() -> None:
                 arguments.rate,
                 arguments.seed,
                 arguments.gc_grace,
+                arguments.generator,
             )
             report = SCENARIOS[name](settings)
         if arguments.output_directory:

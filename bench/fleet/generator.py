@@ -1,12 +1,13 @@
 """Starts a pool for a scenario, and runs `blobpool bench` against it."""
 
 import json
+import subprocess
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness import BLOB_PREFIX, Cluster, Member
+from harness import BLOB_PREFIX, Cluster, Member, make_environment
 
 Report = dict[str, Any]
 
@@ -22,6 +23,7 @@ class RunSettings:
     part_rate: float | None
     seed: int
     gc_grace: str
+    generator_path: Path
 
     def create_cluster(self, *, is_sampled: bool = False) -> Cluster:
         """If `is_sampled`, the emulator verifies every blob but keeps only each one's end."""
@@ -45,15 +47,17 @@ def run_generator(
     readers: Sequence[Member],
 ) -> Report:
     """Returns the report of `blobpool bench`, and raises on a wrong answer."""
-    result = cluster.run_cli(
+    command = [
+        settings.generator_path,
         *("bench", *arguments, "--json", "--keep-parts", "--emulator", cluster.emulator.url),
         *("--duration", f"{settings.duration_seconds}s", "--seed", str(settings.seed)),
         *(("--rate", str(settings.part_rate)) if settings.part_rate is not None else ()),
         *(f"--writer={writer.url}" for writer in writers),
         *(f"--reader={reader.url}" for reader in readers),
-        timeout=settings.duration_seconds + 120,
-    )
-    report: Report = json.loads(result.stdout)
+    ]
+    environment = make_environment(cluster.store.get_credentials())
+    timeout = settings.duration_seconds + 120
+    report: Report = json.loads(subprocess.check_output(command, env=environment, timeout=timeout))
     return report
 
 
