@@ -10,6 +10,7 @@ PROGRAMS := blobpool s3-emulator
 ifdef SANITIZER
   SANITIZERS_asan := address,undefined
   SANITIZERS_tsan := thread
+  SANITIZERS_fuzz := address,undefined,fuzzer-no-link
   BUILD_DIRECTORY ?= build-$(SANITIZER)
   CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
     -DBLOBPOOL_SANITIZERS=$(or $(SANITIZERS_$(SANITIZER)),$(error SANITIZER must be asan or tsan))
@@ -35,7 +36,7 @@ PYTHON_FILES = $(call find_files,py)
 TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: build configure programs demo install package wheel clean toolchain test-tools clickhouse \
-  test test-unit test-models test-system format lint lint-format lint-python lint-cpp
+  test test-unit test-models test-system fuzz format lint lint-format lint-python lint-cpp
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) $(if $(TARGETS),--target $(TARGETS))
@@ -95,6 +96,12 @@ test-models: toolchain
 
 test-system: build test-tools
 	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --dist worksteal $(PYTEST_OPTIONS)
+
+FUZZ_SECONDS ?= 60
+
+fuzz: test-tools
+	@$(MAKE) --no-print-directory build SANITIZER=fuzz TARGETS="fuzzers $(PROGRAMS)"
+	BLOBPOOL_BIN_DIRECTORY=$(CURDIR)/build-fuzz/bin scripts/python tests/fuzz/run_fuzzers.py $(FUZZ_SECONDS)
 
 format: toolchain test-tools
 	@$(if $(strip $(CXX_FILES)),clang-format -i $(CXX_FILES))

@@ -1,7 +1,7 @@
 find_package(GTest REQUIRED)
 
 add_subdirectory(support)
-file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/CMakeLists.txt)
+file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/CMakeLists.txt fuzz/CMakeLists.txt)
 foreach(test_list ${test_lists})
   get_filename_component(test_directory ${test_list} DIRECTORY)
   add_subdirectory(${test_directory})

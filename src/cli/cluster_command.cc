@@ -69,6 +69,7 @@ Task<Status> run_cluster(const CommandContext& context, ClusterOptions options) 
   }
   co_await cluster.stop();
   fs::remove(description_path);
+  fs::remove(options.directory / "cluster.env");
   co_return status;
 }
 

@@ -57,7 +57,8 @@ Result<server::DaemonOptions> resolve_options(ServeArguments& arguments) {
   }
   add_environment_secrets(secrets);
   for (const char* name : {"--pool", "--member", "--state-directory"}) {
-    if (arguments.command->count(name) > 0) continue;
+    const CLI::results_t& values = arguments.command->get_option(name)->results();
+    if (!values.empty() && !values.front().empty()) continue;
     return make_error(ErrorCode::invalid_argument, "{} is required, as a flag or in --config",
                       name);
   }
@@ -84,7 +85,7 @@ void fit_connections_to_file_limit(server::DaemonOptions& options) {
   const std::size_t available_count = limit.rlim_cur / 2 / listener_count;
   std::size_t& connection_count = options.listener.max_connection_count;
   if (connection_count <= available_count) return;
-  log_event(LogLevel::warning, "connection_limit_lowered",
+  log_event(LogLevel::info, "connection_limit_lowered",
             "open_file_limit={} lowers max_connections from {} to {}", limit.rlim_cur,
             connection_count, available_count);
   connection_count = available_count;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <memory>
+#include <set>
 
 #include "api/error_mapping.h"
 #include "cli/commands.h"
@@ -35,11 +36,15 @@ std::string get_text(const json::value& document, std::string_view pointer) {
   return json::serialize(*value);
 }
 
+json::array get_sources(const json::value& member) {
+  const json::value* status = member.as_object().if_contains("status");
+  return status != nullptr ? status->at("sources").as_array() : json::array();
+}
+
 std::string format_max_lag(const json::value& member) {
-  boost::system::error_code error;
-  const json::value* sources = member.find_pointer("/status/sources", error);
-  if (sources == nullptr || sources->as_array().empty()) return "-";
-  const auto slowest = std::ranges::max_element(sources->as_array(), {}, [](const auto& source) {
+  const json::array sources = get_sources(member);
+  if (sources.empty()) return "-";
+  const auto slowest = std::ranges::max_element(sources, {}, [](const auto& source) {
     return source.at("lag_seconds").template to_number<double>();
   });
   return get_text(*slowest, "/lag_seconds");
@@ -72,7 +77,27 @@ std::string format_members(const json::array& members) {
                     get_field("/status/part_count"), get_field("/status/bytes"),
                     format_max_lag(member), get_field("/address")});
   }
+  // Shorter names first puts reader-2 before reader-10.
+  std::ranges::sort(rows | std::views::drop(1), {}, [](const std::vector<std::string>& row) {
+    const std::string& name = row.front();
+    return std::tuple(name.substr(0, name.find_first_of("0123456789")), name.size(), name);
+  });
   return format_table(rows);
+}
+
+/// A rule may name a member that does not exist yet, so a misspelled name is no error elsewhere.
+std::string format_unknown_sources(const json::array& members) {
+  std::set<std::string> names;
+  for (const json::value& member : members) names.insert(get_text(member, "/name"));
+  std::string text;
+  for (const json::value& member : members) {
+    for (const json::value& source : get_sources(member)) {
+      if (names.contains(get_text(source, "/member"))) continue;
+      text += fmt::format("warning: {} follows {:?}, which is not a member of the pool\n",
+                          escape_name(get_text(member, "/name")), get_text(source, "/member"));
+    }
+  }
+  return text;
 }
 
 std::string format_collector(const json::value& collector) {
@@ -97,8 +122,9 @@ std::string format_report(const json::object& report) {
     return fmt::format("{}the pool's state is unavailable: {}\n", own_status,
                        escape_name(get_text(*error, "/message")));
   }
-  return fmt::format("{}{}\n{}", own_status, format_members(report.at("members").as_array()),
-                     format_collector(report.at("collector")));
+  const json::array& members = report.at("members").as_array();
+  return fmt::format("{}{}{}\n{}", own_status, format_members(members),
+                     format_unknown_sources(members), format_collector(report.at("collector")));
 }
 
 Task<Result<json::object>> fetch_document(IoThreads& threads, api::ClientOptions options,

@@ -6,6 +6,8 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "member/member_core.h"
+#include "s3/client/bucket_address.h"
 #include "server/api_service.h"
 #include "server/gateway/gateway.h"
 
@@ -48,6 +50,10 @@ Status validate_gateway_keys(const std::vector<GatewayKey>& keys) {
 }  // namespace
 
 Status DaemonOptions::validate() const {
+  RETURN_IF_ERROR(check_member_options(member));
+  StoreOptions store_with_region = store;
+  if (store.region.empty()) store_with_region.region = "us-east-1";
+  RETURN_IF_ERROR(s3::resolve_bucket_address(store_with_region));
   ASSIGN_OR_RETURN(const http::HostPort address, http::parse_host_port(listener.listen_address));
   if (!address.is_loopback() && !access_policy.has_tokens()) {
     return make_error(ErrorCode::invalid_argument,

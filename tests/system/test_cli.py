@@ -182,7 +182,9 @@ def test_long_work_shows_a_progress_bar_only_on_a_terminal(cluster, member, run_
 def test_status_shows_the_whole_pool_through_a_member_and_from_the_bucket(
     cluster, member, run_command
 ):
-    reader = cluster.start_member("reader", follow=["writer"])
+    reader = cluster.start_member("reader", follow=["writer", "writter"])
+    # Otherwise the collector would fence the released head.
+    cluster.run_cli("gc", "pause", "--server", member.url)
     cluster.start_member("stopped").terminate()
     position = member.client.insert_part("events", "p1", {"a": b"1"}).position
     reader.client.list_tables(min_position=position)
@@ -194,8 +196,10 @@ def test_status_shows_the_whole_pool_through_a_member_and_from_the_bucket(
             item["name"]: (item["state"], item.get("status", {}).get("part_count"))
             for item in report["members"]
         } == {"writer": ("live", 1), "reader": ("live", 1), "stopped": ("released", None)}
-        assert report["collector"]["is_paused"] is False
-    assert "writer is live: 1 tables, 1 parts" in run_command("status").stdout
+        assert report["collector"]["is_paused"] is True
+    text = run_command("status").stdout
+    assert "writer is live: 1 tables, 1 parts" in text
+    assert 'reader follows "writter", which is not a member' in text
 
     with cluster.emulator.inject_fault("throttle", operations=["get"]):
         assert "unavailable" in run_command("status", "--timeout", "1s").stdout
