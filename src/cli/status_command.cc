@@ -36,13 +36,13 @@ std::string get_text(const json::value& document, std::string_view pointer) {
   return json::serialize(*value);
 }
 
-json::array get_sources(const json::value& member) {
+json::array get_status_array(const json::value& member, std::string_view key) {
   const json::value* status = member.as_object().if_contains("status");
-  return status != nullptr ? status->at("sources").as_array() : json::array();
+  return status != nullptr ? status->at(key).as_array() : json::array();
 }
 
 std::string format_max_lag(const json::value& member) {
-  const json::array sources = get_sources(member);
+  const json::array sources = get_status_array(member, "sources");
   if (sources.empty()) return "-";
   const auto slowest = std::ranges::max_element(sources, {}, [](const auto& source) {
     return source.at("lag_seconds").template to_number<double>();
@@ -91,10 +91,11 @@ std::string format_unknown_sources(const json::array& members) {
   for (const json::value& member : members) names.insert(get_text(member, "/name"));
   std::string text;
   for (const json::value& member : members) {
-    for (const json::value& source : get_sources(member)) {
-      if (names.contains(get_text(source, "/member"))) continue;
+    for (const json::value& rule : get_status_array(member, "follows")) {
+      const std::string_view source = rule.as_string().subview(0, rule.as_string().find(':'));
+      if (names.contains(std::string(source))) continue;
       text += fmt::format("warning: {} follows {:?}, which is not a member of the pool\n",
-                          escape_name(get_text(member, "/name")), get_text(source, "/member"));
+                          escape_name(get_text(member, "/name")), source);
     }
   }
   return text;
