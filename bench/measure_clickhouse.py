@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import get_args
 
 from harness import BUCKET, Cluster
-from harness.clickhouse import ClickHouse, DiskType
+from harness.clickhouse import DEFAULT_UPLOAD_THREAD_COUNT, ClickHouse, DiskType
 from harness.s3_endpoint import S3Endpoint
 
 # Long enough for the uploads that follow an acknowledgement, which count towards its insert.
@@ -107,6 +107,7 @@ def main() -> None:
     parser.add_argument("--disk", choices=get_args(DiskType), action="append", help="default: both")
     parser.add_argument("--shape", choices=list(SHAPES), action="append", help="default: both")
     parser.add_argument("--insert-count", type=int, help="default: 300 compact, 40 wide")
+    parser.add_argument("--upload-threads", type=int, default=DEFAULT_UPLOAD_THREAD_COUNT)
     options = parser.parse_args()
     for disk_type in options.disk or get_args(DiskType):
         for shape_name in options.shape or SHAPES:
@@ -115,7 +116,7 @@ def main() -> None:
             with (
                 tempfile.TemporaryDirectory() as directory,
                 Cluster(Path(directory), latency="s3") as cluster,
-                ClickHouse(Path(directory) / "clickhouse") as server,
+                ClickHouse(Path(directory) / "clickhouse", options.upload_threads) as server,
             ):
                 for side in measure_inserts(cluster, server, disk_type, shape, insert_count):
                     print(

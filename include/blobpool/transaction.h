@@ -61,6 +61,9 @@ struct CommitRequest {
   /// A request that repeats the key of a committed one does nothing, or fails with `conflict` if
   /// its operations differ. A namespace remembers its newest kMaxIdempotencyKeyCount keys.
   std::string idempotency_key;
+  /// Set it if the caller waits for many parallel commits, as an engine does for its files. The
+  /// commit then waits a few milliseconds for parts that have just been begun, to share one write.
+  bool is_in_burst = false;
 };
 
 inline constexpr std::size_t kMaxIdempotencyKeyCount = 250'000;

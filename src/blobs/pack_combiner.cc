@@ -11,6 +11,8 @@ constexpr Duration kMinPackInterval = 25ms;
 // A group stays open until no part has arrived for kQuietInterval, for at most kMaxCollectionTime.
 constexpr Duration kQuietInterval = 3ms;
 constexpr Duration kMaxCollectionTime = 25ms;
+// Every part in a group waits for its whole transfer: 70 ms for half the default pack size.
+constexpr std::uint32_t kSharedPackDivisor = 2;
 
 }  // namespace
 
@@ -32,7 +34,8 @@ Task<Result<ChunkLocation>> PackCombiner::store_pack(Pack pack, std::shared_ptr<
   const std::uint32_t offset = group->pack.append_pack(std::move(pack));
   group->pins.push_back(pin);
   group->extended_at = runtime.get_time();
-  if (group->pack.get_size() >= context_.options.pack_size) open_group_.reset();
+  if (group->pack.get_size() >= context_.options.pack_size / kSharedPackDivisor)
+    open_group_.reset();
 
   co_await group->blob.wait();
   CO_RETURN_IF_ERROR(pin->check_lease());

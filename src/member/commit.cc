@@ -201,6 +201,7 @@ Task<Result<CommitResult>> commit_request(Services& services, CommitRequest requ
     }
   }
   CO_RETURN_IF_ERROR(co_await pending->fetch_proofs());
+  lane_request.is_in_burst = request.is_in_burst;
   lane_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
   CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, co_await lane->commit(std::move(lane_request)));
   if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {

@@ -24,6 +24,8 @@ struct LaneRequest {
   std::optional<IdempotencyRecord> idempotency;
   /// The table that the request counts against when the queue is full.
   std::string table;
+  /// See CommitRequest::is_in_burst.
+  bool is_in_burst = false;
 };
 
 struct LaneOutcome {

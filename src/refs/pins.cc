@@ -43,9 +43,19 @@ PinSet::PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease,
       generation_(lease_->get_head().generation) {}
 
 std::shared_ptr<Pin> PinSet::create_pin() {
-  auto pin = std::make_shared<Pin>(shared_from_this());
+  auto pin = std::make_shared<Pin>(shared_from_this(), runtime_.get_time());
   pins_.push_back(*pin);
   return pin;
+}
+
+TimePoint PinSet::get_burst_end(Duration quiet_interval, Duration max_age) const {
+  if (pins_.empty()) return TimePoint::min();
+  const TimePoint quiet_time = pins_.back().created_at_ + quiet_interval;
+  const TimePoint now = runtime_.get_time();
+  for (auto pin = pins_.rbegin(); pin != pins_.rend() && pin->created_at_ + max_age > now; ++pin) {
+    if (!pin->is_queued_) return std::max(quiet_time, pin->created_at_ + max_age);
+  }
+  return quiet_time;
 }
 
 bool PinSet::accepts_evidence(Generation evidence) const {

@@ -19,7 +19,8 @@ class Pin final : public WritePin,
                   public boost::intrusive::list_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  explicit Pin(std::shared_ptr<PinSet> pin_set) : pin_set_(std::move(pin_set)) {}
+  Pin(std::shared_ptr<PinSet> pin_set, TimePoint created_at)
+      : pin_set_(std::move(pin_set)), created_at_(created_at) {}
 
   [[nodiscard]] Status check_lease() const override;
   [[nodiscard]] Generation get_generation() const override;
@@ -27,12 +28,16 @@ class Pin final : public WritePin,
   [[nodiscard]] bool defer_upload(const BlobKey& key, const ByteChain& content) override;
 
   [[nodiscard]] bool contains_blob(const BlobKey& key) const { return evidence_.contains(key); }
+  /// Records that the write has reached the ref lane.
+  void mark_queued() const { is_queued_ = true; }
 
  private:
   friend class PinSet;
 
   std::shared_ptr<PinSet> pin_set_;
   absl::btree_map<BlobKey, Generation> evidence_;
+  TimePoint created_at_;
+  mutable bool is_queued_ = false;
 };
 
 /// The pins of one epoch.
@@ -46,6 +51,9 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
          const LogLimits& limits);
 
   std::shared_ptr<Pin> create_pin();
+  /// Returns the time at which each write that has just begun is queued or `max_age` old, and no
+  /// write has begun for `quiet_interval`.
+  [[nodiscard]] TimePoint get_burst_end(Duration quiet_interval, Duration max_age) const;
 
   /// The generation of the newest head write, confirmed or not.
   [[nodiscard]] Generation get_generation() const { return generation_; }

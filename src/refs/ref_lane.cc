@@ -18,6 +18,10 @@ constexpr Duration kRelinkCommitDelay = 1s;
 constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
 // An upper estimate of an encoded change with ordinary names, for batches not yet encoded.
 constexpr std::uint64_t kTypicalChangeSize = 160;
+// ClickHouse sends the files of a compact part within 3 ms, and a shared pack closes 3 ms later.
+// Both are measured in journal/gateway-bursts.md.
+constexpr Duration kBurstQuietInterval = 2ms;
+constexpr Duration kMaxBurstDelay = 20ms;
 
 }  // namespace
 
@@ -37,6 +41,9 @@ Task<Result<LaneOutcome>> RefLane::commit(LaneRequest request) {
   CO_RETURN_IF_ERROR(check_admission(request));
   const auto self = shared_from_this();
   ++queued_counts_by_table_[request.table];
+  for (const auto& pin : request.pins) pin->mark_queued();
+  const TimePoint deadline = runtime_.get_time() + (request.is_in_burst ? kMaxBurstDelay : 0s);
+  queue_deadline_ = queue_.empty() ? deadline : std::min(queue_deadline_, deadline);
   const auto commit =
       std::make_shared<Commit>(std::move(request), Future<Result<LaneOutcome>>(runtime_));
   const auto position = queue_.insert(queue_.end(), commit);
@@ -128,9 +135,10 @@ Task<Status> RefLane::run() {
   Status status;
   while (status && !is_drained()) {
     const TimePoint now = runtime_.get_time();
+    const TimePoint queue_time = get_queue_commit_time();
     if (!open_batch_ && lease_->is_valid() &&
-        (!queue_.empty() || is_generation_behind() ||
-         now >= std::min(get_relink_commit_time(), lease_->get_renewal_time()))) {
+        (is_generation_behind() ||
+         now >= std::min({queue_time, get_relink_commit_time(), lease_->get_renewal_time()}))) {
       open_batch();
     }
     const bool is_write_due =
@@ -142,9 +150,10 @@ Task<Status> RefLane::run() {
       // Lets relinks that waited for this batch go before the next one.
       co_await runtime_.sleep_for(0s);
     } else if (!is_drained()) {
-      co_await work_arrived_.wait(std::min({lease_->get_renewal_time(),
-                                            open_batch_ ? kNoDeadline : get_relink_commit_time(),
-                                            open_batch_ ? kNoDeadline : drain_deadline_}));
+      co_await work_arrived_.wait(
+          std::min({lease_->get_renewal_time(), queue_time > now ? queue_time : kNoDeadline,
+                    open_batch_ ? kNoDeadline : get_relink_commit_time(),
+                    open_batch_ ? kNoDeadline : drain_deadline_}));
     }
   }
   fail_commits(status ? Error{ErrorCode::not_mounted, "the lease is released"} : status.error());
@@ -160,6 +169,11 @@ TimePoint RefLane::get_relink_commit_time() const {
   if (relinks.empty() || !relinks.front().is_uploaded()) return kNoDeadline;
   const bool is_urgent = drain_deadline_ != kNoDeadline || is_relink_queue_full();
   return is_urgent ? TimePoint::min() : relinks.front().applied_at + kRelinkCommitDelay;
+}
+
+TimePoint RefLane::get_queue_commit_time() const {
+  if (queue_.empty()) return kNoDeadline;
+  return std::min(queue_deadline_, pins_->get_burst_end(kBurstQuietInterval, kMaxBurstDelay));
 }
 
 bool RefLane::is_drained() const {
@@ -240,7 +254,10 @@ Task<Status> RefLane::write_head() {
     memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
   }
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
-  const bool is_urgent = has_batch && !open_batch_->commits.empty();
+  // Without a hedge, one write is already faster than the slowest of the PUTs that a burst
+  // replaces.
+  const auto is_alone = [](const auto& commit) { return !commit->request.is_in_burst; };
+  const bool is_urgent = has_batch && std::ranges::any_of(open_batch_->commits, is_alone);
   ++statistics_.head_write_count;
   CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), is_urgent));
 

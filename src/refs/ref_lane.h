@@ -78,6 +78,7 @@ class RefLane : public std::enable_shared_from_this<RefLane> {
   [[nodiscard]] bool is_relink_queue_full() const;
   [[nodiscard]] bool is_generation_behind() const;
   [[nodiscard]] TimePoint get_relink_commit_time() const;
+  [[nodiscard]] TimePoint get_queue_commit_time() const;
   [[nodiscard]] bool is_drained() const;
   void open_batch();
   Task<> store_batch();
@@ -96,6 +97,8 @@ class RefLane : public std::enable_shared_from_this<RefLane> {
   std::shared_ptr<LogCompactor> compactor_;
   Condition work_arrived_;
   CommitList queue_;
+  /// The latest time at which the queued requests enter a batch, if the lane is idle.
+  TimePoint queue_deadline_;
   absl::flat_hash_map<std::string, std::size_t> queued_counts_by_table_;
   std::optional<OpenBatch> open_batch_;
   TimePoint drain_deadline_ = kNoDeadline;

@@ -11,6 +11,8 @@ from harness.s3_endpoint import S3Endpoint
 SCRIPT_DIRECTORY = ROOT_DIRECTORY / "tests/system/clickhouse"
 CHDB_DIRECTORY = SCRIPT_DIRECTORY / "node_modules/chdb"
 
+DEFAULT_UPLOAD_THREAD_COUNT = 100
+
 DiskType = Literal["s3", "s3_plain_rewritable"]
 
 
@@ -19,10 +21,20 @@ class ClickHouseError(Exception):
 
 
 class ClickHouse:
-    """A context manager for one server, whose local state in `directory` survives a restart."""
+    """A context manager for one server, whose local state in `directory` survives a restart.
 
-    def __init__(self, directory: Path) -> None:
+    `upload_thread_count` bounds its concurrent PUTs.
+    """
+
+    def __init__(
+        self, directory: Path, upload_thread_count: int = DEFAULT_UPLOAD_THREAD_COUNT
+    ) -> None:
         directory.mkdir(parents=True, exist_ok=True)
+        (directory / "config.xml").write_text(
+            "<clickhouse><send_crash_reports><enabled>false</enabled></send_crash_reports>"
+            f"<threadpool_writer_pool_size>{upload_thread_count}</threadpool_writer_pool_size>"
+            "</clickhouse>"
+        )
         self._directory = directory
         self._process = self._start_process()
 
@@ -85,7 +97,7 @@ class ClickHouse:
         arguments = [
             SCRIPT_DIRECTORY / "session.js",
             self._directory / "state",
-            SCRIPT_DIRECTORY / "config.xml",
+            self._directory / "config.xml",
         ]
         with (self._directory / "log").open("a") as log:
             return subprocess.Popen(

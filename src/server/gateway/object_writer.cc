@@ -117,7 +117,7 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
   operation.precondition = [condition, ticket](const PartInfo* current) {
     return check_write(current, condition, ticket);
   };
-  CommitRequest request;
+  CommitRequest request{.is_in_burst = true};
   request.operations.emplace_back(std::move(operation));
   ticket.begin_commit();
   const Result<CommitResult> result = co_await member_.commit(std::move(request));
