@@ -7,9 +7,11 @@
 namespace blobpool {
 
 Runtime::Runtime(Executor executor, Clock& clock, RandomGenerator& random,
-                 std::optional<Executor> worker_executor)
+                 std::optional<Executor> worker_executor,
+                 std::optional<Executor> background_executor)
     : executor_(std::move(executor)),
       worker_executor_(std::move(worker_executor).value_or(executor_)),
+      background_executor_(std::move(background_executor).value_or(worker_executor_)),
       clock_(clock),
       random_(random) {}
 

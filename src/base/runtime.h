@@ -39,6 +39,10 @@ Task<T> run_on(Executor executor, Task<T> task) {
   }
 }
 
+/// Long computations that nobody waits for have their own workers, so that the hashing of an insert
+/// never queues behind them.
+enum class WorkerPool : std::uint8_t { foreground, background };
+
 /// One thread of cooperative tasks, with its clock and random generator. Code that gets time,
 /// randomness and concurrency only from here runs unchanged in virtual time.
 ///
@@ -46,9 +50,11 @@ Task<T> run_on(Executor executor, Task<T> task) {
 /// get_task_count() is 0, and only then destroy the objects that the tasks use.
 class Runtime {
  public:
-  /// `worker_executor` runs offloaded functions; without one they run on `executor`.
+  /// `worker_executor` runs offloaded functions; without one they run on `executor`. Those of the
+  /// background run on `background_executor`, if there is one.
   Runtime(Executor executor, Clock& clock, RandomGenerator& random,
-          std::optional<Executor> worker_executor = std::nullopt);
+          std::optional<Executor> worker_executor = std::nullopt,
+          std::optional<Executor> background_executor = std::nullopt);
   Runtime(const Runtime&) = delete;
   Runtime& operator=(const Runtime&) = delete;
   ~Runtime();
@@ -80,9 +86,10 @@ class Runtime {
   /// Runs `function` on a worker thread: for hashing, compression and disk I/O. The caller stays
   /// suspended until it returns, so it may use the caller's locals, but no shared state.
   template <typename Function>
-  Task<std::invoke_result_t<Function>> offload(Function function) {
+  Task<std::invoke_result_t<Function>> offload(Function function,
+                                               WorkerPool pool = WorkerPool::foreground) {
     using Value = std::invoke_result_t<Function>;
-    return run_on(worker_executor_,
+    return run_on(pool == WorkerPool::background ? background_executor_ : worker_executor_,
                   [](Function owned) -> Task<Value> { co_return owned(); }(std::move(function)));
   }
 
@@ -137,6 +144,7 @@ class Runtime {
 
   Executor executor_;
   Executor worker_executor_;
+  Executor background_executor_;
   Clock& clock_;
   RandomGenerator& random_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> waiters_;

@@ -42,7 +42,7 @@ Task<Status> list_blobs(Job& job, KeyRange range, std::span<const BlobRecord> kn
                         std::function<Task<Status>(std::vector<ListedBlob>)> visit) {
   const auto visit_pages_of = [&](const KeyRange& listed_range) {
     return [&](std::vector<ListedObject> page) -> Task<Status> {
-      co_return co_await visit(co_await job.get_runtime().offload(
+      co_return co_await visit(co_await job.offload(
           [&] { return match_page(std::exchange(page, {}), listed_range, known); }));
     };
   };

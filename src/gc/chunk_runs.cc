@@ -6,13 +6,12 @@ namespace blobpool::gc {
 namespace {
 
 Task<Status> append_window(Job& job, std::vector<ChunkRecord> records, IndexRun& run) {
-  Runtime& runtime = job.get_runtime();
-  co_await runtime.offload(
+  co_await job.offload(
       [&] { std::erase_if(records, [](const ChunkRecord& record) { return record.count == 0; }); });
   if (records.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto shards, co_await write_shards<ChunkRecord>(job, records, run));
   proto::FilterPage page;
-  co_await runtime.offload([&] {
+  co_await job.offload([&] {
     for (const WrittenShard<ChunkRecord>& written : shards) {
       *page.add_filters() =
           build_chunk_filter(written.records, written.shard.object, written.block_offsets,

@@ -36,13 +36,14 @@ class PoolCollector final : public Collector {
   }
 
   Task<Result<CheckReport>> check_pool(CheckOptions options) override {
-    gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(options.observe_progress)});
-    co_return co_await runtime_.call(gc::check_pool(job, shared_, options.is_deep));
+    return runtime_.call(run_survey<CheckReport>(std::move(options.observe_progress),
+                                                 [this, is_deep = options.is_deep](gc::Job& job) {
+                                                   return gc::check_pool(job, shared_, is_deep);
+                                                 }));
   }
 
   Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) override {
-    gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(observe_progress)});
-    co_return co_await runtime_.call(gc::measure_usage(job));
+    return runtime_.call(run_survey<PoolUsage>(std::move(observe_progress), gc::measure_usage));
   }
 
   Task<Result<std::vector<MemberInfo>>> list_members() override {
@@ -67,9 +68,19 @@ class PoolCollector final : public Collector {
   }
 
  private:
+  /// Surveys run one at a time, which bounds their memory.
+  template <typename Report>
+  Task<Result<Report>> run_survey(ProgressObserver observe_progress,
+                                  std::function<Task<Result<Report>>(gc::Job&)> survey) {
+    const auto permit = co_await survey_lock_.acquire(1);
+    gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(observe_progress)});
+    co_return co_await survey(job);
+  }
+
   Pool& pool_;
   Runtime& runtime_ = pool_.get_runtime();
   CollectorOptions options_;
+  Semaphore survey_lock_{runtime_, 1};
   gc::SharedState shared_{pool_};
   gc::Leader leader_{shared_, options_};
   gc::IndexLocator locator_{shared_, options_.tuning};

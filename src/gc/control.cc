@@ -54,8 +54,10 @@ struct AwaitedRounds {
       const bool has_full_ended =
           last_full >= min_last_generation && last_full <= round.generation();
       if (is_full && !round.is_full() && !has_full_ended) continue;
-      const auto& pending = state.collector.pending_deletes();
-      if (!pending.empty() && pending[0].generation() <= round.generation()) break;
+      const auto is_awaited = [&](const auto& deletes) {
+        return deletes.generation() <= round.generation();
+      };
+      if (std::ranges::any_of(state.collector.pending_deletes(), is_awaited)) break;
       return result;
     }
     return std::nullopt;

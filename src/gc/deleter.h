@@ -5,12 +5,19 @@
 
 namespace blobpool::gc {
 
-/// Deletes every key of a list, at the pool's rate limit, and then the list. If is_damage() holds
-/// for the error, the list is unreadable, and no key of it has been deleted by this call.
-Task<Status> execute_deletes(Job& job, SharedState& shared, proto::PendingDeletes deletes);
+enum class DeleteOutcome : std::uint8_t {
+  deleted,
+  /// The store refuses some keys, as under an object lock. The list moves behind the others.
+  refused,
+  /// The list is damaged, and is discarded. A full round finds its keys again.
+  unreadable,
+};
 
-/// Removes a list from `state` and counts it as deleted, unless that has been done. The keys of a
-/// list that was not executed are found again by a full round.
-void finish_deletes(const proto::PendingDeletes& deletes, bool was_executed, State& state);
+/// Deletes every key of a list, at the pool's rate limit, and then the list.
+Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,
+                                            proto::PendingDeletes deletes);
+
+/// Applies the outcome to `state`, unless that has been done.
+void finish_deletes(const proto::PendingDeletes& deletes, DeleteOutcome outcome, State& state);
 
 }  // namespace blobpool::gc

@@ -35,8 +35,7 @@ void Job::add_progress(std::uint64_t done_count) {
 }
 
 Task<Result<ContentKey>> Job::write_object(Bytes content) {
-  const Hash hash =
-      co_await get_runtime().offload([&] { return compute_hash(content.get_view()); });
+  const Hash hash = co_await offload([&] { return compute_hash(content.get_view()); });
   if (!options_.write_generation) co_return co_await write_scratch_object(hash, content);
   const ContentKey key{*options_.write_generation, hash};
   CO_RETURN_IF_ERROR(co_await send_request([&](RequestOptions options) {
@@ -51,8 +50,8 @@ Task<Result<ContentKey>> Job::write_scratch_object(Hash hash, Bytes content) {
   }
   const ByteRange range{scratch_size_, content.size()};
   scratch_size_ = range.get_end();
-  CO_RETURN_IF_ERROR(co_await get_runtime().offload(
-      [&] { return scratch_file_->write_at(range.offset, content); }));
+  CO_RETURN_IF_ERROR(
+      co_await offload([&] { return scratch_file_->write_at(range.offset, content); }));
   const ContentKey key{0, hash};
   scratch_objects_[key] = range;
   co_return key;
@@ -60,7 +59,7 @@ Task<Result<ContentKey>> Job::write_scratch_object(Hash hash, Bytes content) {
 
 Task<Result<Bytes>> Job::read_object(ContentKey key) {
   if (const auto scratch = scratch_objects_.find(key); scratch != scratch_objects_.end()) {
-    co_return co_await get_runtime().offload(
+    co_return co_await offload(
         [this, range = scratch->second] { return scratch_file_->read_range(range); });
   }
   const std::string object_key = make_index_key(key);

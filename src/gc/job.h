@@ -49,6 +49,11 @@ class Job {
   [[nodiscard]] const CollectorTuning& get_tuning() const { return tuning_; }
   [[nodiscard]] Status check_active() const;
 
+  template <typename Function>
+  auto offload(Function function) const {
+    return get_runtime().offload(std::move(function), WorkerPool::background);
+  }
+
   void begin_phase(std::string phase, std::uint64_t total_count = 0);
   void add_progress(std::uint64_t done_count);
 
@@ -76,16 +81,15 @@ class Job {
 
   template <typename Message>
   Task<Result<ContentKey>> write_message(ObjectType type, Message message) {
-    co_return co_await write_object(co_await get_runtime().offload(
-        [&] { return seal_envelope(type, message, Compression::zstd); }));
+    co_return co_await write_object(
+        co_await offload([&] { return seal_envelope(type, message, Compression::zstd); }));
   }
 
   template <typename Message>
   Task<Result<Message>> read_message(ObjectType type, ContentKey key) {
     CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(key));
     Message message;
-    CO_RETURN_IF_ERROR(
-        co_await get_runtime().offload([&] { return open_envelope(type, content, message); }));
+    CO_RETURN_IF_ERROR(co_await offload([&] { return open_envelope(type, content, message); }));
     co_return message;
   }
 

@@ -226,16 +226,16 @@ Task<Status> Leader::run_next_deletes() {
   }
   const proto::PendingDeletes deletes = shared_.get_cached().collector.pending_deletes(0);
   Job job(pool_, options_.tuning, make_job_options(deletes.generation()));
-  const Status status = co_await execute_deletes(job, shared_, deletes);
-  if (!status) {
-    if (!is_damage(status.error())) co_return status;
-    log_event(LogLevel::error, "gc_damage", "a delete list is skipped: {}", status.error());
-  }
+  CO_ASSIGN_OR_RETURN(const DeleteOutcome outcome, co_await execute_deletes(job, shared_, deletes));
   CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& state) {
-    finish_deletes(deletes, status.has_value(), state);
+    finish_deletes(deletes, outcome, state);
     return Status();
   }));
-  co_return Status();
+  if (outcome != DeleteOutcome::refused) co_return Status();
+  co_return make_error(
+      ErrorCode::storage_unavailable,
+      "the store refuses to delete some keys of generation={}, which are in key={}",
+      deletes.generation(), make_index_key(read_message(deletes.list())));
 }
 
 }  // namespace blobpool::gc

@@ -169,8 +169,8 @@ class Round {
     }
     proto::IndexRoot message;
     write_message(root, message);
-    const Bytes content = co_await job_.get_runtime().offload(
-        [&] { return seal_envelope(ObjectType::index_root, message); });
+    const Bytes content =
+        co_await job_.offload([&] { return seal_envelope(ObjectType::index_root, message); });
     if (compute_hash(content.get_view()) != read_message(index_.root()).hash) {
       CO_ASSIGN_OR_RETURN(const ContentKey key, co_await job_.write_object(content));
       write_message(key, *index_.mutable_root());

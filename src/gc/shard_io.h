@@ -48,14 +48,14 @@ Task<Status> read_shards(Job& job, std::span<const IndexShard> shards,
                          std::vector<Record>& records) {
   std::vector<std::size_t> offsets{records.size()};
   for (const IndexShard& shard : shards) offsets.push_back(offsets.back() + shard.record_count);
-  co_await job.get_runtime().offload([&] {
+  co_await job.offload([&] {
     records.reserve(offsets.back());
     records.resize(offsets.back());
   });
   co_return co_await run_in_parallel(
       job.get_runtime(), shards.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(const Bytes object, co_await job.read_object(shards[index].object));
-        co_return co_await job.get_runtime().offload([&]() -> Status {
+        co_return co_await job.offload([&]() -> Status {
           ASSIGN_OR_RETURN(const auto decoded, decode_index_records<Record>(object));
           if (decoded.size() != shards[index].record_count) {
             return make_error(ErrorCode::corrupt, "key={} has record_count={}",
@@ -104,7 +104,7 @@ Task<Result<std::vector<WrittenShard<Record>>>> write_shards(Job& job,
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
       job.get_runtime(), shards.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
         WrittenShard<Record>& written = shards[index];
-        EncodedShard encoded = co_await job.get_runtime().offload([&] {
+        EncodedShard encoded = co_await job.offload([&] {
           if constexpr (std::is_same_v<Record, BlobRecord>) {
             summarize_blobs(written.records, written.shard);
           }

@@ -54,7 +54,7 @@ class Sorter {
     std::vector<Record> records = std::exchange(buffer_, {});
     if (records.empty()) co_return Status();
     job_.get_runtime().record_probe("gc_sorter_spill");
-    co_await job_.get_runtime().offload([&] { sort_and_combine(records); });
+    co_await job_.offload([&] { sort_and_combine(records); });
     IndexRun run;
     CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, records, run));
     runs_.push_back(std::move(run));
@@ -87,7 +87,7 @@ class Sorter {
       unread = unread.subspan(count);
       range.end = unread.empty() ? std::nullopt : std::optional(unread.front().first_key);
       std::vector<Record> window = std::exchange(pending, {});
-      co_await job_.get_runtime().offload([&] {
+      co_await job_.offload([&] {
         sort_and_combine(window);
         if (!range.end) return;
         const std::size_t final_count = count_records_before(window, *range.end);

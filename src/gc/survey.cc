@@ -129,7 +129,7 @@ class Surveyor {
   }
 
   Task<Status> survey_manifests(std::vector<Owned<ManifestRecord>> window) {
-    const auto grouped = co_await runtime_.offload([&] {
+    const auto grouped = co_await job_.offload([&] {
       return group_by_record(window, [&](std::uint64_t index, std::vector<std::uint32_t>& owners) {
         if (survey_.owners[index].part_count > 0) owners.push_back(index);
       });
@@ -180,7 +180,7 @@ class Surveyor {
   }
 
   Task<Status> survey_blobs(KeyRange range, std::vector<Owned<BlobRecord>> window) {
-    const auto grouped = co_await runtime_.offload([&] {
+    const auto grouped = co_await job_.offload([&] {
       auto blobs =
           group_by_record(window, [&](std::uint64_t index, std::vector<std::uint32_t>& owners) {
             owners.append_range(survey_.owner_sets[index].owner_indices);

@@ -46,7 +46,7 @@ Task<Status> Sweep::remove_expired_blobs(IndexRun& blobs) {
   co_return co_await edit_shards<BlobRecord>(
       job_, blobs, std::move(has_expired_blobs),
       [&](KeyRange, std::vector<BlobRecord>& records) -> Task<Status> {
-        const std::size_t kept_count = co_await job_.get_runtime().offload([&] {
+        const std::size_t kept_count = co_await job_.offload([&] {
           return records.size() - std::ranges::stable_partition(records, is_kept).size();
         });
         for (const BlobRecord& blob : std::span(records).subspan(kept_count)) {
@@ -116,7 +116,7 @@ Task<Status> Sweep::write_list() {
   proto::PendingDeletes pending;
   pending.set_generation(generation_);
   pending.set_key_count(objects.size());
-  co_await job_.get_runtime().offload([&] {
+  co_await job_.offload([&] {
     for (DeadObject& object : objects) {
       list.add_keys(std::move(object.key));
       if (!object.blob_size) continue;

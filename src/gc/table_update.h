@@ -90,7 +90,7 @@ Task<Status> apply_changes(Job& job, IndexRun& table, std::vector<Record>& chang
   }
   co_return co_await edit_shards<Record>(
       job, table, std::move(is_selected), [&](KeyRange range, std::vector<Record>& records) {
-        return job.get_runtime().offload([&records, &settle, range_changes = get_changes(range)] {
+        return job.offload([&records, &settle, range_changes = get_changes(range)] {
           return merge_changes(records, range_changes, settle);
         });
       });

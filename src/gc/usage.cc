@@ -51,7 +51,7 @@ Task<Result<PoolUsage>> measure_usage(Job& job) {
   if (!survey.namespace_problems.empty()) {
     co_return make_error(ErrorCode::corrupt, "{}", survey.namespace_problems.front().message);
   }
-  co_return co_await job.get_runtime().offload([&] { return summarize_usage(survey); });
+  co_return co_await job.offload([&] { return summarize_usage(survey); });
 }
 
 }  // namespace blobpool::gc

@@ -11,6 +11,8 @@ constexpr unsigned kMaxIoThreadCount = 4;
 constexpr unsigned kMaxWorkerCount = 8;
 // Workers also wait for the disk cache, which must not hold up a commit's hashing.
 constexpr unsigned kMinWorkerCount = 4;
+// A full round of the collector keeps about this many busy.
+constexpr unsigned kMaxBackgroundWorkerCount = 4;
 
 }  // namespace
 
@@ -25,8 +27,11 @@ Host::Host()
       io_threads_(std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxIoThreadCount),
                   "client-io"),
       workers_(std::clamp(std::thread::hardware_concurrency(), kMinWorkerCount, kMaxWorkerCount)),
+      background_workers_(
+          std::clamp(std::thread::hardware_concurrency() / 4, 1U, kMaxBackgroundWorkerCount)),
       clock_(make_system_clock(runtime_thread_.get_next_executor())),
-      runtime_(runtime_thread_.get_next_executor(), *clock_, random_, workers_.get_executor()) {}
+      runtime_(runtime_thread_.get_next_executor(), *clock_, random_, workers_.get_executor(),
+               background_workers_.get_executor()) {}
 
 void Host::stop() {
   if (std::exchange(is_stopped_, true)) return;
@@ -41,6 +46,7 @@ void Host::stop() {
   while (poll_task_count() > 0) std::this_thread::sleep_for(1ms);
   poll_task_count();  // Runs the destructors that the last tasks have posted.
   workers_.join();
+  background_workers_.join();
   runtime_thread_.stop();
   io_threads_.stop();
 }

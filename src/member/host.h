@@ -44,6 +44,7 @@ class Host {
   IoThreads runtime_thread_;
   IoThreads io_threads_;
   asio::thread_pool workers_;
+  asio::thread_pool background_workers_;
   std::unique_ptr<Clock> clock_;
   SystemRandomGenerator random_;
   Runtime runtime_;

@@ -33,7 +33,8 @@ Task<Status> visit_objects(Pool& pool, NamespaceId id, std::vector<LogObject> ob
     const auto permit = co_await read_ahead.acquire(objects[index].size);
     CO_ASSIGN_OR_RETURN(const Bytes content,
                         co_await read_log_object(pool, id, objects[index], options));
-    CO_ASSIGN_OR_RETURN(auto decoded, co_await runtime.offload([&] { return decode(content); }));
+    CO_ASSIGN_OR_RETURN(auto decoded, co_await runtime.offload([&] { return decode(content); },
+                                                               get_worker_pool(options)));
     co_await turn_changed.wait_until([&] { return has_failed || next_index == index; });
     if (has_failed) co_return Status();
     CO_RETURN_IF_ERROR(co_await visit(std::move(decoded)));

@@ -31,11 +31,18 @@ auto get_verified(ObjectStore& store, GetRequest request, RequestOptions options
   }
 }
 
+/// The workers that should process a reply.
+inline WorkerPool get_worker_pool(const RequestOptions& options) {
+  return options.request_class == RequestClass::background ? WorkerPool::background
+                                                           : WorkerPool::foreground;
+}
+
 /// Gets an object whose SHA-256 is `expected_hash`, as get_verified() does.
 inline Task<Result<Bytes>> get_by_hash(Runtime& runtime, ObjectStore& store, std::string key,
                                        Hash expected_hash, RequestOptions options) {
   const auto verify_body = [&](const GetReply& reply) -> Task<Result<Bytes>> {
-    const Hash hash = co_await runtime.offload([&] { return compute_hash(reply.body.get_view()); });
+    const Hash hash = co_await runtime.offload([&] { return compute_hash(reply.body.get_view()); },
+                                               get_worker_pool(options));
     if (hash == expected_hash) co_return reply.body;
     co_return make_error(ErrorCode::corrupt, "the content has hash={}", hash.to_hex());
   };

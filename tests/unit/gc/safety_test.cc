@@ -143,6 +143,23 @@ TEST_F(SafetyTest, PartlyFailingDeletesAndShortListingsLeaveNothing) {
   EXPECT_GT(bucket.get_report().total.fault_count, 0);
 }
 
+TEST_F(SafetyTest, KeyThatTheStoreRefusesToDeleteDoesNotBlockLaterDeletes) {
+  start_collector("background", true);
+  // Every batch has a key that fails.
+  bucket.add_fault({.kind = FaultKind::partial_delete});
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    insert(*writer, "p", seed);
+    time.run_for(1s);
+    const std::size_t blob_count = list_blobs().size();
+    drop(*writer, "p");
+    time.run_for(10min);
+    EXPECT_LT(list_blobs().size(), blob_count);
+  }
+  bucket.remove_all_faults();
+  time.run_for(1min);
+  EXPECT_THAT(list_blobs(), IsEmpty());
+}
+
 TEST_F(SafetyTest, WriteThatOutlastsManyGraceWindowsCommitsIntact) {
   const auto staged = time.run(testing::stage_part(*writer->member, make_files(1))).value();
   EXPECT_EQ(collect_repeatedly(5), 0);

@@ -1,0 +1,187 @@
+"""The collector beside faults and concurrent writers, on real processes."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from blobpool import CorruptError, NotFoundError
+from blobpool.tar_stream import TarStream
+from harness import BLOB_PREFIX, BUCKET, POOL_PREFIX, make_part_files, wait_until
+from pool_checks import assert_members_hold
+from raw_api import send_request
+
+PART_SIZE = 400_000
+
+
+def make_files(seed):
+    return make_part_files(str(seed), size=PART_SIZE)
+
+
+def get_generation(member):
+    return member.client.request_json("GET", "/v1/gc")["generation"]
+
+
+def wait_for_generations(member, count):
+    generation = get_generation(member) + count
+    wait_until(
+        lambda: get_generation(member) >= generation, f"generation {generation}", interval=0.2
+    )
+
+
+def assert_pool_is_intact(cluster):
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+
+
+def assert_nothing_remains(cluster, members):
+    """Drops every part, and waits until the background collector has left only the heads."""
+    for member in members:
+        for part in member.client.list_parts("t"):
+            member.client.drop_part("t", part.name)
+    kept_prefixes = (f"{POOL_PREFIX}/pool/", f"{POOL_PREFIX}/heads/")
+    wait_until(
+        lambda: all(key.startswith(kept_prefixes) for key in cluster.store.list_objects()),
+        "only the pool's state and the heads remain",
+        timeout=180,
+        interval=0.5,
+    )
+
+
+def move_content_between(writers, seed, delay):
+    """Drops the same bytes on one writer and inserts them on the other, at varying intervals."""
+    files = make_files(seed)
+    for step in range(3):
+        writer = writers[(seed + step) % 2]
+        writer.client.insert_part("t", f"{seed}-{step}", files)
+        writer.client.drop_part("t", f"{seed}-{step}")
+        time.sleep(delay * (step + 1) / 3)
+    writers[0].client.insert_part("t", str(seed), files)
+    return ("t", str(seed)), files
+
+
+def test_reinserted_bytes_survive_late_deletes_and_faulty_listings(cluster):
+    writers = [cluster.start_member(name) for name in ("a", "b")]
+    emulator = cluster.emulator
+    with (
+        emulator.inject_fault("omit_list_keys", probability=0.5),
+        emulator.inject_fault("partial_delete", probability=0.5),
+        emulator.inject_fault("stall", operations=["delete"], delay_seconds=12, probability=0.3),
+        ThreadPoolExecutor(24) as executor,
+    ):
+        moves = [
+            executor.submit(move_content_between, writers, seed, seed / 2) for seed in range(24)
+        ]
+        files_by_part = dict(move.result() for move in moves)
+    wait_for_generations(writers[0], 5)
+    assert_pool_is_intact(cluster)
+    assert_members_hold(writers[:1], files_by_part)
+    assert_nothing_remains(cluster, writers)
+
+
+@pytest.mark.parametrize(
+    "signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"]
+)
+@pytest.mark.parametrize(
+    ("operation", "key_prefix"),
+    [("put", "index/"), ("list", "blobs/"), ("delete", "blobs/")],
+    ids=["index", "listing", "deletes"],
+)
+def test_successor_finishes_for_an_interrupted_leader(
+    cluster, signal_number, operation, key_prefix
+):
+    leader = cluster.start_member("leader")
+    wait_until(lambda: leader.client.get_status().is_gc_leader, "the first member leads")
+    writer = cluster.start_member("writer")
+    wait_for_generations(writer, 2)
+    cluster.emulator.add_fault(
+        "stall",
+        access_key="leader",
+        operations=[operation],
+        key_prefix=f"{POOL_PREFIX}/{key_prefix}",
+        delay_seconds=20,
+    )
+    writer.client.insert_part("t", "dropped", make_files(1))
+    writer.client.drop_part("t", "dropped")
+    wait_until(lambda: cluster.emulator.get_statistics()["fault_count"], "the leader is stalled")
+    leader.send_signal(signal_number)
+    cluster.emulator.clear_faults()
+
+    writer.client.insert_part("t", "again", make_files(1))
+    wait_until(lambda: writer.client.get_status().is_gc_leader, "the other member leads")
+    wait_for_generations(writer, 4)
+    if signal_number == signal.SIGSTOP:
+        leader.resume()
+        wait_until(lambda: not leader.client.get_status().is_gc_leader, "the old leader steps down")
+    wait_for_generations(writer, 2)
+    assert_pool_is_intact(cluster)
+    assert_nothing_remains(cluster, [writer])
+
+
+def test_relinks_that_race_drops_never_name_a_missing_blob(cluster):
+    source, replica = (cluster.start_member(name) for name in ("source", "replica"))
+
+    def race(seed):
+        relink = {"op": "relink", "source": "source", "table": "t", "part": str(seed)}
+        source.client.insert_part("t", str(seed), make_files(seed))
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(
+                lambda: (time.sleep(seed / 1000), source.client.drop_part("t", str(seed)))
+            )
+            try:
+                replica.client.request_json("POST", "/v1/transactions", {"operations": [relink]})
+            except NotFoundError:
+                return {}
+        return {("t", str(seed)): make_files(seed)}
+
+    files_by_part = {part: files for seed in range(40) for part, files in race(seed).items()}
+    assert files_by_part
+    wait_for_generations(source, 5)
+    assert_pool_is_intact(cluster)
+    assert_members_hold([replica], files_by_part)
+    assert_nothing_remains(cluster, [replica])
+
+
+def test_write_that_outlasts_the_window_and_a_dead_member_lose_nothing(cluster):
+    writer = cluster.start_member("writer")
+    dead = cluster.start_member("dead", arguments=["--no-gc"])
+    dead.client.insert_part("t", "p", make_files(1))
+    dead.kill()
+    files = make_part_files("slow", size=40 << 20)
+    archive = b"".join(TarStream(files))
+
+    def send_slowly():
+        yield archive[: -(1 << 20)]
+        wait_until(lambda: len(cluster.store.list_objects(BLOB_PREFIX)) > 1, "a pack is stored")
+        for offset in range(len(archive) - (1 << 20), len(archive), 1 << 18):
+            wait_for_generations(writer, 1)
+            yield archive[offset : offset + (1 << 18)]
+
+    wait_for_generations(writer, 2)
+    headers = {"Content-Length": str(len(archive))}
+    reply = send_request(writer, "PUT", "/v1/tables/t/parts/slow", send_slowly(), headers)
+    assert reply.status == 201
+    wait_for_generations(writer, 4)
+    assert_pool_is_intact(cluster)
+    dead.restart(empty_disk=True)
+    assert_members_hold([dead], {("t", "p"): make_files(1)})
+    assert_members_hold([writer], {("t", "slow"): files})
+
+
+def test_damaged_manifest_blocks_collection_until_it_is_restored(cluster):
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    writer.client.insert_part("t", "damaged", make_files(1))
+    s3 = cluster.store.make_s3_client()
+    (key,) = cluster.store.list_objects(BLOB_PREFIX)
+    content = s3.get_object(Bucket=BUCKET, Key=key)["Body"].read()
+    s3.put_object(Bucket=BUCKET, Key=key, Body=bytes(len(content)))
+    writer.client.insert_part("t", "dropped", make_files(2))
+    writer.client.drop_part("t", "dropped")
+    for _ in range(4):
+        with pytest.raises(CorruptError, match="writer:t/damaged"):
+            writer.client.collect_garbage()
+    assert len(cluster.store.list_objects(BLOB_PREFIX)) == 2
+
+    s3.put_object(Bucket=BUCKET, Key=key, Body=content)
+    assert writer.client.collect_garbage().deleted_blob_count == 1
+    assert list(cluster.store.list_objects(BLOB_PREFIX)) == [key]
