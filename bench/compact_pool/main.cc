@@ -19,7 +19,7 @@ std::atomic<bool> is_accelerated = false;  // NOLINT(*-avoid-non-const-global-va
 struct Arguments {
   emulator::EmulatorOptions emulator{.latency = emulator::LatencyProfile::make_s3(),
                                      .etag_mode = s3::EtagMode::random,
-                                     .thread_count = 8};
+                                     .thread_count = 12};
   std::string prefix;
   std::uint64_t blob_count = 0;
   PoolShape shape;

@@ -5,10 +5,14 @@
 
 namespace blobpool {
 
-Task<Result<Manifest>> fetch_manifest(ObjectStore& store, ManifestId id, RequestOptions options) {
-  co_return co_await get_blob_range(
-      store, id.blob, {id.offset, id.length}, options,
-      [&](Bytes encoded) -> Task<Result<Manifest>> { co_return decode_manifest(id, encoded); });
+Task<Result<Bytes>> fetch_encoded_manifest(ObjectStore& store, ManifestId id,
+                                           RequestOptions options) {
+  const auto verify_content = [&](Bytes encoded) -> Task<Result<Bytes>> {
+    CO_RETURN_IF_ERROR(verify_manifest(id, encoded));
+    co_return encoded;
+  };
+  co_return co_await get_blob_range(store, id.blob, {id.offset, id.length}, options,
+                                    verify_content);
 }
 
 Task<Result<Bytes>> fetch_chunk(Runtime& runtime, ObjectStore& store, Chunk chunk,

@@ -9,7 +9,9 @@
 
 namespace blobpool {
 
-Task<Result<Manifest>> fetch_manifest(ObjectStore& store, ManifestId id, RequestOptions options);
+/// Returns verified input for decode_manifest().
+Task<Result<Bytes>> fetch_encoded_manifest(ObjectStore& store, ManifestId id,
+                                           RequestOptions options);
 
 /// Reads a chunk, and verifies its SHA-256 and its block checksums on a worker thread.
 Task<Result<Bytes>> fetch_chunk(Runtime& runtime, ObjectStore& store, Chunk chunk,

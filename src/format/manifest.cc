@@ -137,11 +137,14 @@ Bytes encode_manifest(const Manifest& manifest) {
                        is_compressed ? Compression::zstd : Compression::none);
 }
 
+Status verify_manifest(const ManifestId& id, const Bytes& encoded) {
+  if (encoded.size() == id.length && compute_checksum(encoded.get_view()) == id.checksum) return {};
+  return make_error(ErrorCode::corrupt, "checksum mismatch in the manifest at offset={}",
+                    id.offset);
+}
+
 Result<Manifest> decode_manifest(const ManifestId& id, const Bytes& encoded) {
-  if (encoded.size() != id.length || compute_checksum(encoded.get_view()) != id.checksum) {
-    return make_error(ErrorCode::corrupt, "checksum mismatch in the manifest at offset={}",
-                      id.offset);
-  }
+  RETURN_IF_ERROR(verify_manifest(id, encoded));
   manifest_proto::Manifest message;
   RETURN_IF_ERROR(open_envelope(ObjectType::manifest, encoded, message));
   ASSIGN_OR_RETURN(const std::vector<ChunkLocation> bases, decode_base_locations(id, message));

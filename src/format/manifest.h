@@ -62,6 +62,9 @@ Hash compute_content_hash(const Manifest& manifest);
 /// such chunk, and their offsets may count from any earlier position in the blob.
 Bytes encode_manifest(const Manifest& manifest);
 
+/// Fails with `corrupt` unless `encoded` has the length and checksum of `id`.
+Status verify_manifest(const ManifestId& id, const Bytes& encoded);
+
 /// Verifies `encoded` against `id`, and resolves the locations inside the manifest's own blob.
 Result<Manifest> decode_manifest(const ManifestId& id, const Bytes& encoded);
 

@@ -5,7 +5,7 @@
 namespace blobpool::gc {
 namespace {
 
-Task<Status> append_window(Job& job, std::vector<ChunkRecord> records, IndexRun& run) {
+Task<Status> append_window(Job& job, std::vector<ChunkRecord>& records, IndexRun& run) {
   co_await job.offload(
       [&] { std::erase_if(records, [](const ChunkRecord& record) { return record.count == 0; }); });
   if (records.empty()) co_return Status();
@@ -53,9 +53,8 @@ Task<Status> add_chunk_run(Job& job, Sorter<ChunkRecord>& changes, std::vector<I
     runs.pop_back();
   }
   IndexRun run;
-  CO_RETURN_IF_ERROR(co_await changes.merge_records([&](KeyRange, std::vector<ChunkRecord> window) {
-    return append_window(job, std::move(window), run);
-  }));
+  CO_RETURN_IF_ERROR(co_await changes.merge_records(
+      [&](KeyRange, std::vector<ChunkRecord>& window) { return append_window(job, window, run); }));
   if (!run.shards.empty()) runs.push_back(std::move(run));
   co_return Status();
 }

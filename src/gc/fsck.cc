@@ -4,8 +4,8 @@
 #include <set>
 
 #include "format/proto_conversion.h"
-#include "gc/index_builder.h"
 #include "gc/index_digest.h"
+#include "gc/manifest_reader.h"
 #include "gc/survey.h"
 
 namespace blobpool::gc {

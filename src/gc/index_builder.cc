@@ -1,19 +1,13 @@
 #include "gc/index_builder.h"
 
-#include <fmt/ranges.h>
-
-#include <set>
-
 #include "format/proto_conversion.h"
 #include "gc/chunk_runs.h"
+#include "gc/manifest_reader.h"
 #include "gc/sorter.h"
 #include "gc/table_update.h"
 
 namespace blobpool::gc {
 namespace {
-
-// The report is part of pool/state, which every member polls.
-constexpr std::size_t kMaxNamedRefCount = 3;
 
 /// Turns the change of a manifest's ref count into the change of its blobs' counts: 1 if it has
 /// appeared, -1 if it has died, and 0 if it did both, so that only `last_seen` moves. If it stays
@@ -82,7 +76,7 @@ class IndexBuilder {
     }
     job_.begin_phase("sorting refs");
     co_return co_await ref_changes_.merge_records(
-        [&](KeyRange, std::vector<ManifestRecord> window) -> Task<Status> {
+        [&](KeyRange, std::vector<ManifestRecord>& window) -> Task<Status> {
           CO_RETURN_IF_ERROR(
               co_await apply_changes(job_, built_.root.manifests, window, settle_manifest));
           std::erase_if(window, [](const ManifestRecord& change) {
@@ -119,10 +113,11 @@ class IndexBuilder {
   }
 
   Task<Status> mark_refs(const MemberHead& member, std::int32_t count, Generation last_seen) {
-    return scan_member_refs(job_, member, [=, this](const std::vector<NamedRef>& refs) {
+    return scan_member_refs(job_, member, [=, this](std::vector<NamedRef> refs) -> Task<Status> {
       std::vector<ManifestRecord> changes;
-      append_changes(refs, count, last_seen, changes);
-      return ref_changes_.add_records(std::move(changes));
+      co_await job_.offload(
+          [&] { append_changes(std::exchange(refs, {}), count, last_seen, changes); });
+      co_return co_await ref_changes_.add_records(std::move(changes));
     });
   }
 
@@ -170,61 +165,16 @@ class IndexBuilder {
       CO_RETURN_IF_ERROR(co_await save_round_if_due());
       std::vector<ManifestRecord> changes;
       CO_RETURN_IF_ERROR(co_await read_shards(job_, shard, changes));
-      const Status status = co_await run_in_parallel(
-          runtime_, changes.size(), kManifestConcurrency,
-          [&](std::size_t change_index) { return read_changed_manifest(changes[change_index]); });
-      if (damage_) co_return std::unexpected(co_await describe_damage());
-      CO_RETURN_IF_ERROR(status);
+      CO_RETURN_IF_ERROR(
+          co_await expand_manifests(job_, snapshot_, changes, blob_changes_, chunk_changes_));
       ++read_shard_count_;
     }
     co_return co_await save_round_if_due();
   }
 
-  Task<Status> read_changed_manifest(ManifestRecord change) {
-    const Result<Manifest> manifest = co_await read_manifest(job_, snapshot_, change.get_id());
-    if (!manifest) {
-      if (!runtime_.is_enforced(SafetyRule::damage_forbids_deletes)) co_return Status();
-      if (is_damage(manifest.error())) damage_.emplace(change.get_id(), manifest.error());
-      co_return std::unexpected(manifest.error());
-    }
-    job_.add_progress(1);
-    CO_RETURN_IF_ERROR(co_await blob_changes_.add_records(list_manifest_blobs(change, *manifest)));
-    if (change.count == 0) co_return Status();
-    co_return co_await chunk_changes_.add_records(
-        list_manifest_chunks(*manifest, change.count, job_.get_tuning()));
-  }
-
-  /// Names the refs of the damaged manifest, as far as they can be read.
-  Task<Error> describe_damage() {
-    const auto& [id, error] = *damage_;
-    std::set<std::string> names;
-    for (const MemberHead& member : snapshot_) {
-      const auto add_names = [&](const std::vector<NamedRef>& refs, std::string_view suffix) {
-        for (const NamedRef& named : refs) {
-          if (named.ref.manifest != id || names.size() == kMaxNamedRefCount) continue;
-          names.insert(format_ref_name(member.name, named).append(suffix));
-        }
-      };
-      if (names.size() == kMaxNamedRefCount) break;
-      std::ignore = co_await scan_member_refs(job_, member, [&](auto refs) -> Task<Status> {
-        add_names(refs, member.is_retired() ? " (dropped)" : "");
-        co_return Status();
-      });
-      std::ignore = co_await scan_member_log(job_, member, find_sequence_before(member.head, 0),
-                                             [&](Batch batch) -> Task<Status> {
-                                               for (const Transaction& entry : batch.transactions)
-                                                 add_names(entry.drops, " (dropped)");
-                                               co_return Status();
-                                             });
-    }
-    co_return Error{ErrorCode::corrupt,
-                    fmt::format("the manifest of {} in key={} is unreadable: {}",
-                                fmt::join(names, ", "), make_blob_key(id.blob), error)};
-  }
-
   Task<Status> update_blob_and_chunk_tables() {
     job_.begin_phase("writing the index", blob_changes_.get_record_count());
-    const auto apply_blob_changes = [&](KeyRange, std::vector<BlobRecord> window) -> Task<Status> {
+    const auto apply_blob_changes = [&](KeyRange, std::vector<BlobRecord>& window) -> Task<Status> {
       job_.add_progress(window.size());
       co_return co_await apply_changes(job_, built_.root.blobs, window, settle_blob);
     };
@@ -292,7 +242,6 @@ class IndexBuilder {
   std::size_t read_shard_count_ = 0;
   bool is_complete_ = false;
   TimePoint saved_at_ = runtime_.get_time();
-  std::optional<std::pair<ManifestId, Error>> damage_;
 };
 
 }  // namespace

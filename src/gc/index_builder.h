@@ -7,9 +7,6 @@
 
 namespace blobpool::gc {
 
-/// 256 GETs in flight make about 8,000 a second.
-inline constexpr std::size_t kManifestConcurrency = 256;
-
 struct BuildRequest {
   Generation generation = 0;
   /// The published index, to which the log since its cursors is applied. Null for a full build.

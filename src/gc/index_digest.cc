@@ -16,7 +16,7 @@ template <IndexRecord Record, typename DigestRecord>
 Task<Status> add_run(Job& job, const IndexRun& run, std::uint64_t& digest,
                      DigestRecord digest_record) {
   co_return co_await scan_run<Record>(job, run, {},
-                                      [&](KeyRange, std::vector<Record> records) -> Task<Status> {
+                                      [&](KeyRange, std::vector<Record>& records) -> Task<Status> {
                                         co_await job.offload([&] {
                                           for (const Record& record : records)
                                             digest += digest_record(record);

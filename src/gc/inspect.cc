@@ -10,9 +10,9 @@
 
 #include "format/head.pb.h"
 #include "format/pool.pb.h"
+#include "gc/manifest_reader.h"
 #include "gc/shard_io.h"
 #include "gc/shared_state.h"
-#include "gc/snapshot.h"
 #include "store/verified_read.h"
 
 namespace blobpool::gc {

@@ -54,6 +54,12 @@ class Job {
     return get_runtime().offload(std::move(function), WorkerPool::background);
   }
 
+  /// Freeing a large buffer takes tens of milliseconds, which the runtime's thread cannot spare.
+  template <typename Buffer>
+  Task<> free_buffer(Buffer buffer) const {
+    co_await offload([&] { const Buffer freed = std::move(buffer); });
+  }
+
   void begin_phase(std::string phase, std::uint64_t total_count = 0);
   void add_progress(std::uint64_t done_count);
 
@@ -81,8 +87,8 @@ class Job {
 
   template <typename Message>
   Task<Result<ContentKey>> write_message(ObjectType type, Message message) {
-    co_return co_await write_object(
-        co_await offload([&] { return seal_envelope(type, message, Compression::zstd); }));
+    co_return co_await write_object(co_await offload(
+        [&] { return seal_envelope(type, Message(std::move(message)), Compression::zstd); }));
   }
 
   template <typename Message>

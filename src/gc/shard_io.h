@@ -26,7 +26,7 @@ struct KeyRange {
 
 /// Receives all records of a range, sorted. Successive ranges are adjacent.
 template <typename Record>
-using WindowVisitor = std::function<Task<Status>(KeyRange range, std::vector<Record> records)>;
+using WindowVisitor = std::function<Task<Status>(KeyRange range, std::vector<Record>& records)>;
 
 template <IndexRecord Record>
 struct WrittenShard {
@@ -130,8 +130,10 @@ Task<Status> scan_run(Job& job, const IndexRun& run, KeyRange range, WindowVisit
     std::vector<Record> records;
     CO_RETURN_IF_ERROR(co_await read_shards(job, shards.first(count), records));
     shards = shards.subspan(count);
-    if (shards.empty()) co_return co_await visit(range, std::move(records));
-    CO_RETURN_IF_ERROR(co_await visit({range.first, shards.front().first_key}, std::move(records)));
+    const KeyRange window{range.first, shards.empty() ? range.end : shards.front().first_key};
+    CO_RETURN_IF_ERROR(co_await visit(window, records));
+    co_await job.free_buffer(std::move(records));
+    if (shards.empty()) co_return Status();
     range.first = shards.front().first_key;
   }
 }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "blobs/fetch.h"
-#include "gc/sorter.h"
 #include "refs/log_reader.h"
 
 namespace blobpool::gc {
@@ -119,38 +117,6 @@ const CarriedBlob* find_carried_blob(const Snapshot& snapshot, const BlobKey& ke
     if (blob != member.head.carried_blobs.end()) return &*blob;
   }
   return nullptr;
-}
-
-Task<Result<Manifest>> read_manifest(Job& job, const Snapshot& snapshot, ManifestId id) {
-  const CarriedBlob* carried = find_carried_blob(snapshot, id.blob);
-  if (carried != nullptr && id.offset <= carried->content.size()) {
-    co_return decode_manifest(id, carried->content.get_slice(id.offset, id.length));
-  }
-  co_return co_await job.send_request([&](RequestOptions options) {
-    return fetch_manifest(job.get_pool().get_store(), id, options);
-  });
-}
-
-std::vector<BlobRecord> list_manifest_blobs(const ManifestRecord& change,
-                                            const Manifest& manifest) {
-  std::vector<const Chunk*> chunks;
-  for (const ManifestFile& file : manifest.files) {
-    for (const Chunk& chunk : file.chunks) chunks.push_back(&chunk);
-  }
-  const auto get_position = [](const Chunk* chunk) {
-    return std::tie(chunk->location.blob, chunk->location.offset);
-  };
-  std::ranges::sort(chunks, {}, get_position);
-  chunks.erase(std::ranges::unique(chunks, {}, get_position).begin(), chunks.end());
-  const std::int64_t sign = change.count;
-  std::vector<BlobRecord> blobs{
-      {change.blob, change.last_seen, change.blob_size, sign * change.length}};
-  for (const Chunk* chunk : chunks) {
-    blobs.push_back(
-        {chunk->location.blob, change.last_seen, chunk->location.blob_size, sign * chunk->size});
-  }
-  sort_and_combine(blobs);
-  return blobs;
 }
 
 TableName TableName::parse(std::string_view stored_name) {

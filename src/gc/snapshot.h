@@ -47,12 +47,8 @@ Task<Status> scan_member_log(Job& job, const MemberHead& member, Sequence after_
 /// The sequence after which the log holds every batch of `generation` or later.
 Sequence find_sequence_before(const Head& head, Generation generation);
 
-/// Reads a manifest from a head that carries it, or from the bucket.
-Task<Result<Manifest>> read_manifest(Job& job, const Snapshot& snapshot, ManifestId id);
 /// Returns nullptr if no head carries the blob.
 const CarriedBlob* find_carried_blob(const Snapshot& snapshot, const BlobKey& key);
-/// Returns a record for each distinct blob that the manifest names or lies in.
-std::vector<BlobRecord> list_manifest_blobs(const ManifestRecord& change, const Manifest& manifest);
 
 /// A table's name as users know it.
 struct TableName {

@@ -58,6 +58,7 @@ class Sorter {
     IndexRun run;
     CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, records, run));
     runs_.push_back(std::move(run));
+    co_await job_.free_buffer(std::move(records));
     co_return Status();
   }
 
@@ -94,7 +95,8 @@ class Sorter {
         pending.assign_range(std::span(window).subspan(final_count));
         window.resize(final_count);
       });
-      CO_RETURN_IF_ERROR(co_await visit(range, std::move(window)));
+      CO_RETURN_IF_ERROR(co_await visit(range, window));
+      co_await job_.free_buffer(std::move(window));
       if (!range.end) co_return Status();
     }
   }

@@ -7,7 +7,7 @@
 
 #include "blobs/fetch.h"
 #include "gc/blob_listing.h"
-#include "gc/index_builder.h"
+#include "gc/manifest_reader.h"
 #include "gc/sorter.h"
 
 namespace blobpool::gc {
@@ -56,13 +56,13 @@ class Surveyor {
         [&](std::size_t index) { return survey_member(state.registrations[index]); }));
     job_.begin_phase(is_deep_ ? "verifying parts" : "reading manifests");
     CO_RETURN_IF_ERROR(co_await manifests_.merge_records(
-        [&](KeyRange, auto window) { return survey_manifests(std::move(window)); }));
+        [&](KeyRange, const auto& window) { return survey_manifests(window); }));
     const std::uint64_t max_blob_count = blobs_.get_record_count();
     is_small_ =
         max_blob_count < job_.get_tuning().small_pool_blob_count && blobs_.get_runs().empty();
     job_.begin_phase("listing blobs", max_blob_count);
     CO_RETURN_IF_ERROR(co_await blobs_.merge_records(
-        [&](KeyRange range, auto window) { return survey_blobs(range, std::move(window)); }));
+        [&](KeyRange range, const auto& window) { return survey_blobs(range, window); }));
     co_return std::move(survey_);
   }
 
@@ -128,7 +128,7 @@ class Surveyor {
     return grouped;
   }
 
-  Task<Status> survey_manifests(std::vector<Owned<ManifestRecord>> window) {
+  Task<Status> survey_manifests(const std::vector<Owned<ManifestRecord>>& window) {
     const auto grouped = co_await job_.offload([&] {
       return group_by_record(window, [&](std::uint64_t index, std::vector<std::uint32_t>& owners) {
         if (survey_.owners[index].part_count > 0) owners.push_back(index);
@@ -179,7 +179,7 @@ class Surveyor {
         });
   }
 
-  Task<Status> survey_blobs(KeyRange range, std::vector<Owned<BlobRecord>> window) {
+  Task<Status> survey_blobs(KeyRange range, const std::vector<Owned<BlobRecord>>& window) {
     const auto grouped = co_await job_.offload([&] {
       auto blobs =
           group_by_record(window, [&](std::uint64_t index, std::vector<std::uint32_t>& owners) {

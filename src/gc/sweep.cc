@@ -28,7 +28,7 @@ Task<Status> Sweep::find_orphans(const IndexRun& blobs, Generation first_generat
   };
   co_return co_await scan_run<BlobRecord>(
       job_, blobs, {{first_generation}, BlobKey{end_generation}},
-      [&](KeyRange range, std::vector<BlobRecord> known) -> Task<Status> {
+      [&](KeyRange range, std::vector<BlobRecord>& known) -> Task<Status> {
         co_return co_await list_blobs(job_, range, known, is_small, visit_page);
       });
 }
@@ -117,7 +117,7 @@ Task<Status> Sweep::write_list() {
   pending.set_generation(generation_);
   pending.set_key_count(objects.size());
   co_await job_.offload([&] {
-    for (DeadObject& object : objects) {
+    for (DeadObject& object : std::exchange(objects, {})) {
       list.add_keys(std::move(object.key));
       if (!object.blob_size) continue;
       pending.set_blob_count(pending.blob_count() + 1);

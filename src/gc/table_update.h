@@ -43,6 +43,7 @@ Task<Status> edit_shards(Job& job, IndexRun& table, std::vector<bool> is_selecte
         CO_RETURN_IF_ERROR(co_await read_shards(job, shards, records));
         CO_RETURN_IF_ERROR(co_await edit(get_group_range(table, group), records));
         CO_RETURN_IF_ERROR(co_await write_shards<Record>(job, records, group.replacement));
+        co_await job.free_buffer(std::move(records));
         co_return Status();
       }));
   replace_groups(table, groups);

@@ -194,11 +194,12 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
   std::vector<LogObject> shards;
   shards.reserve(checkpoint.shards.size());
   for (const CheckpointShard& shard : checkpoint.shards) shards.push_back(shard.content);
+  const auto visit_shard = [&](std::vector<NamedRef> shard) -> Task<Status> {
+    co_return co_await visit(co_await pool.get_runtime().offload(
+        [&] { return changes.merge_with_shard(std::move(shard)); }, get_worker_pool(options)));
+  };
   CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, std::move(shards), options,
-                                            decode_ref_shard, [&](std::vector<NamedRef> shard) {
-                                              return visit(
-                                                  changes.merge_with_shard(std::move(shard)));
-                                            }));
+                                            decode_ref_shard, visit_shard));
   while (!changes.is_empty()) {
     CO_RETURN_IF_ERROR(co_await visit(changes.take_added_refs()));
     co_await pool.get_runtime().sleep_for(0s);
