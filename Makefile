@@ -86,9 +86,10 @@ test: build test-tools
 	@$(MAKE) --no-print-directory --keep-going --output-sync=target -j $(SUITE_JOBS) \
 	  --assume-old=build $(TEST_SUITES)
 
-# The unit tests and the simulator.
+# The unit tests and the simulator. With MAKEFLAGS, ctest would share the job slots of `make test`.
 test-unit: build
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure $(CTEST_OPTIONS)
+	MAKEFLAGS= ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure \
+	  $(CTEST_OPTIONS)
 
 test-models: toolchain
 	@if [ -n "$$CI" ] || command -v spin > /dev/null; then spec/check.sh; \
