@@ -13,7 +13,8 @@ bool is_valid_bucket_name(std::string_view name) {
     return is_edge_character(character) || character == '.' || character == '-';
   };
   return name.size() >= 3 && name.size() <= 63 && std::ranges::all_of(name, is_character) &&
-         is_edge_character(name.front()) && is_edge_character(name.back()) && !name.contains("..");
+         is_edge_character(name.front()) && is_edge_character(name.back()) &&
+         !name.contains("..") && !name.contains(".-") && !name.contains("-.");
 }
 
 bool is_lifecycle_request(const Request& request) {

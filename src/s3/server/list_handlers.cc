@@ -77,6 +77,9 @@ Task<Response> list_from_marker(RequestContext context, MarkerNames names) {
   listing.add_key(listing.get_root(), names.marker, marker);
   if (page.is_truncated)
     listing.add_key(listing.get_root(), names.next_marker, page.next_start_after);
+  if (page.is_truncated && context.request.action == Action::list_versions) {
+    listing.get_root().add_text("NextVersionIdMarker", "null");
+  }
   co_return listing.make_response(page);
 }
 

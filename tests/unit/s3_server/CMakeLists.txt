@@ -1,0 +1,1 @@
+blobpool_add_unit_test(s3_server blobpool_s3)
