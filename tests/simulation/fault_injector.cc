@@ -21,14 +21,14 @@ constexpr Duration kMaxStallAfterFaults = 5s;
 
 const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::add_error_rule, 6},      {&FaultInjector::add_delay_rule, 5},
-    {&FaultInjector::add_late_write_rule, 4}, {&FaultInjector::add_listing_rule, 2},
-    {&FaultInjector::add_body_rule, 2},       {&FaultInjector::refuse_connections, 2},
-    {&FaultInjector::add_network_fault, 4},   {&FaultInjector::pause_process, 4},
-    {&FaultInjector::pause_collector, 2},     {&FaultInjector::crash_process, 4},
-    {&FaultInjector::crash_all_processes, 1}, {&FaultInjector::shut_down_process, 2},
-    {&FaultInjector::start_duplicate, 2},     {&FaultInjector::shift_clock, 2},
-    {&FaultInjector::drop_member, 1},         {&FaultInjector::damage_manifest, 1},
-    {&FaultInjector::damage_metadata, 1},
+    {&FaultInjector::add_late_write_rule, 4}, {&FaultInjector::block_uploads, 3},
+    {&FaultInjector::add_listing_rule, 2},    {&FaultInjector::add_body_rule, 2},
+    {&FaultInjector::refuse_connections, 2},  {&FaultInjector::add_network_fault, 4},
+    {&FaultInjector::pause_process, 4},       {&FaultInjector::pause_collector, 2},
+    {&FaultInjector::crash_process, 4},       {&FaultInjector::crash_all_processes, 1},
+    {&FaultInjector::shut_down_process, 2},   {&FaultInjector::start_duplicate, 2},
+    {&FaultInjector::shift_clock, 2},         {&FaultInjector::drop_member, 1},
+    {&FaultInjector::damage_manifest, 1},     {&FaultInjector::damage_metadata, 1},
 };
 
 FaultInjector::FaultInjector(World& world)
@@ -98,6 +98,31 @@ void FaultInjector::add_late_write_rule() {
     rule.max_count.reset();
   }
   add_store_rule(rule);
+}
+
+// Heads stay writable, so blobs stay carried and relinks pending while generations pass. Then one
+// process may die for longer than its lease, with the only other copy of a blob.
+void FaultInjector::block_uploads() {
+  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  FaultRule rule{
+      .kind = draw_value(random_, {FaultKind::error, FaultKind::throttle, FaultKind::stall_reply}),
+      .duration = draw_duration(random_, 1s, 15s),
+      .key_prefix = draw_value(random_, {"blobs/", "blobs/", "blobs/", "logs/"}),
+      .delay = draw_duration(random_, 3s, 9s)};
+  Server* blocked_server = nullptr;
+  for (Server* server : world_.list_running_servers()) {
+    if (draw_boolean(random_, 0.35)) continue;
+    rule.access_key = server->get_name();
+    add_store_rule(rule);
+    if (blocked_server == nullptr || draw_boolean(random_)) blocked_server = server;
+  }
+  if (blocked_server == nullptr || draw_boolean(random_)) return;
+  schedule_action(*rule.duration / 2, [=, this] {
+    if (draw_boolean(random_)) return blocked_server->process.pause_for(2 * lease_ttl);
+    if (!blocked_server->is_running()) return;
+    world_.kill_server(*blocked_server);
+    schedule_action(2 * lease_ttl, [=, this] { restart_member(*blocked_server); });
+  });
 }
 
 void FaultInjector::add_listing_rule() {

@@ -28,6 +28,7 @@ class FaultInjector {
   void add_error_rule();
   void add_delay_rule();
   void add_late_write_rule();
+  void block_uploads();
   void add_listing_rule();
   void add_body_rule();
   void refuse_connections();

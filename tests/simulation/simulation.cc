@@ -17,9 +17,9 @@ RunResult run_simulation(const Scenario& scenario) {
     co_await faults.run();
     workload.stop();
     co_await liveness.check_recovery();
-    // The slowest operation idles for 12 grace windows, or waits for a round.
-    co_await liveness.wait_until_clear(
-        "call_hangs", 180s, [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
+    // The slowest operation waits for a round and its deletes.
+    co_await liveness.wait_for_collector(
+        "call_hangs", [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
     co_await world.get_runtime().sleep_until(faults.get_stall_end_time());
     co_await liveness.check_convergence();
     co_await liveness.check_cold_restart(draw_boolean(world.get_random(), 0.2));

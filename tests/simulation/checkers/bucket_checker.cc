@@ -95,6 +95,7 @@ Status BucketChecker::check_head(std::string_view writer_name,
   }
   exposed_refs |= ~history.states.back().live;
   RETURN_IF_ERROR(append_batches(history, head, writer));
+  check_new_log_keys(history, head);
   history.head = std::move(head);
   if (history.is_retired()) return {};
 
@@ -154,7 +155,7 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
         return make_error(ErrorCode::corrupt, "the batch does not continue the committed log");
       }
       for (const Transaction& transaction : batch.transactions) {
-        RETURN_IF_ERROR(append_transaction(history, transaction));
+        RETURN_IF_ERROR(append_transaction(history, transaction, batch.generation));
         observe_transaction_(writer, transaction);
       }
     }
@@ -165,8 +166,8 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
   return make_error(ErrorCode::corrupt, "the head's log differs from the committed one");
 }
 
-Status BucketChecker::append_transaction(NamespaceHistory& history,
-                                         const Transaction& transaction) {
+Status BucketChecker::append_transaction(NamespaceHistory& history, const Transaction& transaction,
+                                         Generation generation) {
   if (transaction.sequence != history.get_sequence() + 1) {
     return make_error(ErrorCode::corrupt, "sequence={} leaves a gap", transaction.sequence);
   }
@@ -181,6 +182,8 @@ Status BucketChecker::append_transaction(NamespaceHistory& history,
     }
     drops.set(id);
     drop_times_[id] = get_time();
+    for (const std::string& key : blobs_by_ref_[id])
+      evidence_[key] = std::max(evidence_[key], generation);
   }
   for (const NamedRef& put : transaction.puts) {
     const std::size_t ref_count = catalog.get_ref_count();
@@ -189,8 +192,14 @@ Status BucketChecker::append_transaction(NamespaceHistory& history,
     if (state.seen[id] || catalog.get_ref(id) != put) {
       recorder_.report_violation("ref_resurrected", "member={} part={}", history.member, put.part);
     }
+    for (const std::string& key : blobs_by_ref_[id]) check_evidence(history, key, generation);
     state.order.push_back(id);
     puts.set(id);
+  }
+  for (const BlobKey& blob : transaction.touched_blobs) {
+    const std::string key = make_blob_key(blob);
+    check_evidence(history, key, generation);
+    evidence_[key] = std::max(evidence_[key], generation);
   }
   state.live = (state.live & ~drops) | puts;
   state.seen |= puts;
@@ -213,12 +222,34 @@ Status BucketChecker::index_blobs(RefId id) {
   ASSIGN_OR_RETURN(
       const Manifest manifest,
       decode_manifest(manifest_id, blob->get_slice(manifest_id.offset, manifest_id.length)));
-  refs_by_blob_[key].set(id);
+  std::set<std::string>& keys = blobs_by_ref_[id] = {key};
   for (const ManifestFile& file : manifest.files) {
-    for (const Chunk& chunk : file.chunks)
-      refs_by_blob_[make_blob_key(chunk.location.blob)].set(id);
+    for (const Chunk& chunk : file.chunks) keys.insert(make_blob_key(chunk.location.blob));
   }
+  for (const std::string& blob_key : keys) refs_by_blob_[blob_key].set(id);
   return {};
+}
+
+void BucketChecker::check_evidence(const NamespaceHistory& history, const std::string& key,
+                                   Generation generation) {
+  Generation evidence = std::max(evidence_[key], parse_content_key(key).value_or({}).generation);
+  for (const auto& [id, other] : history_.namespaces) {
+    if ((other.states.back().live & refs_by_blob_[key]).any())
+      evidence = std::max(evidence, other.head.generation);
+  }
+  if (is_in_window(evidence, std::max(generation, history.head.generation))) return;
+  recorder_.report_violation("stale_evidence", "member={} key={} evidence={}", history.member, key,
+                             evidence);
+}
+
+void BucketChecker::check_new_log_keys(const NamespaceHistory& history, const Head& head) {
+  const std::vector<ContentKey> previous_keys = history.head.get_log_keys();
+  for (const ContentKey& key : head.get_log_keys()) {
+    if (!is_in_window(key.generation, history.head.generation) &&
+        !std::ranges::contains(previous_keys, key)) {
+      recorder_.report_violation("stale_evidence", "key={}", make_log_key(history.id, key));
+    }
+  }
 }
 
 void BucketChecker::check_blobs_exist(const NamespaceHistory& history, const RefSet& refs) {

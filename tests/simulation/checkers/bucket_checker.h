@@ -37,8 +37,13 @@ class BucketChecker {
   void remove_void_batch(const NamespaceHistory& history, Head& head, WallTime last_modified);
   void update_leases(NamespaceHistory& history, const Head& head, ProcessHistory& writer);
   Status append_batches(NamespaceHistory& history, const Head& head, const ProcessHistory& writer);
-  Status append_transaction(NamespaceHistory& history, const Transaction& transaction);
+  Status append_transaction(NamespaceHistory& history, const Transaction& transaction,
+                            Generation generation);
   Status index_blobs(RefId id);
+  /// The commit rule. Breaking it loses data only in a narrow race, so it is checked by itself.
+  void check_evidence(const NamespaceHistory& history, const std::string& key,
+                      Generation generation);
+  void check_new_log_keys(const NamespaceHistory& history, const Head& head);
   void check_blobs_exist(const NamespaceHistory& history, const RefSet& refs);
   void check_delete(const std::string& key);
 
@@ -56,6 +61,9 @@ class BucketChecker {
   /// Every immutable object that was ever written or carried.
   std::map<std::string, Bytes> contents_;
   std::map<std::string, RefSet> refs_by_blob_;
+  std::map<RefId, std::set<std::string>> blobs_by_ref_;
+  /// The newest generation in which a dropped ref or a touch has named each blob.
+  std::map<std::string, Generation> evidence_;
   std::map<RefId, WallTime> drop_times_;
   /// The process that has written each namespace's newest mounted head.
   std::map<NamespaceId, ProcessHistory*> holders_;

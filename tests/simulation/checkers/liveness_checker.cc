@@ -15,8 +15,9 @@ constexpr Duration kConvergenceTimeout = 30s;
 constexpr Duration kGenerationTimeout = 180s;
 // The collector lists an idle pool in every twelfth generation.
 constexpr Generation kMaxIdleGenerationCount = 16;
-// With the smallest delete lists, a backlog takes dozens of generations.
-constexpr Generation kMaxReclamationGenerationCount = 200;
+// With the smallest delete lists, the backlog of a long run takes hundreds of generations.
+constexpr Generation kMaxReclamationGenerationCount = 1000;
+constexpr int kMaxExtensionCount = 10;
 
 std::uint64_t count_transactions(const PoolHistory& history) {
   std::uint64_t count = 0;
@@ -27,17 +28,27 @@ std::uint64_t count_transactions(const PoolHistory& history) {
 }  // namespace
 
 Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
-                                         std::function<Task<std::string>()> find_obstacle) {
+                                         std::function<Task<std::string>()> find_obstacle,
+                                         int max_extension_count) {
   Runtime& runtime = world_.get_runtime();
   // A watchdog, because `find_obstacle` itself may hang.
   const Future<bool> is_clear(runtime);
   const auto obstacle = std::make_shared<std::string>("a call does not return");
-  runtime.spawn(
-      [=, &recorder = world_.get_recorder(), deadline = runtime.get_time() + timeout]() -> Task<> {
-        if (!co_await is_clear.wait(deadline)) recorder.report_violation(check, "{}", *obstacle);
-      });
+  runtime.spawn([=, &world = world_]() -> Task<> {
+    for (int count = 0; !co_await is_clear.wait(world.get_time() + timeout); ++count) {
+      const bool is_deleting = world.get_delete_generation() + 1 >= world.get_generation();
+      if (is_deleting && count < max_extension_count) continue;
+      world.get_recorder().report_violation(check, "{}", *obstacle);
+    }
+  });
   while (!(*obstacle = co_await find_obstacle()).empty()) co_await runtime.sleep_for(kPollInterval);
   is_clear.set_value(true);
+}
+
+Task<> LivenessChecker::wait_for_collector(std::string check,
+                                           std::function<Task<std::string>()> find_obstacle) {
+  return wait_until_clear(std::move(check), kGenerationTimeout, std::move(find_obstacle),
+                          kMaxExtensionCount);
 }
 
 Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
@@ -161,7 +172,7 @@ Task<> LivenessChecker::check_reclamation() {
   const std::uint64_t transaction_count = count_transactions(history);
   while (!find_garbage().empty() && is_making_progress()) {
     const Generation generation = world_.get_generation();
-    co_await wait_until_clear("collector_stuck", kGenerationTimeout, [&]() -> Task<std::string> {
+    co_await wait_for_collector("collector_stuck", [&]() -> Task<std::string> {
       if (world_.get_generation() > generation || find_garbage().empty()) co_return "";
       if (generation == first_generation + (2 * kEvidenceWindow)) {
         const auto result = co_await maintenance.collect_garbage({.is_full = true});

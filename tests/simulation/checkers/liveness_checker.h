@@ -22,7 +22,11 @@ class LivenessChecker {
 
   /// Polls until `find_obstacle` returns an empty string, or reports that string after `timeout`.
   Task<> wait_until_clear(std::string check, Duration timeout,
-                          std::function<Task<std::string>()> find_obstacle);
+                          std::function<Task<std::string>()> find_obstacle,
+                          int max_extension_count = 0);
+  /// The same for a wait that includes the collector's deletes. The timeout restarts while they
+  /// make progress.
+  Task<> wait_for_collector(std::string check, std::function<Task<std::string>()> find_obstacle);
   /// Returns nullptr if no process of the member is live.
   Task<Server*> find_live_server(MemberScenario& member);
 

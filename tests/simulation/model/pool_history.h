@@ -77,7 +77,8 @@ struct PoolHistory {
   bool has_faulty_clocks = false;
 
   [[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const {
-    return error.code == ErrorCode::corrupt && start.time <= damage_end;
+    // A call can join the load of a manifest that began up to a request timeout earlier.
+    return error.code == ErrorCode::corrupt && start.time - 10s <= damage_end;
   }
 
   [[nodiscard]] CallStart begin_call(const ProcessHistory& process, WallTime now) const {
