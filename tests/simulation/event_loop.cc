@@ -133,7 +133,8 @@ void Process::run_next_event() {
   } else {
     offloaded_handlers_.extract(offloaded_handlers_.begin()).mapped()();
   }
-  if (interrupt_countdown_ > 0 && --interrupt_countdown_ == 0) std::exchange(interrupt_, {})();
+  if (interrupt_countdown_ == 0) return;
+  if (--interrupt_countdown_ == 0) std::exchange(interrupt_, {})();
 }
 
 Process& EventLoop::add_process(const ProcessOptions& options) {
