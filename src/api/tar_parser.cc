@@ -60,7 +60,7 @@ class TarParser::Fiber {
   // Destroying a suspended fiber would throw through libarchive's C frames. The end of the input
   // makes it return instead.
   ~Fiber() {
-    if (parser_) static_cast<void>(resume({}));
+    if (parser_) std::ignore = resume({});
   }
 
   Result<std::vector<TarEvent>> resume(Bytes input) {

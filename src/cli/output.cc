@@ -10,6 +10,8 @@
 #include <ranges>
 #include <system_error>
 
+#include "blobpool/bytes.h"
+
 namespace blobpool::cli {
 
 void write_output(std::FILE* file, std::string_view bytes) {
@@ -23,7 +25,10 @@ std::string format_size(std::uint64_t byte_count) {
   constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
   auto value = static_cast<double>(byte_count);
   std::size_t unit_index = 0;
-  for (; value >= 1024; value /= 1024) ++unit_index;
+  for (; byte_count >= kKiB; byte_count /= kKiB) {
+    value /= kKiB;
+    ++unit_index;
+  }
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
 }
 

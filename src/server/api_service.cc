@@ -26,6 +26,13 @@ http::ServerResponse make_no_route_response(const ApiRequest& request,
   return response;
 }
 
+http::ServerResponse report_failure(const ApiRequest& request, const Error& error) {
+  http::ServerResponse response = make_error_response(error);
+  log_event(response.status == 500 ? LogLevel::error : LogLevel::debug, "request_failed",
+            "method={} path={:?} error={}", request.message.method, request.target.path, error);
+  return response;
+}
+
 Status check_parameter_names(const Route& route, const http::Target& target) {
   for (const auto& [name, value] : target.parameters) {
     if (name == "min_position" || std::ranges::contains(route.parameter_names, name)) continue;
@@ -66,11 +73,8 @@ Task<http::ServerResponse> ApiService::handle_request(http::ServerRequest& messa
   if (match.route == nullptr) co_return make_no_route_response(request, match.allowed_methods);
 
   ApiResult result = co_await run_route(*match.route, request);
-  http::ServerResponse response = result ? *std::move(result) : make_error_response(result.error());
-  if (!result) {
-    log_event(response.status == 500 ? LogLevel::error : LogLevel::debug, "request_failed",
-              "method={} path={:?} error={}", message.method, request.target.path, result.error());
-  }
+  http::ServerResponse response =
+      result ? *std::move(result) : report_failure(request, result.error());
   metrics_.record_request(match.route->method, match.route->pattern, response.status,
                           get_boot_time() - start_time);
   co_return response;

@@ -24,7 +24,7 @@ TEXT_SEEDS = [
     "Sun, 06 Nov 1994 08:49:37 GMT",
     f"blobs/a/0000000003/{'a' * 64}",
     "0123456789abcdef-17",
-    '{"operations": [{"op": "rename", "table": "t", "part": "p", "to_table": "u", "to_part": "q"}]}',
+    '{"operations": [{"op": "rename", "table": "t", "part": "p", "to_table": "", "to_part": ""}]}',
     '{"kind": "stall", "delay_seconds": 1.5, "operations": ["get"], "probability": 0.5}',
     '{"kind": "throttle", "max_requests_per_second": 5, "duration_seconds": 1, "max_count": 2}',
     '{"error": {"code": "conflict", "message": "m", "transient": false}}',
@@ -44,7 +44,7 @@ S3_REQUEST_SEEDS = [
     "\nContent-Encoding: aws-chunked\nx-amz-decoded-content-length: 1"
     "\nx-amz-trailer: x-amz-checksum-crc32\n\n1\r\na\r\n0\r\nx-amz-checksum-crc32:6Le+Qw==\r\n\r\n",
     "PUT /bucket/a\nx-amz-content-sha256: STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
-    "\nx-amz-decoded-content-length: 1\n\n1;chunk-signature=00\r\na\r\n0;chunk-signature=00\r\n\r\n",
+    "\nx-amz-decoded-content-length: 1\n\n1;chunk-signature=0\r\na\r\n0;chunk-signature=0\r\n\r\n",
     "POST /bucket?delete\n\n<Delete><Quiet>true</Quiet><Object><Key>a</Key></Object></Delete>",
     "POST /bucket/a?uploads\fPUT /bucket/a?uploadId=1&partNumber=1\n\nbody\fGET /bucket?uploads"
     "\fPOST /bucket/a?uploadId=1\n\n<CompleteMultipartUpload><Part><PartNumber>1</PartNumber>"
