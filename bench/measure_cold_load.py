@@ -13,22 +13,27 @@ from pathlib import Path
 import psutil
 from data_path.measurement import get_peak_memory_mib
 
-from harness import Cluster, Member
+from harness import Cluster, Member, map_in_parallel
 
-INSERT_RATE = 20_000
-TABLE_COUNT = 1500
+WRITER_NAMES = [f"writer-{index}" for index in range(4)]
+INSERT_RATE_PER_WRITER = 4500
+TABLE_COUNT_PER_WRITER = 375
 
 
-def fill_namespace(cluster: Cluster, ref_count: int) -> None:
-    """Inserts real, tiny parts, so that the log and the checkpoint have their natural shape."""
-    duration = ref_count // INSERT_RATE
-    cluster.run_cli(
-        *("bench", "burst", "--keep-parts", "--embedded-writer", "writer", *cluster.pool_arguments),
-        *("--state-directory", str(cluster.directory / "bench")),
-        *("--rate", str(INSERT_RATE), "--duration", f"{duration}s", "--tables", str(TABLE_COUNT)),
-        *("--part-size", "100", "--file-count", "1", "--merge-share", "0", "--read-rate", "0"),
-        timeout=4 * duration + 60,
-    )
+def insert_parts(cluster: Cluster, ref_count: int) -> None:
+    """Inserts real, tiny parts, so that logs and checkpoints have their natural shape."""
+    duration = ref_count // (INSERT_RATE_PER_WRITER * len(WRITER_NAMES))
+
+    def run_writer(name: str) -> None:
+        cluster.run_cli(
+            *("bench", "small", "--keep-parts", "--embedded-writer", name, *cluster.pool_arguments),
+            *("--state-directory", cluster.directory / name, "--duration", f"{duration}s"),
+            *("--rate", str(INSERT_RATE_PER_WRITER), "--tables", str(TABLE_COUNT_PER_WRITER)),
+            *("--part-size", "100", "--file-count", "1", "--merge-share", "0", "--read-rate", "0"),
+            timeout=4 * duration + 60,
+        )
+
+    map_in_parallel(run_writer, WRITER_NAMES)
 
 
 def count_requests(cluster: Cluster, member: Member) -> int:
@@ -62,15 +67,15 @@ def main() -> None:
     parser.add_argument("--ref-count", type=int, default=2_700_000)
     ref_count = parser.parse_args().ref_count
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as cluster:
-        fill_namespace(cluster, ref_count)
-        writer = cluster.start_member("writer", arguments=["--no-gc"])
+        reader = cluster.start_member("reader", follow=WRITER_NAMES)
+        insert_parts(cluster, ref_count)
         cluster.emulator.request_admin("POST", "latency", json={"profile": "s3"})
         for _ in range(3):
-            writer.terminate()
+            reader.terminate()
             measure_start(
-                cluster, writer, "cold_load", lambda: writer.restart(empty_disk=True, wait=False)
+                cluster, reader, "cold_load", lambda: reader.restart(empty_disk=True, wait=False)
             )
-        follower = cluster.create_member("follower", follow=["writer"], arguments=["--no-gc"])
+        follower = cluster.create_member("new-reader", follow=WRITER_NAMES)
         measure_start(cluster, follower, "new_follower", follower.start)
 
 

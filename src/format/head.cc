@@ -67,6 +67,12 @@ std::vector<LogObject> Checkpoint::get_objects() const {
   return objects;
 }
 
+std::uint64_t Checkpoint::get_size() const {
+  std::uint64_t size = 0;
+  for (const LogObject& object : get_objects()) size += object.size;
+  return size;
+}
+
 std::string_view get_head_state_name(HeadState state) {
   static constexpr auto kNames =
       std::to_array<std::string_view>({"released", "mounted", "fenced", "retired"});

@@ -45,6 +45,8 @@ struct Checkpoint {
   std::optional<LogObject> summary;
 
   [[nodiscard]] std::vector<LogObject> get_objects() const;
+  /// The stored bytes of all objects.
+  [[nodiscard]] std::uint64_t get_size() const;
 };
 
 /// A small blob whose PUT was not confirmed when a ref first named it. It counts as stored while a

@@ -132,8 +132,7 @@ bool LogCompactor::needs_checkpoint() const {
       head.log.end());
   if (tail.empty()) return false;
   const std::uint64_t log_size = get_total_size(tail);
-  std::uint64_t checkpoint_size = 0;
-  for (const LogObject& object : head.checkpoint.get_objects()) checkpoint_size += object.size;
+  const std::uint64_t checkpoint_size = head.checkpoint.get_size();
 
   if (is_in_window(tail.front().generation, head.generation)) {
     return log_size >= limits_.min_checkpoint_log_size &&

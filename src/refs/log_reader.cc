@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <tuple>
@@ -19,6 +20,7 @@ namespace {
 constexpr std::size_t kMaxReadConcurrency = 32;
 // Stored bytes in flight. Decoded, they take about three times as much.
 constexpr std::uint64_t kMaxReadAheadSize = 48 * kMiB;
+constexpr std::uint64_t kMinTrimmedCheckpointSize = 16 * kMiB;
 
 /// Reads and decodes `objects` in parallel, and visits the results in order.
 template <typename Decode, typename Visit>
@@ -204,6 +206,9 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
     CO_RETURN_IF_ERROR(co_await visit(changes.take_added_refs()));
     co_await pool.get_runtime().sleep_for(0s);
   }
+  // The allocator would keep the decoding buffers, which are as large as the refs themselves.
+  if (checkpoint.get_size() > kMinTrimmedCheckpointSize)
+    co_await pool.get_runtime().offload([] { malloc_trim(0); });
   co_return summary.to_records();
 }
 

@@ -12,6 +12,8 @@ namespace {
 // How soon a follower finds a source that starts after it.
 constexpr Duration kRegistrationPollInterval = 500ms;
 constexpr Duration kRuleChangeTimeout = 15s;
+// In memory, a checkpoint takes about three times its stored size.
+constexpr std::uint64_t kMaxSourceCopySize = 64 * kMiB;
 
 }  // namespace
 
@@ -22,7 +24,9 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
       own_namespace_(own_namespace),
       rules_(std::move(rules)),
       source_blobs_(pool, own_namespace),
-      context_{pool, channel, own_namespace.get_memory(), source_blobs_, statistics} {
+      source_copies_(runtime_, kMaxSourceCopySize),
+      context_{pool,          channel,        own_namespace.get_memory(),
+               source_blobs_, source_copies_, statistics} {
   runtime_.spawn(run());
 }
 

@@ -41,6 +41,7 @@ class Follower {
   Namespace& own_namespace_;
   std::vector<FollowRule> rules_;
   SourceBlobs source_blobs_;
+  Semaphore source_copies_;
   FollowContext context_;
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
   /// The lane of the epoch in which the member has caught up.

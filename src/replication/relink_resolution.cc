@@ -5,14 +5,8 @@
 namespace blobpool {
 namespace {
 
-/// Calls `visit` with the table, part and ref of every ref in the tables that match `filter`.
-void visit_refs(const RefTable& refs, const TableFilter& filter, const auto& visit) {
-  for (const auto& [table_name, table] : refs.get_tables()) {
-    if (!filter.matches_table(table_name)) continue;
-    for (const auto& [part, part_refs] : table.parts) {
-      for (const Ref& ref : part_refs) visit(table_name, part, ref);
-    }
-  }
+bool contains_version(const RefList& refs, const Version& version) {
+  return std::ranges::contains(refs, version, &Ref::version);
 }
 
 }  // namespace
@@ -38,28 +32,27 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
   return transaction;
 }
 
-Transaction resolve_resynchronization(const NamespaceState& source, const TableFilter& filter,
-                                      const NamespaceState& own) {
-  Transaction transaction;
-  visit_refs(own.refs, filter, [&](const auto& table, const auto& part, const Ref& ref) {
-    if (source.summary.has_seen(table, ref.version) &&
-        !std::ranges::contains(source.refs.get_refs(table, part), ref.version, &Ref::version)) {
-      transaction.drops.push_back({table, part, ref});
-    }
-  });
-  visit_refs(source.refs, filter, [&](const auto& table, const auto& part, const Ref& ref) {
-    if (!own.summary.has_seen(table, ref.version)) transaction.puts.push_back({table, part, ref});
-  });
-  for (const auto& [table, versions] : source.summary.get_version_vectors()) {
-    if (!filter.matches_table(table)) continue;
-    for (const auto& [origin, sequence] : versions) {
-      const Version version{origin, sequence};
-      if (!own.summary.has_seen(table, version)) {
-        transaction.skipped_versions.push_back({table, version});
+void resolve_table(const std::string& table, const NamespaceState& source,
+                   const NamespaceState& own, Transaction& transaction) {
+  for (const auto& [part, refs] : own.refs.get_parts(table)) {
+    for (const Ref& ref : refs) {
+      if (source.summary.has_seen(table, ref.version) &&
+          !contains_version(source.refs.get_refs(table, part), ref.version)) {
+        transaction.drops.push_back({table, part, ref});
       }
     }
   }
-  return transaction;
+  for (const auto& [part, refs] : source.refs.get_parts(table)) {
+    for (const Ref& ref : refs) {
+      if (!own.summary.has_seen(table, ref.version)) transaction.puts.push_back({table, part, ref});
+    }
+  }
+  for (const auto& [origin, sequence] : source.summary.get_version_vectors().at(table)) {
+    const Version version{origin, sequence};
+    if (!own.summary.has_seen(table, version)) {
+      transaction.skipped_versions.push_back({table, version});
+    }
+  }
 }
 
 std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs) {

@@ -13,9 +13,10 @@ namespace blobpool {
 Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
                                 const NamespaceState& own, const Runtime& runtime);
 
-/// Returns the transaction that has the effect of the source's whole log.
-Transaction resolve_resynchronization(const NamespaceState& source, const TableFilter& filter,
-                                      const NamespaceState& own);
+/// Adds to `transaction` the effect of the source's whole log on one table, for which the source
+/// has a version vector.
+void resolve_table(const std::string& table, const NamespaceState& source,
+                   const NamespaceState& own, Transaction& transaction);
 
 /// Counts the puts of `transaction` that other content under the same name will hide.
 std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs);

@@ -18,6 +18,9 @@ constexpr Duration kPeerRetryDelay = 100ms;
 // The interval doubles while the source's log does not grow.
 constexpr Duration kMinBucketPollInterval = 500ms;
 constexpr Duration kMaxBucketPollInterval = 2s;
+// A larger difference from a source is applied in steps of whole tables, because a transaction
+// takes about 1 KB of memory per change until it is durable.
+constexpr std::size_t kMaxAtomicChangeCount = 100'000;
 
 }  // namespace
 
@@ -146,11 +149,32 @@ Task<Status> SourceFollower::follow_head() {
 Task<Status> SourceFollower::resynchronize(const Head& head) {
   runtime_.record_probe("follower_resynchronized");
   ++context_.statistics.resynchronization_count;
+  const auto permit = co_await context_.source_copies.acquire(head.checkpoint.get_size());
   CO_ASSIGN_OR_RETURN(const NamespaceState source_state,
                       co_await load_state(context_.pool, head, {RequestClass::metadata}));
-  co_return co_await apply_relink(head.get_sequence(), head.generation, [&] {
-    return resolve_resynchronization(source_state, filter_, context_.memory.get_state());
-  });
+  const auto& tables = source_state.summary.get_version_vectors();
+  auto first_table = tables.begin();
+  auto end_table = first_table;
+  const auto resolve_tables = [&] {
+    Transaction transaction;
+    for (end_table = first_table;
+         end_table != tables.end() && transaction.get_change_count() < kMaxAtomicChangeCount;
+         ++end_table) {
+      if (!filter_.matches_table(end_table->first)) continue;
+      resolve_table(end_table->first, source_state, context_.memory.get_state(), transaction);
+    }
+    if (end_table == tables.end()) transaction.cursor = make_cursor(head.get_sequence());
+    return transaction;
+  };
+  do {
+    CO_RETURN_IF_ERROR(co_await apply_relink(head.get_sequence(), head.generation, resolve_tables));
+    first_table = end_table;
+  } while (first_table != tables.end());
+  co_return Status();
+}
+
+FollowCursor SourceFollower::make_cursor(Sequence sequence) const {
+  return {source_.namespace_id, sequence, filter_checksum_};
 }
 
 Task<Status> SourceFollower::apply_batch(Batch batch) {
@@ -166,7 +190,10 @@ Task<Status> SourceFollower::apply_batch(Batch batch) {
       co_return make_error(ErrorCode::unproven, "the source has resynchronized");
     }
     const auto resolve = [&] {
-      return resolve_transaction(transaction, filter_, context_.memory.get_state(), runtime_);
+      Transaction resolved =
+          resolve_transaction(transaction, filter_, context_.memory.get_state(), runtime_);
+      resolved.cursor = make_cursor(transaction.sequence);
+      return resolved;
     };
     CO_RETURN_IF_ERROR(co_await apply_relink(transaction.sequence, batch.generation, resolve));
   }
@@ -174,10 +201,14 @@ Task<Status> SourceFollower::apply_batch(Batch batch) {
 }
 
 Task<Status> SourceFollower::apply_relink(Sequence sequence, Generation evidence,
-                                          std::function<Result<Transaction>()> resolve) {
+                                          std::function<Transaction()> resolve) {
   while (true) {
+    // Resolving can be expensive, so it waits until the lane accepts at least an empty relink.
+    while (check_active() && !lane_->can_apply_relink({})) {
+      co_await context_.memory.get_changed().wait();
+    }
     CO_RETURN_IF_ERROR(check_active());
-    CO_ASSIGN_OR_RETURN(Transaction transaction, resolve());
+    Transaction transaction = resolve();
     ReplicationStatistics& statistics = context_.statistics;
     if (!transaction.puts.empty() && !lane_->get_pins().accepts_evidence(evidence)) {
       runtime_.record_probe("proof_too_old");
@@ -187,7 +218,6 @@ Task<Status> SourceFollower::apply_relink(Sequence sequence, Generation evidence
     if (lane_->can_apply_relink(transaction)) {
       statistics.proof_count += transaction.puts.size();
       statistics.conflict_count += count_conflicts(transaction, context_.memory.get_state().refs);
-      transaction.cursor = {source_.namespace_id, sequence, filter_checksum_};
       const auto is_uploaded = [&blobs = context_.source_blobs, source = source_.namespace_id,
                                 sequence] { return blobs.is_uploaded(source, sequence); };
       lane_->apply_relink({std::move(transaction), evidence, is_uploaded, runtime_.get_time()});

@@ -16,6 +16,8 @@ struct FollowContext {
   PeerChannel& channel;
   NamespaceMemory& memory;
   SourceBlobs& source_blobs;
+  /// Limits the sources that are in memory whole, by the stored size of their checkpoints.
+  Semaphore& source_copies;
   ReplicationStatistics& statistics;
 };
 
@@ -44,6 +46,8 @@ class SourceFollower {
   /// Absent if the cursor was made with another filter.
   [[nodiscard]] std::optional<Sequence> get_cursor() const;
 
+  [[nodiscard]] FollowCursor make_cursor(Sequence sequence) const;
+
   Task<Status> poll_peer();
   Task<> poll_bucket();
   Task<Status> follow_head();
@@ -52,7 +56,7 @@ class SourceFollower {
   Task<Status> apply_batch(Batch batch);
   /// Waits until the lane accepts what `resolve` returns, and applies it.
   Task<Status> apply_relink(Sequence sequence, Generation evidence,
-                            std::function<Result<Transaction>()> resolve);
+                            std::function<Transaction()> resolve);
 
   FollowContext context_;
   Runtime& runtime_;

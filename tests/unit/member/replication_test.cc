@@ -128,6 +128,29 @@ TEST_F(ReplicationTest, FollowerBehindTheTrimmedLogResynchronizes) {
   EXPECT_EQ(fixture.get_status(restarted).statistics.replication.resynchronization_count, 1);
 }
 
+TEST_F(ReplicationTest, LargeDifferenceIsAppliedInWholeTables) {
+  constexpr std::size_t kPartCount = 51'000;
+  const auto& writer = fixture.start_live_member("writer");
+  const auto& follower = fixture.start_live_member("follower", {{"writer", "a"}});
+  const auto staged = stage_content(fixture, writer, "content");
+  insert_part(writer, "p", "a");
+  for (const std::string table : {"b", "c", "d"}) {
+    std::vector<Operation> inserts;
+    for (std::size_t index = 0; index < kPartCount; ++index) {
+      inserts.emplace_back(InsertOperation{table, std::to_string(index), staged});
+    }
+    ASSERT_TRUE(fixture.commit(writer, std::move(inserts)));
+  }
+  wait_for_convergence();
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({{"writer"}})));
+  std::set<std::uint64_t> part_counts;
+  for (int step = 0; step < 500; ++step) {
+    part_counts.insert(fixture.get_status(follower).part_count - 1);
+    fixture.time.run_for(10ms);
+  }
+  EXPECT_THAT(part_counts, ElementsAre(0, 2 * kPartCount, 3 * kPartCount));
+}
+
 TEST_F(ReplicationTest, ChangedRulesRelinkEarlierPartsAndKeepUnfollowedOnes) {
   const auto& writer = fixture.start_live_member("writer");
   const auto& follower = fixture.start_live_member("follower", {{"writer", "a"}});
