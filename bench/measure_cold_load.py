@@ -22,7 +22,7 @@ TABLE_COUNT_PER_WRITER = 375
 
 def insert_parts(cluster: Cluster, ref_count: int) -> None:
     """Inserts real, tiny parts, so that logs and checkpoints have their natural shape."""
-    duration = ref_count // (INSERT_RATE_PER_WRITER * len(WRITER_NAMES))
+    duration = 1 + ref_count // (INSERT_RATE_PER_WRITER * len(WRITER_NAMES))
 
     def run_writer(name: str) -> None:
         cluster.run_cli(
@@ -67,7 +67,8 @@ def main() -> None:
     parser.add_argument("--ref-count", type=int, default=2_700_000)
     ref_count = parser.parse_args().ref_count
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as cluster:
-        reader = cluster.start_member("reader", follow=WRITER_NAMES)
+        # A collector's round would count towards the requests and the memory of the load.
+        reader = cluster.start_member("reader", follow=WRITER_NAMES, arguments=["--no-gc"])
         insert_parts(cluster, ref_count)
         cluster.emulator.request_admin("POST", "latency", json={"profile": "s3"})
         for _ in range(3):
@@ -75,7 +76,7 @@ def main() -> None:
             measure_start(
                 cluster, reader, "cold_load", lambda: reader.restart(empty_disk=True, wait=False)
             )
-        follower = cluster.create_member("new-reader", follow=WRITER_NAMES)
+        follower = cluster.create_member("new-reader", follow=WRITER_NAMES, arguments=["--no-gc"])
         measure_start(cluster, follower, "new_follower", follower.start)
 
 

@@ -21,13 +21,13 @@ void NamespaceMemory::mark_batch_sent(const Bytes& encoded, std::size_t relink_c
   sent_batch_ = {get_chain_checksum(encoded), relink_count};
 }
 
-bool NamespaceMemory::apply_batch(Batch batch, const Bytes& encoded) {
+bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
   const bool is_own = sent_batch_ && sent_batch_->chain_checksum == get_chain_checksum(encoded);
   if (!is_own && !relinks_.is_empty()) return false;
   const std::size_t relink_count = is_own ? sent_batch_->relink_count : 0;
   sent_batch_.reset();
   relinks_.pop_relinks(relink_count);
-  state_.apply_batch(std::move(batch), encoded, relink_count);
+  state_.apply_batch(batch, encoded, relink_count);
   recent_log_.append_batch(state_.sequence, encoded);
   changed_.notify_all();
   return true;
@@ -41,11 +41,11 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
   }
   // The objects are many and large, so the scheduler's retry budget limits them, not a deadline.
   const RequestOptions options{RequestClass::metadata};
-  CO_ASSIGN_OR_RETURN(
-      const bool is_replayed,
-      co_await replay_log(pool_, head, state_, options, [&](Batch batch, const Bytes& encoded) {
-        return apply_batch(std::move(batch), encoded);
-      }));
+  CO_ASSIGN_OR_RETURN(const bool is_replayed,
+                      co_await replay_log(pool_, head, state_, options,
+                                          [&](const Batch& batch, const Bytes& encoded) {
+                                            return apply_batch(batch, encoded);
+                                          }));
   if (is_replayed && relinks_.has_evidence_for(generation)) co_return Status();
   runtime.record_probe("namespace_loaded_whole");
   replace_state({});

@@ -36,7 +36,7 @@ class NamespaceMemory {
   void mark_batch_sent(const Bytes& encoded, std::size_t relink_count);
   /// Applies the next batch of the log. Returns false, without a change, if it is a batch of
   /// another process and relinks are pending.
-  bool apply_batch(Batch batch, const Bytes& encoded);
+  bool apply_batch(const Batch& batch, const Bytes& encoded);
 
   /// Brings the state to `head`, reading only what differs. Pending relinks stay if a head at
   /// `generation` can still commit them. After an error the call can be repeated.

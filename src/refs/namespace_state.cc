@@ -7,18 +7,19 @@
 
 namespace blobpool {
 
-void NamespaceState::apply_transaction(Transaction transaction) {
+void NamespaceState::apply_transaction(const Transaction& transaction) {
   summary.apply_transaction(transaction);
   for (const NamedRef& drop : transaction.drops) refs.drop_ref(drop);
-  for (NamedRef& put : transaction.puts) refs.put_ref(std::move(put));
+  for (const NamedRef& put : transaction.puts) refs.put_ref(put);
 }
 
-void NamespaceState::apply_batch(Batch batch, const Bytes& encoded, std::size_t first_index) {
+void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,
+                                 std::size_t first_index) {
   BLOBPOOL_ASSERT(batch.get_first_sequence() == sequence + 1);
   sequence = batch.get_last_sequence();
   chain_checksum = get_chain_checksum(encoded);
-  for (Transaction& transaction : batch.transactions | std::views::drop(first_index)) {
-    apply_transaction(std::move(transaction));
+  for (const Transaction& transaction : batch.transactions | std::views::drop(first_index)) {
+    apply_transaction(transaction);
   }
 }
 
@@ -28,7 +29,7 @@ Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOpt
   CO_ASSIGN_OR_RETURN(
       const SummaryRecords records,
       co_await scan_refs(pool, head, options, [&](std::vector<NamedRef> refs) -> Task<Status> {
-        for (NamedRef& ref : refs) state.refs.put_ref(std::move(ref));
+        for (const NamedRef& ref : refs) state.refs.put_ref(ref);
         co_return Status();
       }));
   state.summary = NamespaceSummary(records);
@@ -48,7 +49,7 @@ Task<Result<bool>> replay_log(Pool& pool, const Head& head, const NamespaceState
   if (is_first_load || !is_replayable(head, state.sequence)) co_return false;
   const Status status = co_await read_batches(
       pool, head, state.sequence, options, [&](Batch batch, Bytes encoded) -> Task<Status> {
-        if (batch.previous_checksum == state.chain_checksum && apply(std::move(batch), encoded)) {
+        if (batch.previous_checksum == state.chain_checksum && apply(batch, encoded)) {
           co_return Status();
         }
         co_return make_error(ErrorCode::conflict, "the log does not continue the state");

@@ -16,9 +16,9 @@ struct NamespaceState {
   Sequence sequence = 0;
   std::uint64_t chain_checksum = 0;
 
-  void apply_transaction(Transaction transaction);
+  void apply_transaction(const Transaction& transaction);
   /// Applies the transactions from `first_index` on, and advances to the end of the batch.
-  void apply_batch(Batch batch, const Bytes& encoded, std::size_t first_index = 0);
+  void apply_batch(const Batch& batch, const Bytes& encoded, std::size_t first_index = 0);
 
   [[nodiscard]] bool is_at(const Head& head) const {
     return sequence == head.get_sequence() && chain_checksum == head.get_chain_checksum();
@@ -29,7 +29,7 @@ struct NamespaceState {
 Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOptions options);
 
 /// Applies the next batch to the state and returns true, or returns false to request a full load.
-using BatchApplier = std::function<bool(Batch batch, const Bytes& encoded)>;
+using BatchApplier = std::function<bool(const Batch& batch, const Bytes& encoded)>;
 
 /// Passes the batches that `state` lacks to `apply`. Returns false if that cannot bring it to
 /// `head`, because the log is trimmed or has another history, or if a full load is cheaper.

@@ -263,7 +263,7 @@ Task<Status> RefLane::write_head() {
 
   if (has_batch) {
     statistics_.transaction_count += open_batch_->batch.transactions.size();
-    BLOBPOOL_ASSERT(memory_.apply_batch(std::move(open_batch_->batch), open_batch_->encoded));
+    BLOBPOOL_ASSERT(memory_.apply_batch(open_batch_->batch, open_batch_->encoded));
     // The write can reveal that the store's clock has passed the end of the lease.
     CO_RETURN_IF_ERROR(lease_->check());
     close_batch();

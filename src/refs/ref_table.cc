@@ -21,13 +21,13 @@ bool RefTable::contains_ref(const NamedRef& named) const {
   return std::ranges::contains(get_refs(named.table, named.part), named.ref.version, &Ref::version);
 }
 
-void RefTable::put_ref(NamedRef named) {
+void RefTable::put_ref(const NamedRef& named) {
   // A load puts refs in order, so both hints are right for nearly every ref.
   const auto last_table = tables_.empty() ? tables_.end() : std::prev(tables_.end());
-  Table& table = tables_.try_emplace(last_table, std::move(named.table))->second;
-  RefList& refs = table.parts.try_emplace(table.parts.end(), std::move(named.part))->second;
+  Table& table = tables_.try_emplace(last_table, named.table)->second;
+  RefList& refs = table.parts.try_emplace(table.parts.end(), named.part)->second;
   if (refs.empty()) table.byte_count += named.ref.byte_count;
-  refs.push_back(std::move(named.ref));
+  refs.push_back(named.ref);
 }
 
 void RefTable::drop_ref(const NamedRef& named) {

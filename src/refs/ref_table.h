@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <string>
 
 #include "format/log.h"
@@ -16,7 +17,8 @@ using RefList = absl::InlinedVector<Ref, 1>;
 /// The refs of a namespace in memory. No table and no RefList is empty.
 class RefTable {
  public:
-  using Parts = absl::btree_map<std::string, RefList>;
+  /// 240 bytes per ref. A B-tree has only three such entries in a node, and takes a third more.
+  using Parts = std::map<std::string, RefList, std::less<>>;
   struct Table {
     Parts parts;
     std::uint64_t byte_count = 0;  ///< Of the visible refs.
@@ -31,7 +33,9 @@ class RefTable {
   /// True if there is a ref with the name and version of `named`.
   [[nodiscard]] bool contains_ref(const NamedRef& named) const;
 
-  void put_ref(NamedRef named);
+  /// Copies the strings of `named`, which would otherwise pin the pages of a decoding thread's
+  /// heap.
+  void put_ref(const NamedRef& named);
   void drop_ref(const NamedRef& named);
 
  private:

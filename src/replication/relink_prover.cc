@@ -18,12 +18,12 @@ constexpr Duration kCopyLifetime = 30s;
 
 Task<Status> update_copy(Pool& pool, const Head& head, NamespaceState& state) {
   const RequestOptions options{RequestClass::metadata};
-  CO_ASSIGN_OR_RETURN(
-      const bool is_replayed,
-      co_await replay_log(pool, head, state, options, [&](Batch batch, const Bytes& encoded) {
-        state.apply_batch(std::move(batch), encoded);
-        return true;
-      }));
+  CO_ASSIGN_OR_RETURN(const bool is_replayed,
+                      co_await replay_log(pool, head, state, options,
+                                          [&](const Batch& batch, const Bytes& encoded) {
+                                            state.apply_batch(batch, encoded);
+                                            return true;
+                                          }));
   if (is_replayed) co_return Status();
   CO_ASSIGN_OR_RETURN(state, co_await load_state(pool, head, options));
   co_return Status();
