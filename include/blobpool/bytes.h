@@ -79,6 +79,8 @@ class ByteChain {
   [[nodiscard]] ByteChain get_slice(std::size_t offset, std::size_t length) const;
   /// Copies only if there are several segments.
   [[nodiscard]] Bytes flatten() const;
+  /// Returns bytes that share no storage with the chain.
+  [[nodiscard]] Bytes copy_bytes() const;
 
  private:
   std::vector<Bytes> segments_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/buffer_pool.h"
 #include "base/errors.h"
 
 namespace blobpool {
@@ -12,10 +13,7 @@ Bytes::Bytes(std::string content) {
   owner_ = std::move(owner);
 }
 
-MutableBuffer::MutableBuffer(std::size_t size) : size_(size) {
-  auto storage = std::make_shared_for_overwrite<char[]>(size);
-  storage_ = std::shared_ptr<char>(storage, storage.get());
-}
+MutableBuffer::MutableBuffer(std::size_t size) : storage_(allocate_buffer(size)), size_(size) {}
 
 void ByteChain::append(Bytes bytes) {
   if (bytes.empty()) return;
@@ -39,6 +37,10 @@ ByteChain ByteChain::get_slice(std::size_t offset, std::size_t length) const {
 
 Bytes ByteChain::flatten() const {
   if (segments_.size() <= 1) return segments_.empty() ? Bytes() : segments_.front();
+  return copy_bytes();
+}
+
+Bytes ByteChain::copy_bytes() const {
   const MutableBuffer buffer(size_);
   char* output = buffer.data();
   for (const Bytes& segment : segments_) output = std::ranges::copy(segment.get_view(), output).out;

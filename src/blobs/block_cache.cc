@@ -22,8 +22,8 @@ void BlockCache::add_blocks(const BlockRun& run, const Bytes& content) {
   const std::size_t block_size = get_block_size(run.chunk->size);
   for (std::uint32_t index = 0; index < run.block_count; ++index) {
     // A slice would keep all of `content` allocated after the eviction of its other blocks.
-    const std::string_view block = content.get_view().substr(index * block_size, block_size);
-    blocks_.insert_value({run.chunk->hash, run.first_block + index}, Bytes(std::string(block)),
+    const Bytes block = ByteChain(content.get_slice(index * block_size, block_size)).copy_bytes();
+    blocks_.insert_value({run.chunk->hash, run.first_block + index}, block,
                          block.size() + kEntryOverhead);
   }
 }

@@ -14,6 +14,9 @@ constexpr std::uint64_t kPackGrowthDivisor = 4;
 constexpr std::uint64_t kMaxPackGrowthFactor = 3;
 // Open packs are uploaded early if PUTs in progress hold less than this fraction of the budget.
 constexpr std::uint64_t kMinSendingDivisor = 2;
+// Between duplicates, a smaller chunk is copied: otherwise it would keep receive buffers allocated
+// whose other bytes the budget no longer counts.
+constexpr std::uint32_t kMaxCopiedChunkDivisor = 8;
 // Longer than hashing and looking up a batch, which may fill the open pack anyway.
 constexpr Duration kFlushCheckInterval = 50ms;
 
@@ -74,7 +77,11 @@ void ChunkPipeline::assign_location(PendingChunk pending,
       locations_.emplace(chunk.hash, stored_location.value_or(ChunkLocation())).second;
   if (stored_location || !is_first_copy) {
     context_.statistics.deduplicated_bytes += chunk.size;
+    has_duplicate_ = true;
     return;
+  }
+  if (has_duplicate_ && chunk.size < context_.options.chunk_size / kMaxCopiedChunkDivisor) {
+    pending.content = pending.content.copy_bytes();
   }
   has_lookup_miss_ = has_lookup_miss_ || deduplicator_.is_candidate(chunk.size);
   if (std::exchange(file_index_, pending.file_index) != file_index_) close_file_stream();

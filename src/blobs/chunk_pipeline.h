@@ -87,6 +87,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   std::size_t pending_upload_count_ = 0;
   bool has_sealed_pack_ = false;
   bool has_lookup_miss_ = false;
+  bool has_duplicate_ = false;
   bool is_blocked_ = false;
   bool is_flush_scheduled_ = false;
 };

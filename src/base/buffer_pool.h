@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+namespace blobpool {
+
+/// Returns `size` uninitialized bytes. Thread-safe.
+///
+/// Large buffers come from one pool for the whole process. They are allocated and freed by
+/// different threads, and malloc would both fault their pages in again for each use and retain the
+/// peak of every thread's arena (journal/ingest-cpu.md).
+std::shared_ptr<char> allocate_buffer(std::size_t size);
+
+}  // namespace blobpool
