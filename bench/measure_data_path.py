@@ -13,6 +13,8 @@ from data_path import ingest, reads, space
 from harness import Cluster
 
 SCENARIOS = ingest.SCENARIOS | reads.SCENARIOS | space.SCENARIOS
+# MD5 would make the emulator the bottleneck.
+_EMULATOR_ARGUMENTS = ("--etag", "random")
 
 
 def main() -> None:
@@ -21,7 +23,9 @@ def main() -> None:
     for name in parser.parse_args().scenario or SCENARIOS:
         with (
             tempfile.TemporaryDirectory() as directory,
-            Cluster(Path(directory), latency="s3", gc_grace="2s") as cluster,
+            Cluster(
+                Path(directory), latency="s3", gc_grace="2s", emulator_arguments=_EMULATOR_ARGUMENTS
+            ) as cluster,
         ):
             report = {key: round(value, 3) for key, value in SCENARIOS[name](cluster).items()}
             print(json.dumps({"scenario": name, **report}), flush=True)

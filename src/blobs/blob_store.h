@@ -32,7 +32,8 @@ class PartUploader {
  public:
   virtual ~PartUploader() = default;
 
-  /// Ends the previous file and begins another. A duplicate path is `invalid_argument`.
+  /// Ends the previous file and begins another. A path that repeats another, or is a directory
+  /// of another, is `invalid_argument`.
   virtual Status begin_file(std::string path) = 0;
   /// Waits while the memory budget is exhausted.
   virtual Task<Status> append_bytes(ByteChain bytes) = 0;

@@ -16,6 +16,15 @@ constexpr std::uint32_t kSmallAllowanceDivisor = 32;
 // 4 TiB in full chunks. The manifest of such a part takes about 200 MB of memory.
 constexpr std::size_t kMaxChunksPerPart = 1U << 20U;
 
+std::unexpected<Error> make_finished_error() {
+  return make_error(ErrorCode::invalid_argument, "the part is already finished");
+}
+
+std::unexpected<Error> make_directory_error(std::string_view path, std::string_view child_path) {
+  return make_error(ErrorCode::invalid_argument, "path={:?} is both a file and a directory of {:?}",
+                    path, child_path);
+}
+
 /// Splits files into chunks, reserves the memory for them, and builds the manifest.
 ///
 /// Memory for a whole chunk is reserved before it is filled, so a writer never waits for memory
@@ -41,7 +50,7 @@ class StreamingPartUploader final : public PartUploader {
       return make_error(ErrorCode::too_large, "the part exceeds max_file_count={}",
                         kMaxFilesPerPart);
     }
-    if (has_file(path)) return make_error(ErrorCode::invalid_argument, "duplicate path={:?}", path);
+    RETURN_IF_ERROR(check_path_is_free(path));
     end_chunk();
     current_file_ = &files_[std::move(path)];
     return {};
@@ -125,10 +134,6 @@ class StreamingPartUploader final : public PartUploader {
  private:
   using ChunkList = std::vector<std::shared_ptr<const Chunk>>;
 
-  static std::unexpected<Error> make_finished_error() {
-    return make_error(ErrorCode::invalid_argument, "the part is already finished");
-  }
-
   [[nodiscard]] Status check_writable() const {
     if (is_finished_) return make_finished_error();
     if (current_file_ == nullptr) {
@@ -136,6 +141,20 @@ class StreamingPartUploader final : public PartUploader {
     }
     RETURN_IF_ERROR(pipeline_->get_status());
     return pin_->check_lease();
+  }
+
+  /// A part must be exportable to a file system, so no path may be a directory of another.
+  [[nodiscard]] Status check_path_is_free(std::string_view path) const {
+    if (has_file(path)) return make_error(ErrorCode::invalid_argument, "duplicate path={:?}", path);
+    const std::string prefix = fmt::format("{}/", path);
+    const auto child = files_.lower_bound(prefix);
+    if (child != files_.end() && child->first.starts_with(prefix)) {
+      return make_directory_error(path, child->first);
+    }
+    for (auto end = path.find('/'); end != std::string_view::npos; end = path.find('/', end + 1)) {
+      if (has_file(path.substr(0, end))) return make_directory_error(path.substr(0, end), path);
+    }
+    return {};
   }
 
   [[nodiscard]] Status check_chunk_count(std::size_t added_count) const {

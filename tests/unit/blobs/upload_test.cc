@@ -83,6 +83,16 @@ TEST_F(UploadTest, RejectsDuplicatePathAndBytesWithoutFile) {
   EXPECT_TRUE(has_error(uploader->begin_file("a"), ErrorCode::invalid_argument));
 }
 
+TEST_F(UploadTest, RejectsPathThatIsBothFileAndDirectory) {
+  const auto uploader = begin_upload(add_store());
+  for (const char* path : {"a/b", "a/b.bin", "a.bin", "a/bc/d"}) {
+    ASSERT_TRUE(uploader->begin_file(path)) << path;
+  }
+  for (const char* path : {"a", "a/bc", "a/b/c", "a/b/c/d"}) {
+    EXPECT_TRUE(has_error(uploader->begin_file(path), ErrorCode::invalid_argument)) << path;
+  }
+}
+
 TEST_F(UploadTest, LargeFileSharesNoPackWithOtherFiles) {
   const UploadedPart part = insert_part(add_store(), {{"a", generate_content(1000, 1)},
                                                       {"b", generate_content(2 * kPackSize, 2)},
