@@ -81,8 +81,12 @@ groups:
         annotations:
           summary: "Deletes do not keep up. Check the collector's rate limit."
 
+      # A series begins with its first error, which increase() cannot see.
       - alert: BlobpoolServerErrors
-        expr: increase(blobpool_http_request_duration_seconds_count{status="500"}[10m]) > 0
+        expr: >
+          increase(blobpool_http_request_duration_seconds_count{status="500"}[10m]) > 0
+          or (blobpool_http_request_duration_seconds_count{status="500"}
+              unless blobpool_http_request_duration_seconds_count{status="500"} offset 10m)
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} met corrupt data or a defect. See request_failed in its log."
