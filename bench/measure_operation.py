@@ -103,11 +103,11 @@ def measure_probes(directory: Path) -> Report:
 
         wait_until(probe_once, "the uploads have ended", interval=0.005)
         assert all(upload.returncode == 0 for upload in uploads)
-        return {
-            f"{name}_{label}_ms": summarize(samples)
-            for name, samples in milliseconds.items()
-            for label, summarize in {"median": statistics.median, "max": max}.items()
-        }
+        figures = {}
+        for name, samples in milliseconds.items():
+            figures[f"{name}_median_ms"] = statistics.median(samples)
+            figures[f"{name}_max_ms"] = max(samples)
+        return figures
 
 
 SCENARIOS: dict[str, Callable[[Path], Report]] = {
