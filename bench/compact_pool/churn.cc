@@ -74,11 +74,10 @@ void Churn::append_batch(Batch batch) {
   }
 }
 
-void Churn::observe_deletions() {
-  deletion_count_ += std::erase_if(watched_blobs_, [&](const auto& watched) {
-    max_garbage_age_ = std::max(max_garbage_age_, get_boot_time() - watched.second);
-    return pool_.find_object(watched.first) == nullptr;
-  });
+Duration Churn::measure_garbage_age() {
+  std::erase_if(watched_blobs_,
+                [&](const auto& watched) { return pool_.find_object(watched.first) == nullptr; });
+  return watched_blobs_.empty() ? Duration() : get_boot_time() - watched_blobs_.front().second;
 }
 
 }  // namespace blobpool::bench

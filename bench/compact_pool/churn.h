@@ -14,12 +14,9 @@ class Churn {
   Churn(const SyntheticPool& pool, const PoolShape& shape);
 
   void commit_merges(std::uint64_t count);
-  /// Looks for the deletion of dropped parts, one of which is watched per commit.
-  void observe_deletions();
-
-  /// From the drop until the deletion, or until now if that has not happened.
-  [[nodiscard]] Duration get_max_garbage_age() const { return max_garbage_age_; }
-  [[nodiscard]] std::uint64_t get_observed_deletion_count() const { return deletion_count_; }
+  /// Returns the time since the drop of the oldest part that has not been deleted. One part per
+  /// commit is watched.
+  Duration measure_garbage_age();
 
  private:
   SyntheticPart take_part_to_drop();
@@ -31,8 +28,6 @@ class Churn {
   std::vector<SyntheticPart> old_parts_;
   std::uint64_t next_index_;
   std::vector<std::pair<std::string, TimePoint>> watched_blobs_;
-  Duration max_garbage_age_{};
-  std::uint64_t deletion_count_ = 0;
 };
 
 }  // namespace blobpool::bench

@@ -14,7 +14,8 @@ namespace {
 
 constexpr Duration kCommitInterval = 2s;
 
-std::atomic<bool> is_accelerated = false;  // NOLINT(*-avoid-non-const-global-variables)
+// SIGUSR1 accelerates the merges, and SIGUSR2 stops them.
+std::atomic<int> last_signal = 0;  // NOLINT(*-avoid-non-const-global-variables)
 
 struct Arguments {
   emulator::EmulatorOptions emulator{.latency = emulator::LatencyProfile::make_s3(),
@@ -30,14 +31,18 @@ struct Arguments {
 
 [[noreturn]] void run_churn(const SyntheticPool& pool, const Arguments& arguments) {
   Churn churn(pool, arguments.shape);
-  std::ignore = std::signal(SIGUSR1, [](int) { is_accelerated = true; });
+  for (const int number : {SIGUSR1, SIGUSR2}) {
+    std::ignore = std::signal(number, [](int received) { last_signal = received; });
+  }
   for (auto time = std::chrono::steady_clock::now();; time += kCommitInterval) {
     std::this_thread::sleep_until(time);
-    const double rate = is_accelerated ? arguments.accelerated_merge_rate : arguments.merge_rate;
-    churn.commit_merges(static_cast<std::uint64_t>(rate * to_seconds(kCommitInterval)));
-    churn.observe_deletions();
-    fmt::println(stderr, R"({{"max_garbage_age_seconds": {}, "observed_deletion_count": {}}})",
-                 to_seconds(churn.get_max_garbage_age()), churn.get_observed_deletion_count());
+    const double rate =
+        last_signal == SIGUSR1 ? arguments.accelerated_merge_rate : arguments.merge_rate;
+    if (last_signal != SIGUSR2) {
+      churn.commit_merges(static_cast<std::uint64_t>(rate * to_seconds(kCommitInterval)));
+    }
+    fmt::println(stderr, R"({{"garbage_age_seconds": {}}})",
+                 to_seconds(churn.measure_garbage_age()));
   }
 }
 

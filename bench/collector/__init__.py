@@ -1,0 +1,1 @@
+"""The fleet, the sampler and the phases of bench/measure_collector.py."""

@@ -1,0 +1,95 @@
+"""The members of a generated pool, and their load."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from harness import BIN_DIRECTORY, Cluster, Member, wait_until
+
+WRITER_COUNT = 3
+TIMEOUT = 3600
+
+
+def print_report(phase: str, **figures: object) -> None:
+    print(json.dumps({"phase": phase, **figures}), flush=True)
+
+
+def get_memory_mib(member: Member) -> int:
+    return int(psutil.Process(member.pid).memory_info().rss) >> 20
+
+
+class Fleet:
+    """Three writers and the readers. The fourth writer is the `loader` inside compact-pool.
+
+    Only writer-0 and the spare, which starts on demand, compete for the collector's lease.
+    """
+
+    def __init__(self, cluster: Cluster, reader_count: int, insert_rate: float) -> None:
+        self.cluster = cluster
+        self.insert_rate = insert_rate
+        names = [f"writer-{index}" for index in range(WRITER_COUNT)]
+        self.writers = [
+            cluster.create_member(name, arguments=["--no-gc"] if name != "writer-0" else [])
+            for name in names
+        ]
+        self.readers = [
+            cluster.create_member(f"reader-{i}", follow=["loader", *names], arguments=["--no-gc"])
+            for i in range(reader_count)
+        ]
+        self.spare = cluster.create_member("spare")
+        self.leader, self.reference_writer, self.observer = self.writers
+
+    def get_status(self) -> Any:
+        """Asks a member whose requests count_collector_requests() does not count."""
+        return self.observer.client.request_json("GET", "/v1/gc")
+
+    def wait_for_round(self, after_generation: int) -> Any:
+        def find_round() -> Any:
+            rounds = self.get_status()["rounds"]
+            return next((entry for entry in rounds if entry["generation"] > after_generation), None)
+
+        report = wait_until(find_round, "a round ends", timeout=TIMEOUT, interval=0.5)
+        if report["error"]:
+            raise RuntimeError(report["error"])
+        return report
+
+    def wait_for_next_round(self) -> Any:
+        return self.wait_for_round(self.get_status()["rounds"][-1]["generation"])
+
+    def count_collector_requests(self) -> dict[str, int]:
+        """Subtracts the requests of a writer that has the same load, but does not collect."""
+        statistics = self.cluster.emulator.get_statistics()["by_access_key"]
+        counts: dict[str, int] = {}
+        for member, sign in ((self.spare, 1), (self.leader, 1), (self.reference_writer, -1)):
+            for kind, count in statistics.get(member.access_key, {}).get("requests", {}).items():
+                counts[kind] = counts.get(kind, 0) + sign * count
+        return counts
+
+    def count_requests_since(self, earlier_counts: dict[str, int]) -> dict[str, int]:
+        counts = self.count_collector_requests()
+        return {kind: count - earlier_counts.get(kind, 0) for kind, count in counts.items()}
+
+    @contextmanager
+    def run_inserts(self, phase: str) -> Iterator[None]:
+        """Inserts, merges and reads real 44 KB parts during the block."""
+        command: list[str | Path] = [BIN_DIRECTORY / "blobpool", "bench", "small", "--json"]
+        command += ["--duration", "2h", "--rate", str(self.insert_rate), "--keep-parts"]
+        command += [word for member in self.writers for word in ("--writer", member.url)]
+        command += [word for member in self.readers for word in ("--reader", member.url)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                yield
+            finally:
+                process.terminate()
+            report = json.loads(process.communicate()[0])
+        print_report(
+            f"inserts {phase}",
+            **report["acknowledgement"]["all"],
+            failures=report["failures_by_code"],
+            wrong_answer_count=report["wrong_answer_count"],
+        )
