@@ -1,6 +1,8 @@
 """Measures deduplication, the cost of a mutation, and the dead space that collection leaves."""
 
+import math
 import random
+from collections import defaultdict
 from collections.abc import Iterable
 
 from data_path.measurement import Report, Scenario, measure_usage, run_closed_loop
@@ -12,13 +14,15 @@ from data_path.synthetic import (
     make_heavy_tailed_parts,
     make_part,
 )
-from harness import BLOB_PREFIX, Cluster
+from harness import BLOB_PREFIX, Cluster, Member
 
 _MIN_DEDUPLICATED_FILE_SIZE = 64 * 1024
 _MEAN_PART_SIZE = 30_000_000
 _PART_COUNT = 80
-# A dropped blob is deleted within 4 generations. A repacked one needs two such periods.
-_ROUND_COUNT = 10
+# A dropped blob is deleted within 4 generations. A repacked one needs two such periods, and the copy.
+_ROUND_COUNT = 14
+_SMALL_PART_SIZE = 44_000
+_BUCKET = "bench"
 
 
 def insert_parts(client: StreamingClient, parts: dict[str, Part], concurrency: int = 8) -> None:
@@ -49,23 +53,34 @@ def share_half_of_the_files(parts: dict[str, Part]) -> dict[str, Part]:
     }
 
 
-def measure_stored_ratio(cluster: Cluster, live_parts: dict[str, Part]) -> Report:
-    """Collects garbage, and verifies `live_parts` on the last member, with empty caches."""
-    member = cluster.members[-1]
+def start_writer(cluster: Cluster) -> Member:
+    return cluster.start_member("writer", gateway=True, arguments=["--cache-size", "0"])
+
+
+def measure_collection(cluster: Cluster, member: Member, live_bytes: int) -> Report:
+    """Collects garbage, and restarts `member` with empty caches."""
     with measure_usage(cluster, member) as usage:
         for _ in range(_ROUND_COUNT):
             member.client.collect_garbage()
-    live_bytes = get_unique_bytes(live_parts.values())
     stored_bytes = sum(cluster.store.list_objects(BLOB_PREFIX).values())
     member.terminate()
     member.restart(empty_disk=True)
-    client = StreamingClient(member.url)
-    entries = list(live_parts.items())
-    run_closed_loop(lambda index: client.verify_part(*entries[index]), len(entries), 64)
     return {
         "stored_to_live": stored_bytes / live_bytes,
         "repacked_to_live": usage.uploaded_bytes / live_bytes,
+        "repack_put_count": usage.put_count,
+        "live_mb": live_bytes / 1e6,
     }
+
+
+def measure_stored_ratio(cluster: Cluster, live_parts: dict[str, Part]) -> Report:
+    """Collects garbage, and verifies `live_parts` on the last member."""
+    member = cluster.members[-1]
+    report = measure_collection(cluster, member, get_unique_bytes(live_parts.values()))
+    client = StreamingClient(member.url)
+    entries = list(live_parts.items())
+    run_closed_loop(lambda index: client.verify_part(*entries[index]), len(entries), 64)
+    return report
 
 
 def measure_shared_files(cluster: Cluster) -> Report:
@@ -101,7 +116,7 @@ def measure_simultaneous_parts(cluster: Cluster) -> Report:
 
 def measure_merges(cluster: Cluster) -> Report:
     """Each new part replaces a random earlier one."""
-    client = StreamingClient(cluster.start_member("writer", arguments=["--cache-size", "0"]).url)
+    client = StreamingClient(start_writer(cluster).url)
     parts = make_named_parts(1)
     insert_parts(client, parts)
     replaced_names = random.Random(1).sample(list(parts), _PART_COUNT // 2)
@@ -116,7 +131,7 @@ def measure_merges(cluster: Cluster) -> Report:
 
 def measure_mutations(cluster: Cluster) -> Report:
     """Rewrites the first column of every part."""
-    client = StreamingClient(cluster.start_member("writer", arguments=["--cache-size", "0"]).url)
+    client = StreamingClient(start_writer(cluster).url)
     parts = make_named_parts(1)
     insert_parts(client, parts)
     for name in [name for name, part in parts.items() if "c0.bin" in part]:
@@ -126,16 +141,83 @@ def measure_mutations(cluster: Cluster) -> Report:
     return measure_stored_ratio(cluster, parts)
 
 
-def measure_small_part_drops(cluster: Cluster) -> Report:
-    """Drops half of a burst of small parts, which share packs."""
-    client = StreamingClient(cluster.start_member("writer", arguments=["--cache-size", "0"]).url)
-    parts: dict[str, Part] = {str(index): make_part(str(index), 44_000) for index in range(4000)}
+def measure_burst_survivors(cluster: Cluster) -> Report:
+    """Drops all but a tenth of a burst of small parts, which share packs."""
+    writer = start_writer(cluster)
+    cluster.start_member("reader", follow=["writer"])
+    client = StreamingClient(writer.url)
+    parts = {str(index): make_part(str(index), _SMALL_PART_SIZE) for index in range(4000)}
     insert_parts(client, parts, concurrency=128)
-    dropped_names = random.Random(1).sample(list(parts), len(parts) // 2)
+    dropped_names = random.Random(1).sample(list(parts), len(parts) * 9 // 10)
     run_closed_loop(lambda index: client.drop_part(dropped_names[index]), len(dropped_names), 128)
     for name in dropped_names:
         del parts[name]
     return measure_stored_ratio(cluster, parts)
+
+
+def measure_small_part_merges(cluster: Cluster) -> Report:
+    """Inserts small parts into Zipf tables. A merge replaces a table's five newest of one level."""
+    client = StreamingClient(start_writer(cluster).url)
+
+    def fill_table(index: int) -> None:
+        for name, size, replaced_names in histories[index]:
+            parts[name] = make_part(name, size)
+            query = "&".join(f"replace={replaced}" for replaced in replaced_names)
+            client.insert_part(name, parts[name], query)
+            for replaced in replaced_names:
+                del parts[replaced]
+
+    parts: dict[str, Part] = {}
+    histories = [plan_merges(rank, max(1, 200 // rank)) for rank in range(1, 301)]
+    run_closed_loop(fill_table, len(histories), 64)
+    return measure_stored_ratio(cluster, parts)
+
+
+def plan_merges(table_index: int, insert_count: int) -> list[tuple[str, int, list[str]]]:
+    """Returns the name, the size and the replaced parts of each insert and merge of one table."""
+    merge_width = 5
+    history = []
+    levels: dict[int, list[str]] = defaultdict(list)
+    for insert_index in range(insert_count):
+        level = 0
+        replaced_names: list[str] = []
+        while level == 0 or replaced_names:
+            name = f"{table_index}_{insert_index}_{level}"
+            history.append((name, _SMALL_PART_SIZE * merge_width**level, replaced_names))
+            levels[level].append(name)
+            replaced_names = levels.pop(level) if len(levels[level]) == merge_width else []
+            level += 1
+    return history
+
+
+def measure_gateway_objects(cluster: Cluster) -> Report:
+    """PUTs heavy-tailed objects through the S3 gateway in parallel, and deletes 80% of them."""
+    member = start_writer(cluster)
+    client = member.make_gateway_client(max_pool_connections=64)
+    client.create_bucket(Bucket=_BUCKET)
+    generator = random.Random(1)
+    sizes = [int(generator.lognormvariate(math.log(8000), 2)) + 32 for _ in range(4000)]
+
+    def get_content(index: int) -> bytes:
+        return b"".join(SyntheticFile(str(index), sizes[index]).generate_pieces())
+
+    def put_object(index: int) -> None:
+        client.put_object(Bucket=_BUCKET, Key=str(index), Body=get_content(index))
+
+    def delete_object(index: int) -> None:
+        client.delete_object(Bucket=_BUCKET, Key=str(live_count + index))
+
+    def verify_object(index: int) -> None:
+        if client.get_object(Bucket=_BUCKET, Key=str(index))["Body"].read() != get_content(index):
+            raise AssertionError(f"wrong bytes in key={index}")
+
+    order = generator.sample(range(len(sizes)), len(sizes))
+    run_closed_loop(lambda index: put_object(order[index]), len(sizes), 64)
+    live_count = len(sizes) // 5
+    run_closed_loop(delete_object, len(sizes) - live_count, 64)
+    report = measure_collection(cluster, member, sum(sizes[:live_count]))
+    run_closed_loop(verify_object, live_count, 64)
+    return report
 
 
 def measure_mutation_overhead(cluster: Cluster) -> Report:
@@ -159,6 +241,8 @@ SCENARIOS: dict[str, Scenario] = {
     "simultaneous-parts": measure_simultaneous_parts,
     "merges": measure_merges,
     "mutations": measure_mutations,
-    "small-part-drops": measure_small_part_drops,
+    "small-part-merges": measure_small_part_merges,
+    "burst-survivors": measure_burst_survivors,
+    "gateway-objects": measure_gateway_objects,
     "mutation-overhead": measure_mutation_overhead,
 }
