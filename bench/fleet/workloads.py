@@ -57,7 +57,7 @@ def _summarize_report(report: Report) -> Report:
         "gb_per_second": fmean(report["acknowledged_bytes_by_second"][window]) / 1e9,
         "parts_per_second": fmean(report["acknowledged_count_by_second"][window]),
         "usd_per_month": report["store"]["cost_usd"]
-        / report["elapsed_seconds"]
+        / report["duration_seconds"]
         * SECONDS_PER_MONTH,
         "insert_ms": {
             size: get_percentiles(summary)
@@ -68,6 +68,12 @@ def _summarize_report(report: Report) -> Report:
         "durable_ms": get_percentiles(report["replica_durability_lag"]),
         "read_ms": get_percentiles(report["read"]),
         "failure_count": sum(report["failures_by_code"].values()),
+        "incomplete": {
+            f"{kind}_{outcome}": counts[outcome]
+            for kind, counts in report["operations"].items()
+            for outcome in ("failed", "shed")
+            if counts[outcome]
+        },
         "retry_count": sum(report["retries_by_code"].values()),
         "details": report,
     }

@@ -9,8 +9,8 @@ constexpr std::size_t kMergeWidth = 5;
 constexpr PartShape kPrefillShape{.size = 4000, .file_count = 10};
 constexpr std::size_t kPrefillConcurrency = 512;
 constexpr std::size_t kDropBatchSize = 2000;
-// Bounds the generator's memory during an outage. Further operations fail as `overloaded`.
-constexpr std::size_t kMaxPendingCount = 200'000;
+// After the replicas have converged. They commit within about a second.
+constexpr Duration kDurabilityTimeout = 10s;
 // Each probe costs a request to a replica, so at high rates only a sample of parts gets one.
 constexpr double kMaxLagProbeRate = 200;
 constexpr double kMaxLagProbesPerPart = 4;
@@ -61,15 +61,16 @@ Task<Report> Benchmark::run_workload() {
   }
   start_time_ = runtime_.get_time();
   end_time_ = std::clamp(end_time_, start_time_, start_time_ + options_.duration);
-  const auto start_stream = [&](double rate, std::uint64_t index, std::size_t& count,
-                                Operation operation) {
-    start_task(schedule_operations(rate, index, count, std::move(operation)), count);
+  const auto start_stream = [&](std::string kind, double rate, std::uint64_t index,
+                                std::size_t& count, Operation operation) {
+    start_task(schedule_operations(std::move(kind), rate, index, count, std::move(operation)),
+               count);
   };
-  start_stream(workload.part_rate, 1, pending_write_count_,
+  start_stream("insert", workload.part_rate, 1, pending_write_count_,
                [this](TimePoint time) { return insert_part(time, planner_.plan_next_part()); });
-  start_stream(workload.drop_rate, 2, pending_write_count_,
+  start_stream("drop", workload.drop_rate, 2, pending_write_count_,
                [this](TimePoint) { return drop_part(); });
-  start_stream(workload.read_rate, 3, pending_read_count_,
+  start_stream("read", workload.read_rate, 3, pending_read_count_,
                std::bind_front(&Benchmark::read_range, this));
 
   co_await task_ended_.wait_until([&] { return pending_write_count_ == 0; });
@@ -85,6 +86,7 @@ Task<Report> Benchmark::run_workload() {
     status = co_await check_tables(*fleet_.readers[index], std::nullopt);
   }
   if (!status) report_.record_failure(status.error());
+  co_await durability_observer_.wait_until_durable(runtime_.get_time() + kDurabilityTimeout);
   is_finished = true;
   co_await task_ended_.wait_until([&] { return observer_count == 0; });
   summarize_samples();
@@ -124,7 +126,35 @@ void Benchmark::start_task(Task<> task, std::size_t& pending_count) {
   });
 }
 
-Task<> Benchmark::schedule_operations(double rate, std::uint64_t stream_index,
+void Benchmark::start_operation(const std::string& kind, Task<Result<Outcome>> operation,
+                                std::size_t& pending_count) {
+  OperationCounts& counts = report_.operations[kind];
+  ++counts.scheduled;
+  if (pending_count < options_.max_pending_count) {
+    start_task(count_outcome(std::move(operation), counts), pending_count);
+  } else {
+    ++counts.shed;
+  }
+}
+
+Task<> Benchmark::count_outcome(Task<Result<Outcome>> operation, OperationCounts& counts) {
+  const Result<Outcome> outcome = co_await std::move(operation);
+  if (!outcome) report_.record_failure(outcome.error());
+  if (outcome == Outcome::succeeded) {
+    ++counts.succeeded;
+  } else if (outcome == Outcome::skipped) {
+    ++counts.skipped;
+  } else {
+    ++counts.failed;
+  }
+}
+
+Benchmark::Outcome Benchmark::record_wrong_answer(std::string description) {
+  report_.record_wrong_answer(std::move(description));
+  return Outcome::wrong_answer;
+}
+
+Task<> Benchmark::schedule_operations(std::string kind, double rate, std::uint64_t stream_index,
                                       std::size_t& pending_count, Operation operation) {
   SeededRandomGenerator random(options_.seed + (stream_index << 32U));
   // Given their number, the arrivals of a Poisson process are uniform. Fixing the number removes
@@ -139,11 +169,7 @@ Task<> Benchmark::schedule_operations(double rate, std::uint64_t stream_index,
     if (time > runtime_.get_time()) co_await end_time_changed_.wait(time);
     if (time > end_time_) co_return;
     schedule_delays_.push_back(runtime_.get_time() - time);
-    if (pending_count < kMaxPendingCount) {
-      start_task(operation(time), pending_count);
-    } else {
-      report_.record_failure({ErrorCode::overloaded, "the load generator's queue is full"});
-    }
+    start_operation(kind, operation(time), pending_count);
   }
 }
 
@@ -170,14 +196,13 @@ Task<Status> Benchmark::send_insert(PartHandle part, std::vector<PartHandle> rep
   co_return Status();
 }
 
-Task<> Benchmark::insert_part(TimePoint scheduled_at, PlannedPart plan) {
+Task<Result<Benchmark::Outcome>> Benchmark::insert_part(TimePoint scheduled_at, PlannedPart plan) {
   const Workload& workload = options_.workload;
   const PartShape& shape = workload.shapes[plan.shape_index];
   const PartHandle part =
       create_part(plan.writer_index, plan.table_index, {plan.size, shape.file_count});
-  const Status status = co_await send_insert(
-      part, registry_.take_oldest_parts(part->name.table, plan.is_merge ? kMergeWidth : 0));
-  if (!status) co_return report_.record_failure(status.error());
+  CO_RETURN_IF_ERROR(co_await send_insert(
+      part, registry_.take_oldest_parts(part->name.table, plan.is_merge ? kMergeWidth : 0)));
 
   const TimePoint now = runtime_.get_time();
   report_.record_acknowledgement(now - start_time_, plan.size);
@@ -187,29 +212,30 @@ Task<> Benchmark::insert_part(TimePoint scheduled_at, PlannedPart plan) {
     acknowledgement_latencies_[plan.is_hot ? "hot_table" : "other_tables"].push_back(now -
                                                                                      scheduled_at);
   }
-  if (fleet_.readers.empty()) co_return;
+  if (fleet_.readers.empty()) co_return Outcome::succeeded;
   durability_observer_.record_acknowledgement(part->name.part);
   const double probe_count = std::min(kMaxLagProbesPerPart, kMaxLagProbeRate / workload.part_rate);
   for (auto count = static_cast<int>(probe_count + random_.generate_fraction()); count > 0;
        --count) {
-    start_task(measure_replica_lag(part, now), pending_read_count_);
+    start_operation("lag_probe", measure_replica_lag(part, now), pending_read_count_);
   }
+  co_return Outcome::succeeded;
 }
 
-Task<> Benchmark::drop_part() {
+Task<Result<Benchmark::Outcome>> Benchmark::drop_part() {
   const PartHandle chosen = registry_.choose_readable_part(random_);
-  if (!chosen) co_return;
+  if (!chosen) co_return Outcome::skipped;
   const PartHandle part = registry_.take_oldest_parts(chosen->name.table, 1).front();
   const api::Client& client = fleet_.writers[part->writer_index]->get_client();
-  const auto result = co_await client.drop_part(part->name.table, part->name.part);
-  if (!result) co_return report_.record_failure(result.error());
+  CO_RETURN_IF_ERROR(co_await client.drop_part(part->name.table, part->name.part));
   part->is_removal_acknowledged = true;
   ++report_.drop_count;
+  co_return Outcome::succeeded;
 }
 
-Task<> Benchmark::read_range(TimePoint scheduled_at) {
+Task<Result<Benchmark::Outcome>> Benchmark::read_range(TimePoint scheduled_at) {
   const PartHandle part = registry_.choose_readable_part(random_);
-  if (!part) co_return;
+  if (!part) co_return Outcome::skipped;
   // A uniform position in the part selects each file in proportion to its size.
   std::uint64_t offset = random_.generate_below(part->content.size);
   std::vector<GeneratedFile> files = part->content.list_files();
@@ -222,28 +248,31 @@ Task<> Benchmark::read_range(TimePoint scheduled_at) {
   const Result<ByteChain> content = co_await run_on_io_thread(
       choose_reader(*part).read_range(part->name, file->path, range, part->position));
   const bool is_absent = has_error(content, ErrorCode::not_found);
-  if (is_absent && part->is_removal_sent) co_return;
-  if (is_absent) co_return report_.record_wrong_answer(describe_part(*part) + " is absent");
-  if (!content) co_return report_.record_failure(content.error());
+  if (is_absent && part->is_removal_sent) co_return Outcome::skipped;
+  if (is_absent) co_return record_wrong_answer(describe_part(*part) + " is absent");
+  CO_RETURN_IF_ERROR(content);
   read_latencies_.push_back(runtime_.get_time() - scheduled_at);
   if (!co_await runtime_.offload([&] { return file->has_content(range, *content); })) {
-    co_return report_.record_wrong_answer(
-        fmt::format("{} path={} has other bytes at offset={} length={}", describe_part(*part),
-                    file->path, range.offset, range.length));
+    co_return record_wrong_answer(fmt::format("{} path={} has other bytes at offset={} length={}",
+                                              describe_part(*part), file->path, range.offset,
+                                              range.length));
   }
   report_.verified_bytes += range.length;
+  co_return Outcome::succeeded;
 }
 
-Task<> Benchmark::measure_replica_lag(PartHandle part, TimePoint acknowledged_at) {
+Task<Result<Benchmark::Outcome>> Benchmark::measure_replica_lag(PartHandle part,
+                                                                TimePoint acknowledged_at) {
   const auto listing =
       co_await choose_reader(*part).get_client().fetch_document<api::PartListDocument>(
           {.segments = {"v1", "tables", part->name.table, "parts"},
            .query = {{"prefix", part->name.part}, {"min_position", part->position}}});
-  if (!listing) co_return report_.record_failure(listing.error());
+  CO_RETURN_IF_ERROR(listing);
   replica_lags_.push_back(runtime_.get_time() - acknowledged_at);
   if (listing->parts.empty() && !part->is_removal_sent) {
-    report_.record_wrong_answer(describe_part(*part) + " is not listed at its position");
+    co_return record_wrong_answer(describe_part(*part) + " is not listed at its position");
   }
+  co_return Outcome::succeeded;
 }
 
 MemberDriver& Benchmark::choose_reader(const TrackedPart& part) {
@@ -286,6 +315,13 @@ void Benchmark::summarize_samples() {
   }
   report_.replica_lag = summarize_latencies(replica_lags_);
   report_.replica_durability_lag = summarize_latencies(durability_observer_.get_lags());
+  if (!fleet_.readers.empty()) {
+    const std::uint64_t observed_count = report_.replica_durability_lag.count;
+    report_.operations["durability_probe"] = {
+        .scheduled = report_.acknowledged_count,
+        .succeeded = observed_count,
+        .failed = report_.acknowledged_count - observed_count};
+  }
   report_.read = summarize_latencies(read_latencies_);
   report_.schedule_delay = summarize_latencies(schedule_delays_);
 }

@@ -26,6 +26,8 @@ struct BenchmarkOptions {
   std::uint64_t seed = 1;
   /// Larger parts are not read back.
   std::uint64_t max_read_part_size = UINT64_MAX;
+  /// Bounds the generator's memory during an outage. It applies to writes and to reads separately.
+  std::size_t max_pending_count = 200'000;
 };
 
 /// An open-loop load generator: operations start on a Poisson schedule whatever the members do,
@@ -46,7 +48,8 @@ class Benchmark {
   [[nodiscard]] const Report& get_progress() const { return report_; }
 
  private:
-  using Operation = std::function<Task<>(TimePoint scheduled_at)>;
+  enum class Outcome : std::uint8_t { succeeded, skipped, wrong_answer };
+  using Operation = std::function<Task<Result<Outcome>>(TimePoint scheduled_at)>;
 
   template <typename T>
   Task<T> run_on_io_thread(Task<T> task) {
@@ -54,15 +57,20 @@ class Benchmark {
   }
   /// Starts `task`, which run_workload() waits for.
   void start_task(Task<> task, std::size_t& pending_count);
-  Task<> schedule_operations(double rate, std::uint64_t stream_index, std::size_t& pending_count,
-                             Operation operation);
+  /// Starts or sheds `operation`, and counts its outcome in the report under `kind`.
+  void start_operation(const std::string& kind, Task<Result<Outcome>> operation,
+                       std::size_t& pending_count);
+  Task<> count_outcome(Task<Result<Outcome>> operation, OperationCounts& counts);
+  Task<> schedule_operations(std::string kind, double rate, std::uint64_t stream_index,
+                             std::size_t& pending_count, Operation operation);
+  Outcome record_wrong_answer(std::string description);
 
   PartHandle create_part(std::size_t writer_index, std::size_t table_index, PartShape shape);
   Task<Status> send_insert(PartHandle part, std::vector<PartHandle> replaced_parts);
-  Task<> insert_part(TimePoint scheduled_at, PlannedPart plan);
-  Task<> drop_part();
-  Task<> read_range(TimePoint scheduled_at);
-  Task<> measure_replica_lag(PartHandle part, TimePoint acknowledged_at);
+  Task<Result<Outcome>> insert_part(TimePoint scheduled_at, PlannedPart plan);
+  Task<Result<Outcome>> drop_part();
+  Task<Result<Outcome>> read_range(TimePoint scheduled_at);
+  Task<Result<Outcome>> measure_replica_lag(PartHandle part, TimePoint acknowledged_at);
   MemberDriver& choose_reader(const TrackedPart& part);
 
   Task<Status> wait_for_replicas();

@@ -26,11 +26,22 @@ Task<> DurabilityObserver::observe_replica(const api::Client& replica, const boo
   }
 }
 
+void DurabilityObserver::record_acknowledgement(const std::string& part) {
+  ++acknowledgement_count_;
+  record_event(part, true);
+}
+
+Task<> DurabilityObserver::wait_until_durable(TimePoint deadline) {
+  co_await lag_recorded_.wait_until([this] { return lags_.size() >= acknowledgement_count_; },
+                                    deadline);
+}
+
 void DurabilityObserver::record_event(const std::string& part, bool is_acknowledgement) {
   const auto [entry, is_first] = first_event_times_.try_emplace(part, runtime_.get_time());
   if (is_first) return;
   lags_.push_back(is_acknowledgement ? 0s : runtime_.get_time() - entry->second);
   first_event_times_.erase(entry);
+  lag_recorded_.notify_all();
 }
 
 }  // namespace blobpool::bench

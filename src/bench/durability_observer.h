@@ -12,11 +12,14 @@ namespace blobpool::bench {
 /// Part names must be unique across tables.
 class DurabilityObserver {
  public:
-  DurabilityObserver(Runtime& runtime, IoThreads& threads) : runtime_(runtime), threads_(threads) {}
+  DurabilityObserver(Runtime& runtime, IoThreads& threads)
+      : runtime_(runtime), threads_(threads), lag_recorded_(runtime) {}
 
   /// Follows the replica's changes until `is_finished` is set.
   Task<> observe_replica(const api::Client& replica, const bool& is_finished);
-  void record_acknowledgement(const std::string& part) { record_event(part, true); }
+  void record_acknowledgement(const std::string& part);
+  /// Waits until every acknowledged part has been seen on the replica, or until `deadline`.
+  Task<> wait_until_durable(TimePoint deadline);
 
   [[nodiscard]] const std::vector<Duration>& get_lags() const { return lags_; }
 
@@ -28,6 +31,8 @@ class DurabilityObserver {
   /// The time of whichever of a part's two events came first.
   absl::flat_hash_map<std::string, TimePoint> first_event_times_;
   std::vector<Duration> lags_;
+  std::size_t acknowledgement_count_ = 0;
+  Condition lag_recorded_;
 };
 
 }  // namespace blobpool::bench

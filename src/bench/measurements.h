@@ -25,6 +25,19 @@ BOOST_DESCRIBE_STRUCT(LatencySummary, (), (count, p50_ms, p90_ms, p99_ms, max_ms
 
 LatencySummary summarize_latencies(std::vector<Duration> samples);
 
+/// How the operations of one kind ended. After a run, the last four counts add up to the first.
+struct OperationCounts {
+  std::uint64_t scheduled = 0;
+  std::uint64_t succeeded = 0;
+  /// With an error or a wrong answer.
+  std::uint64_t failed = 0;
+  /// There was no part to use, or it was removed meanwhile.
+  std::uint64_t skipped = 0;
+  /// Never sent, because the generator had too many operations pending.
+  std::uint64_t shed = 0;
+};
+BOOST_DESCRIBE_STRUCT(OperationCounts, (), (scheduled, succeeded, failed, skipped, shed))
+
 /// What the store served during the run, for all its clients.
 struct StoreUsage {
   std::map<std::string, std::uint64_t> requests;
@@ -41,6 +54,8 @@ struct Report {
   double duration_seconds = 0;
   /// Until the last write ended.
   double elapsed_seconds = 0;
+  /// The keys are "insert", "drop", "read", "lag_probe" and "durability_probe".
+  std::map<std::string, OperationCounts> operations;
   std::uint64_t acknowledged_count = 0;
   std::uint64_t acknowledged_bytes = 0;
   std::uint64_t merge_count = 0;
@@ -68,7 +83,7 @@ struct Report {
   void record_wrong_answer(std::string description);
 };
 BOOST_DESCRIBE_STRUCT(Report, (),
-                      (workload, duration_seconds, elapsed_seconds, acknowledged_count,
+                      (workload, duration_seconds, elapsed_seconds, operations, acknowledged_count,
                        acknowledged_bytes, merge_count, drop_count, verified_bytes,
                        acknowledged_bytes_by_second, acknowledged_count_by_second, acknowledgement,
                        replica_lag, replica_durability_lag, read, schedule_delay,

@@ -134,6 +134,11 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
   add_size_option(command, "--max-read-part-size", arguments.benchmark.max_read_part_size,
                   "Do not read larger parts")
       ->default_str("");
+  command
+      .add_option("--max-pending", arguments.benchmark.max_pending_count,
+                  "Shed writes, or reads, while this many are pending")
+      ->check(CLI::Range(2, 10'000'000))
+      ->capture_default_str();
   command.add_flag("--prefill", arguments.should_prefill, "First insert a part into every table");
   command.add_flag("--keep-parts", arguments.should_keep_parts, "Do not drop the parts at the end");
   command.add_option("--threads", arguments.thread_count, "The load generator's I/O threads")

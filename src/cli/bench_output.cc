@@ -36,6 +36,19 @@ std::string format_latency_table(const bench::Report& report) {
   return format_table(rows);
 }
 
+std::string format_operation_table(const bench::Report& report) {
+  std::vector<std::vector<std::string>> rows = {
+      {"OPERATION", "SCHEDULED", "SUCCEEDED", "FAILED", "SKIPPED", "SHED"}};
+  for (const auto& [kind, counts] : report.operations) {
+    rows.push_back({kind});
+    for (const std::uint64_t count :
+         {counts.scheduled, counts.succeeded, counts.failed, counts.skipped, counts.shed}) {
+      rows.back().push_back(fmt::to_string(count));
+    }
+  }
+  return format_table(rows);
+}
+
 std::string format_counts(const std::map<std::string, std::uint64_t>& counts) {
   const auto format_entry = [](const auto& entry) {
     return fmt::format("{} {}", entry.second, entry.first);
@@ -49,7 +62,7 @@ std::string format_counts(const std::map<std::string, std::uint64_t>& counts) {
 
 std::string format_bench_report(const bench::Report& report) {
   const double seconds = std::max(report.elapsed_seconds, report.duration_seconds);
-  std::string text = format_latency_table(report);
+  std::string text = format_operation_table(report) + '\n' + format_latency_table(report);
   text += fmt::format(
       "\nAcknowledged: {} parts ({} merges) and {} drops in {:.1f} s: {:.1f} parts/s, {:.1f} "
       "MB/s\n",

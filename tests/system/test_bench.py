@@ -17,9 +17,24 @@ def test_bench_verifies_reads_on_replicas_and_removes_its_parts(cluster: Cluster
     assert report["acknowledged_count"] == report["acknowledgement"]["44000"]["count"] == 100
     assert report["verified_bytes"] > 0
     assert report["replica_lag"]["count"] == 400
+    assert report["operations"]["durability_probe"]["succeeded"] == 100
     assert report["store"]["requests"]["PUT"] > 0
     assert (report["wrong_answer_count"], report["failures_by_code"]) == (0, {})
     assert [writer.client.list_tables() for writer in writers] == [[], []]
+
+
+def test_bench_accounts_for_every_scheduled_operation(cluster: Cluster) -> None:
+    writer = cluster.start_member("writer")
+    with cluster.emulator.inject_fault("stall", delay_seconds=1, operations=["conditional_put"]):
+        result = cluster.run_cli(
+            *("bench", "small", "--json", "--duration", "1s", "--rate", "100", "--keep-parts"),
+            *("--max-pending", "10", "--writer", writer.url),
+        )
+    operations = json.loads(result.stdout)["operations"]
+    assert operations["insert"]["shed"] > 0
+    assert operations["read"]["skipped"] > 0
+    for counts in (operations["insert"], operations["read"]):
+        assert counts.pop("scheduled") == sum(counts.values()) == 100
 
 
 def test_bench_drives_an_embedded_writer(cluster: Cluster) -> None:
