@@ -27,9 +27,6 @@ struct Ref {
   Version version;
   /// Opaque to the pool.
   std::string attributes;
-  /// True if the origin took the manifest from another origin's ref, as an explicit relink does. It
-  /// does not repack such a ref: every member that holds one would store a copy.
-  bool is_borrowed = false;
 
   friend bool operator==(const Ref&, const Ref&) = default;
 };
@@ -55,19 +52,6 @@ struct NamedRef {
   friend bool operator==(const NamedRef&, const NamedRef&) = default;
 };
 
-/// Points a ref at another manifest with the same content, and changes nothing else. The new
-/// ManifestId is the greater, so replicas converge in whatever order relocations reach them.
-struct Relocation {
-  NamedRef previous;
-  ManifestId manifest;
-
-  [[nodiscard]] NamedRef get_result() const {
-    NamedRef result = previous;
-    result.ref.manifest = manifest;
-    return result;
-  }
-};
-
 /// The newest version of one origin that a namespace has ever had in a table.
 struct TableVersion {
   std::string table;
@@ -90,7 +74,7 @@ struct IdempotencyRecord {
 };
 
 /// An atomic change, fully resolved: every drop removes a ref that exists, and every put adds one
-/// that does not. Drops apply before puts. A relocated ref exists before and after it.
+/// that does not. Drops apply before puts.
 struct Transaction {
   Sequence sequence = 0;
   std::vector<NamedRef> drops;
@@ -103,29 +87,24 @@ struct Transaction {
   /// Set by a comparison with a source's whole state: the version vectors moved up to these, past
   /// refs that the log never puts or drops.
   std::vector<TableVersion> skipped_versions;
-  std::vector<Relocation> relocations;
 
-  [[nodiscard]] std::size_t get_change_count() const {
-    return drops.size() + puts.size() + relocations.size();
-  }
-  /// True if it names a manifest that the namespace may not have named before.
-  [[nodiscard]] bool needs_evidence() const { return !puts.empty() || !relocations.empty(); }
+  [[nodiscard]] std::size_t get_change_count() const { return drops.size() + puts.size(); }
   /// False if it does no more than move a cursor.
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
            idempotency.has_value();
   }
-  /// Calls `visit` with each ref that is dropped, put or relocated.
+  /// Calls `visit` with each dropped ref and each put ref.
   void visit_refs(const auto& visit) const {
     for (const NamedRef& ref : drops) visit(ref);
     for (const NamedRef& ref : puts) visit(ref);
-    for (const Relocation& relocation : relocations) visit(relocation.previous);
   }
 };
 
 /// The transactions of one head write. Their sequences are consecutive.
 struct Batch {
-  /// Every manifest in the batch, and every blob that it touches, was named in this generation.
+  /// Every ref that the batch puts or drops, and every blob that it touches, was named in this
+  /// generation.
   Generation generation = 0;
   /// The chain checksum of the previous batch: see get_chain_checksum().
   std::uint64_t previous_checksum = 0;

@@ -175,8 +175,7 @@ class PendingCommit {
   std::vector<UploadedPart> committed_parts_;
 };
 
-}  // namespace
-
+/// Other writers may reuse a chunk only once its blob is in the bucket.
 Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOutcome outcome) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   co_await memory.get_changed().wait_until([&] {
@@ -185,6 +184,8 @@ Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOu
   });
   for (const UploadedPart& part : parts) services.blobs->publish_part(part, outcome.generation);
 }
+
+}  // namespace
 
 Task<Result<CommitResult>> commit_request(Services& services, CommitRequest request) {
   const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));

@@ -70,28 +70,17 @@ class RefChanges {
   void add_transaction(Transaction& transaction) {
     for (const NamedRef& drop : transaction.drops) {
       const auto entry = changes_.try_emplace(drop.get_name()).first;
-      auto& [dropped_versions, added_refs, relocated_manifests] = entry->second;
+      auto& [dropped_versions, added_refs] = entry->second;
       const auto added = std::ranges::find(added_refs, drop.ref.version, &Ref::version);
       if (added == added_refs.end()) {
         dropped_versions.push_back(drop.ref.version);
         continue;
       }
       added_refs.erase(added);
-      if (added_refs.empty() && dropped_versions.empty() && relocated_manifests.empty()) {
-        changes_.erase(entry);
-      }
+      if (added_refs.empty() && dropped_versions.empty()) changes_.erase(entry);
     }
     for (NamedRef& put : transaction.puts) {
       changes_[put.get_name()].added_refs.push_back(std::move(put.ref));
-    }
-    for (const auto& [previous, manifest] : transaction.relocations) {
-      NameChanges& changes = changes_[previous.get_name()];
-      const auto added = std::ranges::find(changes.added_refs, previous.ref.version, &Ref::version);
-      if (added == changes.added_refs.end()) {
-        changes.relocated_manifests.emplace_back(previous.ref.version, manifest);
-      } else {
-        added->manifest = manifest;
-      }
     }
   }
 
@@ -104,14 +93,10 @@ class RefChanges {
     for (NamedRef& named : shard) {
       const auto name = std::tie(named.table, named.part);
       while (!changes_.empty() && get_first_name() < name) take_first_change(merged);
-      if (!changes_.empty() && get_first_name() == name) {
-        const NameChanges& changes = changes_.begin()->second;
-        if (std::ranges::contains(changes.dropped_versions, named.ref.version)) continue;
-        for (const auto& [version, manifest] : changes.relocated_manifests) {
-          if (version == named.ref.version) named.ref.manifest = manifest;
-        }
-      }
-      merged.push_back(std::move(named));
+      const bool is_dropped =
+          !changes_.empty() && get_first_name() == name &&
+          std::ranges::contains(changes_.begin()->second.dropped_versions, named.ref.version);
+      if (!is_dropped) merged.push_back(std::move(named));
     }
     if (!changes_.empty() && changes_.begin()->first == last_name) take_first_change(merged);
     return merged;
@@ -131,8 +116,6 @@ class RefChanges {
   struct NameChanges {
     absl::InlinedVector<Version, 1> dropped_versions;
     std::vector<Ref> added_refs;
-    /// Of the checkpoint's refs, in the order of the log.
-    std::vector<std::pair<Version, ManifestId>> relocated_manifests;
   };
 
   [[nodiscard]] std::tuple<const std::string&, const std::string&> get_first_name() const {

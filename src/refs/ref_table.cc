@@ -17,16 +17,8 @@ const RefList& RefTable::get_refs(std::string_view table, std::string_view part)
   return entry == parts.end() ? kNoRefs : entry->second;
 }
 
-const Ref* RefTable::find_version(const NamedRef& named) const {
-  const RefList& refs = get_refs(named.table, named.part);
-  const auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
-  return ref == refs.end() ? nullptr : ref;
-}
-
-void RefTable::relocate_ref(const Relocation& relocation) {
-  if (const Ref* ref = find_version(relocation.previous)) {
-    const_cast<Ref*>(ref)->manifest = relocation.manifest;
-  }
+bool RefTable::contains_ref(const NamedRef& named) const {
+  return std::ranges::contains(get_refs(named.table, named.part), named.ref.version, &Ref::version);
 }
 
 void RefTable::put_ref(const NamedRef& named) {

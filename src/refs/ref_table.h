@@ -30,14 +30,13 @@ class RefTable {
   [[nodiscard]] const Parts& get_parts(std::string_view table) const;
   /// Empty if the name is absent.
   [[nodiscard]] const RefList& get_refs(std::string_view table, std::string_view part) const;
-  /// Returns the ref with the name and version of `named`, or nullptr.
-  [[nodiscard]] const Ref* find_version(const NamedRef& named) const;
+  /// True if there is a ref with the name and version of `named`.
+  [[nodiscard]] bool contains_ref(const NamedRef& named) const;
 
   /// Copies the strings of `named`, which would otherwise pin the pages of a decoding thread's
   /// heap.
   void put_ref(const NamedRef& named);
   void drop_ref(const NamedRef& named);
-  void relocate_ref(const Relocation& relocation);
 
  private:
   Tables tables_;

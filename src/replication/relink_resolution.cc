@@ -5,38 +5,29 @@
 namespace blobpool {
 namespace {
 
-/// Moves the replica of `source_ref`, if there is one, to the greater of their manifests.
-void resolve_manifest(const NamedRef& source_ref, const RefTable& own_refs,
-                      Transaction& transaction) {
-  const Ref* replica = own_refs.find_version(source_ref);
-  if (replica == nullptr || replica->manifest >= source_ref.ref.manifest) return;
-  transaction.relocations.push_back(
-      {{source_ref.table, source_ref.part, *replica}, source_ref.ref.manifest});
+bool contains_version(const RefList& refs, const Version& version) {
+  return std::ranges::contains(refs, version, &Ref::version);
 }
 
 }  // namespace
 
 Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
                                 const NamespaceState& own, const Runtime& runtime) {
+  const auto is_new = [&](const std::string& table, const Version& version) {
+    return filter.matches_table(table) && !own.summary.has_seen(table, version);
+  };
   Transaction transaction;
   for (const NamedRef& drop : source_transaction.drops) {
-    // The replica's manifest differs if a relocation has reached only one of the two members.
-    const Ref* replica = filter.matches_table(drop.table) ? own.refs.find_version(drop) : nullptr;
-    if (replica != nullptr) transaction.drops.push_back({drop.table, drop.part, *replica});
-  }
-  for (const NamedRef& put : source_transaction.puts) {
-    if (!filter.matches_table(put.table)) continue;
-    const bool is_repeated_by_mistake = !runtime.is_enforced(SafetyRule::skip_seen_versions) &&
-                                        own.refs.find_version(put) == nullptr;
-    if (!own.summary.has_seen(put.table, put.ref.version) || is_repeated_by_mistake) {
-      transaction.puts.push_back(put);
-    } else {
-      resolve_manifest(put, own.refs, transaction);
+    if (filter.matches_table(drop.table) && own.refs.contains_ref(drop)) {
+      transaction.drops.push_back(drop);
     }
   }
-  for (const Relocation& relocation : source_transaction.relocations) {
-    if (!filter.matches_table(relocation.previous.table)) continue;
-    resolve_manifest(relocation.get_result(), own.refs, transaction);
+  for (const NamedRef& put : source_transaction.puts) {
+    const bool is_repeated_by_mistake = !runtime.is_enforced(SafetyRule::skip_seen_versions) &&
+                                        filter.matches_table(put.table) &&
+                                        !own.refs.contains_ref(put);
+    if (is_new(put.table, put.ref.version) || is_repeated_by_mistake)
+      transaction.puts.push_back(put);
   }
   return transaction;
 }
@@ -45,12 +36,9 @@ void resolve_table(const std::string& table, const NamespaceState& source,
                    const NamespaceState& own, Transaction& transaction) {
   for (const auto& [part, refs] : own.refs.get_parts(table)) {
     for (const Ref& ref : refs) {
-      NamedRef replica{table, part, ref};
-      if (const Ref* source_ref = source.refs.find_version(replica)) {
-        replica.ref.manifest = source_ref->manifest;
-        resolve_manifest(replica, own.refs, transaction);
-      } else if (source.summary.has_seen(table, ref.version)) {
-        transaction.drops.push_back(std::move(replica));
+      if (source.summary.has_seen(table, ref.version) &&
+          !contains_version(source.refs.get_refs(table, part), ref.version)) {
+        transaction.drops.push_back({table, part, ref});
       }
     }
   }
