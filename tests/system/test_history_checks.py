@@ -7,7 +7,17 @@ import pytest
 
 from history.checks import find_violations
 from history.model import Answer, Content, Query, QueryKind, Table, compute_digest
-from history.records import Exchange, Fault, History, Outcome, Read, StatusSample, Write
+from history.records import (
+    Exchange,
+    Fault,
+    History,
+    Hold,
+    Outcome,
+    Read,
+    Recovery,
+    StatusSample,
+    Write,
+)
 from history.violations import Promise
 
 TABLE = Table("writer", "events")
@@ -37,6 +47,15 @@ def make_file_read(member: str, time: float, answer: Answer, is_final: bool = Fa
     return Read(TABLE, READ_MERGED_FILE, make_exchange(member, time), answer, is_final=is_final)
 
 
+def make_failed_read(
+    member: str, time: float, outcome: Outcome, has_reply: bool = True, process: str = "first"
+) -> Read:
+    exchange = dataclasses.replace(
+        make_exchange(member, time, outcome, process), has_reply=has_reply
+    )
+    return Read(TABLE, LIST_PARTS, exchange)
+
+
 def make_valid_history() -> History:
     """Two inserts, a refused one, a merge, and an insert that a lapse of the lease voids."""
     members = ("writer", "reader")
@@ -55,6 +74,8 @@ def make_valid_history() -> History:
             make_listing("reader", 8, "a"),
             make_listing("reader", 10, "merged"),
             make_file_read("reader", 11, DIGEST),
+            make_failed_read("reader", 20, Outcome.UNKNOWN, has_reply=False),
+            make_failed_read("writer", 60, Outcome.REFUSED, process="standby"),
             *(make_listing(member, 50, "merged", is_final=True) for member in members),
             *(make_file_read(member, 51, DIGEST, is_final=True) for member in members),
         ],
@@ -64,9 +85,14 @@ def make_valid_history() -> History:
             StatusSample(make_exchange("writer", 22), "lapsed", 1),
             StatusSample(make_exchange("writer", 30), "live", 2),
         ],
-        faults=[Fault("throttle", 0, 0.5, has_fired=True)],
-        recovery_start_times=[0.5],
+        faults=[
+            Fault("throttle", 0, 0.5, has_fired=True),
+            Fault("kill", 19, 21, has_fired=True, unreachable_members=("reader",)),
+        ],
+        holds=[Hold("writer", 20.2, 21)],
+        recoveries=[Recovery(0.5, 4), Recovery(21, 31)],
         blob_delete_request_count=1,
+        remaining_blob_count=0,
     )
 
 
@@ -84,8 +110,16 @@ def fail_final_file_read(history: History) -> None:
     history.reads[-1] = dataclasses.replace(history.reads[-1], exchange=exchange, answer=None)
 
 
-def acknowledge_write_during_hold(history: History) -> None:
-    history.faults.append(Fault("hold", 6, 9, has_fired=True, held_member="writer"))
+def add_hold(started_at: float, ended_at: float) -> Callable[[History], None]:
+    return lambda history: history.holds.append(Hold("writer", started_at, ended_at))
+
+
+def add_recovery(recovery: Recovery) -> Callable[[History], None]:
+    return lambda history: history.recoveries.append(recovery)
+
+
+def set_field(name: str, value: object) -> Callable[[History], None]:
+    return lambda history: setattr(history, name, value)
 
 
 ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
@@ -103,7 +137,27 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         add_read(make_listing("reader", 52, "merged", "void")),
         Promise.FENCING,
     ),
-    "held_write_is_acknowledged": (acknowledge_write_during_hold, Promise.LATE_WRITE_IS_VOID),
+    "held_write_is_acknowledged": (add_hold(6, 9), Promise.LATE_WRITE_IS_VOID),
+    "write_that_began_before_the_hold_is_visible": (
+        add_read(make_listing("writer", 31, "merged", "void")),
+        Promise.LATE_WRITE_IS_VOID,
+    ),
+    "hold_affects_no_write": (add_hold(10, 18), Promise.COVERAGE),
+    "fsck_finds_a_missing_blob": (set_field("fsck_problems", ["missing"]), Promise.INTEGRITY),
+    "blob_is_never_deleted": (set_field("remaining_blob_count", 1), Promise.RECLAMATION),
+    "run_ends_early": (set_field("remaining_blob_count", None), Promise.COVERAGE),
+    "running_process_does_not_reply": (
+        add_read(make_failed_read("writer", 20, Outcome.TIMED_OUT, has_reply=False)),
+        Promise.EXPLICIT_REPLIES,
+    ),
+    "recovered_process_does_not_reply": (
+        add_read(make_failed_read("reader", 32, Outcome.UNKNOWN, has_reply=False)),
+        Promise.EXPLICIT_REPLIES,
+    ),
+    "read_fails_long_after_the_faults": (
+        add_read(make_failed_read("writer", 60, Outcome.REFUSED)),
+        Promise.NO_REMEMBERED_ERROR,
+    ),
     "old_epoch_is_live_again": (add_status_sample(31, "first", 1), Promise.SINGLE_WRITER),
     "two_processes_share_an_epoch": (add_status_sample(31, "second", 2), Promise.SINGLE_WRITER),
     "merge_is_partly_visible": (
@@ -124,11 +178,12 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         Promise.REFUSED_WRITE_HAS_NO_EFFECT,
     ),
     "read_fails_permanently": (
-        add_read(Read(TABLE, LIST_PARTS, make_exchange("reader", 9, Outcome.UNEXPECTED))),
+        add_read(make_failed_read("reader", 9, Outcome.UNEXPECTED)),
         Promise.EXPLICIT_ERRORS,
     ),
-    "member_never_recovers": (
-        lambda history: history.recovery_start_times.append(15),
+    "member_recovers_late": (add_recovery(Recovery(21, 52)), Promise.RECOVERY),
+    "follower_never_catches_up": (
+        add_recovery(Recovery(21, 51, {"reader": "read writer"})),
         Promise.RECOVERY,
     ),
     "process_exits": (
@@ -139,10 +194,7 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         lambda history: history.faults.append(Fault("stall", 1, 2, has_fired=False)),
         Promise.COVERAGE,
     ),
-    "collector_deletes_nothing": (
-        lambda history: setattr(history, "blob_delete_request_count", 0),
-        Promise.COVERAGE,
-    ),
+    "collector_deletes_nothing": (set_field("blob_delete_request_count", 0), Promise.COVERAGE),
 }
 
 

@@ -1,12 +1,13 @@
 """Checks a history against every promise."""
 
+import bisect
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from history.model import Table
-from history.records import Exchange, History, Outcome, Read, StatusSample, Write
-from history.table_checks import TableChecker
+from history.records import Exchange, Fault, History, Outcome, Read, StatusSample, Write
+from history.table_checks import TableChecker, is_held_write
 from history.violations import Promise, Violation
 
 MAX_RECOVERY_SECONDS = 30
@@ -15,10 +16,11 @@ MAX_RECOVERY_SECONDS = 30
 def find_violations(history: History) -> list[Violation]:
     history.status_samples.sort(key=lambda sample: sample.exchange.started_at)
     return [
-        *_check_tables(history),
-        *_check_single_writer(history),
+        *_check_recoveries(history),
         *_check_errors(history),
-        *_check_recovery(history),
+        *_check_bucket(history),
+        *_check_single_writer(history),
+        *_check_tables(history),
         *_check_coverage(history),
     ]
 
@@ -32,15 +34,17 @@ def _check_tables(history: History) -> Iterator[Violation]:
         if read.exchange.outcome == Outcome.OK:
             reads[read.table].append(read)
     for table in {**writes, **reads}:
-        checker = TableChecker(history, table, writes[table], reads[table])
-        yield from checker.find_violations()
-        yield from checker.find_held_write_violations()
+        yield from TableChecker(history, table, writes[table], reads[table]).find_violations()
 
 
 def _check_single_writer(history: History) -> Iterator[Violation]:
     # By member and epoch, the live sample that ended first.
     first_samples: dict[str, dict[int, StatusSample]] = defaultdict(dict)
-    live_samples = [sample for sample in history.status_samples if sample.state == "live"]
+    live_samples = [
+        sample
+        for sample in history.status_samples
+        if sample.state == "live" and sample.exchange.process
+    ]
     for sample in sorted(live_samples, key=lambda sample: sample.exchange.ended_at):
         samples_by_epoch = first_samples[sample.exchange.member]
         for other in samples_by_epoch.values():
@@ -56,57 +60,68 @@ def _check_single_writer(history: History) -> Iterator[Violation]:
 
 
 def _check_errors(history: History) -> Iterator[Violation]:
-    for write in history.writes:
-        if any(attempt.outcome == Outcome.UNEXPECTED for attempt in write.attempts):
-            yield Violation(Promise.EXPLICIT_ERRORS, str(write))
-    for record in (*history.reads, *history.status_samples):
-        if record.exchange.outcome == Outcome.UNEXPECTED:
-            yield Violation(Promise.EXPLICIT_ERRORS, str(record))
+    # Each fault with the time by which every member had recovered from it.
+    disruptions = [(fault, _find_recovery_end(history, fault)) for fault in history.faults]
+    for exchange in history.list_exchanges():
+        if exchange.outcome in (Outcome.OK, Outcome.INAPPLICABLE):
+            continue
+        begun_faults = [entry for entry in disruptions if entry[0].started_at <= exchange.ended_at]
+        is_unreachable = any(
+            exchange.member in fault.unreachable_members and exchange.started_at <= recovered_at
+            for fault, recovered_at in begun_faults
+        )
+        last_fault_end = max((fault.ended_at for fault, _ in begun_faults), default=math.inf)
+        if exchange.outcome == Outcome.UNEXPECTED:
+            yield Violation(Promise.EXPLICIT_ERRORS, str(exchange))
+        elif not exchange.has_reply:
+            if not is_unreachable:
+                yield Violation(Promise.EXPLICIT_REPLIES, str(exchange))
+        elif exchange.ended_at > last_fault_end + MAX_RECOVERY_SECONDS and not _is_sent_to_standby(
+            history, exchange
+        ):
+            yield Violation(Promise.NO_REMEMBERED_ERROR, f"{exchange}, {last_fault_end=}")
     for description in history.unexpected_exits:
         yield Violation(Promise.NO_RESTART, description)
 
 
-def measure_recovery_times(history: History, start_time: float) -> dict[str, float]:
-    """Returns by member the seconds from `start_time` until it has reported `live`, served a read
-    and, if it is an origin, acknowledged a write."""
-    statuses = (sample.exchange for sample in history.status_samples if sample.state == "live")
-    reads = (read.exchange for read in history.reads)
-    writes = (attempt for write in history.writes for attempt in write.attempts)
-    live_at, read_at, written_at = (
-        _find_first_successes(exchanges, start_time) for exchanges in (statuses, reads, writes)
+def _is_sent_to_standby(history: History, exchange: Exchange) -> bool:
+    """Returns whether another process of the member was the last to report `live`."""
+    samples = history.status_samples
+    end = bisect.bisect(samples, exchange.started_at, key=lambda sample: sample.exchange.started_at)
+    live_exchanges = (
+        samples[i].exchange for i in reversed(range(end)) if samples[i].state == "live"
     )
-    return {
-        member: max(
-            live_at[member],
-            read_at[member],
-            written_at[member] if member in history.replicas else 0,
-        )
-        - start_time
-        for member in history.get_members()
-    }
+    last_live = next((live for live in live_exchanges if live.member == exchange.member), exchange)
+    return last_live.process != exchange.process
 
 
-def _find_first_successes(exchanges: Iterable[Exchange], start_time: float) -> dict[str, float]:
-    end_times: dict[str, float] = defaultdict(lambda: math.inf)
-    for exchange in exchanges:
-        if exchange.started_at >= start_time and exchange.outcome == Outcome.OK:
-            end_times[exchange.member] = min(end_times[exchange.member], exchange.ended_at)
-    return end_times
+def _find_recovery_end(history: History, fault: Fault) -> float:
+    recoveries = (entry for entry in history.recoveries if entry.started_at >= fault.ended_at)
+    return min((recovery.ended_at for recovery in recoveries), default=math.inf)
 
 
-def _check_recovery(history: History) -> Iterator[Violation]:
-    for start_time in history.recovery_start_times:
-        for member, seconds in measure_recovery_times(history, start_time).items():
-            if seconds > MAX_RECOVERY_SECONDS:
-                yield Violation(
-                    Promise.RECOVERY, f"{member=} took {seconds=:.1f} after {start_time=}"
-                )
+def _check_recoveries(history: History) -> Iterator[Violation]:
+    for recovery in history.recoveries:
+        if recovery.failed_steps or recovery.ended_at > recovery.started_at + MAX_RECOVERY_SECONDS:
+            yield Violation(Promise.RECOVERY, str(recovery))
+
+
+def _check_bucket(history: History) -> Iterator[Violation]:
+    for problem in history.fsck_problems:
+        yield Violation(Promise.INTEGRITY, problem)
+    if history.remaining_blob_count:
+        yield Violation(Promise.RECLAMATION, f"{history.remaining_blob_count=}")
 
 
 def _check_coverage(history: History) -> Iterator[Violation]:
     for fault in history.faults:
         if not fault.has_fired:
             yield Violation(Promise.COVERAGE, f"{fault} did not fire")
+    for hold in history.holds:
+        if all(write.is_refused for write in history.writes if is_held_write(write, hold)):
+            yield Violation(Promise.COVERAGE, f"{hold} affected no write")
+    if history.remaining_blob_count is None:
+        yield Violation(Promise.COVERAGE, "the run ended before its last phase")
     counts = {
         "fault_count": len(history.faults),
         "blob_delete_request_count": history.blob_delete_request_count,

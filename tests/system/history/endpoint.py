@@ -1,8 +1,9 @@
-"""Sends single requests to one member's address, and classifies the replies as the API documents."""
+"""Sends single requests to one process, and classifies the replies as the API documents."""
 
+import email.utils
 import json
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -14,15 +15,17 @@ from harness import make_s3_client
 from history.model import OBJECT_PATH, Answer, Query, QueryKind, compute_digest, make_object_key
 from history.records import Exchange, Outcome, StatusSample
 
-# Longer than a pause of a member, so that few outcomes stay open for ever.
-REQUEST_TIMEOUT_SECONDS = 25
+# Longer than any fault and the recovery from it, so a timeout means that the request hangs.
+REQUEST_TIMEOUT_SECONDS = 75
 NO_EFFECT_CODES = {"storage_unavailable", "overloaded", "not_mounted", "unproven"}
+EMPTY_SUMMARY = {"part_count": 0, "bytes": 0}
 
 
 class FailedRequestError(Exception):
-    def __init__(self, outcome: Outcome, detail: str) -> None:
+    def __init__(self, outcome: Outcome, detail: str, has_reply: bool = True) -> None:
         super().__init__(detail)
         self.outcome = outcome
+        self.has_reply = has_reply
 
 
 class NotFoundError(FailedRequestError):
@@ -46,10 +49,24 @@ def make_part_path(table: str, part: str) -> str:
 def _classify_connection_error(error: Exception) -> FailedRequestError:
     exceptions = urllib3.exceptions
     if isinstance(error, exceptions.ConnectTimeoutError | botocore.exceptions.ConnectionError):
-        return FailedRequestError(Outcome.REFUSED, "no connection")
+        return FailedRequestError(Outcome.REFUSED, "no connection", has_reply=False)
     is_timeout = isinstance(error, exceptions.TimeoutError) or "timed out" in str(error)
     is_timeout |= isinstance(error, botocore.exceptions.ReadTimeoutError)
-    return FailedRequestError(Outcome.TIMED_OUT if is_timeout else Outcome.UNKNOWN, repr(error))
+    outcome = Outcome.TIMED_OUT if is_timeout else Outcome.UNKNOWN
+    return FailedRequestError(outcome, repr(error), has_reply=False)
+
+
+def _compute_body_digest(read_body: Callable[[], bytes]) -> str:
+    """A store failure after the header of a file breaks the connection, as documented."""
+    try:
+        return compute_digest(read_body())
+    except botocore.exceptions.FlexibleChecksumError as error:
+        raise FailedRequestError(Outcome.UNEXPECTED, str(error)) from error
+    except (botocore.exceptions.BotoCoreError, urllib3.exceptions.HTTPError) as error:
+        failure = _classify_connection_error(error)
+        if failure.outcome == Outcome.UNKNOWN:
+            failure = FailedRequestError(Outcome.TRUNCATED, repr(error))
+        raise failure from error
 
 
 def _classify_error_reply(response: urllib3.BaseHTTPResponse) -> FailedRequestError:
@@ -68,37 +85,42 @@ def _classify_error_reply(response: urllib3.BaseHTTPResponse) -> FailedRequestEr
 class Endpoint:
     """Whoever restarts the process behind it increments `restart_count` while it is down."""
 
-    def __init__(self, member: str, url: str, token: str, gateway: Gateway | None) -> None:
+    def __init__(self, member: str, url: str, token: str, gateway: Gateway) -> None:
         self.member = member
         self.restart_count = 0
         self.last_status: StatusSample | None = None
         self.last_live_epoch = 0
-        # min_position is promised only for a source that the member follows directly.
-        self.has_indirect_sources = False
         self._url = url
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         timeout = urllib3.Timeout(connect=REQUEST_TIMEOUT_SECONDS, read=REQUEST_TIMEOUT_SECONDS)
-        self._pool = urllib3.connection_from_url(url, maxsize=32, retries=False, timeout=timeout)
-        self.s3_client = gateway and make_s3_client(
+        self._pool = urllib3.PoolManager(maxsize=32, retries=False, timeout=timeout)
+        self.s3_client = make_s3_client(
             gateway.url,
             gateway.access_key,
             gateway.secret_key,
             connect_timeout=REQUEST_TIMEOUT_SECONDS,
             read_timeout=REQUEST_TIMEOUT_SECONDS,
+            max_pool_connections=32,
         )
 
-    def record_exchange(self, send: Callable[[], Any]) -> tuple[Exchange, Any]:
+    def close_idle_connections(self) -> None:
+        """A machine that lost power resets its old connections only when they are used."""
+        self._pool.clear()
+        self.s3_client.close()
+
+    def record_exchange(self, request: str, send: Callable[[], Any]) -> tuple[Exchange, Any]:
         """Returns the record of calling `send`, and its result, which is None after a failure."""
         restart_count, started_at = self.restart_count, time.monotonic()
-        outcome, detail, result = Outcome.OK, "", None
+        outcome, detail, has_reply, result = Outcome.OK, "", True, None
         try:
             result = send()
         except FailedRequestError as error:
-            outcome, detail = error.outcome, str(error)
+            outcome, detail, has_reply = error.outcome, f"{request}: {error}", error.has_reply
         process = f"{self._url}#{restart_count}"
         if restart_count != self.restart_count:
             process = ""  # Either process may have received the request.
-        return Exchange(self.member, process, started_at, time.monotonic(), outcome, detail), result
+        times = (started_at, time.monotonic())
+        return Exchange(self.member, process, *times, outcome, detail, has_reply), result
 
     def send_request(
         self,
@@ -106,17 +128,22 @@ class Endpoint:
         path: str,
         query: Mapping[str, Any] | None = None,
         headers: Mapping[str, str] | None = None,
-        body: bytes | None = None,
+        body: Iterable[bytes] | bytes | None = None,
+        preload_content: bool = True,
     ) -> urllib3.BaseHTTPResponse:
         target = f"{path}?{urlencode(query, doseq=True, quote_via=quote)}" if query else path
         try:
             response = self._pool.urlopen(
-                method, target, body, {**self._headers, **(headers or {})}
+                method,
+                self._url + target,
+                body=body,
+                headers={**self._headers, **(headers or {})},
+                preload_content=preload_content,
             )
+            if response.status >= 300:
+                raise _classify_error_reply(response)
         except urllib3.exceptions.HTTPError as error:
             raise _classify_connection_error(error) from error
-        if response.status >= 300:
-            raise _classify_error_reply(response)
         return response
 
     def call_gateway(self, call: Callable[[Any], Any]) -> Any:
@@ -129,22 +156,38 @@ class Endpoint:
                 raise NotFoundError(str(error)) from error
             outcome = Outcome.UNKNOWN if status == 503 else Outcome.UNEXPECTED
             raise FailedRequestError(outcome, str(error)) from error
-        except botocore.exceptions.FlexibleChecksumError as error:
-            raise FailedRequestError(Outcome.UNEXPECTED, str(error)) from error
         except (botocore.exceptions.BotoCoreError, urllib3.exceptions.HTTPError) as error:
             raise _classify_connection_error(error) from error
 
-    def sample_status(self) -> StatusSample | None:
-        exchange, status = self.record_exchange(
-            lambda: self.send_request("GET", "/v1/status").json()
+    def sample_status(self) -> StatusSample:
+        exchange, response = self.record_exchange(
+            "status", lambda: self.send_request("GET", "/v1/status")
         )
-        has_status = status is not None and exchange.process
-        self.last_status = (
-            StatusSample(exchange, status["state"], status["epoch"]) if has_status else None
-        )
-        if self.is_live():
-            self.last_live_epoch = status["epoch"]
-        return self.last_status
+        sample = StatusSample(exchange)
+        if response is not None:
+            status = response.json()
+            date = email.utils.parsedate_to_datetime(response.headers["Date"])
+            sample = StatusSample(
+                exchange,
+                status["state"],
+                status["epoch"],
+                status["is_gc_leader"],
+                {source["member"]: source["is_peer_connected"] for source in status["sources"]},
+                round(date.timestamp() - time.time()),
+            )
+        if not self.last_status or exchange.started_at > self.last_status.exchange.started_at:
+            self.last_status = sample
+        if sample.state == "live":
+            self.last_live_epoch = max(self.last_live_epoch, sample.epoch)
+        return sample
+
+    def supports_position(self, origin: str) -> bool:
+        """min_position is promised for the origin, and for members that follow it directly."""
+        sources = self.last_status.peer_connections if self.last_status else {}
+        return origin == self.member or origin in sources
+
+    def is_gc_leader(self) -> bool:
+        return bool(self.last_status and self.last_status.is_gc_leader and self.is_live())
 
     def is_live(self, since: float = 0) -> bool:
         status = self.last_status
@@ -153,13 +196,11 @@ class Endpoint:
     def query_api(self, table: str, query: Query, min_position: str | None = None) -> Answer:
         def get(path: str, headers: Mapping[str, str] | None = None) -> Any:
             parameters = {"min_position": min_position} if min_position else None
-            return self.send_request("GET", path, parameters, headers)
+            is_file = query.kind == QueryKind.BYTES
+            return self.send_request("GET", path, parameters, headers, preload_content=not is_file)
 
         if query.kind == QueryKind.SUMMARY:
-            entries = [
-                entry for entry in get("/v1/tables").json()["tables"] if entry["name"] == table
-            ]
-            return {key: sum(entry[key] for entry in entries) for key in ("part_count", "bytes")}
+            return parse_summaries(get("/v1/tables")).get(table, EMPTY_SUMMARY)
         if query.kind == QueryKind.PARTS:
             parts = get(f"/v1/tables/{table}/parts").json()["parts"]
             return {part["name"]: part["bytes"] for part in parts}
@@ -167,9 +208,8 @@ class Endpoint:
         try:
             if query.kind == QueryKind.FILES:
                 return {file["path"]: file["size"] for file in get(part_path).json()["files"]}
-            return compute_digest(
-                get(f"{part_path}/files/{quote(query.path)}", _make_range(query)).data
-            )
+            response = get(f"{part_path}/files/{quote(query.path)}", _make_range(query))
+            return _compute_body_digest(response.read)
         except NotFoundError:
             return None
 
@@ -181,7 +221,7 @@ class Endpoint:
         def get_object(client: Any) -> Answer:
             key = make_object_key(query.part, query.path)
             reply = client.get_object(Bucket=table, Key=key, **_make_range(query))
-            return compute_digest(reply["Body"].read())
+            return _compute_body_digest(reply["Body"].read)
 
         is_listing = query.kind == QueryKind.OBJECTS
         try:
@@ -199,9 +239,18 @@ class Endpoint:
         """Uses the gateway if only it can answer, or if it is preferred and can answer."""
         is_file = query.kind == QueryKind.BYTES
         needs_gateway = query.kind == QueryKind.OBJECTS or (is_file and query.path == OBJECT_PATH)
+        request = f"{table} {query.kind} {query.part} {query.path}"
         if needs_gateway or (is_file and prefer_gateway):
-            return self.record_exchange(lambda: self.query_gateway(table, query))
-        return self.record_exchange(lambda: self.query_api(table, query, min_position))
+            return self.record_exchange(f"s3 {request}", lambda: self.query_gateway(table, query))
+        return self.record_exchange(request, lambda: self.query_api(table, query, min_position))
+
+
+def parse_summaries(response: urllib3.BaseHTTPResponse) -> dict[str, Answer]:
+    """Returns each table's answer to a SUMMARY query, from the reply to GET /v1/tables."""
+    return {
+        entry["name"]: {key: entry[key] for key in EMPTY_SUMMARY}
+        for entry in response.json()["tables"]
+    }
 
 
 def _make_range(query: Query) -> dict[str, str]:

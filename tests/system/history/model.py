@@ -19,11 +19,16 @@ class Content:
     size: int
 
     def generate_bytes(self) -> bytes:
-        return random.Random(self.seed).randbytes(self.size)
+        return _generate_bytes(self.seed, self.size)
 
 
-type Part = Mapping[str, Content]
-type TableState = Mapping[str, Part]
+@functools.lru_cache(maxsize=32)
+def _generate_bytes(seed: int, size: int) -> bytes:
+    return random.Random(seed).randbytes(size)
+
+
+Part = Mapping[str, Content]
+TableState = Mapping[str, Part]
 
 
 @dataclass(frozen=True)
@@ -52,10 +57,10 @@ class Query:
 
 
 # Sizes by name, a digest of bytes, or None for not_found.
-type Answer = Mapping[str, int] | str | None
+Answer = Mapping[str, int] | str | None
 
 
-def compute_digest(data: bytes) -> str:
+def compute_digest(data: bytes | memoryview) -> str:
     return hashlib.sha256(data).hexdigest()[:32]
 
 
@@ -65,11 +70,11 @@ def make_object_key(part: str, path: str) -> str:
 
 @functools.cache
 def _compute_range_digest(content: Content, offset: int, length: int | None) -> str:
-    return compute_digest(content.generate_bytes()[offset:][:length])
+    return compute_digest(memoryview(content.generate_bytes())[offset:][:length])
 
 
 def compute_answer(state: TableState, query: Query) -> Answer:
-    """Return the only right answer to `query` in `state`."""
+    """Returns the only right answer to `query` in `state`."""
     part = state.get(query.part)
     match query.kind:
         case QueryKind.SUMMARY:

@@ -1,10 +1,11 @@
-"""Random writes. Each generator returns the change that the model expects, and how to send it."""
+"""Random writes. Each generator returns the change that the model expects, and its request."""
 
 import json
 import random
+import time
 import uuid
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 from blobpool.tar_stream import TarStream
@@ -16,6 +17,13 @@ from history.records import Outcome, Write
 SHARED_CONTENT_COUNT = 24
 MAX_PART_COUNT = 5
 OBJECT_KEYS = ("a", "b", "dir/c", "dir/d é")
+# Several chunks and more than a pack, so that blobs are uploaded before the body is complete.
+SLOW_INSERT_SIZE = 18 << 20
+# Over four generations of 1 s, after which a blob that nothing pins is deleted.
+SLOW_INSERT_SECONDS = 10
+
+# Makes one attempt, and returns the position if the interface has one.
+Sender = Callable[[Endpoint], str | None]
 
 
 @dataclass
@@ -28,8 +36,17 @@ class TableLog:
     named_parts: list[tuple[str, Part]] = field(default_factory=list)
     # (version, position) of each acknowledged write.
     positions: list[tuple[int, str | None]] = field(default_factory=list)
+    # Every part that a write has begun to remove.
+    removed_names: set[str] = field(default_factory=set)
+    step_count: int = 0
+    snapshot: TableState | None = None
+    # Repeats an acknowledged request, with its idempotency key.
+    repeat_request: Sender | None = None
     # The table from which parts are relinked explicitly.
     source: "TableLog | None" = None
+
+    def has_objects(self) -> bool:
+        return any(OBJECT_PATH in part for _, part in self.named_parts[:1])
 
     def make_part_name(self) -> str:
         return f"all_{len(self.named_parts)} é"
@@ -38,9 +55,13 @@ class TableLog:
 @dataclass(frozen=True)
 class Operation:
     write: Write
-    # Makes one attempt, and returns the position if the interface has one.
-    send: Callable[[Endpoint], str | None]
+    send: Sender
     can_be_retried: bool = True
+    # Updates the table's log after the acknowledgement.
+    on_success: Callable[[], None] = lambda: None
+
+
+OperationGenerator = Callable[[TableLog, random.Random], Operation | None]
 
 
 def generate_content(generator: random.Random) -> Content:
@@ -57,23 +78,42 @@ def generate_files(generator: random.Random) -> dict[str, Content]:
 
 
 def _make_sender(
-    method: str, path: str, query: Mapping[str, Any] | None = None, body: bytes | None = None
-) -> Callable[[Endpoint], str | None]:
+    method: str,
+    path: str,
+    query: Mapping[str, Any] | None = None,
+    body: Iterable[bytes] | bytes | None = None,
+) -> Sender:
     headers = {"Idempotency-Key": uuid.uuid4().hex}
-    if method != "DELETE":
+    if body:
         headers["Content-Type"] = "application/x-tar" if method == "PUT" else "application/json"
     return lambda endpoint: endpoint.send_request(method, path, query, headers, body).headers[
         "Blobpool-Position"
     ]
 
 
-def _make_transaction_sender(*operations: Mapping[str, str]) -> Callable[[Endpoint], str | None]:
+def _make_transaction_sender(*operations: Mapping[str, str]) -> Sender:
     body = json.dumps({"operations": operations}).encode()
     return _make_sender("POST", "/v1/transactions", body=body)
 
 
+@dataclass(frozen=True)
+class _SlowBody:
+    """A chunked request body that pauses before its last bytes."""
+
+    data: bytes
+
+    def __iter__(self) -> Iterator[bytes]:
+        yield self.data[:-4096]
+        time.sleep(SLOW_INSERT_SECONDS)
+        yield self.data[-4096:]
+
+
 def _make_insert(
-    log: TableLog, files: Part, replaced_parts: Sequence[str] = (), base: str | None = None
+    log: TableLog,
+    files: Part,
+    replaced_parts: Sequence[str] = (),
+    base: str | None = None,
+    is_slow: bool = False,
 ) -> Operation:
     name, query, part = log.make_part_name(), {"replace": replaced_parts}, files
     if base:
@@ -82,10 +122,32 @@ def _make_insert(
         query |= {"base": [base], "remove": [removed_path] if removed_path != "absent" else []}
         part = {**kept_files, **files}
     body = b"".join(TarStream({path: file.generate_bytes() for path, file in files.items()}))
+    kind = "mutation" if base else "merge" if replaced_parts else "insert"
+    path = make_part_path(log.table.name, name)
     return Operation(
-        Write(log.table, "mutation" if base else "insert", {name: part}, tuple(replaced_parts)),
-        _make_sender("PUT", make_part_path(log.table.name, name), query, body),
+        Write(log.table, "slow_insert" if is_slow else kind, {name: part}, tuple(replaced_parts)),
+        _make_sender("PUT", path, query, _SlowBody(body) if is_slow else body),
     )
+
+
+def generate_slow_insert(log: TableLog, generator: random.Random) -> Operation:
+    """Half of the inserts deduplicate against blobs that the previous part is about to release."""
+    content = Content(generator.choice([0, generator.randrange(1 << 62)]), SLOW_INSERT_SIZE)
+    return _make_insert(log, {"data.bin": content}, list(log.state), is_slow=True)
+
+
+def generate_api_probe(log: TableLog, generator: random.Random) -> Operation:
+    """Replaces the table's content with bytes that no member has seen."""
+    return _make_insert(log, {"data.bin": _generate_unique_content(generator)}, list(log.state))
+
+
+def generate_gateway_probe(log: TableLog, generator: random.Random) -> Operation:
+    content = _generate_unique_content(generator)
+    return _make_gateway_operation(log, "put", OBJECT_KEYS[0], content)
+
+
+def _generate_unique_content(generator: random.Random) -> Content:
+    return Content(generator.randrange(1 << 62), 100_000)
 
 
 def _make_drop(log: TableLog, name: str) -> Operation:
@@ -101,11 +163,44 @@ def _make_rename_and_drop(log: TableLog, name: str, dropped_name: str) -> Operat
             {"op": "rename", "table": table, "part": name, "to_table": table, "to_part": new_name},
             {"op": "drop", "table": table, "part": dropped_name},
         ),
-        can_be_retried=False,
     )
 
 
+def _make_snapshot_operation(log: TableLog, generator: random.Random) -> Operation:
+    """Creates, restores or deletes the table's snapshot. A restore revives dropped parts."""
+    path = f"/v1/snapshots/{log.table.name}"
+    if log.snapshot is not None and generator.random() < 0.5:
+        write = Write(log.table, "restore_snapshot", log.snapshot, tuple(log.state))
+        return Operation(write, _make_sender("POST", f"{path}/restore"))
+    if log.snapshot is None:
+        write, snapshot = Write(log.table, "create_snapshot"), log.state
+        send = _make_sender("PUT", path, {"table": log.table.name})
+    else:
+        write, snapshot = Write(log.table, "delete_snapshot"), None
+        send = _make_sender("DELETE", path)
+    return Operation(write, send, on_success=lambda: setattr(log, "snapshot", snapshot))
+
+
+def _make_repetition(log: TableLog, repeat_request: Sender) -> Operation:
+    def send(endpoint: Endpoint) -> None:
+        repeat_request(endpoint)  # Its position is that of the original write.
+
+    return Operation(Write(log.table, "repetition"), send)
+
+
 def generate_api_operation(log: TableLog, generator: random.Random) -> Operation:
+    choice = generator.random()
+    if choice < 0.05 and log.repeat_request:
+        return _make_repetition(log, log.repeat_request)
+    if choice < 0.1 and log.state:
+        return _make_snapshot_operation(log, generator)
+    operation = _generate_part_operation(log, generator)
+    if choice < 0.9:
+        return operation
+    return replace(operation, on_success=lambda: setattr(log, "repeat_request", operation.send))
+
+
+def _generate_part_operation(log: TableLog, generator: random.Random) -> Operation:
     names = generator.sample(sorted(log.state), k=len(log.state))
     files = generate_files(generator)
     if len(names) < 2 or generator.randrange(MAX_PART_COUNT) >= len(names):
@@ -122,27 +217,29 @@ def generate_api_operation(log: TableLog, generator: random.Random) -> Operation
 
 
 def generate_relink_operation(log: TableLog, generator: random.Random) -> Operation | None:
-    """Relinks a part that its source is about to drop, or drops one. None if there is no new part."""
-    assert log.source is not None
+    """Relinks a part that its source is about to drop, or drops one. None if no part is new."""
+    source = log.source
+    assert source is not None
     if len(log.state) >= MAX_PART_COUNT:
         return _make_drop(log, generator.choice(sorted(log.state)))
-    source_state = log.source.state
+    source_state = source.state
     names = sorted(source_state.keys() - {name for name, _ in log.named_parts})
     if not names:
         return None
     name = generator.choice(names)
     send = _make_transaction_sender(
-        {"op": "relink", "source": log.source.table.origin, "table": log.table.name, "part": name}
+        {"op": "relink", "source": source.table.origin, "table": log.table.name, "part": name}
     )
 
     def send_relink(endpoint: Endpoint) -> str | None:
         try:
             return send(endpoint)
-        except NotFoundError as error:  # The source has dropped the part meanwhile.
-            raise FailedRequestError(Outcome.REFUSED, str(error)) from error
+        except NotFoundError as error:
+            if name not in source.removed_names:
+                raise
+            raise FailedRequestError(Outcome.INAPPLICABLE, str(error)) from error
 
-    write = Write(log.table, "relink", {name: source_state[name]})
-    return Operation(write, send_relink, can_be_retried=False)
+    return Operation(Write(log.table, "relink", {name: source_state[name]}), send_relink)
 
 
 def _upload_in_parts(client: Any, data: bytes, **target: str) -> None:
@@ -157,24 +254,49 @@ def _upload_in_parts(client: Any, data: bytes, **target: str) -> None:
 
 def generate_gateway_operation(log: TableLog, generator: random.Random) -> Operation:
     key, source_key = generator.sample(OBJECT_KEYS, k=2)
-    target = {"Bucket": log.table.name, "Key": key}
-    content = generate_content(generator)
+    weights = {
+        "put": 4,
+        "multipart": 1,
+        "put_if_absent": 2 * (key not in log.state),
+        "delete": key in log.state,
+        "batch_delete": key in log.state,
+        "copy": 2 * (source_key in log.state),
+    }
+    (kind,) = generator.choices(list(weights), list(weights.values()))
+    content = log.state[source_key][OBJECT_PATH] if kind == "copy" else generate_content(generator)
+    return _make_gateway_operation(log, kind, key, content, source_key)
+
+
+def _make_gateway_operation(
+    log: TableLog, kind: str, key: str, content: Content, source_key: str = ""
+) -> Operation:
+    bucket, data = log.table.name, content.generate_bytes()
+    target = {"Bucket": bucket, "Key": key}
     calls: dict[str, Callable[[Any], object]] = {
-        "put": lambda client: client.put_object(Body=content.generate_bytes(), **target),
-        "multipart": lambda client: _upload_in_parts(client, content.generate_bytes(), **target),
+        "put": lambda client: client.put_object(Body=data, **target),
+        "multipart": lambda client: _upload_in_parts(client, data, **target),
+        "put_if_absent": lambda client: client.put_object(Body=data, IfNoneMatch="*", **target),
         "delete": lambda client: client.delete_object(**target),
+        "batch_delete": lambda client: _delete_in_batch(client, bucket, key),
         "copy": lambda client: client.copy_object(
-            CopySource={"Bucket": log.table.name, "Key": source_key}, **target
+            CopySource={"Bucket": bucket, "Key": source_key}, **target
         ),
     }
-    kind = generator.choices(list(calls), [4, 1, key in log.state, 2 * (source_key in log.state)])[
-        0
-    ]
-    part = log.state[source_key] if kind == "copy" else {OBJECT_PATH: content}
 
     def send(endpoint: Endpoint) -> None:
         if not log.positions:
-            endpoint.call_gateway(lambda client: client.create_bucket(Bucket=log.table.name))
+            endpoint.call_gateway(lambda client: client.create_bucket(Bucket=bucket))
         endpoint.call_gateway(calls[kind])
 
-    return Operation(Write(log.table, kind, {} if kind == "delete" else {key: part}, (key,)), send)
+    added_parts = {} if kind.endswith("delete") else {key: {OBJECT_PATH: content}}
+    write = Write(log.table, f"s3_{kind}", added_parts, (key,))
+    return Operation(write, send, can_be_retried=kind != "put_if_absent")
+
+
+def _delete_in_batch(client: Any, bucket: str, key: str) -> None:
+    reply = client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key}]})
+    for error in reply.get("Errors", []):
+        is_transient = error["Code"] in ("ServiceUnavailable", "SlowDown")
+        raise FailedRequestError(
+            Outcome.UNKNOWN if is_transient else Outcome.UNEXPECTED, str(error)
+        )

@@ -1,78 +1,107 @@
-"""Faults of the processes on this machine. Each has fired once its member is in a later epoch."""
+"""Faults of the processes on this machine."""
 
-import dataclasses
 import random
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any
 
 from harness import POOL_PREFIX
+from history.client import RecordingClient
 from history.endpoint import Endpoint
 from history.fleet import LocalFleet, wait_for_condition
-from history.records import Fault
+from history.model import Query, QueryKind
+from history.operations import generate_api_probe
+from history.records import Fault, Hold
+from history.topology import is_writer
 
-# These add or discard emulator rules, so no store fault runs beside them.
-EXCLUSIVE_FAULTS = {"hold_head_writes", "restart_emulator"}
+# These add or discard emulator rules, or stop every request, so no store fault runs beside them.
+EXCLUSIVE_FAULTS = {"hold_head_writes", "restart_emulator", "cold_restart", "pause_with_successor"}
+
+
+@dataclass(frozen=True)
+class Effect:
+    # The fault has fired only once each of these members is in a later epoch.
+    remounted_members: Sequence[str]
+    is_unreachable: bool = False
+    has_fired: bool = True
 
 
 class ProcessFaultInjector:
-    def __init__(self, fleet: LocalFleet, generator: random.Random) -> None:
+    def __init__(
+        self, fleet: LocalFleet, client: RecordingClient, lease_ttl: float, generator: random.Random
+    ) -> None:
         self._fleet = fleet
+        self._client = client
         self._generator = generator
-        self._past_lease = fleet.lease_ttl + 2
-        actions: list[Callable[[Endpoint], Fault | None]] = [
+        self._past_lease = lease_ttl + 2
+        actions: list[Callable[[Endpoint], Effect]] = [
             self.kill_and_restart,
             self.kill_and_erase_disk,
             self.kill_and_restore_old_disk,
             self.terminate_and_restart,
             self.pause_without_successor,
             self.pause_with_successor,
+            self.pause_collector,
             self.hold_head_writes,
             self.restart_emulator,
+            self.cold_restart,
         ]
         self.actions = {action.__name__: action for action in actions}
 
-    def inject_fault(self, name: str, live_endpoints: list[Endpoint]) -> Callable[[], Fault]:
+    def inject_fault(self, name: str, target: Endpoint) -> Callable[[], Fault]:
         """Returns when the fault has ended, with a function to call after the recovery."""
-        target = self._choose_target(name, live_endpoints)
-        epoch, started_at = self._get_epoch(target.member), time.monotonic()
-        fault = self.actions[name](target) or Fault(name, started_at, time.monotonic(), True)
-        return lambda: dataclasses.replace(
-            fault,
-            name=f"{name} {target.member}",
-            has_fired=fault.has_fired
-            and (name == "restart_emulator" or self._get_epoch(target.member) > epoch),
+        epochs = {member: self._get_epoch(member) for member in self._client.history.get_members()}
+        started_at = time.monotonic()
+        effect = self.actions[name](target)
+        ended_at, members = time.monotonic(), tuple(effect.remounted_members)
+        return lambda: Fault(
+            f"{name} {members[0]}" if len(members) == 1 else name,
+            started_at,
+            ended_at,
+            effect.has_fired and all(self._get_epoch(key) > epochs[key] for key in members),
+            members if effect.is_unreachable else (),
         )
 
-    def _list_endpoints(self, member: str) -> list[Endpoint]:
-        return [endpoint for endpoint in self._fleet.endpoints if endpoint.member == member]
-
     def _get_epoch(self, member: str) -> int:
-        return max(endpoint.last_live_epoch for endpoint in self._list_endpoints(member))
+        return max(endpoint.last_live_epoch for endpoint in self._client.list_endpoints(member))
 
-    def _choose_target(self, name: str, endpoints: list[Endpoint]) -> Endpoint:
+    def choose_target(self, name: str, endpoints: Sequence[Endpoint]) -> Endpoint:
+        """`endpoints` has the live process of each member."""
         if name.endswith("_successor"):
             process_count = 2 if name == "pause_with_successor" else 1
             endpoints = [
                 endpoint
                 for endpoint in endpoints
-                if len(self._list_endpoints(endpoint.member)) == process_count
+                if len(self._client.list_endpoints(endpoint.member)) == process_count
             ]
-        writers = [endpoint for endpoint in endpoints if endpoint.member.startswith("writer-")]
-        prefers_writer = name == "hold_head_writes" or self._generator.random() < 0.5
+        writers = [endpoint for endpoint in endpoints if is_writer(endpoint.member)]
+        prefers_writer = name == "hold_head_writes" or self._generator.random() < 0.6
         return self._generator.choice(writers if writers and prefers_writer else endpoints)
 
-    def kill_and_restart(self, target: Endpoint) -> None:
+    def kill_and_restart(self, target: Endpoint) -> Effect:
         self._fleet.kill_process(target)
         time.sleep(self._generator.random())
         self._fleet.start_process(target)
+        return Effect([target.member], is_unreachable=True)
 
-    def kill_and_erase_disk(self, target: Endpoint) -> None:
-        self._fleet.kill_process(target)
-        self._fleet.processes[target].erase_disk()
-        self._fleet.start_process(target)
+    def kill_and_erase_disk(self, target: Endpoint) -> Effect:
+        return self._restart_with_empty_disks([target])
 
-    def kill_and_restore_old_disk(self, target: Endpoint) -> None:
+    def cold_restart(self, _: Endpoint) -> Effect:
+        return self._restart_with_empty_disks(self._fleet.endpoints)
+
+    def _restart_with_empty_disks(self, targets: Sequence[Endpoint]) -> Effect:
+        for target in targets:
+            self._fleet.kill_process(target)
+        for target in targets:
+            self._fleet.processes[target].erase_disk()
+            self._fleet.start_process(target)
+        return Effect([target.member for target in targets], is_unreachable=True)
+
+    def kill_and_restore_old_disk(self, target: Endpoint) -> Effect:
         process = self._fleet.processes[target]
         self._fleet.kill_process(target)
         copy = shutil.copytree(process.state_directory, process.state_directory.with_suffix(".old"))
@@ -82,29 +111,63 @@ class ProcessFaultInjector:
         process.erase_disk()
         copy.rename(process.state_directory)
         self._fleet.start_process(target)
+        return Effect([target.member], is_unreachable=True)
 
-    def terminate_and_restart(self, target: Endpoint) -> None:
-        self._fleet.processes[target].terminate()
+    def terminate_and_restart(self, target: Endpoint) -> Effect:
+        self._fleet.terminate_process(target)
         self._fleet.start_process(target)
+        return Effect([target.member], is_unreachable=True)
 
-    def pause_without_successor(self, target: Endpoint) -> None:
+    def pause_without_successor(self, target: Endpoint) -> Effect:
+        return self._pause_process(target, self._past_lease)
+
+    def pause_collector(self, _: Endpoint) -> Effect:
+        """The leader stays paused for long enough that a successor completes its round."""
+        leaders: list[Endpoint] = []
+
+        def find_leaders() -> list[Endpoint]:
+            leaders[:] = filter(Endpoint.is_gc_leader, self._fleet.endpoints)
+            return leaders
+
+        if not wait_for_condition(find_leaders):
+            return Effect([], has_fired=False)
+        return self._pause_process(leaders[0], 2 * self._past_lease)
+
+    def _pause_process(self, target: Endpoint, seconds: float) -> Effect:
         self._fleet.processes[target].pause()
-        time.sleep(self._past_lease)
+        time.sleep(seconds)
         self._fleet.processes[target].resume()
+        return Effect([target.member])
 
-    def pause_with_successor(self, target: Endpoint) -> Fault:
-        (successor,) = set(self._list_endpoints(target.member)) - {target}
+    def pause_with_successor(self, target: Endpoint) -> Effect:
+        """The resumed process finds reads and a write of a table that its successor has written."""
+        client, generator = self._client, self._client.generator
+        (successor,) = set(client.list_endpoints(target.member)) - {target}
         self._fleet.processes[target].pause()
-        started_at = time.monotonic()
-        has_fired = wait_for_condition(lambda: successor.is_live(started_at))
-        time.sleep(1)  # The successor accepts writes, which the resumed process must not hide.
-        self._fleet.processes[target].resume()
-        return Fault("", started_at, time.monotonic(), has_fired)
+        paused_at = time.monotonic()
+        wait_for_condition(lambda: successor.is_live(paused_at))
+        log = client.create_log(target.member)
+        operation = generate_api_probe(log, generator)
+        client.write(log, operation, successor)
+        with ThreadPoolExecutor() as executor:
+            requests: list[Future[Any]] = [
+                executor.submit(client.read, target, log, Query(kind))
+                for kind in (QueryKind.SUMMARY, QueryKind.PARTS, QueryKind.OBJECTS)
+            ]
+            if operation.write.is_acknowledged:
+                stale_write = generate_api_probe(log, generator)
+                requests.append(executor.submit(client.write, log, stale_write, target))
+            time.sleep(1)
+            self._fleet.processes[target].resume()
+            for request in requests:
+                request.result()
+        return Effect([target.member], has_fired=operation.write.is_acknowledged)
 
-    def hold_head_writes(self, target: Endpoint) -> Fault:
+    def hold_head_writes(self, target: Endpoint) -> Effect:
         """The store applies each of the member's head writes, but only after its lease."""
-        emulator = self._fleet.emulator
-        for endpoint in self._list_endpoints(target.member):
+        emulator = self._fleet.cluster.emulator
+        self._client.members_without_retries.add(target.member)
+        for endpoint in self._client.list_endpoints(target.member):
             emulator.add_fault(
                 "stall",
                 delay_seconds=self._past_lease,
@@ -114,11 +177,15 @@ class ProcessFaultInjector:
             )
         started_at = time.monotonic()
         time.sleep(self._past_lease + 1)
-        ended_at = time.monotonic()
+        hold = Hold(target.member, started_at, time.monotonic())
         emulator.clear_faults()
-        return Fault("", started_at, ended_at, True, held_member=target.member)
+        self._client.members_without_retries.clear()
+        self._client.history.holds.append(hold)
+        return Effect([target.member])
 
-    def restart_emulator(self, _: Endpoint) -> None:
+    def restart_emulator(self, _: Endpoint) -> Effect:
+        is_long = self._generator.random() < 0.5
         self._fleet.cluster.emulator.kill()
-        time.sleep(self._generator.choice([0.5, self._past_lease]))
+        time.sleep(self._past_lease if is_long else 0.5)
         self._fleet.cluster.emulator.start()
+        return Effect(self._client.history.get_members() if is_long else [])

@@ -1,6 +1,6 @@
 """What clients sent and received, and which faults were injected. Times are on one clock."""
 
-import dataclasses
+import gzip
 import json
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -13,9 +13,14 @@ from history.model import Answer, Part, Query, Table, TableState
 class Outcome(StrEnum):
     OK = "ok"
     REFUSED = "refused"  # The reply says, or a refused connection shows, that nothing took effect.
+    INAPPLICABLE = "inapplicable"  # A relink's part is one that its source has begun to remove.
     UNKNOWN = "unknown"  # The process gave up or died; a write may have taken effect.
     TIMED_OUT = "timed_out"  # The client gave up; the process may still execute the request.
+    TRUNCATED = "truncated"  # The connection broke in the body of a file.
     UNEXPECTED = "unexpected"  # A reply that the API does not allow for a valid request.
+
+
+NO_EFFECT_OUTCOMES = (Outcome.REFUSED, Outcome.INAPPLICABLE)
 
 
 @dataclass(frozen=True)
@@ -28,6 +33,7 @@ class Exchange:
     ended_at: float
     outcome: Outcome
     detail: str = ""
+    has_reply: bool = True
 
 
 @dataclass
@@ -50,7 +56,7 @@ class Write:
 
     @property
     def is_refused(self) -> bool:
-        return all(attempt.outcome == Outcome.REFUSED for attempt in self.attempts)
+        return all(attempt.outcome in NO_EFFECT_OUTCOMES for attempt in self.attempts)
 
     def apply_to(self, state: TableState) -> TableState:
         kept_parts = {name: part for name, part in state.items() if name not in self.removed_parts}
@@ -71,9 +77,16 @@ class Read:
 
 @dataclass(frozen=True)
 class StatusSample:
+    """`state` is empty if the request failed."""
+
     exchange: Exchange
-    state: str
-    epoch: int
+    state: str = ""
+    epoch: int = 0
+    is_gc_leader: bool = False
+    # Each source, and whether its changes arrive over a peer connection.
+    peer_connections: Mapping[str, bool] = field(default_factory=dict)
+    # The member's calendar time minus the checker's, in seconds.
+    clock_offset: float = 0
 
 
 @dataclass(frozen=True)
@@ -82,8 +95,27 @@ class Fault:
     started_at: float
     ended_at: float
     has_fired: bool
-    # Every head write that this member sent during the fault was held until its lease had lapsed.
-    held_member: str | None = None
+    # The members whose requests may end without a reply, until they have recovered.
+    unreachable_members: tuple[str, ...] = ()
+
+
+@dataclass(frozen=True)
+class Hold:
+    """Each head write that `member` sent in this interval was applied after its lease."""
+
+    member: str
+    started_at: float
+    ended_at: float
+
+
+@dataclass(frozen=True)
+class Recovery:
+    """The interval from the end of the last active fault until every member passed its probe."""
+
+    started_at: float
+    ended_at: float
+    # By member, the step of the probe that it had not passed when the probe gave up.
+    failed_steps: Mapping[str, str] = field(default_factory=dict)
 
 
 @dataclass
@@ -94,18 +126,31 @@ class History:
     reads: list[Read] = field(default_factory=list)
     status_samples: list[StatusSample] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    # Times at which the last active fault ended. No fault follows until every member has recovered.
-    recovery_start_times: list[float] = field(default_factory=list)
+    holds: list[Hold] = field(default_factory=list)
+    recoveries: list[Recovery] = field(default_factory=list)
+    # The requests that are no write or read of one table, such as those to fsck.
+    maintenance_exchanges: list[Exchange] = field(default_factory=list)
+    fsck_problems: list[str] = field(default_factory=list)
     # Descriptions of the processes that exited although nothing stopped them.
     unexpected_exits: list[str] = field(default_factory=list)
     blob_delete_request_count: int = 0
+    # After everything was dropped and collected. None if the run ended before that.
+    remaining_blob_count: int | None = None
+
+    def list_exchanges(self) -> list[Exchange]:
+        return [
+            *(attempt for write in self.writes for attempt in write.attempts),
+            *(record.exchange for record in (*self.reads, *self.status_samples)),
+            *self.maintenance_exchanges,
+        ]
 
     def get_members(self) -> list[str]:
         return sorted({member for members in self.replicas.values() for member in members})
 
     def save(self, path: Path) -> None:
-        """Write one JSON line per record, as evidence for a violation."""
-        with path.open("w") as output:
-            for record in (*self.faults, *self.writes, *self.reads, *self.status_samples):
-                fields = {"type": type(record).__name__, **dataclasses.asdict(record)}
-                print(json.dumps(fields), file=output)
+        """Writes one JSON line per record, compressed, as evidence for a violation."""
+        records = (*self.faults, *self.holds, *self.recoveries, *self.writes, *self.reads)
+        with gzip.open(path, "wt", compresslevel=3) as output:
+            for record in (*records, *self.status_samples, *self.maintenance_exchanges):
+                fields = {"type": type(record).__name__, **vars(record)}
+                print(json.dumps(fields, default=vars), file=output)

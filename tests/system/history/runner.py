@@ -1,152 +1,220 @@
-"""Runs the workload through rounds of faults, a cold restart and a full read."""
+"""Runs the workload through rounds of faults, and then a cold restart and a full read."""
 
 import random
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 
-from harness import BLOB_PREFIX
-from history.checks import MAX_RECOVERY_SECONDS, measure_recovery_times
+from harness import BLOB_PREFIX, EmulatorControl, map_in_parallel
+from history.checks import MAX_RECOVERY_SECONDS
+from history.client import RecordingClient
 from history.endpoint import Endpoint
-from history.fleet import Fleet, LocalFleet, list_replicas, wait_for_condition
+from history.fault_log import FaultLog
+from history.final_phase import collect_garbage, drop_everything, read_everything
+from history.fleet import LocalFleet
 from history.process_faults import EXCLUSIVE_FAULTS, ProcessFaultInjector
 from history.records import Fault, History
+from history.recovery import RecoveryProbe
 from history.store_faults import inject_store_fault, make_fault_rules
-from history.workload import Workload
+from history.topology import list_replicas
+from history.workload import Workload, start_status_polls
 
-# A blob that no ref names is deleted by the fourth round, and so is one that a ref names wrongly.
-FINAL_COLLECTION_COUNT = 4
+# The workload continues for so long after the recovery bound, and no request may fail.
+FAULT_FREE_SECONDS = 5
+MAX_RECLAMATION_PASS_COUNT = 3
 
 
 @dataclass(frozen=True)
 class RunOptions:
+    lease_ttl: float
     seed: int = 1
     # Each pass injects every fault once, in a new order.
     pass_count: int = 1
     # The mean pause of each client thread between two requests.
     mean_delay: float = 0.03
-    # For so long at the start, something else injects faults, and recovery is not timed.
-    external_fault_seconds: float = 0
-    # Those faults have fired if they caused at least so many remounts.
-    external_remount_count: int = 0
 
 
-class Runner:
-    def __init__(self, fleet: Fleet, options: RunOptions) -> None:
-        self._fleet = fleet
+class RecoveryFailedError(Exception):
+    """Ends a run early. The history has the evidence."""
+
+
+class Runner(ABC):
+    def __init__(
+        self, emulator: EmulatorControl, endpoints: Sequence[Endpoint], options: RunOptions
+    ) -> None:
+        self.history = History(list_replicas([endpoint.member for endpoint in endpoints]))
+        self._emulator = emulator
         self._options = options
         self._generator = random.Random(options.seed)
-        self._rules = make_fault_rules(fleet.lease_ttl)
-        self._injector = (
-            ProcessFaultInjector(fleet, self._generator) if isinstance(fleet, LocalFleet) else None
-        )
-        self.history = History(list_replicas([endpoint.member for endpoint in fleet.endpoints]))
-        self._workload = Workload(self.history, fleet.endpoints, options.seed, options.mean_delay)
-        self._live_endpoints: list[Endpoint] = []
+        self._rules = make_fault_rules(options.lease_ttl)
+        self._client = RecordingClient(self.history, endpoints, options.seed)
+        self._probe = RecoveryProbe(self._client)
+        # The faults that have ended, and whose effect is known after the next recovery.
+        self._ended_faults: list[Callable[[], Fault]] = []
+
+    @abstractmethod
+    def _inject_faults(self) -> None:
+        """Returns when the members have recovered from the last fault."""
+
+    @abstractmethod
+    def _restart_cold(self) -> None:
+        """Kills every member, starts it with an empty disk, and waits for the recovery."""
 
     def record_history(self) -> History:
-        self._workload.start()
+        max_interval = self._options.lease_ttl / 5
+        status_polls = start_status_polls(self._client, max_interval)
         try:
-            has_recovered = self._wait_for_recovery() and self._inject_all_faults()
+            self._wait_for_recovery(time.monotonic())
+            workload = Workload(self._client, self._options.mean_delay).start(max_interval)
+            try:
+                self._inject_faults()
+                quiet_until = self.history.recoveries[-1].started_at + MAX_RECOVERY_SECONDS
+                time.sleep(max(0, quiet_until - time.monotonic()) + FAULT_FREE_SECONDS)
+            finally:
+                self._client.members_without_retries.update(self.history.get_members())
+                workload.stop()
+            self._run_final_phase()
+        except RecoveryFailedError:
+            print(self.history.recoveries[-1], flush=True)
         finally:
-            self._workload.stop()
-        if has_recovered:
-            self._collect_garbage()
-            self._workload.read_everything(self._live_endpoints)
-        self.history.unexpected_exits = self._fleet.list_unexpected_exits()
+            status_polls.stop()
         return self.history
 
-    def _inject_all_faults(self) -> bool:
-        if self._options.external_fault_seconds and not self._endure_external_faults():
-            return False
-        for _ in range(self._options.pass_count):
-            if not all(self._run_round(*faults) for faults in self._plan_rounds()):
-                return False
-        started_at = time.monotonic()
-        has_fired = self._fleet.restart_cold()
-        self._record_fault(Fault("cold_restart", started_at, time.monotonic(), has_fired))
-        if not self._injector:  # The operator's delay is not part of the recovery.
-            wait_for_condition(lambda: all(e.last_status for e in self._fleet.endpoints), 1800)
-        return self._wait_for_recovery()
+    def _run_final_phase(self) -> None:
+        """Collects before the restart, so that no cache can stand in for a deleted blob."""
+        client = self._client
+        collect_garbage(client, self._get_live_endpoints()["writer-0"])
+        self._restart_cold()
+        endpoints = self._get_live_endpoints()
+        read_everything(client, endpoints)
+        if not client.run_fsck(endpoints["writer-0"], is_deep=True):
+            return
+        map_in_parallel(lambda endpoint: drop_everything(client, endpoint), endpoints.values())
+        for _ in range(MAX_RECLAMATION_PASS_COUNT):
+            collect_garbage(client, endpoints["writer-0"])
+            statistics = self._emulator.get_statistics(BLOB_PREFIX)
+            self.history.remaining_blob_count = statistics["object_count"]
+            if not self.history.remaining_blob_count:
+                break
+
+    def _get_live_endpoints(self) -> dict[str, Endpoint]:
+        return {
+            member: self._probe.find_live_endpoint(member) or self._client.choose_endpoint(member)
+            for member in self.history.get_members()
+        }
 
     def _shuffle(self, names: Sequence[str]) -> list[str]:
         return self._generator.sample(names, k=len(names))
 
+    def _inject_store_faults(self, names: Sequence[str]) -> None:
+        for name in names:
+            self._record_fault(inject_store_fault(self._emulator, name, *self._rules[name]))
+
+    def _record_fault(self, fault: Fault) -> None:
+        print(f"fault {fault.name}: has_fired={fault.has_fired}", flush=True)
+        self.history.faults.append(fault)
+
+    def _wait_for_recovery(
+        self, started_at: float, is_interrupted: Callable[[], bool] = lambda: False
+    ) -> None:
+        recovery = self._probe.measure_recovery(started_at, is_interrupted)
+        if recovery is None:
+            print("the next fault began before the recovery", flush=True)
+            return
+        self.history.recoveries.append(recovery)
+        while self._ended_faults:
+            self._record_fault(self._ended_faults.pop(0)())
+        if recovery.failed_steps:
+            raise RecoveryFailedError
+        print(f"recovered in {recovery.ended_at - started_at:.1f} s", flush=True)
+
+    def _count_blob_deletes(self) -> None:
+        """Keeps the maximum, because a restart of the emulator resets its statistics."""
+        count = self._emulator.get_statistics(BLOB_PREFIX)["requests"]["DELETE"]
+        self.history.blob_delete_request_count = max(self.history.blob_delete_request_count, count)
+
+
+class LocalRunner(Runner):
+    """Injects the faults of processes beside those of the store."""
+
+    def __init__(self, fleet: LocalFleet, options: RunOptions) -> None:
+        super().__init__(fleet.cluster.emulator, fleet.endpoints, options)
+        self._fleet = fleet
+        self._injector = ProcessFaultInjector(
+            fleet, self._client, options.lease_ttl, self._generator
+        )
+
+    def record_history(self) -> History:
+        history = super().record_history()
+        history.unexpected_exits = self._fleet.list_unexpected_exits()
+        return history
+
+    def _inject_faults(self) -> None:
+        for _ in range(self._options.pass_count):
+            for faults in self._plan_rounds():
+                self._run_round(*faults)
+
+    def _restart_cold(self) -> None:
+        self._run_round("cold_restart", [])
+
     def _plan_rounds(self) -> Iterator[tuple[str | None, list[str]]]:
         """Yields a process fault, and the store faults that run one after another beside it."""
         store_faults = self._shuffle(list(self._rules))
-        process_faults = self._shuffle(list(self._injector.actions)) if self._injector else []
-        for name in process_faults:
+        for name in self._shuffle(list(self._injector.actions)):
             count = 0 if name in EXCLUSIVE_FAULTS else 2
             yield name, store_faults[:count]
             del store_faults[:count]
         for name in store_faults:
             yield None, [name]
 
-    def _run_round(self, process_fault: str | None, store_faults: list[str]) -> bool:
-        get_fault: Callable[[], Fault] | None = None
+    def _run_round(self, process_fault: str | None, store_faults: list[str]) -> None:
+        live_endpoints = list(self._get_live_endpoints().values())
         with ThreadPoolExecutor(1) as executor:
             injection = executor.submit(self._inject_store_faults, store_faults)
-            if process_fault and self._injector:
+            if process_fault:
+                target = self._injector.choose_target(process_fault, live_endpoints)
                 time.sleep(self._generator.uniform(0, 2))
-                get_fault = self._injector.inject_fault(process_fault, self._live_endpoints)
+                self._ended_faults.append(self._injector.inject_fault(process_fault, target))
             injection.result()
-        has_recovered = self._wait_for_recovery()
-        if get_fault:
-            wait_for_condition(lambda: get_fault().has_fired, timeout=MAX_RECOVERY_SECONDS)
-            self._record_fault(get_fault())
-        return has_recovered
-
-    def _inject_store_faults(self, names: Sequence[str]) -> None:
-        for name in names:
-            self._record_fault(inject_store_fault(self._fleet.emulator, name, *self._rules[name]))
-
-    def _endure_external_faults(self) -> bool:
-        def sum_epochs() -> int:
-            return sum(endpoint.last_live_epoch for endpoint in self._fleet.endpoints)
-
-        print("Inject the external faults now.", flush=True)
-        started_at, initial_epoch_sum = time.monotonic(), sum_epochs()
-        # Rules that lapse no lease by themselves, so that every remount has an external cause.
-        names = ["lose_replies", "fail_with_500", "truncate_bodies", "corrupt_bodies"]
-        while time.monotonic() < started_at + self._options.external_fault_seconds:
-            self._inject_store_faults([self._generator.choice(names)])
-            time.sleep(self._fleet.lease_ttl)
-        has_recovered = self._wait_for_recovery()
-        remount_count = sum_epochs() - initial_epoch_sum
-        has_fired = remount_count >= self._options.external_remount_count
-        self._record_fault(
-            Fault(f"external {remount_count=}", started_at, time.monotonic(), has_fired)
-        )
-        return has_recovered
-
-    def _record_fault(self, fault: Fault) -> None:
-        print(fault, flush=True)
-        self.history.faults.append(fault)
-
-    def _wait_for_recovery(self) -> bool:
-        """Returns False if a member has not recovered in time, after which the run ends."""
-        start_time = time.monotonic()
-        self.history.recovery_start_times.append(start_time)
-
-        def has_recovered() -> bool:
-            time.sleep(0.2)
-            self._live_endpoints = self._fleet.find_live_endpoints(start_time) or []
-            times = measure_recovery_times(self.history, start_time).values()
-            return bool(self._live_endpoints) and max(times) <= MAX_RECOVERY_SECONDS
-
-        is_in_time = wait_for_condition(has_recovered, timeout=MAX_RECOVERY_SECONDS + 1)
-        self._count_blob_deletes()
-        return is_in_time
-
-    def _collect_garbage(self) -> None:
-        endpoint = self._live_endpoints[0]
-        for _ in range(FINAL_COLLECTION_COUNT):
-            endpoint.record_exchange(lambda: endpoint.send_request("POST", "/v1/gc"))
+        self._wait_for_recovery(time.monotonic())
         self._count_blob_deletes()
 
-    def _count_blob_deletes(self) -> None:
-        """Keeps the maximum, because a restart of the emulator resets its statistics."""
-        count = self._fleet.emulator.get_statistics(BLOB_PREFIX)["requests"]["DELETE"]
-        self.history.blob_delete_request_count = max(self.history.blob_delete_request_count, count)
+
+class RemoteRunner(Runner):
+    """Follows a log of external faults, and then injects the faults of the store."""
+
+    def __init__(
+        self,
+        emulator: EmulatorControl,
+        endpoints: Sequence[Endpoint],
+        options: RunOptions,
+        fault_log_path: Path,
+        external_fault_count: int,
+    ) -> None:
+        super().__init__(emulator, endpoints, options)
+        self._fault_log = FaultLog(fault_log_path, self.history)
+        self._external_fault_count = external_fault_count
+
+    def _inject_faults(self) -> None:
+        print(f"Inject {self._external_fault_count} external faults now.", flush=True)
+        for _ in range(self._external_fault_count):
+            self._wait_for_external_fault()
+        for _ in range(self._options.pass_count):
+            for name in self._shuffle(list(self._rules)):
+                self._inject_store_faults([name])
+                self._wait_for_recovery(time.monotonic())
+        self._count_blob_deletes()
+
+    def _restart_cold(self) -> None:
+        print("Restart every member with an empty disk now, as one more fault.", flush=True)
+        self._wait_for_external_fault()
+
+    def _wait_for_external_fault(self) -> None:
+        get_fault = self._fault_log.wait_for_fault()
+        self._ended_faults.append(get_fault)
+        for endpoint in self._client.endpoints:
+            endpoint.close_idle_connections()
+        self._wait_for_recovery(get_fault().ended_at, self._fault_log.has_next_fault)

@@ -10,6 +10,7 @@ from history.records import Fault
 # The collector lists and deletes only once in a round.
 FIRING_TIMEOUT_SECONDS = 60
 SHORT_FAULT_SECONDS = 1.5
+LONG_OUTAGE_SECONDS = 40
 
 
 def make_fault_rules(lease_ttl: float) -> Mapping[str, tuple[float, Mapping[str, Any]]]:
@@ -17,6 +18,7 @@ def make_fault_rules(lease_ttl: float) -> Mapping[str, tuple[float, Mapping[str,
     short, past_lease = SHORT_FAULT_SECONDS, lease_ttl + 1
     return {
         "throttle_all": (past_lease, {"kind": "throttle"}),
+        "long_outage": (LONG_OUTAGE_SECONDS, {"kind": "error", "status": 503}),
         "throttle_most": (short, {"kind": "throttle", "probability": 0.8}),
         "limit_rate": (short, {"kind": "throttle", "max_requests_per_second": 10}),
         "stall_all": (past_lease, {"kind": "stall", "delay_seconds": 2 * lease_ttl}),

@@ -12,7 +12,16 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from history.model import Query, QueryKind, Table, compute_answer
-from history.records import History, Outcome, Read, StatusSample, Write
+from history.records import (
+    NO_EFFECT_OUTCOMES,
+    Exchange,
+    History,
+    Hold,
+    Outcome,
+    Read,
+    StatusSample,
+    Write,
+)
 from history.violations import Promise, Violation
 
 
@@ -42,6 +51,7 @@ class TableChecker:
     def find_violations(self) -> Iterator[Violation]:
         for read in self._reads:
             yield from self._check_read(read)
+        yield from self._check_held_writes()
         yield from self._check_final_reads()
         if self._writes and not self._writes[-1].is_acknowledged:
             yield from self._check_unacknowledged_write(self._writes[-1])
@@ -94,17 +104,16 @@ class TableChecker:
         return list(itertools.chain.from_iterable(self._observations.values()))
 
     def _check_final_reads(self) -> Iterator[Violation]:
-        """Require of each replica the newest version that anyone has shown, read in full."""
+        """Requires of each replica the newest version that anyone has shown, read in full."""
         final_version = max((version for _, version in self._get_all_observations()), default=0)
         state = self._states[final_version]
         required_queries = [Query(QueryKind.PARTS)] + [
             Query(QueryKind.BYTES, name, path) for name, part in state.items() for path in part
         ]
+        final_reads = [read for read in self._reads if read.is_final]
         for member in self._history.replicas[self._table.origin]:
             answers = {
-                read.query: read.answer
-                for read in self._reads
-                if read.is_final and read.exchange.member == member
+                read.query: read.answer for read in final_reads if read.exchange.member == member
             }
             for query in required_queries:
                 if query not in answers or answers[query] != compute_answer(state, query):
@@ -129,47 +138,57 @@ class TableChecker:
             ):
                 yield Violation(
                     Promise.FENCING,
-                    f"{write} is absent in a later epoch in {read}, but {showing_reads[0]} shows it",
+                    f"{write} is shown by {showing_reads[0]}, but in a later epoch not by {read}",
                 )
                 return
 
     def _find_fence_time(self, write: Write) -> float:
-        """Return a time by which the origin was live in a later epoch than every attempt's."""
-        if any(
-            attempt.outcome == Outcome.TIMED_OUT or not attempt.process
-            for attempt in write.attempts
-        ):
+        """Returns a time by which the origin was live in a later epoch than every attempt's."""
+        attempts = (entry for entry in write.attempts if entry.outcome not in NO_EFFECT_OUTCOMES)
+        return max(self._find_next_epoch_time(attempt) for attempt in attempts)
+
+    def _find_next_epoch_time(self, attempt: Exchange) -> float:
+        if attempt.outcome == Outcome.TIMED_OUT or not attempt.process:
             return math.inf
-        attempt = write.attempts[-1]
         first_sample: StatusSample | None = None
         for sample in self._history.status_samples:
             exchange = sample.exchange
-            if exchange.member != attempt.member or exchange.started_at < attempt.ended_at:
+            is_relevant = sample.state and exchange.process and exchange.member == attempt.member
+            if not is_relevant or exchange.started_at < attempt.ended_at:
                 continue
-            if exchange.process == attempt.process and first_sample is None:
+            if exchange.process != attempt.process:
+                if sample.state == "live":
+                    return exchange.ended_at
+            elif first_sample is None:
                 first_sample = sample
-            elif sample.state == "live" and (
-                exchange.process != attempt.process
-                or (
-                    first_sample
-                    and (first_sample.state, first_sample.epoch) != ("live", sample.epoch)
-                )
+            elif (
+                sample.state == "live"
+                and exchange.started_at > first_sample.exchange.ended_at
+                and (first_sample.state, first_sample.epoch) != ("live", sample.epoch)
             ):
                 return exchange.ended_at
         return math.inf
 
-    def find_held_write_violations(self) -> Iterator[Violation]:
-        """Check the writes all of whose head writes the store applied after the lease lapsed."""
+    def _check_held_writes(self) -> Iterator[Violation]:
+        shown_versions = {version for _, version in self._get_all_observations()}
         for version, write in enumerate(self._writes, start=1):
-            is_held = any(
-                fault.held_member == self._table.origin
-                and fault.started_at < write.attempts[0].started_at
-                and write.attempts[-1].ended_at < fault.ended_at
-                and write.attempts[-1].outcome != Outcome.TIMED_OUT
-                for fault in self._history.faults
-            )
-            if is_held and (
-                write.is_acknowledged
-                or any(shown == version for _, shown in self._get_all_observations())
+            has_taken_effect = write.is_acknowledged or version in shown_versions
+            if (
+                has_taken_effect
+                and self._states[version] != self._states[version - 1]
+                and any(is_held_write(write, hold) for hold in self._history.holds)
             ):
                 yield Violation(Promise.LATE_WRITE_IS_VOID, f"{write} took effect")
+
+
+def is_held_write(write: Write, hold: Hold) -> bool:
+    """Returns whether each head write that can contain `write` was applied after its lease.
+
+    The held head write has the writes that were queued when the hold began. Those in the previous
+    head write are acknowledged, so an unknown outcome identifies a held one.
+    """
+    first, last = write.attempts[0], write.attempts[-1]
+    if write.table.origin != hold.member or last.outcome == Outcome.TIMED_OUT:
+        return False
+    is_in_hold = hold.started_at < last.ended_at < hold.ended_at
+    return is_in_hold and (first.started_at > hold.started_at or not write.is_acknowledged)

@@ -6,13 +6,15 @@ from enum import Enum
 
 class Promise(Enum):
     DURABILITY = (
-        "1: a read on the writer, or on a follower with min_position, reflects every acknowledged "
-        "write"
+        "1: a read on the writer, or on a follower with min_position or after a recovery, reflects "
+        "every acknowledged write"
     )
     COLD_RESTART = (
         "1, 3: after all members restart with empty disks, each serves every byte of everything "
         "that was acknowledged or shown, although the collector has run"
     )
+    INTEGRITY = "1, 3: fsck finds no missing or damaged object, during a run and after it"
+    RECLAMATION = "1: once every ref is dropped, every blob is deleted"
     FENCING = "2: a write that a later epoch lacks is never visible, on any member, at any time"
     LATE_WRITE_IS_VOID = "2: a write that the store applies after the lease lapsed is never visible"
     SINGLE_WRITER = "2: an epoch has one process, and none is live once a later epoch has been"
@@ -20,7 +22,12 @@ class Promise(Enum):
     MONOTONIC_READS = "3: a member never shows a version older than one that it has shown"
     REFUSED_WRITE_HAS_NO_EFFECT = "4: a write refused with an error of no effect is never visible"
     EXPLICIT_ERRORS = "4: a valid request fails only with a documented transient error"
-    RECOVERY = "4: within 30 s after faults end, every member is live and serves requests"
+    EXPLICIT_REPLIES = "4: a running, reachable process replies to each request, in full"
+    RECOVERY = (
+        "4: within 30 s after faults end, every member is live, has caught up with its sources, "
+        "and serves writes and reads through both interfaces"
+    )
+    NO_REMEMBERED_ERROR = "4: no request fails later than 30 s after faults end"
     NO_RESTART = "4: no process exits"
     COVERAGE = "the run is conclusive: each fault fired, and blobs were written, read and collected"
 
