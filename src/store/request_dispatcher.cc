@@ -6,11 +6,11 @@
 namespace blobpool {
 namespace {
 
-// In the order of RequestClass. Renewals bypass their limiter. The refill rates let every class
-// notice the end of an outage within about a second, at 5.5 attempts/s per member in all.
+// In the order of RequestClass. Renewals bypass their limiter. The refill rates let a member
+// notice the end of an outage within 250 ms, at 7.5 attempts/s in all.
 constexpr std::array<std::pair<std::string_view, RequestLimits>, kRequestClassCount> kClasses{{
     {"renewal", {.max_concurrency = 1, .refill_rate = 1, .success_gain = 0}},
-    {"metadata", {.max_concurrency = 256, .refill_rate = 2, .success_gain = 0.6}},
+    {"metadata", {.max_concurrency = 256, .refill_rate = 4, .success_gain = 0.6}},
     {"read", {.max_concurrency = 256, .refill_rate = 1.5, .success_gain = 0.5}},
     {"upload", {.max_concurrency = 256, .refill_rate = 1.5, .success_gain = 0.4}},
     {"background", {.max_concurrency = 256, .refill_rate = 0.5, .success_gain = 0.2}},
@@ -24,13 +24,15 @@ constexpr Duration kMaxTimeout = 60s;
 constexpr int kParallelTransferTimeoutFactor = 3;
 constexpr Duration kInitialRetryDelay = 20ms;
 // Short, so that a retry adds little to the recovery time; the limiter bounds the rate.
-constexpr Duration kMaxRetryDelay = 400ms;
+constexpr Duration kMaxRetryDelay = 200ms;
 // A duplicate that loses to its original shows congestion, which more duplicates would sustain.
 // For this long, attempts are then repeated four times later.
 constexpr Duration kRepeatPenaltyDuration = 5s;
 constexpr Duration kOverduePollInterval = 50ms;
 // A second of renewal resends. A store that fails half of the attempts does this to 6% of them.
 constexpr int kMaxRenewalFailureCount = 4;
+// A store that fails 80% of the attempts yields such a run before 0.5% of its successes.
+constexpr std::uint64_t kOutageFailureCount = 24;
 // Longer than the interval between a renewal's resends.
 constexpr Duration kGrowthSuspension = 1s;
 
@@ -103,6 +105,8 @@ std::vector<RequestClassStatistics> RequestDispatcher::get_statistics() const {
     statistics.push_back(state.statistics);
     statistics.back().queued_count = state.limiter.get_waiter_count();
   }
+  statistics[std::to_underlying(RequestClass::metadata)].attempt_count +=
+      stall_detector_.get_probe_count();
   return statistics;
 }
 
@@ -145,7 +149,7 @@ TimePoint RequestDispatcher::admit_attempt(const std::shared_ptr<Call>& call,
   if (!call->is_renewal()) {
     if (!waiter) {
       waiter.emplace(call->class_state.limiter, call->changed, call->request.transfer_size,
-                     /*is_urgent=*/call->request.is_conditional);
+                     /*is_urgent=*/call->request.is_conditional, call->options.deadline);
     }
     if (const TimePoint time = waiter->get_admission_time(); time > now) {
       return std::min(time, last_attempt_time);
@@ -262,6 +266,9 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
   const TimePoint now = runtime_.get_time();
   const bool is_timely = now - sent_at < call.get_overdue_age();
   AttemptOutcome outcome = is_timely ? AttemptOutcome::succeeded : AttemptOutcome::succeeded_late;
+  if (!is_timely && !call.is_large() && !stall_detector_.is_stalled()) {
+    outcome = AttemptOutcome::congested;
+  }
   if (!status && status.error().is_transient()) {
     RequestClassStatistics& statistics = call.class_state.statistics;
     ++(has_error(status, ErrorCode::throttled) ? statistics.throttled_count
@@ -275,6 +282,7 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
     call.request.hedge_policy->record_success(call.request.transfer_size, now - sent_at);
   }
   call.class_state.limiter.release(permit, outcome);
+  detect_outage_end(outcome);
 
   // A large transfer's reply can be timely on a store whose latency alone makes small ones overdue.
   if (now < deadline && now - sent_at < get_overdue_age(0)) {
@@ -283,6 +291,15 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
   if (!call.is_renewal()) return;
   if (outcome == AttemptOutcome::failed) record_renewal_failure(/*is_overdue=*/false);
   if (outcome == AttemptOutcome::succeeded) record_renewal_success();
+}
+
+void RequestDispatcher::detect_outage_end(AttemptOutcome outcome) {
+  if (outcome == AttemptOutcome::failed) ++consecutive_failure_count_;
+  if (outcome != AttemptOutcome::succeeded ||
+      std::exchange(consecutive_failure_count_, 0) < kOutageFailureCount) {
+    return;
+  }
+  for (RequestClassState& state : classes_) state.limiter.restore_credits();
 }
 
 void RequestDispatcher::record_renewal_failure(bool is_overdue) {

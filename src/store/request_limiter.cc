@@ -10,20 +10,20 @@ constexpr std::uint64_t kRecoverySuccessCount = 8;
 // After such a run, the limit grows fourfold per round trip.
 constexpr double kRecoveryGain = 3;
 // Enough for a remount and the first operations; the successes supply the rest.
-constexpr double kCreditCountAfterStall = 16;
+constexpr double kCreditCountAfterOutage = 16;
 constexpr double kSpareCreditCount = 4;
 
 // 4 GB/s at 250 ms per transfer.
 constexpr double kMaxInFlightByteCount = kGiB;
 // Bounds what is sent between a loss of bandwidth and its detection.
 constexpr double kMaxByteCreditCount = 256 * kMiB;
-constexpr double kByteCreditCountAfterStall = 64 * kMiB;
+constexpr double kByteCreditCountAfterOutage = 64 * kMiB;
 // Byte credits per second while no large transfer is in flight.
 constexpr double kIdleByteRefillRate = 64 * kMiB;
 // A late transfer that is about as fast as a lone one is limited by its connection or by latency,
 // not by a shared link, so more transfers raise the throughput.
 constexpr double kMaxSlowdown = 1.3;
-// The multiples of its bytes that a transfer returns.
+// The multiples of its credits that a transfer returns.
 constexpr double kTimelyTransferRefund = 3;
 constexpr double kUnimpededTransferRefund = 1.5;
 constexpr double kImpededTransferRefund = 0.5;
@@ -33,12 +33,12 @@ bool is_large(std::uint64_t transfer_size) { return transfer_size > kMaxSmallTra
 }  // namespace
 
 RequestLimiter::Waiter::Waiter(RequestLimiter& limiter, Condition& condition,
-                               std::uint64_t transfer_size, bool is_urgent)
+                               std::uint64_t transfer_size, bool is_urgent, TimePoint deadline)
     : limiter_(limiter),
       condition_(condition),
-      arrival_index_(is_urgent ? 0 : ++limiter.arrival_count_),
-      queue_(is_large(transfer_size) && !is_urgent ? limiter.large_queue_ : limiter.small_queue_),
-      position_(queue_.insert(is_urgent ? queue_.begin() : queue_.end(), this)) {}
+      stale_at_(deadline - (deadline - limiter.runtime_.get_time()) / 2),
+      queue_(limiter.select_queue(transfer_size, is_urgent)),
+      position_(queue_.insert(queue_.end(), this)) {}
 
 RequestLimiter::Waiter::~Waiter() {
   queue_.erase(position_);
@@ -51,6 +51,7 @@ TimePoint RequestLimiter::Waiter::get_admission_time() const {
     return kNoDeadline;
   }
   const double missing_credit_count = std::max(0.0, 1 - limiter_.credit_count_);
+  if (missing_credit_count > 0 && limiter_.get_refill_rate() == 0) return kNoDeadline;
   return limiter_.refilled_at_ + from_seconds(missing_credit_count / limiter_.limits_.refill_rate);
 }
 
@@ -67,18 +68,19 @@ bool RequestLimiter::has_spare_capacity(std::uint64_t transfer_size) const {
 }
 
 double RequestLimiter::get_credit_count() const {
-  const double refill = limits_.refill_rate * to_seconds(runtime_.get_time() - refilled_at_);
+  const double refill = get_refill_rate() * to_seconds(runtime_.get_time() - refilled_at_);
   return std::min(credit_count_ + refill, limits_.max_concurrency - in_flight_credit_count_);
 }
 
 std::size_t RequestLimiter::get_waiter_count() const {
-  return small_queue_.size() + large_queue_.size();
+  return urgent_queue_.size() + small_queue_.size() + large_queue_.size();
 }
 
 RequestLimiter::Permit RequestLimiter::acquire(double credit_count, std::uint64_t transfer_size) {
   refill_credits();
   const double byte_count = is_large(transfer_size) ? static_cast<double>(transfer_size) : 0;
   const bool is_alone = in_flight_byte_count_ == 0;
+  was_last_transfer_large_ = byte_count > 0;
   credit_count_ -= credit_count;
   in_flight_credit_count_ += credit_count;
   byte_credit_count_ -= byte_count;
@@ -101,6 +103,11 @@ void RequestLimiter::release_credits(double credit_count, AttemptOutcome outcome
   in_flight_credit_count_ -= credit_count;
   if (outcome == AttemptOutcome::failed || outcome == AttemptOutcome::timed_out) {
     reduce_limits(/*is_overdue=*/false);
+    return;
+  }
+  is_congested_ = outcome == AttemptOutcome::congested;
+  if (is_congested_) {
+    credit_count_ += credit_count * kImpededTransferRefund;
     return;
   }
   credit_count_ += credit_count;
@@ -133,6 +140,7 @@ void RequestLimiter::release_bytes(const Permit& permit, AttemptOutcome outcome)
     case AttemptOutcome::timed_out:
       is_bandwidth_limited_ = true;
       break;
+    case AttemptOutcome::congested:
     case AttemptOutcome::failed:
     case AttemptOutcome::inconclusive:
       byte_credit_count_ += byte_count;
@@ -149,15 +157,26 @@ void RequestLimiter::reduce_limits(bool is_overdue) {
   if (is_overdue && byte_credit_count_ > 0) byte_credit_count_ /= 2;
 }
 
+void RequestLimiter::restore_credits() {
+  refill_credits();
+  credit_count_ = std::max(credit_count_, kCreditCountAfterOutage);
+  byte_credit_count_ = std::max(byte_credit_count_, kByteCreditCountAfterOutage);
+  is_congested_ = false;
+  is_bandwidth_limited_ = false;
+  notify_next_waiter();
+}
+
 void RequestLimiter::reset_after_stall() {
   refill_credits();
   ++reset_count_;
   in_flight_credit_count_ = 0;
   in_flight_byte_count_ = 0;
-  credit_count_ = std::max(credit_count_, kCreditCountAfterStall);
-  byte_credit_count_ = std::max(byte_credit_count_, kByteCreditCountAfterStall);
-  is_bandwidth_limited_ = false;
-  notify_next_waiter();
+  restore_credits();
+}
+
+// On a congested link, even the refill rate can exceed the capacity.
+double RequestLimiter::get_refill_rate() const {
+  return is_congested_ && in_flight_credit_count_ >= 1 ? 0 : limits_.refill_rate;
 }
 
 void RequestLimiter::refill_credits() {
@@ -175,14 +194,21 @@ bool RequestLimiter::has_byte_credits() const {
   return in_flight_byte_count_ == 0 || byte_credit_count_ > 0;
 }
 
-RequestLimiter::Waiter* RequestLimiter::find_next_waiter() const {
-  Waiter* small = small_queue_.empty() ? nullptr : small_queue_.front();
-  Waiter* large = large_queue_.empty() || !has_byte_credits() ? nullptr : large_queue_.front();
-  if (small == nullptr || large == nullptr) return small == nullptr ? large : small;
-  return small->arrival_index_ < large->arrival_index_ ? small : large;
+std::list<RequestLimiter::Waiter*>& RequestLimiter::select_queue(std::uint64_t transfer_size,
+                                                                 bool is_urgent) {
+  if (is_urgent) return urgent_queue_;
+  return is_large(transfer_size) ? large_queue_ : small_queue_;
 }
 
-void RequestLimiter::notify_next_waiter() const {
+RequestLimiter::Waiter* RequestLimiter::find_next_waiter() const {
+  if (!urgent_queue_.empty()) return urgent_queue_.back();
+  Waiter* large = large_queue_.empty() || !has_byte_credits() ? nullptr : large_queue_.front();
+  if (small_queue_.empty() || (large != nullptr && !was_last_transfer_large_)) return large;
+  return is_lifo_ ? small_queue_.back() : small_queue_.front();
+}
+
+void RequestLimiter::notify_next_waiter() {
+  is_lifo_ = !small_queue_.empty() && runtime_.get_time() >= small_queue_.front()->stale_at_;
   if (Waiter* waiter = find_next_waiter()) waiter->condition_.notify_all();
 }
 

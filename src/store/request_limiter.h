@@ -23,6 +23,7 @@ struct RequestLimits {
 enum class AttemptOutcome : std::uint8_t {
   succeeded,       ///< The store answered, possibly with a permanent error.
   succeeded_late,  ///< The same, after the attempt had become overdue.
+  congested,       ///< A late success of a small transfer, while the store answers others in time.
   failed,          ///< A transient error, before the attempt had become overdue.
   timed_out,       ///< A transient error, after the attempt had become overdue.
   inconclusive,    ///< It says nothing about the store's capacity.
@@ -34,6 +35,10 @@ enum class AttemptOutcome : std::uint8_t {
 /// unused credits. So the failure rate never exceeds refill_rate + success_gain * success rate,
 /// and the limit grows exponentially, clocked by replies, as soon as the store recovers. Large
 /// transfers also take byte credits, which fall when transfers are overdue.
+///
+/// Small and large transfers are admitted in turns, each in FIFO order. While the oldest small one
+/// has waited for half of its timeout, the order of the small ones is LIFO: credits then go to
+/// calls that have time to complete, and after a storm a new call does not wait for the backlog.
 class RequestLimiter {
  public:
   /// What an attempt has taken.
@@ -53,7 +58,7 @@ class RequestLimiter {
    public:
     /// `condition` is notified when this waiter may be the next. An urgent one skips the queue.
     Waiter(RequestLimiter& limiter, Condition& condition, std::uint64_t transfer_size,
-           bool is_urgent);
+           bool is_urgent, TimePoint deadline);
     Waiter(const Waiter&) = delete;
     Waiter& operator=(const Waiter&) = delete;
     ~Waiter();
@@ -65,7 +70,7 @@ class RequestLimiter {
     friend class RequestLimiter;
     RequestLimiter& limiter_;
     Condition& condition_;
-    std::uint64_t arrival_index_;
+    TimePoint stale_at_;
     std::list<Waiter*>& queue_;
     std::list<Waiter*>::iterator position_;
   };
@@ -86,16 +91,20 @@ class RequestLimiter {
   void reduce_limits(bool is_overdue);
   /// Successes earn no credits until `time`.
   void suspend_growth(TimePoint time) { growth_resumes_at_ = time; }
-  /// Stops counting the attempts in flight, which a stall has lost, and restores some credits.
+  /// Grants enough credits for a remount and the first operations after an outage.
+  void restore_credits();
+  /// Stops counting the attempts in flight, which a stall has lost, and calls restore_credits().
   void reset_after_stall();
 
  private:
+  [[nodiscard]] double get_refill_rate() const;
   void refill_credits();
   void release_credits(double credit_count, AttemptOutcome outcome);
   void release_bytes(const Permit& permit, AttemptOutcome outcome);
   [[nodiscard]] bool has_byte_credits() const;
+  std::list<Waiter*>& select_queue(std::uint64_t transfer_size, bool is_urgent);
   [[nodiscard]] Waiter* find_next_waiter() const;
-  void notify_next_waiter() const;
+  void notify_next_waiter();
 
   Runtime& runtime_;
   RequestLimits limits_;
@@ -107,10 +116,14 @@ class RequestLimiter {
   TimePoint growth_resumes_at_;
   std::uint64_t consecutive_success_count_ = 0;
   std::uint64_t reset_count_ = 0;
+  bool is_congested_ = false;
   bool is_bandwidth_limited_ = false;
   /// Of the last large transfer that began alone.
   double lone_seconds_per_byte_ = 0;
-  std::uint64_t arrival_count_ = 0;
+  /// Updated only with a notification, so that the next waiter never changes unnoticed.
+  bool is_lifo_ = false;
+  bool was_last_transfer_large_ = false;
+  std::list<Waiter*> urgent_queue_;
   std::list<Waiter*> small_queue_;
   std::list<Waiter*> large_queue_;
 };

@@ -12,10 +12,10 @@ namespace {
 constexpr Duration kSmallOverdueAge = 700ms;
 // A tenth of what one connection to Amazon S3 transfers.
 constexpr double kOverdueBytesPerSecond = 9e6;
-// 24 members probe a stalled store with 60 requests/s in all.
-constexpr Duration kProbeInterval = 400ms;
-// By the fourth probe, the first two are overdue, which a latency outlier does not explain.
-constexpr int kStallProbeCount = 4;
+// 24 members probe a stalled store with 96 requests/s in all.
+constexpr Duration kProbeInterval = 250ms;
+// By the sixth probe, the first three are overdue, which a latency outlier does not explain.
+constexpr int kStallProbeCount = 6;
 
 }  // namespace
 
@@ -46,6 +46,7 @@ void StallDetector::probe_store() {
     log_event(LogLevel::warning, "store_stalled", "no request is answered within timeout={}s",
               to_seconds(kSmallOverdueAge));
   }
+  ++probe_count_;
   runtime_.spawn(send_probe());
 }
 

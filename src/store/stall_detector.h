@@ -25,6 +25,7 @@ class StallDetector {
   /// Call it repeatedly while an attempt is overdue.
   void probe_store();
 
+  [[nodiscard]] std::uint64_t get_probe_count() const { return probe_count_; }
   [[nodiscard]] bool is_stalled() const;
   /// True if an attempt that was sent after `sent_at` got a timely reply.
   [[nodiscard]] bool is_overtaken(TimePoint sent_at) const { return sent_at < answered_sent_at_; }
@@ -41,6 +42,7 @@ class StallDetector {
   TimePoint answered_sent_at_;
   TimePoint stall_ended_at_;
   TimePoint next_probe_at_;
+  std::uint64_t probe_count_ = 0;
   /// The probes since the last timely reply.
   int unanswered_probe_count_ = 0;
 };

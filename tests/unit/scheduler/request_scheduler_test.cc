@@ -145,6 +145,24 @@ TEST_F(RequestSchedulerTest, ThrottledClassDoesNotDelayOthers) {
   EXPECT_LT(measure_reads(2000, 100, kKiB).back(), 300ms);
 }
 
+TEST_F(RequestSchedulerTest, NewCallOvertakesStaleBacklog) {
+  bucket.add_fault({.kind = FaultKind::throttle, .max_requests_per_second = 20});
+  for (int index = 0; index < 2000; ++index) {
+    runtime.spawn([&]() -> Task<> { (void)co_await read_range(1); });
+  }
+  time.run_for(11s);
+  EXPECT_LT(measure_reads(1, 1, kKiB).back(), 2s);
+  EXPECT_GT(scheduler->get_statistics().classes.at(2).queued_count, 1000);
+}
+
+TEST_F(RequestSchedulerTest, FirstSuccessAfterOutageRestoresEveryClass) {
+  bucket.add_fault({.kind = FaultKind::throttle});
+  EXPECT_FALSE(time.run(read_range(1)).has_value());
+  bucket.remove_all_faults();
+  EXPECT_TRUE(time.run(put_key(RequestClass::renewal)).has_value());
+  EXPECT_LT(measure_reads(16, 16, kKiB).back(), 150ms);
+}
+
 TEST_F(RequestSchedulerTest, FullQueueRefusesAtOnce) {
   bucket.add_fault({.kind = FaultKind::stall, .delay = 1h});
   for (int index = 0; index < 5000; ++index) {

@@ -130,13 +130,8 @@ class StormTest : public ::testing::Test, public testing::StoreFixture {
       return count;
     };
     const std::uint64_t attempt_count = count_attempts();
-    const std::uint64_t request_count = bucket.get_report().total.get_total_count();
     time.run_for(duration);
-    // The bucket misses refused connections, and the schedulers miss their probes.
-    return static_cast<double>(
-               std::max(count_attempts() - attempt_count,
-                        bucket.get_report().total.get_total_count() - request_count)) /
-           to_seconds(duration);
+    return static_cast<double>(count_attempts() - attempt_count) / to_seconds(duration);
   }
 
   Task<> renew_lease(int member_index) {
@@ -215,17 +210,23 @@ TEST_F(StormTest, LeasesSurviveBandwidthLimitWithGigabytesQueued) {
   EXPECT_LT(get_recovery_time(/*is_large=*/true), 5);
 }
 
+TEST_F(StormTest, SmallTransfersLeaveBandwidthForRenewals) {
+  run_storm({.kind = FaultKind::bandwidth, .bytes_per_second = 3e6});
+  EXPECT_LT(get_longest_renewal_gap(), 8.5);           // 11 s if late successes earn credits.
+  EXPECT_GT(get_success_rate(RequestClass::read), 5);  // None in FIFO order.
+}
+
 TEST_F(StormTest, RecoversFromTotalThrottling) {
   run_storm({.kind = FaultKind::throttle});
   EXPECT_LT(storm_request_rate, normal_request_rate);
-  EXPECT_LT(get_recovery_time(), 2);
+  EXPECT_LT(get_recovery_time(), 0.9);
 }
 
 TEST_F(StormTest, RecoversFromStallThatNeverReleasesItsRequests) {
   add_large_transfers();
   run_storm({.kind = FaultKind::stall, .delay = 1h});
   EXPECT_LT(storm_request_rate, normal_request_rate);
-  EXPECT_LT(get_recovery_time(), 2);
+  EXPECT_LT(get_recovery_time(), 0.9);
   EXPECT_LT(get_recovery_time(/*is_large=*/true), 5);
 }
 
@@ -234,7 +235,7 @@ TEST_F(StormTest, RecoversFromRefusedConnections) {
     for (emulator::SimulatedStore& client : other_stores) client.set_connection_refused(is_active);
   });
   EXPECT_LT(storm_request_rate, normal_request_rate);
-  EXPECT_LT(get_recovery_time(), 2);
+  EXPECT_LT(get_recovery_time(), 0.9);
 }
 
 }  // namespace
