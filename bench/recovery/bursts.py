@@ -9,7 +9,7 @@ from pathlib import Path
 from data_path.measurement import Report
 
 from harness import Member
-from recovery.fleet import Fleet, Scenario, start_fleet
+from recovery.fleet import Fleet, Scenario, sleep_until, start_fleet
 from recovery.load import run_load
 from recovery.peer_proxy import advertise_through_proxy
 
@@ -52,7 +52,7 @@ def measure_burst(
         with run_load(fleet, ["burst"]) as report:
             end_time = time.monotonic() + BURST_SECONDS
             with disturb(fleet):
-                time.sleep(end_time - time.monotonic())
+                sleep_until(end_time)
         return {
             **report,
             **fleet.summarize_health(),

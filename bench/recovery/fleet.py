@@ -13,7 +13,7 @@ from pathlib import Path
 import urllib3
 from data_path.measurement import Report, get_peak_memory_mib
 
-from blobpool import TransientError
+from blobpool import Client, TransientError
 from harness import Cluster, Member, make_part_files, map_in_parallel, restart_members, wait_until
 
 WRITER_NAMES = [f"writer-{index}" for index in range(4)]
@@ -23,14 +23,29 @@ POLL_INTERVAL_SECONDS = 0.05
 
 Scenario = Callable[[Path], Report]
 
+_connections = urllib3.PoolManager(num_pools=64, maxsize=4, timeout=5, retries=False)
+
+
+def fetch_metrics(member: Member) -> str:
+    """Returns an empty string if the member does not answer."""
+    try:
+        return _connections.request("GET", f"{member.url}/metrics").data.decode()
+    except urllib3.exceptions.HTTPError:
+        return ""
+
+
+def sum_samples(metrics: str, name: str) -> float:
+    """`name` may end with the first labels."""
+    pattern = rf"\nblobpool_{re.escape(name)}(?!\w)\S* (\S+)"
+    return sum(map(float, re.findall(pattern, metrics)))
+
 
 def sum_metric(member: Member, name: str) -> float:
-    """Returns the sum of a metric's samples, or 0 if the member does not answer."""
-    try:
-        text = urllib3.request("GET", f"{member.url}/metrics", timeout=5, retries=False).data
-    except urllib3.exceptions.HTTPError:
-        return 0
-    return sum(map(float, re.findall(rf"^blobpool_{name}\b\S* (\S+)$", text.decode(), re.M)))
+    return sum_samples(fetch_metrics(member), name)
+
+
+def sleep_until(monotonic_time: float) -> None:
+    time.sleep(max(0, monotonic_time - time.monotonic()))
 
 
 @contextmanager
@@ -62,23 +77,32 @@ def wait_until_loaded(member: Member) -> None:
     wait_until(is_loaded, f"{member} is live", interval=POLL_INTERVAL_SECONDS)
 
 
-def write_and_read(member: Member, table_index: int) -> None:
-    """Returns once `member` has acknowledged an insert and served a file that it has not cached."""
-    part = uuid.uuid4().hex
-    table = f"static-{table_index}"
-    expected_bytes = make_part_files(table)["c0.bin"]
-
-    def try_operations() -> bool:
+def retry_until_served(member: Member, operation: Callable[[Client], object]) -> None:
+    def try_operation() -> bool:
         try:
-            client.insert_part(f"probe-{member.name}", part, make_part_files(part))
-            if client.read_file(table, "part", "c0.bin") != expected_bytes:
-                raise AssertionError(f"{member} returned wrong bytes for table={table}")
+            operation(client)
         except TransientError:
             return False
         return True
 
     with member.make_client(retry_timeout=0) as client:
-        wait_until(try_operations, f"{member} serves requests", interval=POLL_INTERVAL_SECONDS)
+        wait_until(try_operation, f"{member} serves requests", interval=POLL_INTERVAL_SECONDS)
+
+
+def write_new_part(member: Member) -> None:
+    part = uuid.uuid4().hex
+    files = make_part_files(part)
+    retry_until_served(member, lambda client: client.insert_part(f"probe-{part}", part, files))
+
+
+def read_static_table(member: Member, table_index: int) -> None:
+    table = f"static-{table_index}"
+
+    def read_file(client: Client) -> None:
+        if client.read_file(table, "part", "c0.bin") != make_part_files(table)["c0.bin"]:
+            raise AssertionError(f"{member} returned wrong bytes for table={table}")
+
+    retry_until_served(member, read_file)
 
 
 @dataclass
@@ -100,20 +124,24 @@ class Fleet:
         return int(sum(self.cluster.emulator.get_statistics()["requests"].values()))
 
     def measure_recovery(self) -> Report:
-        """Returns the seconds from now until the worst member is live, and until it has served."""
+        """Returns the seconds from now until the worst member is live with every table, until it
+        has then acknowledged an insert, and until it has then served a file that it had not cached.
+        """
         start_time = time.monotonic()
 
-        def measure_member(index: int) -> tuple[float, float]:
-            wait_until_loaded(self.members[index])
-            live_seconds = time.monotonic() - start_time
-            write_and_read(self.members[index], index + 1)
-            return live_seconds, time.monotonic() - start_time
+        def measure_member(index: int) -> Report:
+            member, report = self.members[index], {}
+            wait_until_loaded(member)
+            report["live_seconds"] = time.monotonic() - start_time
+            write_new_part(member)
+            report["write_seconds"] = time.monotonic() - start_time
+            read_static_table(member, index + 1)  # Another member wrote this table.
+            report["recovery_seconds"] = time.monotonic() - start_time
+            print(member, report, file=__import__("sys").stderr)  # DEBUG
+            return report
 
-        times = map_in_parallel(measure_member, range(len(self.members)))
-        return {
-            "live_seconds": max(live for live, _ in times),
-            "recovery_seconds": max(served for _, served in times),
-        }
+        reports = map_in_parallel(measure_member, range(len(self.members)))
+        return {key: max(report[key] for report in reports) for key in reports[0]}
 
     def summarize_health(self) -> Report:
         return {
@@ -135,8 +163,10 @@ def start_fleet(
     emulator_arguments: Sequence[str] = (),
     prepare_writer: Callable[[Member], None] = lambda _: None,
 ) -> Iterator[Fleet]:
+    # MD5 would be most of the emulator's work, on cores that it shares with the members.
+    arguments = ["--etag", "random", *emulator_arguments]
     with Cluster(
-        directory, latency="s3", is_persistent=is_persistent, emulator_arguments=emulator_arguments
+        directory, latency="s3", is_persistent=is_persistent, emulator_arguments=arguments
     ) as cluster:
         writers = [create_follower(cluster, name) for name in WRITER_NAMES]
         readers = [create_follower(cluster, f"reader-{index}") for index in range(READER_COUNT)]

@@ -13,10 +13,16 @@ from data_path.measurement import Report
 from harness import BIN_DIRECTORY, BLOB_PREFIX, make_environment, wait_until
 from recovery.fleet import TABLE_COUNT, Fleet
 
+# The clients retry each operation until it succeeds, so an outage leaves a backlog of 2.7 GB.
 MIXED_LOAD = ("mixed",)
-# The emulator keeps only the end of most large blobs, so only small parts are read back.
-FULL_LOAD = ("ingest", "--max-read-part-size", "100KB")
-FULL_LOAD_EMULATOR_ARGUMENTS = ("--etag", "random", "--sample-prefix", BLOB_PREFIX)
+# The backlog would be 80 GB, so the clients give up. The emulator keeps only the end of most large
+# blobs, so only small parts are read back.
+FULL_LOAD = ("ingest", "--retry-timeout", "5s", "--max-read-part-size", "100KB")
+FULL_LOAD_EMULATOR_ARGUMENTS = (
+    *("--sample-prefix", BLOB_PREFIX),
+    *("--sample-fraction", "0"),
+    *("--sample-tail-size", "2MiB"),
+)
 
 
 def summarize_load(result: Any) -> Report:

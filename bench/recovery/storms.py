@@ -8,12 +8,19 @@ from pathlib import Path
 
 from data_path.measurement import Report
 
-from recovery.fleet import Fleet, Scenario, repeat_in_background, start_fleet, sum_metric
-from recovery.load import FULL_LOAD, FULL_LOAD_EMULATOR_ARGUMENTS, MIXED_LOAD, run_load
+from recovery.fleet import Fleet, Scenario, sleep_until, start_fleet
+from recovery.load import (
+    FULL_LOAD,
+    FULL_LOAD_EMULATOR_ARGUMENTS,
+    MIXED_LOAD,
+    run_load,
+)
+from recovery.timeline import TIMELINE_FILE_NAME, Timeline, record_timeline
 
 WARM_UP_SECONDS = 5
 BASELINE_SECONDS = 10
 STORM_SECONDS = 40
+AFTERMATH_SECONDS = 10
 
 Storm = Callable[[Fleet], AbstractContextManager[None]]
 
@@ -29,52 +36,47 @@ def refuse_connections(fleet: Fleet) -> Iterator[None]:
     fleet.cluster.emulator.start()
 
 
-def measure_request_rate(fleet: Fleet, seconds: float, restarts_members: bool = False) -> float:
-    """Counts at the emulator, or at the members while the emulator is down."""
-    has_emulator = fleet.cluster.emulator.is_running()
+def restart_some_members(fleet: Fleet) -> None:
+    """Half of them lose their disk."""
+    for index, member in enumerate([*fleet.writers[:2], *fleet.readers[:6]]):
+        member.restart(empty_disk=index % 2 == 0, wait=False)
 
-    def count_requests() -> float:
-        return (
-            fleet.count_store_requests()
-            if has_emulator
-            else fleet.sum_metric("store_requests_total")
-        )
 
-    start_time, initial_count = time.monotonic(), count_requests()
-    if restarts_members:
-        time.sleep(seconds / 2)
-        for index, member in enumerate([*fleet.writers[:2], *fleet.readers[:6]]):
-            initial_count -= 0 if has_emulator else sum_metric(member, "store_requests_total")
-            member.restart(empty_disk=index % 2 == 0, wait=False)
-    time.sleep(max(0, start_time + seconds - time.monotonic()))
-    return (count_requests() - initial_count) / (time.monotonic() - start_time)
+def summarize_timeline(timeline: Timeline) -> Report:
+    storm = timeline.select_interval(0, STORM_SECONDS)
+    normal = timeline.select_interval(-BASELINE_SECONDS, 0)
+    storm_seconds = [timeline.select_interval(start, start + 1) for start in range(STORM_SECONDS)]
+    return {
+        "normal_mb_per_second": normal.get_rate("written_bytes") / 1e6,
+        "normal_request_rate": normal.get_rate("request_count"),
+        "storm_request_rate": storm.get_rate("request_count"),
+        "peak_storm_request_rate": max(one.get_rate("request_count") for one in storm_seconds),
+        "min_lease_margin_seconds": min(sample.min_lease_margin for sample in storm.samples),
+    }
 
 
 def measure_storm(
     directory: Path, storm: Storm, load: Sequence[str], restarts_members: bool = False
 ) -> Report:
-    lease_margins: list[float] = []
-
-    def sample_lease_margins() -> None:
-        lease_margins.extend(sum_metric(member, "lease_margin_seconds") for member in fleet.members)
-
+    """Leaves the timeline in `directory`. Its time 0 is the start of the storm."""
     with start_fleet(
         directory,
         is_persistent=storm is refuse_connections,
         emulator_arguments=FULL_LOAD_EMULATOR_ARGUMENTS if load is FULL_LOAD else (),
     ) as fleet:
         with run_load(fleet, load) as report:
-            time.sleep(WARM_UP_SECONDS)
-            initial_bytes = fleet.sum_metric("written_bytes_total")
-            report["normal_request_rate"] = measure_request_rate(fleet, BASELINE_SECONDS)
-            written_bytes = fleet.sum_metric("written_bytes_total") - initial_bytes
-            report["normal_mb_per_second"] = written_bytes / BASELINE_SECONDS / 1e6
-            with storm(fleet), repeat_in_background(sample_lease_margins, 0.25):
-                rate = measure_request_rate(fleet, STORM_SECONDS, restarts_members)
-            report |= fleet.measure_recovery()
-            report |= {"storm_request_rate": rate, "min_lease_margin_seconds": min(lease_margins)}
-            time.sleep(WARM_UP_SECONDS)
-        return report | fleet.summarize_health()
+            start_time = time.monotonic() + WARM_UP_SECONDS + BASELINE_SECONDS
+            with record_timeline(fleet, start_time) as timeline:
+                sleep_until(start_time)
+                with storm(fleet):
+                    sleep_until(start_time + STORM_SECONDS / 2)
+                    if restarts_members:
+                        restart_some_members(fleet)
+                    sleep_until(start_time + STORM_SECONDS)
+                report |= fleet.measure_recovery()
+                sleep_until(start_time + STORM_SECONDS + AFTERMATH_SECONDS)
+        timeline.save(directory / TIMELINE_FILE_NAME)
+        return report | summarize_timeline(timeline) | fleet.summarize_health()
 
 
 def make_scenarios() -> dict[str, Scenario]:
