@@ -90,6 +90,6 @@ class Fleet:
         print_report(
             f"inserts {phase}",
             **report["acknowledgement"]["all"],
-            failures=report["failures_by_code"],
+            operations=report["operations"]["insert"],
             wrong_answer_count=report["wrong_answer_count"],
         )

@@ -33,6 +33,7 @@ def summarize_load(result: Any) -> Report:
         "acknowledged_count": result["acknowledged_count"],
         "wrong_answer_count": result["wrong_answer_count"],
         "convergence_seconds": result.get("convergence_seconds") or float("inf"),
+        "shed_count": sum(counts["shed"] for counts in result["operations"].values()),
         **{f"retried_{code}": count for code, count in result["retries_by_code"].items()},
         **{f"failed_{code}": count for code, count in result["failures_by_code"].items()},
         **{

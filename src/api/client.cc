@@ -48,9 +48,11 @@ std::string make_idempotency_key() {
 }
 
 Result<Client> Client::create(IoThreads& threads, ClientOptions options) {
-  ASSIGN_OR_RETURN(auto connections,
-                   http::Client::create(threads, {.origin = options.server_url,
-                                                  .tls_ca_file = options.tls_ca_file}));
+  ASSIGN_OR_RETURN(
+      auto connections,
+      http::Client::create(threads, {.origin = options.server_url,
+                                     .tls_ca_file = options.tls_ca_file,
+                                     .max_connection_count = options.max_connection_count}));
   return Client(std::move(connections), std::move(options));
 }
 

@@ -19,6 +19,8 @@ struct ClientOptions {
   std::string token;
   /// A PEM file that replaces the system's trusted certificates.
   std::string tls_ca_file;
+  /// Further requests wait for a connection.
+  std::size_t max_connection_count = http::ClientOptions().max_connection_count;
   /// A call repeats its request after a transient error for this long. Zero makes one attempt.
   Duration retry_timeout{};
   /// Bounds one attempt, with its bodies.

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/log.h"
+#include "base/open_file_limit.h"
 #include "cli/options.h"
 
 namespace blobpool::cli {
@@ -11,6 +12,8 @@ namespace {
 // Covers a takeover at the default lease.
 constexpr Duration kMountTimeout = 60s;
 constexpr Duration kStatisticsTimeout = 10s;
+// To each member. A pending insert occupies one, so this allows 10,000 inserts/s at 400 ms.
+constexpr std::size_t kMaxConnectionCount = 4096;
 
 struct ClusterMember {
   std::string role;
@@ -42,6 +45,7 @@ Status add_cluster_urls(BenchFleetOptions& options) {
 }  // namespace
 
 Task<Status> BenchFleet::connect_members(BenchFleetOptions options) {
+  raise_open_file_limit();
   if (!options.cluster_directory.empty()) CO_RETURN_IF_ERROR(add_cluster_urls(options));
   if (options.writer_urls.empty() && options.embedded_writer_names.empty()) {
     options.writer_urls.push_back(options.client.server_url);
@@ -90,6 +94,7 @@ Task<std::optional<bench::StoreUsage>> BenchFleet::fetch_store_usage() const {
 
 Result<api::Client> BenchFleet::create_client(api::ClientOptions options, std::string url) {
   options.server_url = std::move(url);
+  options.max_connection_count = kMaxConnectionCount;
   options.retry_observer = [this](const Error& error) {
     const std::scoped_lock lock(mutex_);
     ++retry_counts_[std::string(get_error_code_name(error.code))];

@@ -1,9 +1,8 @@
-#include <sys/resource.h>
-
 #include <csignal>
 #include <memory>
 
 #include "base/log.h"
+#include "base/open_file_limit.h"
 #include "cli/commands.h"
 #include "cli/configuration_file.h"
 #include "cli/options.h"
@@ -77,17 +76,14 @@ Result<server::DaemonOptions> resolve_options(ServeArguments& arguments) {
 
 /// Clients get at most half of the file descriptors, so that lease renewals can always connect.
 void fit_connections_to_file_limit(server::DaemonOptions& options) {
-  rlimit limit{};
-  BLOBPOOL_ASSERT(getrlimit(RLIMIT_NOFILE, &limit) == 0);
-  const rlimit raised_limit{limit.rlim_max, limit.rlim_max};
-  if (setrlimit(RLIMIT_NOFILE, &raised_limit) == 0) limit = raised_limit;
+  const std::size_t file_limit = raise_open_file_limit();
   const std::size_t listener_count = options.gateway_listen_address.empty() ? 1 : 2;
-  const std::size_t available_count = limit.rlim_cur / 2 / listener_count;
+  const std::size_t available_count = file_limit / 2 / listener_count;
   std::size_t& connection_count = options.listener.max_connection_count;
   if (connection_count <= available_count) return;
   log_event(LogLevel::info, "connection_limit_lowered",
-            "open_file_limit={} lowers max_connections from {} to {}", limit.rlim_cur,
-            connection_count, available_count);
+            "open_file_limit={} lowers max_connections from {} to {}", file_limit, connection_count,
+            available_count);
   connection_count = available_count;
 }
 

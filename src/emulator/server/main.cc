@@ -1,8 +1,7 @@
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "base/open_file_limit.h"
 #include "emulator/server/emulator_server.h"
 
 namespace blobpool::emulator {
@@ -63,13 +62,6 @@ void add_server_options(CLI::App& app, EmulatorOptions& options) {
       "--tls-certificate", options.server.tls_certificate_file, "PEM file; enables TLS");
   certificate->needs(
       app.add_option("--tls-key", options.server.tls_key_file, "PEM file")->needs(certificate));
-}
-
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 int run_server(const EmulatorOptions& options) {
