@@ -29,10 +29,12 @@ static void write_message(const FollowCursor& cursor, proto::FollowCursor& messa
   message.set_source(std::to_underlying(cursor.source));
   message.set_sequence(cursor.sequence);
   message.set_filter_checksum(cursor.filter_checksum);
+  message.set_is_partial(cursor.is_partial);
 }
 
 static FollowCursor read_message(const proto::FollowCursor& message) {
-  return {NamespaceId{message.source()}, message.sequence(), message.filter_checksum()};
+  return {NamespaceId{message.source()}, message.sequence(), message.filter_checksum(),
+          message.is_partial()};
 }
 
 static void write_message(const IdempotencyRecord& record, proto::IdempotencyRecord& message) {

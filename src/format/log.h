@@ -64,6 +64,9 @@ struct FollowCursor {
   Sequence sequence = 0;
   /// Identifies the table patterns with which the log was filtered.
   std::uint64_t filter_checksum = 0;
+  /// Only the tables that the transaction changes have reached `sequence`, so the namespace keeps
+  /// its previous cursor.
+  bool is_partial = false;
 };
 
 struct IdempotencyRecord {

@@ -6,18 +6,21 @@
 namespace blobpool {
 namespace {
 
-/// Converts the entries of a map that `options` selects, and that follow `min_name`.
-template <typename Info, typename Map>
-std::vector<Info> list_entries(const Map& entries, const ListOptions& options,
+std::string_view get_name(const RefTable::Tables::value_type& table) { return table.first; }
+std::string_view get_name(const PartEntry& part) { return part.get_name(); }
+
+/// Converts the entries of a sorted container that `options` selects, and that follow `min_name`.
+template <typename Info, typename Entries>
+std::vector<Info> list_entries(const Entries& entries, const ListOptions& options,
                                const std::string& min_name, const auto& convert) {
   const std::string& first_name = std::max(options.prefix, min_name);
   std::vector<Info> infos;
   for (auto entry = options.start_after < first_name ? entries.lower_bound(first_name)
                                                      : entries.upper_bound(options.start_after);
-       entry != entries.end() && entry->first.starts_with(options.prefix) &&
+       entry != entries.end() && get_name(*entry).starts_with(options.prefix) &&
        infos.size() < options.limit;
        ++entry) {
-    infos.push_back(convert(entry->first, entry->second));
+    infos.push_back(convert(*entry));
   }
   return infos;
 }
@@ -37,7 +40,8 @@ Task<Result<std::vector<TableInfo>>> list_tables(Services& services, ListOptions
                       co_await wait_for_position(services, options.min_position));
   const std::string first_visible_name(1, kHiddenTablePrefix + 1);
   co_return list_entries<TableInfo>(state->refs.get_tables(), options, first_visible_name,
-                                    [](const std::string& name, const RefTable::Table& table) {
+                                    [](const RefTable::Tables::value_type& entry) {
+                                      const auto& [name, table] = entry;
                                       return TableInfo{name, table.parts.size(), table.byte_count};
                                     });
 }
@@ -47,10 +51,10 @@ Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string t
   CO_RETURN_IF_ERROR(check_name("table", table));
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position, table));
-  co_return list_entries<PartInfo>(state->refs.get_parts(table), options, "",
-                                   [](const std::string& name, const RefList& refs) {
-                                     return make_part_info(name, refs.front());
-                                   });
+  co_return list_entries<PartInfo>(
+      state->refs.get_parts(table), options, "", [](const PartEntry& part) {
+        return make_part_info(std::string(part.get_name()), part.get_refs().front());
+      });
 }
 
 Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options) {
@@ -58,7 +62,7 @@ Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options
   CO_ASSIGN_OR_RETURN(
       const NamespaceState* state,
       co_await wait_for_position(services, std::move(options.min_position), name.first));
-  const RefList& refs = state->refs.get_refs(name.first, name.second);
+  const RefList refs = state->refs.get_refs(name.first, name.second);
   if (refs.empty()) co_return make_part_not_found(name);
   co_return refs.front();
 }

@@ -34,10 +34,8 @@ Task<Result<const NamespaceState*>> wait_for_position(Services& services, std::s
       return (*state)->sequence >= position.sequence;
     }
     // For an origin that is followed through another member there is only the version vector.
-    const NamespaceSummary& summary = (*state)->summary;
-    return summary.find_cursor(position.origin).value_or(FollowCursor()).sequence >=
-               position.sequence ||
-           summary.has_seen(table, position);
+    return services.follower.get_applied_sequence(position.origin) >= position.sequence ||
+           (*state)->summary.has_seen(table, position);
   };
   if (co_await services.own_namespace.get_memory().get_changed().wait_until(
           is_decided, services.runtime.get_time() + kPositionTimeout)) {

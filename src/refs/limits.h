@@ -31,6 +31,9 @@ struct LogLimits {
   std::size_t shard_ref_count = 32768;
   /// The log kept in memory for followers: 10 s of a burst of 10,000 parts a second.
   std::uint64_t recent_log_size = 16 * kMiB;
+  /// A larger difference from a source is relinked in steps of whole tables, because a transaction
+  /// takes about 1 KB of memory per change until it is durable.
+  std::size_t max_atomic_change_count = 100'000;
 
   /// Smaller limits, with which short simulations reach every path.
   [[nodiscard]] LogLimits divide_by(std::uint32_t divisor) const {
@@ -42,7 +45,8 @@ struct LogLimits {
             .merge_width = 3,
             .min_checkpoint_log_size = min_checkpoint_log_size / divisor / 4,
             .shard_ref_count = 1 + (shard_ref_count / divisor / 16),
-            .recent_log_size = recent_log_size / divisor / 16};
+            .recent_log_size = recent_log_size / divisor / 16,
+            .max_atomic_change_count = 1 + (max_atomic_change_count / divisor / 256)};
   }
 };
 

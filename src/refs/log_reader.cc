@@ -1,16 +1,12 @@
 #include "refs/log_reader.h"
 
-#include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
 #include <malloc.h>
-
-#include <algorithm>
-#include <tuple>
 
 #include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/hashing.h"
 #include "refs/namespace_summary.h"
+#include "refs/ref_changes.h"
 #include "store/verified_read.h"
 
 namespace blobpool {
@@ -64,74 +60,6 @@ Result<DecodedSegment> decode_batches(const Bytes& segment) {
   return batches;
 }
 
-/// The net effect of the log after a checkpoint.
-class RefChanges {
- public:
-  void add_transaction(Transaction& transaction) {
-    for (const NamedRef& drop : transaction.drops) {
-      const auto entry = changes_.try_emplace(drop.get_name()).first;
-      auto& [dropped_versions, added_refs] = entry->second;
-      const auto added = std::ranges::find(added_refs, drop.ref.version, &Ref::version);
-      if (added == added_refs.end()) {
-        dropped_versions.push_back(drop.ref.version);
-        continue;
-      }
-      added_refs.erase(added);
-      if (added_refs.empty() && dropped_versions.empty()) changes_.erase(entry);
-    }
-    for (NamedRef& put : transaction.puts) {
-      changes_[put.get_name()].added_refs.push_back(std::move(put.ref));
-    }
-  }
-
-  /// Applies, and removes, the changes to all names up to the last one of `shard`.
-  std::vector<NamedRef> merge_with_shard(std::vector<NamedRef> shard) {
-    if (changes_.empty() || shard.empty()) return shard;
-    std::vector<NamedRef> merged;
-    merged.reserve(shard.size());
-    const RefName last_name = shard.back().get_name();
-    for (NamedRef& named : shard) {
-      const auto name = std::tie(named.table, named.part);
-      while (!changes_.empty() && get_first_name() < name) take_first_change(merged);
-      const bool is_dropped =
-          !changes_.empty() && get_first_name() == name &&
-          std::ranges::contains(changes_.begin()->second.dropped_versions, named.ref.version);
-      if (!is_dropped) merged.push_back(std::move(named));
-    }
-    if (!changes_.empty() && changes_.begin()->first == last_name) take_first_change(merged);
-    return merged;
-  }
-
-  /// Removes the next changes, and returns the refs that they add.
-  std::vector<NamedRef> take_added_refs() {
-    constexpr std::size_t kMaxRefCount = 32768;  // Bounds the time between suspensions.
-    std::vector<NamedRef> refs;
-    while (!changes_.empty() && refs.size() < kMaxRefCount) take_first_change(refs);
-    return refs;
-  }
-
-  [[nodiscard]] bool is_empty() const { return changes_.empty(); }
-
- private:
-  struct NameChanges {
-    absl::InlinedVector<Version, 1> dropped_versions;
-    std::vector<Ref> added_refs;
-  };
-
-  [[nodiscard]] std::tuple<const std::string&, const std::string&> get_first_name() const {
-    const RefName& name = changes_.begin()->first;
-    return {name.first, name.second};
-  }
-
-  void take_first_change(std::vector<NamedRef>& output) {
-    auto& [name, changes] = *changes_.begin();
-    for (Ref& ref : changes.added_refs) output.push_back({name.first, name.second, std::move(ref)});
-    changes_.erase(changes_.begin());
-  }
-
-  absl::btree_map<RefName, NameChanges> changes_;
-};
-
 }  // namespace
 
 Task<Result<Bytes>> read_log_object(Pool& pool, NamespaceId id, LogObject object,
@@ -184,14 +112,14 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
   }
 
   RefChanges changes;
-  CO_RETURN_IF_ERROR(co_await read_batches(pool, head, checkpoint.sequence, options,
-                                           [&](Batch batch, Bytes) -> Task<Status> {
-                                             for (Transaction& transaction : batch.transactions) {
-                                               summary.apply_transaction(transaction);
-                                               changes.add_transaction(transaction);
-                                             }
-                                             co_return Status();
-                                           }));
+  CO_RETURN_IF_ERROR(co_await read_batches(
+      pool, head, checkpoint.sequence, options, [&](Batch batch, Bytes) -> Task<Status> {
+        for (const Transaction& transaction : batch.transactions) {
+          summary.apply_transaction(transaction);
+          changes.add_transaction(transaction);
+        }
+        co_return Status();
+      }));
 
   std::vector<LogObject> shards;
   shards.reserve(checkpoint.shards.size());
@@ -202,8 +130,8 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
   };
   CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, std::move(shards), options,
                                             decode_ref_shard, visit_shard));
-  while (!changes.is_empty()) {
-    CO_RETURN_IF_ERROR(co_await visit(changes.take_added_refs()));
+  while (changes.has_puts()) {
+    CO_RETURN_IF_ERROR(co_await visit(changes.take_puts()));
     co_await pool.get_runtime().sleep_for(0s);
   }
   // The allocator would keep the decoding buffers, which are as large as the refs themselves.

@@ -29,7 +29,7 @@ SummaryRecords NamespaceSummary::to_records() const {
 void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   for (const NamedRef& put : transaction.puts) add_version(put.table, put.ref.version);
   for (const auto& [table, version] : transaction.skipped_versions) add_version(table, version);
-  if (transaction.cursor) set_cursor(*transaction.cursor);
+  if (transaction.cursor && !transaction.cursor->is_partial) set_cursor(*transaction.cursor);
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
 }
 

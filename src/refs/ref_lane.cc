@@ -65,7 +65,7 @@ Task<Result<LaneOutcome>> RefLane::commit(LaneRequest request) {
 Task<Result<CommittedRef>> RefLane::find_committed_ref(RefName name) {
   CO_RETURN_IF_ERROR(lease_->check());
   if (!memory_.get_relinks().changes_name(name)) {
-    const RefList& refs = memory_.get_state().refs.get_refs(name.first, name.second);
+    const RefList refs = memory_.get_state().refs.get_refs(name.first, name.second);
     co_return CommittedRef{refs.empty() ? std::nullopt : std::optional(refs.front()),
                            lease_->get_head().generation};
   }

@@ -38,6 +38,7 @@ class RefLane : public std::enable_shared_from_this<RefLane> {
 
   [[nodiscard]] Lease& get_lease() const { return *lease_; }
   [[nodiscard]] PinSet& get_pins() const { return *pins_; }
+  [[nodiscard]] const LogLimits& get_limits() const { return limits_; }
   [[nodiscard]] std::size_t get_depth() const { return queue_.size(); }
 
   /// Returns when the request is durable. Every error but `outcome_unknown` means no effect.

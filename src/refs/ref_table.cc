@@ -10,44 +10,56 @@ const RefTable::Parts& RefTable::get_parts(std::string_view table) const {
   return entry == tables_.end() ? kNoParts : entry->second.parts;
 }
 
-const RefList& RefTable::get_refs(std::string_view table, std::string_view part) const {
-  static const RefList kNoRefs;
+RefList RefTable::get_refs(std::string_view table, std::string_view part) const {
   const Parts& parts = get_parts(table);
   const auto entry = parts.find(part);
-  return entry == parts.end() ? kNoRefs : entry->second;
+  return entry == parts.end() ? RefList() : entry->get_refs();
 }
 
 bool RefTable::contains_ref(const NamedRef& named) const {
   return std::ranges::contains(get_refs(named.table, named.part), named.ref.version, &Ref::version);
 }
 
-void RefTable::put_ref(const NamedRef& named) {
-  // A load puts refs in order, so both hints are right for nearly every ref.
+void RefTable::edit_refs(const std::string& table_name, std::string_view part, const auto& edit) {
+  // A load puts refs in order, so it nearly always appends to the last table.
   const auto last_table = tables_.empty() ? tables_.end() : std::prev(tables_.end());
-  Table& table = tables_.try_emplace(last_table, named.table)->second;
-  RefList& refs = table.parts.try_emplace(table.parts.end(), named.part)->second;
-  if (refs.empty()) table.byte_count += named.ref.byte_count;
-  refs.push_back(named.ref);
+  const auto table_entry = tables_.try_emplace(last_table, table_name);
+  auto& [parts, byte_count] = table_entry->second;
+  const bool is_last = parts.empty() || parts.rbegin()->get_name() < part;
+  auto entry = is_last ? parts.end() : parts.lower_bound(part);
+
+  RefList refs;
+  if (entry != parts.end() && entry->get_name() == part) {
+    refs = entry->get_refs();
+    byte_count -= refs.front().byte_count;
+    entry = parts.erase(entry);
+  }
+  edit(refs);
+  if (!refs.empty()) {
+    byte_count += refs.front().byte_count;
+    parts.insert(entry, PartEntry(part, refs));
+  }
+  if (parts.empty()) tables_.erase(table_entry);
+}
+
+void RefTable::put_ref(const NamedRef& named) {
+  edit_refs(named.table, named.part, [&](RefList& refs) { refs.push_back(named.ref); });
 }
 
 void RefTable::drop_ref(const NamedRef& named) {
-  const auto table_entry = tables_.find(named.table);
-  if (table_entry == tables_.end()) return;
-  Table& table = table_entry->second;
-  const auto part_entry = table.parts.find(named.part);
-  if (part_entry == table.parts.end()) return;
-  RefList& refs = part_entry->second;
-  const auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
-  if (ref == refs.end()) return;
+  edit_refs(named.table, named.part, [&](RefList& refs) {
+    const auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
+    if (ref != refs.end()) refs.erase(ref);
+  });
+}
 
-  table.byte_count -= refs.front().byte_count;
-  refs.erase(ref);
-  if (refs.empty()) {
-    table.parts.erase(part_entry);
-  } else {
-    table.byte_count += refs.front().byte_count;
-  }
-  if (table.parts.empty()) tables_.erase(table_entry);
+void RefTable::take_first_refs(std::vector<NamedRef>& output) {
+  const std::string table = tables_.begin()->first;
+  const std::string part(tables_.begin()->second.parts.begin()->get_name());
+  edit_refs(table, part, [&](RefList& refs) {
+    for (Ref& ref : refs) output.push_back({table, part, std::move(ref)});
+    refs.clear();
+  });
 }
 
 }  // namespace blobpool

@@ -1,24 +1,19 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/inlined_vector.h>
+#include <absl/container/btree_set.h>
 
-#include <map>
 #include <string>
+#include <vector>
 
-#include "format/log.h"
+#include "refs/part_entry.h"
 
 namespace blobpool {
 
-/// The refs of one name, in the order of their puts. The first is the visible one. There are
-/// several only if different origins have used the name.
-using RefList = absl::InlinedVector<Ref, 1>;
-
-/// The refs of a namespace in memory. No table and no RefList is empty.
+/// The refs of a namespace in memory. No table and no entry is empty.
 class RefTable {
  public:
-  /// 240 bytes per ref. A B-tree has only three such entries in a node, and takes a third more.
-  using Parts = std::map<std::string, RefList, std::less<>>;
+  using Parts = absl::btree_set<PartEntry, PartEntry::NameOrder>;
   struct Table {
     Parts parts;
     std::uint64_t byte_count = 0;  ///< Of the visible refs.
@@ -29,16 +24,19 @@ class RefTable {
   /// Empty if the table is absent.
   [[nodiscard]] const Parts& get_parts(std::string_view table) const;
   /// Empty if the name is absent.
-  [[nodiscard]] const RefList& get_refs(std::string_view table, std::string_view part) const;
+  [[nodiscard]] RefList get_refs(std::string_view table, std::string_view part) const;
   /// True if there is a ref with the name and version of `named`.
   [[nodiscard]] bool contains_ref(const NamedRef& named) const;
 
-  /// Copies the strings of `named`, which would otherwise pin the pages of a decoding thread's
-  /// heap.
   void put_ref(const NamedRef& named);
   void drop_ref(const NamedRef& named);
+  /// Moves the refs of the first name to the end of `output`. Requires a ref.
+  void take_first_refs(std::vector<NamedRef>& output);
 
  private:
+  /// Calls `edit` with the refs of a name, and stores the result.
+  void edit_refs(const std::string& table_name, std::string_view part, const auto& edit);
+
   Tables tables_;
 };
 

@@ -26,8 +26,10 @@ std::vector<std::string> TransactionBuilder::list_tables(const std::string& pref
   const RefTable::Tables& tables = refs_.get_tables();
   for (auto table = tables.lower_bound(prefix);
        table != tables.end() && table->first.starts_with(prefix); ++table) {
-    const auto is_present = [&](const std::string& part) { return has_part({table->first, part}); };
-    if (std::ranges::any_of(table->second.parts | std::views::keys, is_present)) {
+    const auto is_present = [&](const PartEntry& part) {
+      return has_part({table->first, std::string(part.get_name())});
+    };
+    if (std::ranges::any_of(table->second.parts, is_present)) {
       names.insert(table->first);
     }
   }
@@ -41,8 +43,8 @@ std::vector<std::string> TransactionBuilder::list_tables(const std::string& pref
 }
 
 std::vector<RefName> TransactionBuilder::list_parts(const std::string& table) {
-  for (const std::string& part : refs_.get_parts(table) | std::views::keys) {
-    access_refs({table, part});
+  for (const PartEntry& part : refs_.get_parts(table)) {
+    access_refs({table, std::string(part.get_name())});
   }
   for (const RefName& name : get_table_entries(batch_overlay_, table) | std::views::keys) {
     access_refs(name);
@@ -106,7 +108,7 @@ Transaction TransactionBuilder::make_transaction() const {
   return transaction;
 }
 
-const RefList& TransactionBuilder::get_previous_refs(const RefName& name) const {
+RefList TransactionBuilder::get_previous_refs(const RefName& name) const {
   const auto entry = batch_overlay_.find(name);
   return entry == batch_overlay_.end() ? refs_.get_refs(name.first, name.second) : entry->second;
 }

@@ -47,7 +47,7 @@ class TransactionBuilder {
   [[nodiscard]] Transaction make_transaction() const;
 
  private:
-  [[nodiscard]] const RefList& get_previous_refs(const RefName& name) const;
+  [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
 

@@ -36,6 +36,13 @@ Result<std::shared_ptr<RefLane>> Follower::get_live_lane() const {
                     own_namespace_.get_lane() ? "is catching up with its sources" : "has no lease");
 }
 
+Sequence Follower::get_applied_sequence(NamespaceId source) const {
+  if (const auto entry = sources_.find(source); entry != sources_.end()) {
+    return entry->second->get_cursor().value_or(0);
+  }
+  return context_.memory.get_state().summary.find_cursor(source).value_or(FollowCursor()).sequence;
+}
+
 void Follower::describe_status(MemberStatus& status) const {
   if (status.state == MemberState::live && !get_live_lane()) {
     status.state = status.lease_lapse_count > 0 ? MemberState::lapsed : MemberState::mounting;

@@ -23,6 +23,9 @@ class Follower {
   [[nodiscard]] Result<std::shared_ptr<RefLane>> get_live_lane() const;
   [[nodiscard]] const SourceBlobs& get_source_blobs() const { return source_blobs_; }
 
+  /// The sequence of `source` up to which every table that is now followed has been applied.
+  [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
+
   /// Completes a status that Namespace::describe_status() has filled in.
   void describe_status(MemberStatus& status) const;
 

@@ -33,7 +33,7 @@ RelinkProof make_proof(const RefTable& refs, const std::vector<RefName>& names,
                        Generation evidence) {
   RelinkProof proof{.evidence = evidence};
   for (const RefName& name : names) {
-    const RefList& found = refs.get_refs(name.first, name.second);
+    const RefList found = refs.get_refs(name.first, name.second);
     if (!found.empty()) proof.refs.emplace(name, found.front());
   }
   return proof;

@@ -34,16 +34,18 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
 
 void resolve_table(const std::string& table, const NamespaceState& source,
                    const NamespaceState& own, Transaction& transaction) {
-  for (const auto& [part, refs] : own.refs.get_parts(table)) {
-    for (const Ref& ref : refs) {
+  for (const PartEntry& entry : own.refs.get_parts(table)) {
+    const std::string part(entry.get_name());
+    for (const Ref& ref : entry.get_refs()) {
       if (source.summary.has_seen(table, ref.version) &&
           !contains_version(source.refs.get_refs(table, part), ref.version)) {
         transaction.drops.push_back({table, part, ref});
       }
     }
   }
-  for (const auto& [part, refs] : source.refs.get_parts(table)) {
-    for (const Ref& ref : refs) {
+  for (const PartEntry& entry : source.refs.get_parts(table)) {
+    const std::string part(entry.get_name());
+    for (const Ref& ref : entry.get_refs()) {
       if (!own.summary.has_seen(table, ref.version)) transaction.puts.push_back({table, part, ref});
     }
   }
@@ -58,7 +60,7 @@ void resolve_table(const std::string& table, const NamespaceState& source,
 std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs) {
   std::size_t conflict_count = 0;
   for (const NamedRef& put : transaction.puts) {
-    const RefList& refs = own_refs.get_refs(put.table, put.part);
+    const RefList refs = own_refs.get_refs(put.table, put.part);
     // An origin drops its own earlier ref in the transaction that replaces it.
     if (refs.empty() || refs.front().content_hash == put.ref.content_hash ||
         refs.front().version.origin == put.ref.version.origin) {

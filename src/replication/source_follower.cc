@@ -18,9 +18,6 @@ constexpr Duration kPeerRetryDelay = 100ms;
 // The interval doubles while the source's log does not grow.
 constexpr Duration kMinBucketPollInterval = 500ms;
 constexpr Duration kMaxBucketPollInterval = 2s;
-// A larger difference from a source is applied in steps of whole tables, because a transaction
-// takes about 1 KB of memory per change until it is durable.
-constexpr std::size_t kMaxAtomicChangeCount = 100'000;
 
 }  // namespace
 
@@ -158,12 +155,15 @@ Task<Status> SourceFollower::resynchronize(const Head& head) {
   const auto resolve_tables = [&] {
     Transaction transaction;
     for (end_table = first_table;
-         end_table != tables.end() && transaction.get_change_count() < kMaxAtomicChangeCount;
+         end_table != tables.end() &&
+         transaction.get_change_count() < lane_->get_limits().max_atomic_change_count;
          ++end_table) {
       if (!filter_.matches_table(end_table->first)) continue;
       resolve_table(end_table->first, source_state, context_.memory.get_state(), transaction);
     }
-    if (end_table == tables.end()) transaction.cursor = make_cursor(head.get_sequence());
+    transaction.cursor = make_cursor(head.get_sequence());
+    transaction.cursor->is_partial = end_table != tables.end();
+    if (transaction.cursor->is_partial) runtime_.record_probe("resynchronized_in_steps");
     return transaction;
   };
   do {

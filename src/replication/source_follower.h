@@ -37,15 +37,14 @@ class SourceFollower {
 
   [[nodiscard]] const TableFilter& get_filter() const { return filter_; }
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+  /// Absent if the cursor was made with another filter.
+  [[nodiscard]] std::optional<Sequence> get_cursor() const;
   /// Why it has not caught up.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
   [[nodiscard]] FollowStatistics get_statistics() const;
 
  private:
   [[nodiscard]] Status check_active() const;
-  /// Absent if the cursor was made with another filter.
-  [[nodiscard]] std::optional<Sequence> get_cursor() const;
-
   [[nodiscard]] FollowCursor make_cursor(Sequence sequence) const;
 
   Task<Status> poll_peer();

@@ -211,9 +211,7 @@ Task<> Workload::read_own_write(Server& server) {
   const std::string& table = draw_element(random_, kTables);
   const PoolHistory& history = world_.get_history();
   const bool is_applied_here =
-      writer == server.scenario.name ||
-      std::ranges::all_of(server.history.rule_sets,
-                          [&](const auto& rules) { return is_followed(rules, writer, table); });
+      writer == server.scenario.name || is_followed(server.history.rule_sets.back(), writer, table);
   if (!is_applied_here || history.namespaces.at(acknowledgement.namespace_id).is_retired())
     co_return;
   std::ignore = co_await Client(world_, server).list_parts(table, acknowledgement);

@@ -134,7 +134,7 @@ std::vector<Server*> World::list_running_servers(std::string_view member) {
 void World::check_transaction(const ProcessHistory& writer, const Transaction& transaction) {
   if (recorder_.has_violation()) return;
   if (transaction.cursor) {
-    check_replicated_transaction(recorder_, history_, writer, *transaction.cursor);
+    check_replicated_transaction(recorder_, history_, writer, transaction, *transaction.cursor);
   } else {
     write_checker_.check_transaction(writer);
   }

@@ -15,10 +15,20 @@ std::uint64_t get_filter_checksum(const std::vector<FollowRule>& rules, std::str
   return filter.get_checksum();
 }
 
+RefSet get_refs_of_changed_tables(const RefCatalog& catalog, const Transaction& transaction) {
+  RefSet refs;
+  transaction.visit_refs([&](const NamedRef& ref) { refs |= catalog.get_table_refs(ref.table); });
+  for (const TableVersion& skipped : transaction.skipped_versions) {
+    refs |= catalog.get_table_refs(skipped.table);
+  }
+  return refs;
+}
+
 }  // namespace
 
 void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
-                                  const ProcessHistory& writer, const FollowCursor& cursor) {
+                                  const ProcessHistory& writer, const Transaction& transaction,
+                                  const FollowCursor& cursor) {
   NamespaceHistory& follower = *writer.mounted_namespace;
   const NamespaceHistory& source = history.namespaces.at(cursor.source);
   recorder.record_event("    relinked from {}:{}", source.member, cursor.sequence);
@@ -36,11 +46,11 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
                               follower.member, source.member);
     return;
   }
+  RefSet mask = history.catalog.get_followed_refs(*rules, source.member);
+  if (cursor.is_partial) mask &= get_refs_of_changed_tables(history.catalog, transaction);
   CommittedState& current = follower.states.back();
-  const RefState expected =
-      follower.states.at(follower.get_sequence() - 1)
-          .merge_with(source.states.at(cursor.sequence),
-                      history.catalog.get_followed_refs(*rules, source.member));
+  const RefState expected = follower.states.at(follower.get_sequence() - 1)
+                                .merge_with(source.states.at(cursor.sequence), mask);
   current.seen = expected.seen;
   if (expected.live == current.live) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",

@@ -164,6 +164,23 @@ TEST_F(ReplicationTest, ChangedRulesRelinkEarlierPartsAndKeepUnfollowedOnes) {
   EXPECT_THAT(fixture.list_part_names(follower, "b"), ElementsAre("p"));
 }
 
+TEST_F(ReplicationTest, ReadWithPositionWaitsForANewlyFollowedTable) {
+  const auto& writer = fixture.start_live_member("writer");
+  const auto& follower = fixture.start_live_member("follower", {{"writer", "a"}});
+  const auto staged = stage_content(fixture, writer, "content");
+  const auto result = fixture.commit(
+      writer, {InsertOperation{"a", "p", staged}, InsertOperation{"b", "p", staged}});
+  ASSERT_TRUE(result);
+  wait_for_convergence();
+  const auto parts = fixture.time.run([&]() -> Task<Result<std::vector<PartInfo>>> {
+    std::vector<FollowRule> rules{{"writer"}};
+    CO_RETURN_IF_ERROR(co_await follower.member->set_follow_rules(std::move(rules)));
+    co_return co_await follower.member->list_parts("b", {.min_position = result->position});
+  }());
+  ASSERT_TRUE(parts);
+  EXPECT_EQ(parts->size(), 1);
+}
+
 TEST_F(ReplicationTest, ExplicitRelinkNeedsNoLiveSource) {
   auto& source = fixture.start_live_member("source");
   const auto& replica = fixture.start_live_member("replica");

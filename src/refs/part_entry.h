@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <string_view>
+
+#include "format/log.h"
+
+namespace blobpool {
+
+/// The refs of one name, in the order of their puts. The first is the visible one. There are
+/// several only if different origins have used the name.
+using RefList = absl::InlinedVector<Ref, 1>;
+
+/// A part's name and its refs, packed into one allocation: 160 bytes, where a std::string and a
+/// RefList in a map take 270 or more (journal/ref-memory.md).
+class PartEntry {
+ public:
+  /// Orders entries by name, and compares them with names.
+  struct NameOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+
+    bool operator()(const auto& left, const auto& right) const {
+      return to_name(left) < to_name(right);
+    }
+    static std::string_view to_name(const PartEntry& entry) { return entry.get_name(); }
+    static std::string_view to_name(std::string_view name) { return name; }
+  };
+
+  PartEntry(std::string_view name, const RefList& refs);
+
+  [[nodiscard]] std::string_view get_name() const;
+  [[nodiscard]] RefList get_refs() const;
+
+ private:
+  std::unique_ptr<char[]> data_;  // NOLINT(modernize-avoid-c-arrays)
+};
+
+}  // namespace blobpool
