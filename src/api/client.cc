@@ -94,10 +94,11 @@ Task<Result<http::ClientResponse>> Client::send(Request request) const {
   }
 }
 
-Task<Result<WriteResult>> Client::send_write(Request request) const {
-  if (options_.retry_timeout > 0s && !request.headers.find(kIdempotencyKeyHeader)) {
-    request.headers.add(kIdempotencyKeyHeader, make_idempotency_key());
-  }
+Task<Result<WriteResult>> Client::send_write(Request request, std::string idempotency_key) const {
+  if (idempotency_key.empty() && options_.retry_timeout > 0s)
+    idempotency_key = make_idempotency_key();
+  if (!idempotency_key.empty())
+    request.headers.add(kIdempotencyKeyHeader, std::move(idempotency_key));
   CO_ASSIGN_OR_RETURN(const http::ClientResponse response, co_await send(std::move(request)));
   co_return WriteResult{
       .position = std::string(response.headers.find(kPositionHeader).value_or("")),
@@ -115,10 +116,7 @@ Task<Result<WriteResult>> Client::insert_part(InsertRequest insert) const {
   for (std::string& path : insert.removed_paths) {
     request.query.emplace_back("remove", std::move(path));
   }
-  if (!insert.idempotency_key.empty()) {
-    request.headers.add(kIdempotencyKeyHeader, std::move(insert.idempotency_key));
-  }
-  return send_write(std::move(request));
+  return send_write(std::move(request), std::move(insert.idempotency_key));
 }
 
 Task<Result<WriteResult>> Client::drop_part(std::string table, std::string part) const {
@@ -126,10 +124,12 @@ Task<Result<WriteResult>> Client::drop_part(std::string table, std::string part)
                      .segments = {"v1", "tables", std::move(table), "parts", std::move(part)}});
 }
 
-Task<Result<WriteResult>> Client::commit_transaction(json::array operations) const {
+Task<Result<WriteResult>> Client::commit_transaction(json::array operations,
+                                                     std::string idempotency_key) const {
   return send_write({.method = "POST",
                      .segments = {"v1", "transactions"},
-                     .make_body = make_json_body({{"operations", std::move(operations)}})});
+                     .make_body = make_json_body({{"operations", std::move(operations)}})},
+                    std::move(idempotency_key));
 }
 
 Task<Result<TableListDocument>> Client::list_tables(std::string min_position) const {

@@ -89,7 +89,8 @@ class Client {
   Task<Result<WriteResult>> insert_part(InsertRequest insert) const;
   Task<Result<WriteResult>> drop_part(std::string table, std::string part) const;
   /// Each operation is an object such as {"op": "drop", "table": "t", "part": "p"}.
-  Task<Result<WriteResult>> commit_transaction(json::array operations) const;
+  Task<Result<WriteResult>> commit_transaction(json::array operations,
+                                               std::string idempotency_key = {}) const;
 
   Task<Result<TableListDocument>> list_tables(std::string min_position = {}) const;
   Task<Result<PartListDocument>> list_parts(std::string table, std::string min_position = {}) const;
@@ -102,7 +103,7 @@ class Client {
   /// Sends any request. A status of 400 or above is an error.
   Task<Result<http::ClientResponse>> send(Request request) const;
   /// Sends a write with an idempotency key, so that its retries apply it at most once.
-  Task<Result<WriteResult>> send_write(Request request) const;
+  Task<Result<WriteResult>> send_write(Request request, std::string idempotency_key = {}) const;
 
   template <typename Document = json::value>
   Task<Result<Document>> fetch_document(Request request) const {

@@ -40,8 +40,9 @@ std::string format_summary(const LocalCluster& cluster, const ClusterOptions& op
   std::ranges::for_each(cluster.get_members(), add_row);
   return fmt::format(
       "{}\nEvery member is live, and its URL shows a status page. Ctrl-C stops the cluster.\n"
-      "In another shell: source {} && blobpool status\n",
-      format_table(rows), (options.directory / "cluster.env").string());
+      "In another shell: source {} && blobpool status\n{}",
+      format_table(rows), (options.directory / "cluster.env").string(),
+      options.has_gateways ? "The AWS credentials in that file are the gateways' key too.\n" : "");
 }
 
 Task<Status> run_cluster(const CommandContext& context, ClusterOptions options) {

@@ -17,7 +17,6 @@ constexpr const char* kPoolUrl = "s3://blobpool/pool";
 // The cluster is for trials on loopback, so its keys are not secret.
 constexpr const char* kSecretKey = "local-cluster-secret";
 constexpr const char* kAdminAccessKey = "admin";
-constexpr const char* kGatewayAccessKey = "gateway";
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kSupervisionInterval = 200ms;
 constexpr Duration kProbeTimeout = 5s;
@@ -149,7 +148,7 @@ Status LocalCluster::plan_store() {
     node.gateway_url = "http://" + gateway_address;
     specification.command.insert(specification.command.end(),
                                  {"--gateway-listen", gateway_address});
-    specification.environment["BLOBPOOL_GATEWAY_ACCESS_KEY"] = kGatewayAccessKey;
+    specification.environment["BLOBPOOL_GATEWAY_ACCESS_KEY"] = kAdminAccessKey;
     specification.environment["BLOBPOOL_GATEWAY_SECRET_KEY"] = kSecretKey;
   }
   return {};

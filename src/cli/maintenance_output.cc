@@ -91,10 +91,11 @@ void append_indented(const json::value& value, const std::string& indent, std::s
 
 std::string format_collection(const json::value& document) {
   const auto result = json::value_to<CollectionResult>(document);
-  return fmt::format("generation {}: the {} round {} {} blobs, {}\n", result.generation,
+  return fmt::format("generation {}: the {} round {} {}, {}\n", result.generation,
                      result.is_full ? "full" : "incremental",
                      document.at("is_dry_run").as_bool() ? "would delete" : "deleted",
-                     result.deleted_blob_count, format_size(result.deleted_bytes));
+                     format_count(result.deleted_blob_count, "blob"),
+                     format_size(result.deleted_bytes));
 }
 
 std::string format_collector_status(const json::value& document) {
@@ -105,10 +106,12 @@ std::string format_collector_status(const json::value& document) {
       {"state",
        document.at("is_paused").as_bool() ? "paused" : format_progress(document.at("progress"))},
       {"delete limit", get_text(document, "delete_rate_limit") + " keys/s"},
-      {"backlog", fmt::format("{} keys, {}", get_number(document, "backlog_key_count"),
-                              get_size(document, "backlog_bytes"))},
-      {"indexed", fmt::format("{} blobs, {}", get_number(document, "indexed_blob_count"),
-                              get_size(document, "indexed_bytes"))}};
+      {"backlog",
+       fmt::format("{}, {}", format_count(get_number(document, "backlog_key_count"), "key"),
+                   get_size(document, "backlog_bytes"))},
+      {"indexed",
+       fmt::format("{}, {}", format_count(get_number(document, "indexed_blob_count"), "blob"),
+                   get_size(document, "indexed_bytes"))}};
   if (const auto lagging = json::value_to<Row>(document.at("lagging_members")); !lagging.empty()) {
     rows.push_back({"waiting for", fmt::to_string(fmt::join(lagging, ", "))});
   }
@@ -123,11 +126,15 @@ std::string format_check_report(const json::value& document) {
     for (const std::string& ref : problem.refs) text += fmt::format("  {}\n", escape_name(ref));
   }
   return text + fmt::format(
-                    "checked {} members, {} refs, {} manifests and {} blobs ({}): {}{} problems\n"
-                    "{} unreferenced blobs ({}) await collection\n",
-                    report.member_count, report.ref_count, report.manifest_count, report.blob_count,
-                    format_size(report.blob_bytes), report.is_truncated ? "more than " : "",
-                    report.problems.size(), report.unreferenced_blob_count,
+                    "checked {}, {}, {} and {} ({}): {}{}\n"
+                    "awaiting collection: {} ({})\n",
+                    format_count(report.member_count, "member"),
+                    format_count(report.ref_count, "ref"),
+                    format_count(report.manifest_count, "manifest"),
+                    format_count(report.blob_count, "blob"), format_size(report.blob_bytes),
+                    report.is_truncated ? "more than " : "",
+                    format_count(report.problems.size(), "problem"),
+                    format_count(report.unreferenced_blob_count, "unreferenced blob"),
                     format_size(report.unreferenced_bytes));
 }
 
@@ -160,11 +167,12 @@ std::string format_members(const json::value& document) {
 
 std::string format_dropped_member(const json::value& document) {
   const auto dropped = json::value_to<DroppedMember>(document);
-  return fmt::format("{} member {} with {}{} parts ({}) in {} tables; replicas keep their parts\n",
+  return fmt::format("{} member {} with {}{} ({}) in {}; replicas keep their parts\n",
                      document.at("is_dry_run").as_bool() ? "would drop" : "dropped",
                      escape_name(dropped.name),
                      dropped.was_damaged ? "a damaged namespace and at least " : "",
-                     dropped.part_count, format_size(dropped.logical_bytes), dropped.table_count);
+                     format_count(dropped.part_count, "part"), format_size(dropped.logical_bytes),
+                     format_count(dropped.table_count, "table"));
 }
 
 std::string format_document(const json::value& document) {

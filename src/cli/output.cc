@@ -32,6 +32,10 @@ std::string format_size(std::uint64_t byte_count) {
   return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
 }
 
+std::string format_count(std::uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string format_duration(Duration duration) {
   return absl::FormatDuration(absl::FromChrono(duration));
 }

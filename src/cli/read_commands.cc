@@ -158,9 +158,10 @@ Task<Status> export_part(const CommandContext& context, const api::Client& clien
     fs::rename(staging_directory, directory);
   }
 
-  context.print_result(json::value_from(part),
-                       fmt::format("exported {} files, {}, to {}\n", part.files.size(),
-                                   format_size(part.bytes), escape_name(arguments.directory)));
+  context.print_result(
+      json::value_from(part),
+      fmt::format("exported {}, {}, to {}\n", format_count(part.files.size(), "file"),
+                  format_size(part.bytes), escape_name(arguments.directory)));
   co_return Status();
 }
 

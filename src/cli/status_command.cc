@@ -51,10 +51,14 @@ std::string format_max_lag(const json::value& member) {
 }
 
 std::string format_own_status(const json::value& report) {
-  std::string text = fmt::format(
-      "member {} is {}: {} tables, {} parts, {}; {} lease lapses\n", get_text(report, "/member"),
-      get_text(report, "/state"), get_text(report, "/table_count"), get_text(report, "/part_count"),
-      get_text(report, "/bytes"), get_text(report, "/lease_lapse_count"));
+  const auto get_count = [&](std::string_view key, std::string_view noun) {
+    return format_count(report.at(key).to_number<std::uint64_t>(), noun);
+  };
+  std::string text =
+      fmt::format("member {} is {}: {}, {}, {}; {}\n", escape_name(get_text(report, "/member")),
+                  get_text(report, "/state"), get_count("table_count", "table"),
+                  get_count("part_count", "part"), get_text(report, "/bytes"),
+                  get_count("lease_lapse_count", "lease lapse"));
   if (const std::string reason = get_text(report, "/mount_error/message"); reason != "-") {
     text += fmt::format("reason: {}\n", escape_name(reason));
   }
@@ -77,11 +81,6 @@ std::string format_members(const json::array& members) {
                     get_field("/status/part_count"), get_field("/status/bytes"),
                     format_max_lag(member), get_field("/address")});
   }
-  // Shorter names first puts reader-2 before reader-10.
-  std::ranges::sort(rows | std::views::drop(1), {}, [](const std::vector<std::string>& row) {
-    const std::string& name = row.front();
-    return std::tuple(name.substr(0, name.find_first_of("0123456789")), name.size(), name);
-  });
   return format_table(rows);
 }
 

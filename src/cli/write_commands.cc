@@ -17,6 +17,11 @@ struct InsertArguments {
   std::string directory;
 };
 
+void add_idempotency_key_option(CLI::App& command, std::string& key) {
+  command.add_option("--idempotency-key", key, "Makes a repetition of the command do nothing")
+      ->type_name("KEY");
+}
+
 Task<Status> insert_part(const CommandContext& context, const api::Client& client,
                          InsertArguments arguments) {
   api::InsertRequest& request = arguments.request;
@@ -49,9 +54,9 @@ Task<Status> insert_part(const CommandContext& context, const api::Client& clien
        {"bytes", total_bytes},
        {"is_created", result->is_created},
        {"position", result->position}},
-      fmt::format("{} {}/{}: {} files, {}\n", result->is_created ? "inserted" : "already present",
-                  escape_name(request.table), escape_name(request.part), files.size(),
-                  format_size(total_bytes)));
+      fmt::format("{} {}/{}: {}, {}\n", result->is_created ? "inserted" : "already present",
+                  escape_name(request.table), escape_name(request.part),
+                  format_count(files.size(), "file"), format_size(total_bytes)));
   co_return Status();
 }
 
@@ -78,10 +83,7 @@ void add_insert_command(CommandLine& command_line) {
       ->type_name("FILE")
       ->allow_extra_args(false)
       ->needs(base);
-  command
-      .add_option("--idempotency-key", request.idempotency_key,
-                  "Makes a repeated command do nothing, even after the part was merged away")
-      ->type_name("KEY");
+  add_idempotency_key_option(command, request.idempotency_key);
 }
 
 /// The arguments of a command that applies one operation to several parts of a table.
@@ -89,6 +91,7 @@ struct TransactionArguments {
   /// The operation's fields other than "part".
   std::map<std::string, std::string> fields;
   std::vector<std::string> parts;
+  std::string idempotency_key;
 };
 
 Task<Status> commit_transaction(const CommandContext& context, const api::Client& client,
@@ -107,7 +110,7 @@ Task<Status> commit_transaction(const CommandContext& context, const api::Client
                         escape_name(part));
   }
   CO_ASSIGN_OR_RETURN(const api::WriteResult result,
-                      co_await client.commit_transaction(operations));
+                      co_await client.commit_transaction(operations, arguments.idempotency_key));
   context.print_result({{"operations", operations}, {"position", result.position}}, text);
   co_return Status();
 }
@@ -122,6 +125,7 @@ std::pair<CLI::App&, TransactionArguments&> add_transaction_command(
       [arguments, past_tense_verb](const CommandContext& context, const api::Client& client) {
         return commit_transaction(context, client, *arguments, past_tense_verb);
       });
+  add_idempotency_key_option(command, arguments->idempotency_key);
   return {command, *arguments};
 }
 

@@ -1,5 +1,8 @@
 #include "server/pool_documents.h"
 
+#include <algorithm>
+#include <cstring>
+
 #include "http/fields.h"
 
 namespace blobpool::server {
@@ -20,7 +23,11 @@ json::object describe_round(const RoundReport& round) {
 
 }  // namespace
 
-json::object describe_members(const std::vector<MemberInfo>& members) {
+json::object describe_members(std::vector<MemberInfo> members) {
+  // strverscmp puts reader-2 before reader-10.
+  std::ranges::sort(members, [](const MemberInfo& left, const MemberInfo& right) {
+    return strverscmp(left.name.c_str(), right.name.c_str()) < 0;
+  });
   json::array documents;
   for (const MemberInfo& member : members) {
     documents.push_back({{"name", member.name},

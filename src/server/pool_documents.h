@@ -10,7 +10,7 @@
 namespace blobpool::server {
 
 /// Returns {"members": [...]}.
-json::object describe_members(const std::vector<MemberInfo>& members);
+json::object describe_members(std::vector<MemberInfo> members);
 json::object describe_collector(const CollectorStatus& collector);
 
 }  // namespace blobpool::server

@@ -77,7 +77,8 @@ def test_merge_mutate_rename_and_relink(cluster, member, run_command, part_direc
     run_command("insert", "--replace", "p1", "--replace", "p2", "events", "p3", part_directory)
     changes = write_directory(tmp_path / "changes", {"empty": b"new"})
     run_command("insert", "events", "p4", changes, "--base", "p3", "--remove", "data.bin")
-    run_command("rename", "events", "p4", "p5")
+    for _ in ("first attempt", "repetition"):
+        run_command("rename", "events", "p4", "p5", "--idempotency-key", "rename-p4")
     run_command("rename", "events", "p3", "p3", "--to-table", "archive")
     reader = cluster.start_member("reader")
     run_command("relink", "writer", "events", "p5", "--server", reader.url)
@@ -198,7 +199,7 @@ def test_status_shows_the_whole_pool_through_a_member_and_from_the_bucket(
         } == {"writer": ("live", 1), "reader": ("live", 1), "stopped": ("released", None)}
         assert report["collector"]["is_paused"] is True
     text = run_command("status").stdout
-    assert "writer is live: 1 tables, 1 parts" in text
+    assert "writer is live: 1 table, 1 part," in text
     assert 'reader follows "writter", which is not a member' in text
 
     with cluster.emulator.inject_fault("throttle", operations=["get"]):

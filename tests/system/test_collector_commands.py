@@ -41,7 +41,7 @@ def test_gc_deletes_what_its_dry_run_and_du_predict(cluster, writer, run):
     assert "RECLAIMABLE" in run("du").stdout
 
     assert [read_json(run("gc", "--json"))["deleted_bytes"] for _ in range(2)] == [0, 0]
-    assert "would delete 1 blobs" in run("gc", "--dry-run").stdout
+    assert "would delete 1 blob," in run("gc", "--dry-run").stdout
     assert get_blob_bytes(cluster) == kept_bytes + dropped_bytes
     result = read_json(run("gc", "--full", "--json"))
     assert (result["deleted_bytes"], result["is_full"]) == (dropped_bytes, True)

@@ -166,7 +166,6 @@ function showStatus(status) {
 function showMembers(members) {
   const createName = ({ name, address }) =>
     /^https?:\/\//.test(address) ? createElement("a", { href: address }, name) : name;
-  members.sort((left, right) => left.name.localeCompare(right.name, "en", { numeric: true }));
   showTable(
     "members",
     ["Member", "State", "Lease", "Epoch", "Generation", "Transactions"],
