@@ -74,7 +74,9 @@ class PoolCollector final : public Collector {
                                   std::function<Task<Result<Report>>(gc::Job&)> survey) {
     const auto permit = co_await survey_lock_.acquire(1);
     gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(observe_progress)});
-    co_return co_await survey(job);
+    Result<Report> report = co_await survey(job);
+    co_await job.release_memory();
+    co_return report;
   }
 
   Pool& pool_;

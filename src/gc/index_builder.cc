@@ -9,6 +9,10 @@
 namespace blobpool::gc {
 namespace {
 
+// While one shard of changes waits for its slowest GET or for a spill, the others keep the
+// scheduler's connections busy.
+constexpr std::size_t kChangeShardConcurrency = 3;
+
 /// Turns the change of a manifest's ref count into the change of its blobs' counts: 1 if it has
 /// appeared, -1 if it has died, and 0 if it did both, so that only `last_seen` moves. If it stays
 /// live, the change becomes empty.
@@ -156,20 +160,33 @@ class IndexBuilder {
 
   Task<Status> read_changed_manifests() {
     job_.begin_phase("reading manifests", changes_.get_record_count());
-    for (std::size_t index = 0; index < changes_.shards.size(); ++index) {
-      const auto shard = std::span(changes_.shards).subspan(index, 1);
-      if (index < read_shard_count_) {
-        job_.add_progress(shard.front().record_count);
-        continue;
-      }
-      CO_RETURN_IF_ERROR(co_await save_round_if_due());
-      std::vector<ManifestRecord> changes;
-      CO_RETURN_IF_ERROR(co_await read_shards(job_, shard, changes));
-      CO_RETURN_IF_ERROR(
-          co_await expand_manifests(job_, snapshot_, changes, blob_changes_, chunk_changes_));
-      ++read_shard_count_;
+    for (const IndexShard& shard : std::span(changes_.shards).first(read_shard_count_)) {
+      job_.add_progress(shard.record_count);
     }
-    co_return co_await save_round_if_due();
+    CO_RETURN_IF_ERROR(co_await save_round_if_due());
+    while (read_shard_count_ < changes_.shards.size()) {
+      CO_RETURN_IF_ERROR(
+          co_await run_in_parallel(runtime_, kChangeShardConcurrency, kChangeShardConcurrency,
+                                   [&](std::size_t) { return read_change_shards(); }));
+      CO_RETURN_IF_ERROR(co_await save_round_if_due());
+    }
+    co_return Status();
+  }
+
+  /// Returns at the end, or when a save is due. A save requires that no shard is partly read.
+  Task<Status> read_change_shards() {
+    while (read_shard_count_ < changes_.shards.size()) {
+      const auto shard = std::span(changes_.shards).subspan(read_shard_count_++, 1);
+      std::vector<ManifestRecord> changes;
+      Status status = co_await read_shards(job_, shard, changes);
+      if (status) {
+        status = co_await expand_manifests(job_, snapshot_, changes, blob_changes_, chunk_changes_);
+      }
+      // The concurrent calls must not continue with a round that has failed.
+      if (!status) read_shard_count_ = changes_.shards.size();
+      if (!status || is_save_due()) co_return status;
+    }
+    co_return Status();
   }
 
   Task<Status> update_blob_and_chunk_tables() {
@@ -187,9 +204,13 @@ class IndexBuilder {
         });
   }
 
+  [[nodiscard]] bool is_save_due() const {
+    return request_.save_round &&
+           runtime_.get_time() >= saved_at_ + job_.get_tuning().progress_save_interval;
+  }
+
   Task<Status> save_round_if_due() {
-    const TimePoint due_time = saved_at_ + job_.get_tuning().progress_save_interval;
-    if (!request_.save_round || runtime_.get_time() < due_time) co_return Status();
+    if (!is_save_due()) co_return Status();
     // The round of an empty pool must leave no object behind.
     if (changes_.shards.empty() && built_.root.get_object_keys().empty()) co_return Status();
     proto::SavedRound saved;

@@ -82,12 +82,6 @@ Task<Result<std::optional<ChunkLocation>>> IndexLocator::read_location(
   co_return ChunkLocation{records.back().blob, records.back().offset, records.back().blob_size};
 }
 
-std::uint64_t IndexLocator::get_filter_bytes() const {
-  std::uint64_t byte_count = 0;
-  for (const auto& [key, page] : filters_.pages) byte_count += page->SpaceUsedLong();
-  return byte_count;
-}
-
 bool IndexLocator::is_outdated() const {
   const proto::PublishedIndex& index = shared_.get_cached().collector.index();
   return index.generation() > examined_generation_ &&

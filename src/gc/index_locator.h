@@ -23,9 +23,6 @@ class IndexLocator final : public ChunkLocator {
   Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
                                                             TimePoint deadline) override;
 
-  /// The memory that the filters take.
-  [[nodiscard]] std::uint64_t get_filter_bytes() const;
-
  private:
   /// The filters of one version of the index.
   struct Filters {

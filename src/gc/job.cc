@@ -1,5 +1,7 @@
 #include "gc/job.h"
 
+#include <malloc.h>
+
 #include "base/hashing.h"
 #include "format/proto_conversion.h"
 #include "store/verified_read.h"
@@ -8,6 +10,7 @@ namespace blobpool::gc {
 namespace {
 
 constexpr Duration kRequestTimeout = 20s;
+constexpr std::uint64_t kMinReleasedSize = 16 * kMiB;
 
 }  // namespace
 
@@ -22,6 +25,10 @@ RequestOptions make_request_options(Pool& pool, RequestClass request_class) {
 
 Status Job::check_active() const {
   return options_.check_active ? options_.check_active() : Status();
+}
+
+Task<> Job::release_memory() {
+  if (std::exchange(freed_size_, 0) >= kMinReleasedSize) co_await offload([] { malloc_trim(0); });
 }
 
 void Job::begin_phase(std::string phase, std::uint64_t total_count) {

@@ -72,7 +72,10 @@ Task<> Leader::run() {
 Task<Status> Leader::compete() {
   CO_RETURN_IF_ERROR(co_await shared_.synchronize_clock());
   const TimePoint takeover_time = lease_.get_takeover_time();
-  if (runtime_.get_time() >= takeover_time) co_return co_await lease_.acquire();
+  if (runtime_.get_time() >= takeover_time) {
+    lease_.set_progress({.phase = "waiting for members"});
+    co_return co_await lease_.acquire();
+  }
   co_await shared_.get_changed().wait(takeover_time);
   co_return Status();
 }

@@ -226,8 +226,9 @@ bool is_full_round_due(const State& state, Generation generation, const Collecto
 
 Task<Result<RoundOutcome>> compute_round(Job& job, const State& state, const Snapshot& snapshot,
                                          RoundRequest request) {
-  Round round(job, state, snapshot, std::move(request));
-  co_return co_await round.compute();
+  Result<RoundOutcome> outcome = co_await Round(job, state, snapshot, std::move(request)).compute();
+  co_await job.release_memory();
+  co_return outcome;
 }
 
 RoundOutcome make_damage_outcome(const RoundRequest& request, const Error& damage) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <utility>
 #include <vector>
@@ -13,7 +14,13 @@ namespace blobpool::gc {
 template <IndexRecord Record>
 void sort_and_combine(std::vector<Record>& records) {
   if (records.empty()) return;
-  boost::sort::pdqsort(records.begin(), records.end(), [](const Record& left, const Record& right) {
+  // Two integers decide most comparisons, without a call to memcmp.
+  const auto get_prefix = [](const Record& record) {
+    const ContentKey& key = record.get_shard_key();
+    return __uint128_t{key.generation} << 64U | boost::endian::load_big_u64(key.hash.bytes.data());
+  };
+  boost::sort::pdqsort(records.begin(), records.end(), [&](const auto& left, const auto& right) {
+    if (get_prefix(left) != get_prefix(right)) return get_prefix(left) < get_prefix(right);
     return left.get_identity() < right.get_identity();
   });
   auto last = records.begin();
@@ -72,15 +79,42 @@ class Sorter {
   }
 
   /// Visits windows that cover all keys, and leaves the sorter empty.
-  ///
-  /// Shards are read in the order of their first keys, so every record before the first key of the
-  /// next unread shard is final. At most about one shard per run stays pending.
   Task<Status> merge_records(WindowVisitor<Record> visit) {
-    const std::size_t window_size = std::max(job_.get_tuning().window_shard_count, runs_.size());
+    while (runs_.size() > job_.get_tuning().max_merge_run_count) {
+      CO_RETURN_IF_ERROR(co_await merge_oldest_runs());
+    }
+    co_return co_await merge_runs(std::exchange(runs_, {}), std::exchange(buffer_, {}), visit);
+  }
+
+ private:
+  static constexpr std::size_t kMaxGrownRecordCount = 65'536;
+
+  [[nodiscard]] bool is_full() const { return buffer_.size() >= capacity_; }
+
+  /// Replaces as many runs by one as a merge can take, or as make the rest fit into one merge.
+  Task<Status> merge_oldest_runs() {
+    job_.get_runtime().record_probe("gc_sorter_extra_pass");
+    const std::size_t max_count = job_.get_tuning().max_merge_run_count;
+    const auto count =
+        static_cast<std::ptrdiff_t>(std::min(max_count, runs_.size() - max_count + 1));
+    std::vector<IndexRun> oldest(runs_.begin(), runs_.begin() + count);
+    runs_.erase(runs_.begin(), runs_.begin() + count);
+    IndexRun& merged = runs_.emplace_back();
+    co_return co_await merge_runs(
+        std::move(oldest), {}, [&](KeyRange, std::vector<Record>& window) -> Task<Status> {
+          CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, window, merged));
+          co_return Status();
+        });
+  }
+
+  /// Shards are read in the order of their first keys, so every record before the first key of the
+  /// next unread shard is final. At most about one shard per run stays `pending`.
+  Task<Status> merge_runs(std::vector<IndexRun> runs, std::vector<Record> pending,
+                          WindowVisitor<Record> visit) {
+    const std::size_t window_size = std::max(job_.get_tuning().window_shard_count, runs.size());
     std::vector<IndexShard> shards;
-    for (const IndexRun& run : std::exchange(runs_, {})) shards.append_range(run.shards);
+    for (const IndexRun& run : runs) shards.append_range(run.shards);
     std::ranges::stable_sort(shards, {}, &IndexShard::first_key);
-    std::vector<Record> pending = std::exchange(buffer_, {});
     std::span<const IndexShard> unread = shards;
     for (KeyRange range;; range.first = *range.end) {
       const std::size_t count = std::min(unread.size(), window_size);
@@ -100,11 +134,6 @@ class Sorter {
       if (!range.end) co_return Status();
     }
   }
-
- private:
-  static constexpr std::size_t kMaxGrownRecordCount = 65'536;
-
-  [[nodiscard]] bool is_full() const { return buffer_.size() >= capacity_; }
 
   Job& job_;
   std::size_t capacity_ = job_.get_tuning().sort_buffer_size / sizeof(Record) + 1;

@@ -20,6 +20,9 @@ struct CollectorTuning {
   std::size_t window_shard_count = 64;
   /// A sorter writes its buffer out at this size. A round has at most four buffers.
   std::size_t sort_buffer_size = 96 * kMiB;
+  /// A merge holds up to two shards of each run in memory. 100 million blobs make about 100 runs;
+  /// a larger sort takes more than one pass.
+  std::size_t max_merge_run_count = 128;
   /// The largest merge of chunk runs in an incremental round: about 3 s of work.
   std::size_t max_merge_record_count = 3'000'000;
   /// About 10 s of deletes, which a new leader may repeat.
@@ -29,7 +32,7 @@ struct CollectorTuning {
   std::uint32_t min_indexed_chunk_size = kMinDeduplicatedChunkSize;
   /// In generations: one day at the default grace window.
   std::uint64_t full_round_interval = 288;
-  /// The most work that a change of leader repeats.
+  /// The most work that a change of leader repeats. A save interrupts the reads for about 2 s.
   Duration progress_save_interval = 30s;
   /// Follows each incremental round with a full one on the same heads, and records the probe
   /// "gc_rounds_agree" or "gc_rounds_disagree". Off, because it costs a full round each time; it is
@@ -42,6 +45,7 @@ struct CollectorTuning {
             .block_record_count = 3,
             .window_shard_count = 2,
             .sort_buffer_size = kKiB,
+            .max_merge_run_count = 4,
             .max_merge_record_count = 64,
             .delete_list_key_count = 8,
             .small_pool_blob_count = 0,
