@@ -137,7 +137,6 @@ class Fleet:
             report["write_seconds"] = time.monotonic() - start_time
             read_static_table(member, index + 1)  # Another member wrote this table.
             report["recovery_seconds"] = time.monotonic() - start_time
-            print(member, report, file=__import__("sys").stderr)  # DEBUG
             return report
 
         reports = map_in_parallel(measure_member, range(len(self.members)))

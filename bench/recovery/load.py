@@ -32,13 +32,15 @@ def summarize_load(result: Any) -> Report:
     return {
         "acknowledged_count": result["acknowledged_count"],
         "wrong_answer_count": result["wrong_answer_count"],
+        "drain_seconds": result["elapsed_seconds"] - result["duration_seconds"],
         "convergence_seconds": result.get("convergence_seconds") or float("inf"),
         "shed_count": sum(counts["shed"] for counts in result["operations"].values()),
         **{f"retried_{code}": count for code, count in result["retries_by_code"].items()},
         **{f"failed_{code}": count for code, count in result["failures_by_code"].items()},
         **{
-            f"{name}_p99_ms": latencies[name]["p99_ms"]
+            f"{name}_{quantile}": latencies[name][quantile]
             for name in ("hot_table", "other_tables")
+            for quantile in ("p50_ms", "p99_ms")
             if "hot_table" in latencies
         },
     }

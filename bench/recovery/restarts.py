@@ -1,5 +1,6 @@
-"""The time from kill -9 until the namespace is live again with every table."""
+"""The time from kill -9 or SIGTERM until the namespace is live again with every table."""
 
+import signal
 import time
 from pathlib import Path
 
@@ -19,11 +20,20 @@ def measure_restart(member: Member, empty_disk: bool = False) -> float:
     return time.monotonic() - start_time
 
 
-def measure_takeover(holder: Member, standby: Member) -> float:
+def measure_takeover(holders: list[Member], standbys: list[Member], signal_number: int) -> float:
+    """Starts the standbys, signals all holders at once, and returns the time of the slowest."""
+    for standby in standbys:
+        standby.start()
+        standby.wait_for_state("standby")
+    time.sleep(SETTLING_SECONDS)
     start_time = time.monotonic()
-    holder.kill()
-    wait_until_loaded(standby)
-    return time.monotonic() - start_time
+    for holder in holders:
+        holder.send_signal(signal_number)
+    map_in_parallel(wait_until_loaded, standbys)
+    seconds = time.monotonic() - start_time
+    for holder in holders:
+        holder.wait_for_exit()
+    return seconds
 
 
 def measure_restarts(directory: Path) -> Report:
@@ -40,17 +50,10 @@ def measure_restarts(directory: Path) -> Report:
         )
 
         holders = [*fleet.writers[:2], *fleet.readers[:4]]
-        standbys = {holder: create_follower(fleet.cluster, holder.name) for holder in holders}
-        for standby in standbys.values():
-            standby.start()
-            standby.wait_for_state("standby")
+        standbys = [create_follower(fleet.cluster, holder.name) for holder in holders]
         time.sleep(SETTLING_SECONDS)
-        report["standby_seconds"] = max(
-            map_in_parallel(lambda holder: measure_takeover(holder, standbys[holder]), holders)
-        )
-        for holder, standby in standbys.items():  # The load's final check uses these addresses.
-            standby.terminate()
-            holder.restart()
+        report["handover_seconds"] = measure_takeover(holders, standbys, signal.SIGTERM)
+        report["standby_seconds"] = measure_takeover(standbys, holders, signal.SIGKILL)
     return report
 
 
