@@ -92,6 +92,7 @@ def make_valid_history() -> History:
         holds=[Hold("writer", 20.2, 21)],
         recoveries=[Recovery(0.5, 4), Recovery(21, 31)],
         blob_delete_request_count=1,
+        has_full_read=True,
         remaining_blob_count=0,
     )
 

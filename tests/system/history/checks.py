@@ -120,7 +120,7 @@ def _check_coverage(history: History) -> Iterator[Violation]:
     for hold in history.holds:
         if all(write.is_refused for write in history.writes if is_held_write(write, hold)):
             yield Violation(Promise.COVERAGE, f"{hold} affected no write")
-    if history.remaining_blob_count is None:
+    if not history.has_full_read or history.remaining_blob_count is None:
         yield Violation(Promise.COVERAGE, "the run ended before its last phase")
     counts = {
         "fault_count": len(history.faults),

@@ -27,6 +27,7 @@ class LoopGroup:
     """
 
     def __init__(self) -> None:
+        self.is_overlap_enabled = True
         self._loops: list[_Loop] = []
         self._is_stopping = threading.Event()
         self._executor = ThreadPoolExecutor(max_workers=4096)
@@ -54,5 +55,6 @@ class LoopGroup:
     def _supervise_loops(self) -> None:
         while not self._is_stopping.wait(0.1):
             for loop in self._loops:
-                if time.monotonic() > loop.last_started_at + loop.max_interval:
+                is_blocked = time.monotonic() > loop.last_started_at + loop.max_interval
+                if is_blocked and self.is_overlap_enabled:
                     self._futures.append(self._executor.submit(loop.run_step))

@@ -134,13 +134,16 @@ class History:
     # Descriptions of the processes that exited although nothing stopped them.
     unexpected_exits: list[str] = field(default_factory=list)
     blob_delete_request_count: int = 0
+    # False if the run ended before the read that follows the cold restart.
+    has_full_read: bool = False
     # After everything was dropped and collected. None if the run ended before that.
     remaining_blob_count: int | None = None
 
     def list_exchanges(self) -> list[Exchange]:
         return [
             *(attempt for write in self.writes for attempt in write.attempts),
-            *(record.exchange for record in (*self.reads, *self.status_samples)),
+            *(read.exchange for read in self.reads),
+            *(sample.exchange for sample in self.status_samples),
             *self.maintenance_exchanges,
         ]
 

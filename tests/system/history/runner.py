@@ -15,6 +15,7 @@ from history.endpoint import Endpoint
 from history.fault_log import FaultLog
 from history.final_phase import collect_garbage, drop_everything, read_everything
 from history.fleet import LocalFleet
+from history.loops import LoopGroup
 from history.process_faults import EXCLUSIVE_FAULTS, ProcessFaultInjector
 from history.records import Fault, History
 from history.recovery import RecoveryProbe
@@ -51,6 +52,7 @@ class Runner(ABC):
         self._generator = random.Random(options.seed)
         self._rules = make_fault_rules(options.lease_ttl)
         self._client = RecordingClient(self.history, endpoints, options.seed)
+        self._workload_loops = LoopGroup()
         self._probe = RecoveryProbe(self._client)
         # The faults that have ended, and whose effect is known after the next recovery.
         self._ended_faults: list[Callable[[], Fault]] = []
@@ -67,15 +69,16 @@ class Runner(ABC):
         max_interval = self._options.lease_ttl / 5
         status_polls = start_status_polls(self._client, max_interval)
         try:
-            self._wait_for_recovery(time.monotonic())
-            workload = Workload(self._client, self._options.mean_delay).start(max_interval)
             try:
+                self._wait_for_recovery(time.monotonic())
+                workload = Workload(self._client, self._options.mean_delay)
+                workload.start(self._workload_loops, max_interval)
                 self._inject_faults()
                 quiet_until = self.history.recoveries[-1].started_at + MAX_RECOVERY_SECONDS
                 time.sleep(max(0, quiet_until - time.monotonic()) + FAULT_FREE_SECONDS)
             finally:
                 self._client.members_without_retries.update(self.history.get_members())
-                workload.stop()
+                self._workload_loops.stop()
             self._run_final_phase()
         except RecoveryFailedError:
             print(self.history.recoveries[-1], flush=True)
@@ -90,6 +93,7 @@ class Runner(ABC):
         self._restart_cold()
         endpoints = self._get_live_endpoints()
         read_everything(client, endpoints)
+        self.history.has_full_read = True
         if not client.run_fsck(endpoints["writer-0"], is_deep=True):
             return
         map_in_parallel(lambda endpoint: drop_everything(client, endpoint), endpoints.values())
@@ -120,7 +124,10 @@ class Runner(ABC):
     def _wait_for_recovery(
         self, started_at: float, is_interrupted: Callable[[], bool] = lambda: False
     ) -> None:
+        # If the checker itself is saturated, overlapping steps would delay the probe further.
+        self._workload_loops.is_overlap_enabled = False
         recovery = self._probe.measure_recovery(started_at, is_interrupted)
+        self._workload_loops.is_overlap_enabled = True
         if recovery is None:
             print("the next fault began before the recovery", flush=True)
             return

@@ -52,7 +52,8 @@ class TableChecker:
         for read in self._reads:
             yield from self._check_read(read)
         yield from self._check_held_writes()
-        yield from self._check_final_reads()
+        if self._history.has_full_read:
+            yield from self._check_final_reads()
         if self._writes and not self._writes[-1].is_acknowledged:
             yield from self._check_unacknowledged_write(self._writes[-1])
 

@@ -52,8 +52,7 @@ class Workload:
             origin: deque(maxlen=30) for origin in self._members
         }
 
-    def start(self, max_interval: float) -> LoopGroup:
-        loops = LoopGroup()
+    def start(self, loops: LoopGroup, max_interval: float) -> None:
         for member in self._members * 2:
             loops.start_loop(partial(self._read_table, member), max_interval)
         generators: list[OperationGenerator] = [generate_api_operation] * 3
@@ -64,7 +63,6 @@ class Workload:
         if RELINKER in self._members:
             loops.start_loop(partial(self._write_table, RELINKER, generate_relink_operation, []))
         loops.start_loop(self._run_fsck)
-        return loops
 
     def _wait_after_request(self, is_successful: bool = True) -> None:
         mean_delay = self._mean_delay if is_successful else RETRY_DELAY_SECONDS
