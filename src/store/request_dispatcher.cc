@@ -7,7 +7,7 @@ namespace blobpool {
 namespace {
 
 // In the order of RequestClass. Renewals bypass their limiter. The refill rates let a member
-// notice the end of an outage within 250 ms, at 7.5 attempts/s in all.
+// notice the end of an outage within 250 ms, at 7.5 attempts/s of small transfers in all.
 constexpr std::array<std::pair<std::string_view, RequestLimits>, kRequestClassCount> kClasses{{
     {"renewal", {.max_concurrency = 1, .refill_rate = 1, .success_gain = 0}},
     {"metadata", {.max_concurrency = 256, .refill_rate = 4, .success_gain = 0.6}},
@@ -45,6 +45,7 @@ struct RequestDispatcher::Call {
       : request(std::move(dispatched_request)),
         options(request_options),
         class_state(state),
+        limiter(is_large() ? state.large_limiter : state.small_limiter),
         timeout(options.deadline - runtime.get_time()),
         changed(runtime) {}
 
@@ -58,7 +59,7 @@ struct RequestDispatcher::Call {
   /// A later attempt would probably be cut off. If it were sent, an overloaded queue would spend
   /// all its credits on the calls that are about to expire.
   [[nodiscard]] TimePoint get_last_attempt_time() const {
-    const bool is_slow = is_large() && class_state.limiter.is_bandwidth_limited();
+    const bool is_slow = limiter.is_bandwidth_limited();
     return options.deadline - std::min(timeout / 2, is_slow ? timeout : get_overdue_age());
   }
 
@@ -73,6 +74,7 @@ struct RequestDispatcher::Call {
   DispatchedRequest request;
   RequestOptions options;
   RequestClassState& class_state;
+  RequestLimiter& limiter;
   Duration timeout;
   Condition changed;
   std::optional<Status> result;
@@ -92,10 +94,12 @@ struct RequestDispatcher::Call {
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, ObjectStore& store)
     : runtime_(runtime), stall_detector_(runtime, store, [this] {
-        for (RequestClassState& state : classes_) state.limiter.reset_after_stall();
+        for (RequestLimiter* limiter : limiters_) limiter->reset_after_stall();
       }) {
   for (const auto& [name, limits] : kClasses) {
-    classes_.push_back({RequestLimiter(runtime, limits), {.name = std::string(name)}});
+    classes_.push_back({{runtime, limits}, {runtime, limits}, {.name = std::string(name)}});
+    limiters_.append_range(
+        std::array{&classes_.back().small_limiter, &classes_.back().large_limiter});
   }
 }
 
@@ -103,7 +107,7 @@ std::vector<RequestClassStatistics> RequestDispatcher::get_statistics() const {
   std::vector<RequestClassStatistics> statistics;
   for (const RequestClassState& state : classes_) {
     statistics.push_back(state.statistics);
-    statistics.back().queued_count = state.limiter.get_waiter_count();
+    statistics.back().queued_count = state.get_queued_count();
   }
   statistics[std::to_underlying(RequestClass::metadata)].attempt_count +=
       stall_detector_.get_probe_count();
@@ -114,7 +118,7 @@ Task<Status> RequestDispatcher::dispatch_request(DispatchedRequest request,
                                                  RequestOptions options) {
   if (runtime_.is_stopped()) throw RuntimeStopped();
   RequestClassState& state = classes_[std::to_underlying(options.request_class)];
-  if (state.limiter.get_waiter_count() >= kMaxQueuedCount && !request.is_conditional) {
+  if (state.get_queued_count() >= kMaxQueuedCount && !request.is_conditional) {
     runtime_.record_probe("store_queue_full");
     co_return make_error(ErrorCode::overloaded, "{} was refused: class={}, queued_count={}",
                          request.description, state.statistics.name, kMaxQueuedCount);
@@ -148,7 +152,7 @@ TimePoint RequestDispatcher::admit_attempt(const std::shared_ptr<Call>& call,
   if (now < call->next_attempt_at) return call->next_attempt_at.value_or(now);
   if (!call->is_renewal()) {
     if (!waiter) {
-      waiter.emplace(call->class_state.limiter, call->changed, call->request.transfer_size,
+      waiter.emplace(call->limiter, call->changed,
                      /*is_urgent=*/call->request.is_conditional, call->options.deadline);
     }
     if (const TimePoint time = waiter->get_admission_time(); time > now) {
@@ -175,7 +179,7 @@ TimePoint RequestDispatcher::monitor_attempt(const std::shared_ptr<Call>& call) 
   }
   stall_detector_.probe_store();
   if (now >= overdue_at && !std::exchange(call->is_overdue, true)) {
-    call->class_state.limiter.reduce_limits(call->is_large());
+    call->limiter.reduce_limits(call->is_large());
     if (call->is_renewal()) record_renewal_failure(/*is_overdue=*/true);
   }
   if (!should_repeat_attempt(*call)) return now + kOverduePollInterval;
@@ -192,8 +196,7 @@ bool RequestDispatcher::should_repeat_attempt(const Call& call) const {
       !stall_detector_.is_overtaken(call.sent_at)) {
     return false;
   }
-  if (call.is_large() &&
-      (call.pending_count > 1 || call.class_state.limiter.is_bandwidth_limited())) {
+  if (call.is_large() && (call.pending_count > 1 || call.limiter.is_bandwidth_limited())) {
     return false;
   }
   constexpr int kMaxDoublingCount = 4;
@@ -212,8 +215,7 @@ TimePoint RequestDispatcher::hedge_attempt(const std::shared_ptr<Call>& call) {
   if (!delay) return kNoDeadline;
   if (runtime_.get_time() < call->sent_at + *delay) return call->sent_at + *delay;
   call->is_hedge_allowed = false;
-  if (call->class_state.limiter.has_spare_capacity(call->request.transfer_size) &&
-      policy->try_spend_budget()) {
+  if (call->limiter.has_spare_capacity() && policy->try_spend_budget()) {
     ++call->class_state.statistics.hedge_count;
     start_attempt(call);
   }
@@ -221,7 +223,7 @@ TimePoint RequestDispatcher::hedge_attempt(const std::shared_ptr<Call>& call) {
 }
 
 void RequestDispatcher::start_attempt(const std::shared_ptr<Call>& call) {
-  RequestLimiter& limiter = call->class_state.limiter;
+  RequestLimiter& limiter = call->limiter;
   const double credit_count =
       call->request.plan_attempt ? call->request.plan_attempt(limiter.get_credit_count()) : 1;
   const RequestLimiter::Permit permit = limiter.acquire(credit_count, call->request.transfer_size);
@@ -281,7 +283,7 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
   } else if (status && is_timely && call.request.hedge_policy != nullptr) {
     call.request.hedge_policy->record_success(call.request.transfer_size, now - sent_at);
   }
-  call.class_state.limiter.release(permit, outcome);
+  call.limiter.release(permit, outcome);
   detect_outage_end(outcome);
 
   // A large transfer's reply can be timely on a store whose latency alone makes small ones overdue.
@@ -299,21 +301,21 @@ void RequestDispatcher::detect_outage_end(AttemptOutcome outcome) {
       std::exchange(consecutive_failure_count_, 0) < kOutageFailureCount) {
     return;
   }
-  for (RequestClassState& state : classes_) state.limiter.restore_credits();
+  for (RequestLimiter* limiter : limiters_) limiter->restore_credits();
 }
 
 void RequestDispatcher::record_renewal_failure(bool is_overdue) {
   renewal_failure_count_ = std::min(renewal_failure_count_ + 1, kMaxRenewalFailureCount);
   if (renewal_failure_count_ < kMaxRenewalFailureCount && !is_overdue) return;
-  for (RequestClassState& state : classes_) {
-    state.limiter.reduce_limits(is_overdue);
-    state.limiter.suspend_growth(runtime_.get_time() + kGrowthSuspension);
+  for (RequestLimiter* limiter : limiters_) {
+    limiter->reduce_limits(is_overdue);
+    limiter->suspend_growth(runtime_.get_time() + kGrowthSuspension);
   }
 }
 
 void RequestDispatcher::record_renewal_success() {
   renewal_failure_count_ = 0;
-  for (RequestClassState& state : classes_) state.limiter.suspend_growth({});
+  for (RequestLimiter* limiter : limiters_) limiter->suspend_growth({});
 }
 
 }  // namespace blobpool

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/runtime.h"
 #include "blobpool/statistics.h"
@@ -43,8 +44,13 @@ class RequestDispatcher {
 
  private:
   struct RequestClassState {
-    RequestLimiter limiter;
+    RequestLimiter small_limiter;
+    RequestLimiter large_limiter;
     RequestClassStatistics statistics;
+
+    [[nodiscard]] std::size_t get_queued_count() const {
+      return small_limiter.get_waiter_count() + large_limiter.get_waiter_count();
+    }
   };
   struct Call;
 
@@ -66,6 +72,8 @@ class RequestDispatcher {
   Runtime& runtime_;
   StallDetector stall_detector_;
   std::deque<RequestClassState> classes_;
+  /// Both limiters of every class.
+  std::vector<RequestLimiter*> limiters_;
   TimePoint repeat_penalty_ends_at_;
   int renewal_failure_count_ = 0;
   /// Over all classes.

@@ -28,16 +28,14 @@ constexpr double kTimelyTransferRefund = 3;
 constexpr double kUnimpededTransferRefund = 1.5;
 constexpr double kImpededTransferRefund = 0.5;
 
-bool is_large(std::uint64_t transfer_size) { return transfer_size > kMaxSmallTransferSize; }
-
 }  // namespace
 
-RequestLimiter::Waiter::Waiter(RequestLimiter& limiter, Condition& condition,
-                               std::uint64_t transfer_size, bool is_urgent, TimePoint deadline)
+RequestLimiter::Waiter::Waiter(RequestLimiter& limiter, Condition& condition, bool is_urgent,
+                               TimePoint deadline)
     : limiter_(limiter),
       condition_(condition),
       stale_at_(deadline - (deadline - limiter.runtime_.get_time()) / 2),
-      queue_(limiter.select_queue(transfer_size, is_urgent)),
+      queue_(is_urgent ? limiter.urgent_queue_ : limiter.queue_),
       position_(queue_.insert(queue_.end(), this)) {}
 
 RequestLimiter::Waiter::~Waiter() {
@@ -62,9 +60,9 @@ RequestLimiter::RequestLimiter(Runtime& runtime, RequestLimits limits)
       byte_credit_count_(kMaxByteCreditCount),
       refilled_at_(runtime.get_time()) {}
 
-bool RequestLimiter::has_spare_capacity(std::uint64_t transfer_size) const {
-  return get_waiter_count() == 0 && get_credit_count() >= kSpareCreditCount &&
-         (!is_large(transfer_size) || (has_byte_credits() && !is_bandwidth_limited_));
+bool RequestLimiter::has_spare_capacity() const {
+  return get_waiter_count() == 0 && get_credit_count() >= kSpareCreditCount && has_byte_credits() &&
+         !is_bandwidth_limited_;
 }
 
 double RequestLimiter::get_credit_count() const {
@@ -73,14 +71,14 @@ double RequestLimiter::get_credit_count() const {
 }
 
 std::size_t RequestLimiter::get_waiter_count() const {
-  return urgent_queue_.size() + small_queue_.size() + large_queue_.size();
+  return urgent_queue_.size() + queue_.size();
 }
 
 RequestLimiter::Permit RequestLimiter::acquire(double credit_count, std::uint64_t transfer_size) {
   refill_credits();
-  const double byte_count = is_large(transfer_size) ? static_cast<double>(transfer_size) : 0;
+  const double byte_count =
+      transfer_size > kMaxSmallTransferSize ? static_cast<double>(transfer_size) : 0;
   const bool is_alone = in_flight_byte_count_ == 0;
-  was_last_transfer_large_ = byte_count > 0;
   credit_count_ -= credit_count;
   in_flight_credit_count_ += credit_count;
   byte_credit_count_ -= byte_count;
@@ -194,21 +192,14 @@ bool RequestLimiter::has_byte_credits() const {
   return in_flight_byte_count_ == 0 || byte_credit_count_ > 0;
 }
 
-std::list<RequestLimiter::Waiter*>& RequestLimiter::select_queue(std::uint64_t transfer_size,
-                                                                 bool is_urgent) {
-  if (is_urgent) return urgent_queue_;
-  return is_large(transfer_size) ? large_queue_ : small_queue_;
-}
-
 RequestLimiter::Waiter* RequestLimiter::find_next_waiter() const {
   if (!urgent_queue_.empty()) return urgent_queue_.back();
-  Waiter* large = large_queue_.empty() || !has_byte_credits() ? nullptr : large_queue_.front();
-  if (small_queue_.empty() || (large != nullptr && !was_last_transfer_large_)) return large;
-  return is_lifo_ ? small_queue_.back() : small_queue_.front();
+  if (queue_.empty() || !has_byte_credits()) return nullptr;
+  return is_lifo_ ? queue_.back() : queue_.front();
 }
 
 void RequestLimiter::notify_next_waiter() {
-  is_lifo_ = !small_queue_.empty() && runtime_.get_time() >= small_queue_.front()->stale_at_;
+  is_lifo_ = !queue_.empty() && runtime_.get_time() >= queue_.front()->stale_at_;
   if (Waiter* waiter = find_next_waiter()) waiter->condition_.notify_all();
 }
 

@@ -8,7 +8,7 @@
 
 namespace blobpool {
 
-/// Larger transfers are limited by bytes too, and queue separately, so that they delay no smaller.
+/// Larger transfers are limited by bytes too, and by their own limiter, so they delay no smaller.
 inline constexpr std::uint64_t kMaxSmallTransferSize = 512 * kKiB;
 
 struct RequestLimits {
@@ -29,16 +29,17 @@ enum class AttemptOutcome : std::uint8_t {
   inconclusive,    ///< It says nothing about the store's capacity.
 };
 
-/// The rate limit, concurrency limit, in-flight byte limit and retry budget of one request class.
+/// The rate limit, concurrency limit, in-flight byte limit and retry budget of the small or of the
+/// large transfers of one request class.
 ///
 /// An attempt takes a credit. A success returns it with a gain; a failure keeps it and halves the
 /// unused credits. So the failure rate never exceeds refill_rate + success_gain * success rate,
 /// and the limit grows exponentially, clocked by replies, as soon as the store recovers. Large
 /// transfers also take byte credits, which fall when transfers are overdue.
 ///
-/// Small and large transfers are admitted in turns, each in FIFO order. While the oldest small one
-/// has waited for half of its timeout, the order of the small ones is LIFO: credits then go to
-/// calls that have time to complete, and after a storm a new call does not wait for the backlog.
+/// The queue is FIFO, but LIFO while its oldest call has waited for half of its timeout: credits
+/// then go to calls that have time to complete, and after a storm a new call does not wait for the
+/// backlog.
 class RequestLimiter {
  public:
   /// What an attempt has taken.
@@ -57,8 +58,7 @@ class RequestLimiter {
   class Waiter {
    public:
     /// `condition` is notified when this waiter may be the next. An urgent one skips the queue.
-    Waiter(RequestLimiter& limiter, Condition& condition, std::uint64_t transfer_size,
-           bool is_urgent, TimePoint deadline);
+    Waiter(RequestLimiter& limiter, Condition& condition, bool is_urgent, TimePoint deadline);
     Waiter(const Waiter&) = delete;
     Waiter& operator=(const Waiter&) = delete;
     ~Waiter();
@@ -78,7 +78,7 @@ class RequestLimiter {
   RequestLimiter(Runtime& runtime, RequestLimits limits);
 
   /// True if nothing is queued and credits are plentiful.
-  [[nodiscard]] bool has_spare_capacity(std::uint64_t transfer_size) const;
+  [[nodiscard]] bool has_spare_capacity() const;
   [[nodiscard]] double get_credit_count() const;
   [[nodiscard]] std::size_t get_waiter_count() const;
   /// True if the last large transfer that ended was overdue.
@@ -102,7 +102,6 @@ class RequestLimiter {
   void release_credits(double credit_count, AttemptOutcome outcome);
   void release_bytes(const Permit& permit, AttemptOutcome outcome);
   [[nodiscard]] bool has_byte_credits() const;
-  std::list<Waiter*>& select_queue(std::uint64_t transfer_size, bool is_urgent);
   [[nodiscard]] Waiter* find_next_waiter() const;
   void notify_next_waiter();
 
@@ -122,10 +121,8 @@ class RequestLimiter {
   double lone_seconds_per_byte_ = 0;
   /// Updated only with a notification, so that the next waiter never changes unnoticed.
   bool is_lifo_ = false;
-  bool was_last_transfer_large_ = false;
   std::list<Waiter*> urgent_queue_;
-  std::list<Waiter*> small_queue_;
-  std::list<Waiter*> large_queue_;
+  std::list<Waiter*> queue_;
 };
 
 }  // namespace blobpool

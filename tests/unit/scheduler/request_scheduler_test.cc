@@ -163,6 +163,19 @@ TEST_F(RequestSchedulerTest, FirstSuccessAfterOutageRestoresEveryClass) {
   EXPECT_LT(measure_reads(16, 16, kKiB).back(), 150ms);
 }
 
+TEST_F(RequestSchedulerTest, OverdueLargeTransfersDoNotDelaySmallOnes) {
+  bucket.put_body("slow", Bytes(std::string(kMiB, 'x')));
+  bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "slow", .delay = 5s});
+  for (int index = 0; index < 1000; ++index) {
+    runtime.spawn([&]() -> Task<> {
+      (void)co_await scheduler->get_object({"slow", ByteRange{0, kMiB}},
+                                           make_options(RequestClass::read));
+    });
+  }
+  time.run_for(500ms);
+  EXPECT_LT(measure_reads(1000, 50, kKiB).back(), 300ms);
+}
+
 TEST_F(RequestSchedulerTest, FullQueueRefusesAtOnce) {
   bucket.add_fault({.kind = FaultKind::stall, .delay = 1h});
   for (int index = 0; index < 5000; ++index) {
