@@ -1,12 +1,13 @@
 """Tokens, TLS, secrets and the protection of loopback listeners."""
 
 import json
-import subprocess
 
+import boto3
 import pytest
 
 from blobpool import Client, TransientError
-from harness import GATEWAY_SECRET_KEY, SECRET_KEY, wait_until
+from certificates import create_certificate
+from harness import GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY, SECRET_KEY, wait_until
 from raw_api import PART_PATH, assert_error, make_tar, send_request
 
 TOKEN = "full-access-token"
@@ -100,13 +101,10 @@ def test_no_secret_appears_in_logs_or_replies(cluster):
         assert secret not in text
 
 
-def test_tls_covers_clients_and_peers(cluster, tmp_path):
-    certificate, key = str(tmp_path / "certificate.pem"), str(tmp_path / "key.pem")
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:prime256v1 -nodes"
-    command += " -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
-    subprocess.run([*command.split(), "-out", certificate, "-keyout", key], check=True)
+def test_tls_covers_clients_peers_and_the_gateway(cluster, tmp_path):
+    certificate, key = create_certificate(tmp_path)
     arguments = ["--tls-certificate", certificate, "--tls-key", key]
-    writer = cluster.create_member("writer", arguments=arguments, environment=TOKENS)
+    writer = cluster.create_member("writer", gateway=True, arguments=arguments, environment=TOKENS)
     writer.start()
     url = f"https://{writer.port.address}"
     reader = cluster.start_member(
@@ -120,6 +118,12 @@ def test_tls_covers_clients_and_peers(cluster, tmp_path):
         lambda: reader.client.request_json("GET", "/v1/status")["sources"][0]["is_peer_connected"],
         "the reader follows over TLS",
     )
+    gateway = boto3.Session(GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY).client(
+        "s3", endpoint_url=writer.gateway_url.replace("http:", "https:"), verify=certificate
+    )
+    # Over TLS, boto3 sends the body in aws-chunked encoding with a trailing checksum.
+    gateway.put_object(Bucket="events", Key="object", Body=b"2")
+    assert gateway.get_object(Bucket="events", Key="object")["Body"].read() == b"2"
 
     def list_tables(*arguments):
         command = ["ls", "--json", "--server", url, "--retry-timeout", "0s", *arguments]
