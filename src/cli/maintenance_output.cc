@@ -33,7 +33,7 @@ std::string get_seconds(const json::value& document, std::string_view key) {
 }
 
 std::string format_progress(const json::value& progress) {
-  const std::string phase = get_text(progress, "phase");
+  std::string phase = get_text(progress, "phase");
   const std::uint64_t total_count = get_number(progress, "total_count");
   if (total_count == 0) return phase;
   return fmt::format("{}, {} of {}", phase, get_number(progress, "done_count"), total_count);

@@ -19,7 +19,7 @@ BucketUsage sum_usage(const PlaceholderSet::SizeByHash& batch) {
 
 Result<std::shared_ptr<const StoredObject>> Bucket::put_object(
     const std::string& key, StoredObject object, const s3::WriteCondition& condition) {
-  const auto stored = std::make_shared<StoredObject>(std::move(object));
+  auto stored = std::make_shared<StoredObject>(std::move(object));
   WallTime& stamp = stored->info.last_modified;
   std::shared_ptr<const StoredObject> replaced;
   const std::scoped_lock lock(mutex_);

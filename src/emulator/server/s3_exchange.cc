@@ -95,10 +95,10 @@ class Exchange {
     co_await state_.timer.sleep_for(plan_.reply_delay);
 
     if (plan_.error_status) reply = std::unexpected(make_injected_error(*plan_.error_status));
+    if (reply && request_.action == Action::get_object) damage_body(reply->body);
     http::ServerResponse response =
         reply ? *std::move(reply) : s3::make_error_response(reply.error());
     response.is_dropped = plan_.is_reply_lost;
-    if (reply && request_.action == Action::get_object) damage_body(response.body);
     const bool has_body = !response.is_dropped && http_request_.method != "HEAD";
     state_.statistics.record_bytes(info_, request_.payload->get_size(),
                                    has_body ? response.body.bytes.size() : 0);

@@ -24,7 +24,7 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3:
     CO_ASSIGN_OR_RETURN(file->reader, co_await member.open_part(name.bucket, name.key, {}));
   }
   file->table = name.bucket;
-  file->part = needs_reader ? file->reader->get_info() : *std::move(part);
+  file->part = needs_reader ? file->reader->get_info() : *part;
   file->path = kObjectPath;
   if (!is_object_part(file->part)) co_return nullptr;
   CO_ASSIGN_OR_RETURN(file->info, describe_object(file->part));
