@@ -76,6 +76,7 @@ class Runner(ABC):
                 self._inject_faults()
                 quiet_until = self.history.recoveries[-1].started_at + MAX_RECOVERY_SECONDS
                 time.sleep(max(0, quiet_until - time.monotonic()) + FAULT_FREE_SECONDS)
+                self._count_blob_deletes()
             finally:
                 self._client.members_without_retries.update(self.history.get_members())
                 self._workload_loops.stop()
@@ -213,7 +214,6 @@ class RemoteRunner(Runner):
             for name in self._shuffle(list(self._rules)):
                 self._inject_store_faults([name])
                 self._wait_for_recovery(time.monotonic())
-        self._count_blob_deletes()
 
     def _restart_cold(self) -> None:
         print("Restart every member with an empty disk now, as one more fault.", flush=True)
