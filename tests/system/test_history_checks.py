@@ -143,7 +143,7 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         add_read(make_listing("writer", 31, "merged", "void")),
         Promise.LATE_WRITE_IS_VOID,
     ),
-    "hold_affects_no_write": (add_hold(10, 18), Promise.COVERAGE),
+    "hold_affects_no_write": (set_field("holds", [Hold("writer", 10, 18)]), Promise.COVERAGE),
     "fsck_finds_a_missing_blob": (set_field("fsck_problems", ["missing"]), Promise.INTEGRITY),
     "blob_is_never_deleted": (set_field("remaining_blob_count", 1), Promise.RECLAMATION),
     "run_ends_early": (set_field("remaining_blob_count", None), Promise.COVERAGE),

@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from history.model import Table
-from history.records import Exchange, Fault, History, Outcome, Read, StatusSample, Write
+from history.records import Exchange, Fault, History, Hold, Outcome, Read, StatusSample, Write
 from history.table_checks import TableChecker, is_held_write
 from history.violations import Promise, Violation
 
@@ -113,13 +113,23 @@ def _check_bucket(history: History) -> Iterator[Violation]:
         yield Violation(Promise.RECLAMATION, f"{history.remaining_blob_count=}")
 
 
+def has_held_insert(history: History, hold: Hold) -> bool:
+    """The held head write can also be a renewal, or contain only writes of the gateway, whose 503
+    does not say whether a commit was sent."""
+    return any(
+        write.operation in ("insert", "merge", "mutation")
+        and write.attempts[-1].outcome == Outcome.UNKNOWN
+        and is_held_write(write, hold)
+        for write in history.writes
+    )
+
+
 def _check_coverage(history: History) -> Iterator[Violation]:
     for fault in history.faults:
         if not fault.has_fired:
             yield Violation(Promise.COVERAGE, f"{fault} did not fire")
-    for hold in history.holds:
-        if all(write.is_refused for write in history.writes if is_held_write(write, hold)):
-            yield Violation(Promise.COVERAGE, f"{hold} affected no write")
+    if history.holds and not any(has_held_insert(history, hold) for hold in history.holds):
+        yield Violation(Promise.COVERAGE, f"none of {history.holds} affected an insert")
     if not history.has_full_read or history.remaining_blob_count is None:
         yield Violation(Promise.COVERAGE, "the run ended before its last phase")
     counts = {

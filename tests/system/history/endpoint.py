@@ -187,7 +187,7 @@ class Endpoint:
         return origin == self.member or origin in sources
 
     def is_gc_leader(self) -> bool:
-        return bool(self.last_status and self.last_status.is_gc_leader and self.is_live())
+        return bool(self.last_status and self.last_status.is_gc_leader)
 
     def is_live(self, since: float = 0) -> bool:
         status = self.last_status

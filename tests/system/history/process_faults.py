@@ -18,7 +18,15 @@ from history.records import Fault, Hold
 from history.topology import is_writer
 
 # These add or discard emulator rules, or stop every request, so no store fault runs beside them.
-EXCLUSIVE_FAULTS = {"hold_head_writes", "restart_emulator", "cold_restart", "pause_with_successor"}
+EXCLUSIVE_FAULTS = {
+    "hold_head_writes",
+    "kill_follower_of_slow_source",
+    "restart_emulator",
+    "cold_restart",
+    "pause_with_successor",
+}
+WRITER_FAULTS = {"hold_head_writes", "kill_follower_of_slow_source"}
+SLOW_SOURCE_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -41,6 +49,7 @@ class ProcessFaultInjector:
             self.kill_and_restart,
             self.kill_and_erase_disk,
             self.kill_and_restore_old_disk,
+            self.kill_follower_of_slow_source,
             self.terminate_and_restart,
             self.pause_without_successor,
             self.pause_with_successor,
@@ -78,7 +87,7 @@ class ProcessFaultInjector:
                 if len(self._client.list_endpoints(endpoint.member)) == process_count
             ]
         writers = [endpoint for endpoint in endpoints if is_writer(endpoint.member)]
-        prefers_writer = name == "hold_head_writes" or self._generator.random() < 0.6
+        prefers_writer = name in WRITER_FAULTS or self._generator.random() < 0.6
         return self._generator.choice(writers if writers and prefers_writer else endpoints)
 
     def kill_and_restart(self, target: Endpoint) -> Effect:
@@ -134,10 +143,11 @@ class ProcessFaultInjector:
         return self._pause_process(leaders[0], 2 * self._past_lease)
 
     def _pause_process(self, target: Endpoint, seconds: float) -> Effect:
+        is_standby = not target.is_live() and len(self._client.list_endpoints(target.member)) > 1
         self._fleet.processes[target].pause()
         time.sleep(seconds)
         self._fleet.processes[target].resume()
-        return Effect([target.member])
+        return Effect([] if is_standby else [target.member])
 
     def pause_with_successor(self, target: Endpoint) -> Effect:
         """The resumed process finds reads and a write of a table that its successor has written."""
@@ -163,25 +173,49 @@ class ProcessFaultInjector:
                 request.result()
         return Effect([target.member], has_fired=operation.write.is_acknowledged)
 
+    def kill_follower_of_slow_source(self, source: Endpoint) -> Effect:
+        """The follower loses the relinks that it has shown, and can read their source only late."""
+        (follower,) = self._client.list_endpoints("reader-0")
+        emulator = self._fleet.cluster.emulator
+        emulator.add_fault(
+            "stall",
+            delay_seconds=SLOW_SOURCE_SECONDS,
+            operations=["get"],
+            key_prefix=self._get_head_key(source),
+            access_key=self._fleet.processes[follower].access_key,
+        )
+        self._fleet.processes[source].pause()
+        self._fleet.kill_process(follower)
+        self._fleet.start_process(follower)
+        time.sleep(SLOW_SOURCE_SECONDS)
+        self._fleet.processes[source].resume()
+        emulator.clear_faults()
+        return Effect([follower.member], is_unreachable=True)
+
     def hold_head_writes(self, target: Endpoint) -> Effect:
-        """The store applies each of the member's head writes, but only after its lease."""
+        """The store applies each write of the member's head, but only after its lease.
+
+        That includes fences and takeovers, so that the holder's late write meets its condition.
+        """
         emulator = self._fleet.cluster.emulator
         self._client.members_without_retries.add(target.member)
-        for endpoint in self._client.list_endpoints(target.member):
-            emulator.add_fault(
-                "stall",
-                delay_seconds=self._past_lease,
-                operations=["conditional_put"],
-                key_prefix=f"{POOL_PREFIX}/heads/",
-                access_key=self._fleet.processes[endpoint].access_key,
-            )
+        emulator.add_fault(
+            "stall",
+            delay_seconds=self._past_lease,
+            operations=["conditional_put"],
+            key_prefix=self._get_head_key(target),
+        )
         started_at = time.monotonic()
         time.sleep(self._past_lease + 1)
-        hold = Hold(target.member, started_at, time.monotonic())
+        self._client.history.holds.append(Hold(target.member, started_at, time.monotonic()))
         emulator.clear_faults()
         self._client.members_without_retries.clear()
-        self._client.history.holds.append(hold)
         return Effect([target.member])
+
+    def _get_head_key(self, endpoint: Endpoint) -> str:
+        members = endpoint.send_request("GET", "/v1/members").json()["members"]
+        (entry,) = (entry for entry in members if entry["name"] == endpoint.member)
+        return f"{POOL_PREFIX}/heads/{entry['namespace_id']}"
 
     def restart_emulator(self, _: Endpoint) -> Effect:
         is_long = self._generator.random() < 0.5

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness import BLOB_PREFIX, EmulatorControl, map_in_parallel
-from history.checks import MAX_RECOVERY_SECONDS
+from history.checks import MAX_RECOVERY_SECONDS, has_held_insert
 from history.client import RecordingClient
 from history.endpoint import Endpoint
 from history.fault_log import FaultLog
@@ -26,6 +26,7 @@ from history.workload import Workload, start_status_polls
 # The workload continues for so long after the recovery bound, and no request may fail.
 FAULT_FREE_SECONDS = 5
 MAX_RECLAMATION_PASS_COUNT = 3
+MAX_HOLD_REPETITION_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -164,6 +165,10 @@ class LocalRunner(Runner):
         for _ in range(self._options.pass_count):
             for faults in self._plan_rounds():
                 self._run_round(*faults)
+            for _ in range(MAX_HOLD_REPETITION_COUNT):
+                if has_held_insert(self.history, self.history.holds[-1]):
+                    break
+                self._run_round("hold_head_writes", [])
 
     def _restart_cold(self) -> None:
         self._run_round("cold_restart", [])
