@@ -8,8 +8,8 @@
 namespace blobpool {
 namespace {
 
-// Under 80% 503s, the about 45 attempts of half a default lease all fail once in 20,000 times.
-constexpr Duration kMaxResendDelay = 250ms;
+// Under 80% 503s, the about 80 attempts that fit in a default lease all fail once in 10^7 times.
+constexpr Duration kMaxResendDelay = 150ms;
 constexpr Duration kFirstResendDelay = 50ms;
 // After the first hedge: bounds the wait once a stall has ended.
 constexpr Duration kHedgeInterval = 1s;
