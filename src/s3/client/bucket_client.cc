@@ -6,13 +6,21 @@
 #include "http/fields.h"
 
 namespace blobpool::s3 {
+namespace {
+
+// Above the sum of the request scheduler's limits, so that a class whose requests are stalled
+// leaves connections for the others.
+constexpr std::size_t kMaxConnectionCount = 4096;
+
+}  // namespace
 
 Result<std::unique_ptr<BucketClient>> BucketClient::create(IoThreads& threads,
                                                            StoreOptions options) {
   options = apply_aws_environment(std::move(options));
   ASSIGN_OR_RETURN(BucketAddress address, resolve_bucket_address(options));
   const http::ClientOptions client_options{.origin = address.origin.to_string(),
-                                           .tls_ca_file = options.tls_ca_file};
+                                           .tls_ca_file = options.tls_ca_file,
+                                           .max_connection_count = kMaxConnectionCount};
   std::unique_ptr<BucketClient> client(new BucketClient(threads, options, std::move(address)));
   ASSIGN_OR_RETURN(client->shared_client_, http::Client::create(threads, client_options));
   ASSIGN_OR_RETURN(client->reserved_client_,
