@@ -1,6 +1,7 @@
 """The fleet that every scenario measures, and how it is observed."""
 
 import re
+import sys
 import threading
 import time
 import uuid
@@ -81,7 +82,8 @@ def retry_until_served(member: Member, operation: Callable[[Client], object]) ->
     def try_operation() -> bool:
         try:
             operation(client)
-        except TransientError:
+        except TransientError as error:
+            print(f"{member}: {error}", file=sys.stderr)
             return False
         return True
 

@@ -45,12 +45,14 @@ def restart_some_members(fleet: Fleet) -> None:
 def summarize_timeline(timeline: Timeline) -> Report:
     storm = timeline.select_interval(0, STORM_SECONDS)
     normal = timeline.select_interval(-BASELINE_SECONDS, 0)
+    recovery = timeline.select_interval(STORM_SECONDS, STORM_SECONDS + AFTERMATH_SECONDS)
     storm_seconds = [timeline.select_interval(start, start + 1) for start in range(STORM_SECONDS)]
     return {
         "normal_mb_per_second": normal.get_rate("written_bytes") / 1e6,
         "normal_request_rate": normal.get_rate("request_count"),
         "storm_request_rate": storm.get_rate("request_count"),
         "peak_storm_request_rate": max(one.get_rate("request_count") for one in storm_seconds),
+        "recovery_cpu_percent": max(sample.cpu_percent for sample in recovery.samples),
         "min_lease_margin_seconds": min(sample.min_lease_margin for sample in storm.samples),
     }
 
