@@ -39,9 +39,11 @@ Result<Tcp::acceptor> open_acceptor(const Executor& executor, const std::string&
 
 class AcceptingServer final : public Server {
  public:
-  AcceptingServer(IoThreads& threads, ServerContext context, Tcp::acceptor acceptor)
+  AcceptingServer(IoThreads& threads, ServerContext context,
+                  std::unique_ptr<IoThreads> accept_thread, Tcp::acceptor acceptor)
       : threads_(threads),
         context_(std::move(context)),
+        accept_thread_(std::move(accept_thread)),
         acceptor_(std::move(acceptor)),
         port_(acceptor_.local_endpoint().port()),
         accept_loop_(
@@ -123,6 +125,9 @@ class AcceptingServer final : public Server {
 
   IoThreads& threads_;
   const ServerContext context_;
+  // A thread that also moved bodies would accept one connection per turn of its event loop, so new
+  // connections would wait for seconds under load.
+  const std::unique_ptr<IoThreads> accept_thread_;
   Tcp::acceptor acceptor_;
   const std::uint16_t port_;
   std::once_flag stop_flag_;
@@ -143,9 +148,11 @@ Result<std::unique_ptr<Server>> Server::start(IoThreads& threads, const ServerOp
     ASSIGN_OR_RETURN(context.tls_context,
                      create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
   }
+  auto accept_thread = std::make_unique<IoThreads>(1, "accept");
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor,
-                   open_acceptor(threads.get_next_executor(), options.listen_address));
-  return std::make_unique<AcceptingServer>(threads, std::move(context), std::move(acceptor));
+                   open_acceptor(accept_thread->get_next_executor(), options.listen_address));
+  return std::make_unique<AcceptingServer>(threads, std::move(context), std::move(accept_thread),
+                                           std::move(acceptor));
 }
 
 }  // namespace blobpool::http

@@ -2,6 +2,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <latch>
 
 #include "http_fixture.h"
 
@@ -43,6 +44,19 @@ TEST_F(WireTest, FirstBodyReadAnswersExpectContinue) {
   EXPECT_THAT(interim, StartsWith("HTTP/1.1 100 "));
   write_text("body");
   EXPECT_THAT(read_to_end(), EndsWith("\r\n\r\nbody"));
+}
+
+TEST_F(WireTest, BusyIoThreadsDoNotDelayAccepts) {
+  start_server(echo_body);
+  const auto is_accepted = std::make_shared<std::latch>(1);
+  for (std::size_t index = 0; index < threads_.get_thread_count(); ++index) {
+    asio::post(threads_.get_next_executor(), [is_accepted] { is_accepted->wait(); });
+  }
+  socket_.connect({asio::ip::address_v4::loopback(), server_->get_port()});
+  while (server_->get_connection_count() == 0) std::this_thread::yield();
+  is_accepted->count_down();
+  write_text("GET / HTTP/1.1\r\n\r\n");
+  EXPECT_THAT(read_to_end(), StartsWith("HTTP/1.1 200 "));
 }
 
 TEST_F(WireTest, EarlyReplyReachesAClientThatSendsItsWholeBodyFirst) {
