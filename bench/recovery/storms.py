@@ -53,7 +53,7 @@ def summarize_timeline(timeline: Timeline) -> Report:
         "storm_request_rate": storm.get_rate("request_count"),
         "peak_storm_request_rate": max(one.get_rate("request_count") for one in storm_seconds),
         "recovery_cpu_percent": max(sample.cpu_percent for sample in recovery.samples),
-        "min_lease_margin_seconds": min(sample.min_lease_margin for sample in storm.samples),
+        "min_lease_margin_seconds": min(sample.min_lease_margin for sample in timeline.samples),
     }
 
 

@@ -87,7 +87,8 @@ Task<> Follower::follow_sources(std::shared_ptr<RefLane> lane) {
   Condition& changed = context_.memory.get_changed();
   const auto read_registrations = [&]() -> Task<Status> {
     if (rules_.empty() || !lease.is_valid()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await pool_.read_state({.deadline = lease.get_renewal_time() + 5s}));
+    CO_RETURN_IF_ERROR(co_await pool_.read_state(
+        {.deadline = runtime_.get_time() + pool_.get_config().lease_ttl / 2}));
     co_return Status();
   };
   sources_.clear();
