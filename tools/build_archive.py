@@ -79,12 +79,14 @@ def stage_documents(prefix: Path) -> None:
     shutil.copytree(ROOT_DIRECTORY / "docs", prefix / "docs")
     for name in ("README.md", "CHANGELOG.md", "LICENSE"):
         shutil.copy(ROOT_DIRECTORY / name, prefix)
-    for name in ("blobpool.service", "iam-policy.json"):
+    for name in ("alerts.yml", "blobpool.service", "iam-policy.json"):
         shutil.copy(ROOT_DIRECTORY / "packaging" / name, prefix / "share/blobpool")
 
 
 def reset_owner(entry: tarfile.TarInfo) -> tarfile.TarInfo:
-    return entry.replace(uid=0, gid=0, uname="root", gname="root", mode=entry.mode & 0o755)
+    return entry.replace(
+        uid=0, gid=0, uname="root", gname="root", mode=entry.mode & 0o755, deep=False
+    )
 
 
 def main() -> None:
