@@ -182,6 +182,32 @@ def test_file_system_lists_and_reads_parts(member):
         file_system.open("events/p/new", "wb")
 
 
+def test_file_system_escapes_slashes_in_table_and_part_names(member):
+    member.client.insert_part("db/events", "a/b%2F", {"c/d": b"1"})
+    file_system = BlobpoolFileSystem(member.url)
+
+    assert file_system.find("") == ["db%2Fevents/a%2Fb%252F/c/d"]
+    assert file_system.cat_file("db%2Fevents/a%2Fb%252F/c/d") == b"1"
+
+
+def test_glob_during_a_merge_fails_instead_of_omitting_parts(member, monkeypatch):
+    for part in ["p1", "p2"]:
+        member.client.insert_part("events", part, {"data": b"1"})
+    file_system = BlobpoolFileSystem(member.url, skip_instance_cache=True)
+    get_part = file_system.client.get_part
+
+    def merge_and_get_part(table, part):
+        member.client.insert_part("events", "p2_merged", {"data": b"1"}, replace=["p2"])
+        return get_part(table, part)
+
+    monkeypatch.setattr(file_system.client, "get_part", merge_and_get_part)
+
+    with pytest.raises(FileNotFoundError, match="events/p2"):
+        file_system.glob("events/*/data")
+    assert file_system.glob("events/*/data") == ["events/p1/data", "events/p2_merged/data"]
+    assert file_system.glob("absent/*/data") == []
+
+
 def test_pyarrow_reads_a_table_through_the_file_system(member, tmp_path):
     for index in range(3):
         rows = pyarrow.table({"id": range(index * 1000, (index + 1) * 1000)})

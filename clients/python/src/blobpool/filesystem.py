@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from urllib.parse import unquote
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
@@ -15,7 +16,7 @@ Entry = dict[str, Any]
 
 
 class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
-    """A read-only view whose paths are TABLE/PART/FILE.
+    """A read-only view whose paths are TABLE/PART/FILE. In TABLE and PART, "/" is %2F and "%" %25.
 
     Parts are immutable and appear atomically, so write them with `client.insert_part()`. Listings
     are never cached. `client_options` are passed to Client.
@@ -50,6 +51,32 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def isdir(self, path: str) -> bool:
         return self._get_entry_type(path) == "directory"
 
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: Any = "raise",
+        **kwargs: Any,
+    ) -> Any:
+        """Raises FileNotFoundError if a listed part is dropped before its files are listed.
+
+        The base class omits such a part, so a glob during a merge would lack its rows.
+        """
+        return super().walk(path, maxdepth, topdown, on_error, **kwargs)
+
+    def find(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        **kwargs: Any,
+    ) -> Any:
+        if not self.exists(path):
+            return {} if detail else []
+        return super().find(path, maxdepth, withdirs, detail, **kwargs)
+
     def _get_entry_type(self, path: str) -> str | None:
         try:
             return str(self.info(path)["type"])
@@ -66,12 +93,13 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _list_entries(self, path: str) -> list[Entry]:
         if not path:
-            return [_make_directory_entry(table.name) for table in self.client.list_tables()]
+            tables = self.client.list_tables()
+            return [_make_directory_entry(_escape_name(table.name)) for table in tables]
         if "/" in path:
             entries = self._list_part_entries(path)
         else:
-            parts = self.client.list_parts(path)
-            entries = [_make_directory_entry(f"{path}/{part.name}") for part in parts]
+            parts = self.client.list_parts(unquote(path))
+            entries = [_make_directory_entry(f"{path}/{_escape_name(part.name)}") for part in parts]
         if not entries and path.count("/") != 1:  # Only a part can be an empty directory.
             raise NotFoundError("not_found", path)
         return entries
@@ -79,7 +107,7 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _list_part_entries(self, path: str) -> list[Entry]:
         table, part, *_ = path.split("/")
         entries = {}
-        for file in self.client.get_part(table, part).files:
+        for file in self.client.get_part(unquote(table), unquote(part)).files:
             file_path = f"{table}/{part}/{file.path}"
             if not f"{file_path}/".startswith(f"{path}/"):
                 continue
@@ -99,7 +127,8 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
         if path.count("/") < 2:
             raise IsADirectoryError(errno.EISDIR, "expected TABLE/PART/FILE", path)
         self._client = file_system.client
-        self._table, self._part, self._file_path = path.split("/", 2)
+        table, part, self._file_path = path.split("/", 2)
+        self._table, self._part = unquote(table), unquote(part)
         with _translate_not_found(path):
             self._version = self._client.get_file_version(self._table, self._part, self._file_path)
         super().__init__(file_system, path, **{**kwargs, "size": self._version.size})
@@ -115,6 +144,10 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
                 length=length,
                 etag=self._version.etag,
             )
+
+
+def _escape_name(name: str) -> str:
+    return name.replace("%", "%25").replace("/", "%2F")
 
 
 def _make_directory_entry(path: str) -> Entry:
