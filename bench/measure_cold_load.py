@@ -69,7 +69,9 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as cluster:
         # A collector's round would count towards the requests and the memory of the load.
         reader = cluster.start_member("reader", follow=WRITER_NAMES, arguments=["--no-gc"])
-        insert_parts(cluster, ref_count)
+        # An overloaded generator sheds inserts.
+        while (missing_count := ref_count - reader.wait_until_live().part_count) > 0:
+            insert_parts(cluster, missing_count)
         cluster.emulator.request_admin("POST", "latency", json={"profile": "s3"})
         for _ in range(3):
             reader.terminate()

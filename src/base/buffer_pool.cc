@@ -1,6 +1,7 @@
 #include "base/buffer_pool.h"
 
 #include <absl/base/no_destructor.h>
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -37,11 +38,19 @@ class BufferPool {
   }
 
   void release_buffer(std::span<char> buffer) {
-    std::vector<std::span<char>> evicted;
     {
       const std::scoped_lock lock(mutex_);
       idle_buffers_.push_front(buffer);
-      for (idle_bytes_ += buffer.size(); idle_bytes_ > kMaxIdleBytes; idle_buffers_.pop_back()) {
+      idle_bytes_ += buffer.size();
+    }
+    evict_buffers(kMaxIdleBytes);
+  }
+
+  void evict_buffers(std::size_t max_idle_bytes) {
+    std::vector<std::span<char>> evicted;
+    {
+      const std::scoped_lock lock(mutex_);
+      for (; idle_bytes_ > max_idle_bytes; idle_buffers_.pop_back()) {
         idle_bytes_ -= evicted.emplace_back(idle_buffers_.back()).size();
       }
     }
@@ -65,6 +74,12 @@ class BufferPool {
   std::size_t idle_bytes_ = 0;
 };
 
+BufferPool& get_pool() {
+  // Never destroyed, because a static object may own a buffer.
+  static absl::NoDestructor<BufferPool> pool;
+  return *pool;
+}
+
 }  // namespace
 
 std::shared_ptr<char> allocate_buffer(std::size_t size) {
@@ -72,10 +87,13 @@ std::shared_ptr<char> allocate_buffer(std::size_t size) {
     auto storage = std::make_shared_for_overwrite<char[]>(size);
     return {storage, storage.get()};
   }
-  // Never destroyed, because a static object may own a buffer.
-  static absl::NoDestructor<BufferPool> pool;
-  const std::span<char> buffer = pool->acquire_buffer(size);
-  return {buffer.data(), [buffer](char* /*data*/) { pool->release_buffer(buffer); }};
+  const std::span<char> buffer = get_pool().acquire_buffer(size);
+  return {buffer.data(), [buffer](char* /*data*/) { get_pool().release_buffer(buffer); }};
+}
+
+void release_free_memory() {
+  get_pool().evict_buffers(0);
+  malloc_trim(0);
 }
 
 }  // namespace blobpool

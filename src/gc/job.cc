@@ -1,6 +1,6 @@
 #include "gc/job.h"
 
-#include <malloc.h>
+#include "base/buffer_pool.h"
 
 #include "base/hashing.h"
 #include "format/proto_conversion.h"
@@ -28,7 +28,7 @@ Status Job::check_active() const {
 }
 
 Task<> Job::release_memory() {
-  if (std::exchange(freed_size_, 0) >= kMinReleasedSize) co_await offload([] { malloc_trim(0); });
+  if (std::exchange(freed_size_, 0) >= kMinReleasedSize) co_await offload(release_free_memory);
 }
 
 void Job::begin_phase(std::string phase, std::uint64_t total_count) {

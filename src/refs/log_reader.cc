@@ -1,7 +1,6 @@
 #include "refs/log_reader.h"
 
-#include <malloc.h>
-
+#include "base/buffer_pool.h"
 #include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/hashing.h"
@@ -14,9 +13,11 @@ namespace {
 
 // One connection moves 90 MB/s, so this outruns the thread that consumes the objects.
 constexpr std::size_t kMaxReadConcurrency = 32;
-// Stored bytes in flight. Decoded, they take about three times as much.
+// Stored bytes in flight.
 constexpr std::uint64_t kMaxReadAheadSize = 48 * kMiB;
-constexpr std::uint64_t kMinTrimmedCheckpointSize = 16 * kMiB;
+// A decoded object takes about eight times its stored size. Three keep the consumer busy.
+constexpr std::size_t kMaxDecodedObjectCount = 3;
+constexpr std::uint64_t kMinReleasedScanSize = 8 * kMiB;
 
 /// Reads and decodes `objects` in parallel, and visits the results in order.
 template <typename Decode, typename Visit>
@@ -31,6 +32,8 @@ Task<Status> visit_objects(Pool& pool, NamespaceId id, std::vector<LogObject> ob
     const auto permit = co_await read_ahead.acquire(objects[index].size);
     CO_ASSIGN_OR_RETURN(const Bytes content,
                         co_await read_log_object(pool, id, objects[index], options));
+    co_await turn_changed.wait_until(
+        [&] { return has_failed || index < next_index + kMaxDecodedObjectCount; });
     CO_ASSIGN_OR_RETURN(auto decoded, co_await runtime.offload([&] { return decode(content); },
                                                                get_worker_pool(options)));
     co_await turn_changed.wait_until([&] { return has_failed || next_index == index; });
@@ -98,6 +101,14 @@ Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
   co_return Status();
 }
 
+std::uint64_t get_scan_size(const Head& head) {
+  std::uint64_t size = head.checkpoint.get_size();
+  for (const LogEntry& entry : head.log) {
+    if (entry.last_sequence > head.checkpoint.sequence) size += entry.segment.size;
+  }
+  return size;
+}
+
 Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
                                        RefVisitor visit) {
   const Checkpoint& checkpoint = head.checkpoint;
@@ -135,8 +146,9 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
     co_await pool.get_runtime().sleep_for(0s);
   }
   // The allocator would keep the decoding buffers, which are as large as the refs themselves.
-  if (checkpoint.get_size() > kMinTrimmedCheckpointSize)
-    co_await pool.get_runtime().offload([] { malloc_trim(0); });
+  if (get_scan_size(head) > kMinReleasedScanSize) {
+    co_await pool.get_runtime().offload(release_free_memory);
+  }
   co_return summary.to_records();
 }
 

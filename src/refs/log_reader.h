@@ -24,6 +24,9 @@ using BatchVisitor = std::function<Task<Status>(Batch batch, Bytes encoded)>;
 Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
                           RequestOptions options, BatchVisitor visit);
 
+/// The stored bytes that scan_refs() reads.
+std::uint64_t get_scan_size(const Head& head);
+
 using RefVisitor = std::function<Task<Status>(std::vector<NamedRef> refs)>;
 
 /// Visits the refs that are live at the head's sequence, a shard at a time and in the order of a

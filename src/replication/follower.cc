@@ -12,7 +12,7 @@ namespace {
 // How soon a follower finds a source that starts after it.
 constexpr Duration kRegistrationPollInterval = 500ms;
 constexpr Duration kRuleChangeTimeout = 15s;
-// In memory, a checkpoint takes about three times its stored size.
+// In memory, a source takes about three times its stored size.
 constexpr std::uint64_t kMaxSourceCopySize = 64 * kMiB;
 
 }  // namespace

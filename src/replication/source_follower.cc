@@ -146,7 +146,7 @@ Task<Status> SourceFollower::follow_head() {
 Task<Status> SourceFollower::resynchronize(const Head& head) {
   runtime_.record_probe("follower_resynchronized");
   ++context_.statistics.resynchronization_count;
-  const auto permit = co_await context_.source_copies.acquire(head.checkpoint.get_size());
+  const auto permit = co_await context_.source_copies.acquire(get_scan_size(head));
   CO_ASSIGN_OR_RETURN(const NamespaceState source_state,
                       co_await load_state(context_.pool, head, {RequestClass::metadata}));
   const auto& tables = source_state.summary.get_version_vectors();

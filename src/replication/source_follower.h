@@ -16,7 +16,7 @@ struct FollowContext {
   PeerChannel& channel;
   NamespaceMemory& memory;
   SourceBlobs& source_blobs;
-  /// Limits the sources that are in memory whole, by the stored size of their checkpoints.
+  /// Limits the sources that are in memory whole, by get_scan_size().
   Semaphore& source_copies;
   ReplicationStatistics& statistics;
 };
