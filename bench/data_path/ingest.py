@@ -70,8 +70,8 @@ def make_equal_parts(count: int, size: int) -> list[Part]:
 
 def measure_one_core(cluster: Cluster) -> Report:
     writer = start_writer(cluster)
-    restrict_to_one_core(writer)
-    return insert_parts(cluster, writer, make_equal_parts(160, _MEAN_PART_SIZE), concurrency=12)
+    with restrict_to_one_core(cluster, writer):
+        return insert_parts(cluster, writer, make_equal_parts(160, _MEAN_PART_SIZE), concurrency=12)
 
 
 def measure_ceiling(cluster: Cluster) -> Report:

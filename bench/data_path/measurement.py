@@ -1,10 +1,11 @@
 """What the data path benchmarks share: clusters, load generation, counters and reports."""
 
+import os
 import random
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -53,11 +54,22 @@ def get_peak_memory_mib(member: Member) -> float:
     return next(int(line.split()[1]) / 1024 for line in lines if line.startswith("VmHWM"))
 
 
-def restrict_to_one_core(member: Member) -> None:
-    process = psutil.Process(member.pid)
-    core = process.cpu_affinity()[-1]
-    for thread in process.threads():
-        psutil.Process(thread.id).cpu_affinity([core])
+def _set_affinity(pid: int, cores: list[int]) -> None:
+    for thread in psutil.Process(pid).threads():
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(thread.id, cores)
+
+
+@contextmanager
+def restrict_to_one_core(cluster: Cluster, member: Member) -> Iterator[None]:
+    """Runs `member` on one core, and the store and this process on the others."""
+    cores = sorted(os.sched_getaffinity(0))
+    _set_affinity(member.pid, cores[-1:])
+    for pid in (cluster.store.pid, os.getpid()):
+        _set_affinity(pid, cores[:-1])
+    yield
+    for pid in (member.pid, cluster.store.pid, os.getpid()):
+        _set_affinity(pid, cores)
 
 
 def run_closed_loop(function: Callable[[int], object], count: int, concurrency: int) -> list[float]:

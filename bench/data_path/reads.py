@@ -77,8 +77,7 @@ def measure_cached_reads(cluster: Cluster) -> Report:
     with measure_usage(cluster, member) as usage:
         disk_latencies = read_random_ranges(member, 5000, _FILE.size)
         memory_latencies = read_random_ranges(member, 5000, 16 * MIB)
-        restrict_to_one_core(member)
-        with measure_usage(cluster, member) as scan_usage:
+        with restrict_to_one_core(cluster, member), measure_usage(cluster, member) as scan_usage:
             for _ in range(3):
                 read_whole_file(member, stream_count=4)
     return {
