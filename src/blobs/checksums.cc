@@ -1,5 +1,6 @@
 #include "blobs/checksums.h"
 
+#include <absl/crc/crc32c.h>
 #include <isa-l/crc.h>
 
 #include <algorithm>
@@ -18,10 +19,19 @@ std::uint32_t extend_crc32c(std::uint32_t checksum, std::string_view bytes) {
 
 }  // namespace
 
-std::uint32_t compute_crc32c(const ByteChain& content) {
+std::uint32_t compute_crc32c(std::string_view content) { return extend_crc32c(0, content); }
+
+std::uint32_t concatenate_crc32c(std::uint32_t first, std::uint32_t second,
+                                 std::size_t second_size) {
+  return static_cast<std::uint32_t>(
+      absl::ConcatCrc32c(absl::crc32c_t{first}, absl::crc32c_t{second}, second_size));
+}
+
+std::uint32_t combine_block_checksums(const Chunk& chunk) {
   std::uint32_t checksum = 0;
-  for (const Bytes& segment : content.get_segments()) {
-    checksum = extend_crc32c(checksum, segment.get_view());
+  for (std::uint32_t block = 0; block < chunk.block_checksums.size(); ++block) {
+    checksum = concatenate_crc32c(checksum, chunk.block_checksums[block],
+                                  BlockRun{&chunk, block, 1}.get_range().length);
   }
   return checksum;
 }
@@ -67,7 +77,7 @@ Status BlockRun::verify_content(std::string_view content) const {
     const std::size_t block = first_block + index;
     if (block >= chunk->block_checksums.size() ||
         chunk->block_checksums[block] !=
-            extend_crc32c(0, content.substr(index * block_size, block_size))) {
+            compute_crc32c(content.substr(index * block_size, block_size))) {
       return make_error(ErrorCode::corrupt, "checksum mismatch in block={} of chunk={}", block,
                         chunk->hash.to_hex());
     }

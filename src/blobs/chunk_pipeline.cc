@@ -117,8 +117,10 @@ Pack ChunkPipeline::take_pack(PackStream& stream) {
   Pack pack;
   for (PendingChunk& pending : std::exchange(stream.chunks, {})) {
     const Hash& hash = pending.chunk->hash;
-    locations_.at(hash).offset =
-        pack.append_pack({std::move(pending.content), {hash}, std::move(pending.memory)});
+    locations_.at(hash).offset = pack.append_pack({std::move(pending.content),
+                                                   {hash},
+                                                   combine_block_checksums(*pending.chunk),
+                                                   std::move(pending.memory)});
   }
   stream.sealed_bytes += std::exchange(stream.open_bytes, 0);
   return pack;

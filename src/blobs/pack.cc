@@ -9,6 +9,7 @@ namespace blobpool {
 
 std::uint32_t Pack::append_pack(Pack other) {
   const std::uint32_t offset = get_size();
+  crc32c = concatenate_crc32c(crc32c, other.crc32c, other.get_size());
   content.append(other.content);
   entry_hashes.append_range(other.entry_hashes);
   memory.merge(std::move(other.memory));
@@ -39,8 +40,7 @@ Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack) {
   if (size <= kMaxSmallPackSize) {
     request.body_hash = key.hash;
   } else {
-    request.body_crc32c =
-        co_await context.runtime.offload([&] { return compute_crc32c(request.body); });
+    request.body_crc32c = pack.crc32c;
   }
   CO_RETURN_IF_ERROR(co_await context.store.put_object(
       std::move(request), {RequestClass::upload, context.get_deadline(size)}));

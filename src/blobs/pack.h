@@ -13,6 +13,8 @@ inline constexpr std::uint64_t kMaxSmallPackSize = 256 * kKiB;
 struct Pack {
   ByteChain content;
   std::vector<Hash> entry_hashes;
+  /// Of `content`.
+  std::uint32_t crc32c = 0;
   /// Of BlobContext::bulk_upload_memory.
   Semaphore::Permit memory;
 

@@ -5,6 +5,7 @@
 
 #include "base/hashing.h"
 #include "blobpool/part.h"
+#include "blobs/checksums.h"
 #include "blobs/chunk_buffer.h"
 #include "blobs/chunk_pipeline.h"
 
@@ -245,7 +246,8 @@ class StreamingPartUploader final : public PartUploader {
       encoded = encode_manifest(manifest);
       encoded_hash = compute_hash(encoded.get_view());
     });
-    const std::uint32_t manifest_offset = last_pack.append_pack({encoded, {encoded_hash}});
+    const std::uint32_t manifest_offset =
+        last_pack.append_pack({encoded, {encoded_hash}, compute_crc32c(encoded.get_view())});
     const PackSharing sharing = get_pack_sharing(last_pack, manifest.files.size());
     CO_ASSIGN_OR_RETURN(const ChunkLocation location, co_await services_.combiner.store_pack(
                                                           std::move(last_pack), pin_, sharing));

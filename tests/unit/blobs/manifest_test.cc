@@ -53,9 +53,15 @@ TEST(ManifestTest, RejectsChunkOutsideItsBlob) {
 TEST(ChecksumTest, MatchesTheCheckValueOfCrc32cAcrossSegments) {
   ByteChain content(Bytes("1234"));
   content.append(Bytes("56789"));
-  EXPECT_EQ(compute_crc32c(content), 0xE3069283);
+  EXPECT_EQ(compute_crc32c("123456789"), 0xE3069283);
   EXPECT_EQ(digest_chunk(content).block_checksums, std::vector<std::uint32_t>{0xE3069283});
   EXPECT_EQ(digest_chunk(content).hash, compute_hash("123456789"));
+}
+
+TEST(ChecksumTest, BlockChecksumsCombineToTheChecksumOfTheChunk) {
+  std::string content;
+  for (int index = 0; content.size() < 200'000; ++index) content += std::to_string(index);
+  EXPECT_EQ(combine_block_checksums(digest_chunk(Bytes(content))), compute_crc32c(content));
 }
 
 }  // namespace
