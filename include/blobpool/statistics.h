@@ -30,6 +30,8 @@ struct BlobStatistics {
   std::uint64_t written_bytes = 0;
   /// Those of them that were already stored.
   std::uint64_t deduplicated_bytes = 0;
+  /// File bytes that repacking copied. They also count as read and as written.
+  std::uint64_t repacked_bytes = 0;
   std::uint64_t uploaded_blob_count = 0;
   std::uint64_t read_bytes = 0;
   std::uint64_t cache_hit_bytes = 0;

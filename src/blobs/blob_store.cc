@@ -22,7 +22,8 @@ class PackingBlobStore final : public BlobStore {
         manifests_(context_, blocks_),
         loader_(context_, blocks_),
         deduplicator_(context_, manifests_),
-        combiner_(context_) {}
+        combiner_(context_, /*can_defer_uploads=*/true),
+        repack_combiner_(context_, /*can_defer_uploads=*/false) {}
 
   Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) override {
     const std::uint64_t max_upload_count =
@@ -38,8 +39,22 @@ class PackingBlobStore final : public BlobStore {
                                          Generation evidence, std::set<BlobKey> sparse_blobs,
                                          std::shared_ptr<WritePin> pin) override {
     for (const BlobKey& blob : sparse_blobs) context_.avoided_blobs.insert_value(blob, {}, 1);
-    CO_ASSIGN_OR_RETURN(const auto uploader, begin_upload(std::move(pin)));
-    co_return co_await rewrite_part(*this, *uploader, *manifest, evidence, sparse_blobs);
+    std::uint64_t copied_bytes = 0;
+    // The other blobs are pinned first, because the copy may outlast `evidence`.
+    for (const ManifestFile& file : manifest->files) {
+      for (const Chunk& chunk : file.chunks) {
+        if (sparse_blobs.contains(chunk.location.blob)) {
+          copied_bytes += chunk.size;
+        } else if (!pin->add_blob(chunk.location.blob, evidence)) {
+          co_return make_error(ErrorCode::unproven, "evidence={} is too old", evidence);
+        }
+      }
+    }
+    const auto uploader =
+        make_part_uploader({context_, deduplicator_, repack_combiner_, manifests_}, std::move(pin));
+    auto part = co_await rewrite_part(*this, *uploader, *manifest, evidence, sparse_blobs);
+    if (part) context_.statistics.repacked_bytes += copied_bytes;
+    co_return part;
   }
 
   void publish_part(const UploadedPart& part, Generation evidence) override {
@@ -75,6 +90,8 @@ class PackingBlobStore final : public BlobStore {
   ExtentLoader loader_;
   Deduplicator deduplicator_;
   PackCombiner combiner_;
+  /// Repacked parts are long-lived, so a pack that they shared with new parts would become sparse.
+  PackCombiner repack_combiner_;
 };
 
 }  // namespace

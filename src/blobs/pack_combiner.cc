@@ -81,7 +81,7 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group) {
   if (pack.get_size() <= kMaxSmallPackSize) {
     pack.content = pack.content.flatten();  // Releases the receive buffers that the slices share.
     const auto defer_upload = [&](const auto& pin) { return pin->defer_upload(key, pack.content); };
-    if (std::ranges::all_of(group.pins, defer_upload)) {
+    if (can_defer_uploads_ && std::ranges::all_of(group.pins, defer_upload)) {
       ++context_.statistics.uploaded_blob_count;
       co_return location;
     }

@@ -19,7 +19,9 @@ enum class PackSharing : std::uint8_t {
 /// Stores the last pack of each part, and combines those of concurrent small parts into one blob.
 class PackCombiner {
  public:
-  explicit PackCombiner(BlobContext& context) : context_(context) {}
+  /// With `can_defer_uploads`, small blobs are offered to WritePin::defer_upload().
+  PackCombiner(BlobContext& context, bool can_defer_uploads)
+      : context_(context), can_defer_uploads_(can_defer_uploads) {}
 
   /// Returns the location of `pack` once its blob is pinned, and uploaded or deferred.
   Task<Result<ChunkLocation>> store_pack(Pack pack, std::shared_ptr<WritePin> pin,
@@ -41,6 +43,7 @@ class PackCombiner {
   Task<Result<ChunkLocation>> store_group(Group& group);
 
   BlobContext& context_;
+  bool can_defer_uploads_;
   std::shared_ptr<Group> open_group_;
   TimePoint last_closed_at_;
   /// Of the last group that was closed. A pin ends with its part's commit.

@@ -44,6 +44,8 @@ void write_message(const IndexRun& run, proto::IndexRun& message) {
     write_message(shard.object, *output.mutable_object());
     output.set_record_count(shard.record_count);
     output.set_byte_count(shard.byte_count);
+    output.set_referenced_bytes(shard.referenced_bytes);
+    output.set_dead_space(shard.dead_space);
     if (shard.oldest_last_seen) output.set_oldest_last_seen(*shard.oldest_last_seen);
   }
   write_messages(run.filter_pages, *message.mutable_filter_pages());
@@ -55,6 +57,8 @@ IndexRun read_message(const proto::IndexRun& message) {
     IndexShard& shard =
         run.shards.emplace_back(read_message(input.first_key()), read_message(input.object()),
                                 input.record_count(), input.byte_count());
+    shard.referenced_bytes = input.referenced_bytes();
+    shard.dead_space = input.dead_space();
     if (input.has_oldest_last_seen()) shard.oldest_last_seen = input.oldest_last_seen();
   }
   return run;

@@ -66,6 +66,10 @@ struct BlobRecord {
 
   [[nodiscard]] const ContentKey& get_shard_key() const { return key; }
   [[nodiscard]] const ContentKey& get_identity() const { return key; }
+  /// The bytes of a referenced blob that no manifest uses, or fewer if manifests share chunks.
+  [[nodiscard]] std::uint64_t get_dead_space() const {
+    return count > 0 ? size - std::min<std::uint64_t>(size, count) : 0;
+  }
   void add_change(const BlobRecord& change) {
     count += change.count;
     last_seen = std::max(last_seen, change.last_seen);
@@ -93,6 +97,9 @@ struct IndexShard {
   /// Of the blob table: the blobs' total size, and the least `last_seen` of an unreferenced blob.
   std::uint64_t byte_count = 0;
   std::optional<Generation> oldest_last_seen;
+  /// Of the blob table: how the size of the referenced blobs divides.
+  std::uint64_t referenced_bytes = 0;
+  std::uint64_t dead_space = 0;
 };
 
 /// Sorted records. A shard holds the keys from its first one up to that of the next shard.

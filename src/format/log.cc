@@ -2,6 +2,7 @@
 
 #include <google/protobuf/arena.h>
 
+#include <array>
 #include <utility>
 
 #include "base/errors.h"
@@ -57,6 +58,10 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   }
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
+  for (const Relocation& relocation : transaction.relocations) {
+    write_refs(std::array{relocation.previous, relocation.get_result()},
+               *message.mutable_relocations());
+  }
 }
 
 static Transaction read_message(const proto::Transaction& message) {
@@ -67,6 +72,11 @@ static Transaction read_message(const proto::Transaction& message) {
       .skipped_versions = read_messages<TableVersion>(message.skipped_versions(), read_message)};
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
+  std::vector<NamedRef> relocated = read_refs(message.relocations());
+  for (std::size_t index = 1; index < relocated.size(); index += 2) {
+    transaction.relocations.push_back(
+        {std::move(relocated[index - 1]), relocated[index].ref.manifest});
+  }
   return transaction;
 }
 

@@ -27,6 +27,9 @@ struct Ref {
   Version version;
   /// Opaque to the pool.
   std::string attributes;
+  /// True if the origin took the manifest from another origin's ref, as an explicit relink does. It
+  /// does not repack such a ref: every member that holds one would store a copy.
+  bool is_borrowed = false;
 
   friend bool operator==(const Ref&, const Ref&) = default;
 };
@@ -50,6 +53,19 @@ struct NamedRef {
 
   [[nodiscard]] RefName get_name() const { return {table, part}; }
   friend bool operator==(const NamedRef&, const NamedRef&) = default;
+};
+
+/// Points a ref at another manifest with the same content, and changes nothing else. The new
+/// ManifestId is the greater, so replicas converge in whatever order relocations reach them.
+struct Relocation {
+  NamedRef previous;
+  ManifestId manifest;
+
+  [[nodiscard]] NamedRef get_result() const {
+    NamedRef result = previous;
+    result.ref.manifest = manifest;
+    return result;
+  }
 };
 
 /// The newest version of one origin that a namespace has ever had in a table.
@@ -77,7 +93,7 @@ struct IdempotencyRecord {
 };
 
 /// An atomic change, fully resolved: every drop removes a ref that exists, and every put adds one
-/// that does not. Drops apply before puts.
+/// that does not. Drops apply before puts. A relocated ref exists before and after it.
 struct Transaction {
   Sequence sequence = 0;
   std::vector<NamedRef> drops;
@@ -90,24 +106,29 @@ struct Transaction {
   /// Set by a comparison with a source's whole state: the version vectors moved up to these, past
   /// refs that the log never puts or drops.
   std::vector<TableVersion> skipped_versions;
+  std::vector<Relocation> relocations;
 
-  [[nodiscard]] std::size_t get_change_count() const { return drops.size() + puts.size(); }
+  [[nodiscard]] std::size_t get_change_count() const {
+    return drops.size() + puts.size() + relocations.size();
+  }
+  /// True if it names a manifest that the namespace may not have named before.
+  [[nodiscard]] bool needs_evidence() const { return !puts.empty() || !relocations.empty(); }
   /// False if it does no more than move a cursor.
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
            idempotency.has_value();
   }
-  /// Calls `visit` with each dropped ref and each put ref.
+  /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
     for (const NamedRef& ref : drops) visit(ref);
     for (const NamedRef& ref : puts) visit(ref);
+    for (const Relocation& relocation : relocations) visit(relocation.previous);
   }
 };
 
 /// The transactions of one head write. Their sequences are consecutive.
 struct Batch {
-  /// Every ref that the batch puts or drops, and every blob that it touches, was named in this
-  /// generation.
+  /// Every manifest in the batch, and every blob that it touches, was named in this generation.
   Generation generation = 0;
   /// The chain checksum of the previous batch: see get_chain_checksum().
   std::uint64_t previous_checksum = 0;

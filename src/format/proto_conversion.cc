@@ -47,6 +47,7 @@ void write_refs(std::span<const NamedRef> refs,
     message.set_origin(std::to_underlying(ref.version.origin));
     message.set_origin_sequence(ref.version.sequence);
     if (!ref.attributes.empty()) message.set_attributes(ref.attributes);
+    message.set_is_borrowed(ref.is_borrowed);
   }
 }
 
@@ -68,7 +69,8 @@ std::vector<NamedRef> read_refs(
                      .content_hash = read_hash(message.content_hash()),
                      .byte_count = message.byte_count(),
                      .version = {NamespaceId{message.origin()}, message.origin_sequence()},
-                     .attributes = message.attributes()}});
+                     .attributes = message.attributes(),
+                     .is_borrowed = message.is_borrowed()}});
   }
   return refs;
 }

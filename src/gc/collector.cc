@@ -5,6 +5,7 @@
 #include "gc/index_locator.h"
 #include "gc/inspect.h"
 #include "gc/members.h"
+#include "gc/sparse_blobs.h"
 #include "gc/usage.h"
 
 namespace blobpool {
@@ -60,6 +61,19 @@ class PoolCollector final : public Collector {
 
   [[nodiscard]] bool is_leader() const override { return leader_.is_leading(); }
   ChunkLocator& get_chunk_locator() override { return locator_; }
+
+  Task<Generation> wait_for_dead_space(Generation generation) override {
+    const auto get_index = [this]() -> auto& { return shared_.get_cached().collector.index(); };
+    co_await shared_.get_changed().wait_until([&] {
+      return get_index().generation() > generation && gc::exceeds_dead_space_limit(get_index());
+    });
+    co_return get_index().generation();
+  }
+
+  Task<Result<std::vector<BlobKey>>> select_sparse_blobs() override {
+    gc::Job job(pool_, options_.tuning, {});
+    co_return co_await gc::select_sparse_blobs(job, shared_.get_cached().collector.index());
+  }
 
   Task<> resign(TimePoint deadline) override {
     leader_.resign();

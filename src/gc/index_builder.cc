@@ -142,6 +142,11 @@ class IndexBuilder {
           for (const Transaction& transaction : batch.transactions) {
             append_changes(transaction.drops, -ref_weight, last_seen, changes);
             if (ref_weight != 0) append_changes(transaction.puts, ref_weight, 0, changes);
+            for (const auto& [previous, manifest] : transaction.relocations) {
+              changes.push_back(
+                  ManifestRecord::from_id(previous.ref.manifest, -ref_weight, last_seen));
+              if (ref_weight != 0) changes.push_back(ManifestRecord::from_id(manifest, 1, 0));
+            }
             for (const BlobKey& key : transaction.touched_blobs) {
               touched_blobs.push_back({key, batch.generation});
             }

@@ -160,8 +160,12 @@ class Round {
     std::vector<ContentKey> keys = root.get_object_keys();
     index_.set_blob_count(root.blobs.get_record_count());
     index_.clear_byte_count();
+    index_.clear_referenced_bytes();
+    index_.clear_dead_space();
     for (const IndexShard& shard : root.blobs.shards) {
       index_.set_byte_count(index_.byte_count() + shard.byte_count);
+      index_.set_referenced_bytes(index_.referenced_bytes() + shard.referenced_bytes);
+      index_.set_dead_space(index_.dead_space() + shard.dead_space);
     }
     if (keys.empty()) {
       index_.clear_root();

@@ -89,7 +89,11 @@ std::vector<WrittenShard<Record>> split_into_shards(std::span<const Record> reco
 inline void summarize_blobs(std::span<const BlobRecord> records, IndexShard& shard) {
   for (const BlobRecord& record : records) {
     shard.byte_count += record.size;
-    if (record.count > 0) continue;
+    if (record.count > 0) {
+      shard.referenced_bytes += record.size - record.get_dead_space();
+      shard.dead_space += record.get_dead_space();
+      continue;
+    }
     shard.oldest_last_seen =
         std::min(shard.oldest_last_seen.value_or(record.last_seen), record.last_seen);
   }

@@ -175,7 +175,8 @@ class PendingCommit {
   std::vector<UploadedPart> committed_parts_;
 };
 
-/// Other writers may reuse a chunk only once its blob is in the bucket.
+}  // namespace
+
 Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOutcome outcome) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   co_await memory.get_changed().wait_until([&] {
@@ -184,8 +185,6 @@ Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOu
   });
   for (const UploadedPart& part : parts) services.blobs->publish_part(part, outcome.generation);
 }
-
-}  // namespace
 
 Task<Result<CommitResult>> commit_request(Services& services, CommitRequest request) {
   const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));

@@ -8,91 +8,115 @@
 namespace blobpool {
 namespace {
 
-Error explain_read_error(Services& services, const RefName& name, const ManifestId& manifest_id,
-                         Error error) {
-  if (error.code != ErrorCode::not_found) return error;
-  const Result<const NamespaceState*> state = services.get_live_state();
-  if (!state) return state.error();
-  if (!std::ranges::contains((*state)->refs.get_refs(name.first, name.second), manifest_id,
-                             &Ref::manifest)) {
-    return make_part_not_found(name).error();
+/// Returns the ref to which the content of `ref` has moved, if `error` says that a blob of `ref` is
+/// gone. Otherwise returns what `error` means for the caller.
+Result<Ref> find_relocated_ref(Services& services, const RefName& name, const Ref& ref,
+                               Error error) {
+  if (error.code != ErrorCode::not_found) return std::unexpected(std::move(error));
+  ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
+  const RefList refs = state->refs.get_refs(name.first, name.second);
+  if (std::ranges::contains(refs, ref.manifest, &Ref::manifest)) {
+    return make_error(ErrorCode::corrupt, "table={} part={} lacks a blob: {}", name.first,
+                      name.second, error.message);
   }
-  return {ErrorCode::corrupt,
-          fmt::format("table={} part={} lacks a blob: {}", name.first, name.second, error.message)};
+  const auto* const relocated = std::ranges::find(refs, ref.content_hash, &Ref::content_hash);
+  if (relocated == refs.end()) return make_part_not_found(name);
+  return *relocated;
 }
 
+/// Shared by a PartReader and its streams. Only the member's thread may use `ref` and `manifest`,
+/// which follow the part's relocations.
 struct OpenedPart {
   Services& services;
   RefName name;
-  ManifestId manifest_id;
+  Ref ref;
   std::shared_ptr<const Manifest> manifest;
 };
 
 /// Moves the reads of a BlobStore stream to the member's thread.
 class FileStream final : public ByteSource {
  public:
-  FileStream(OpenedPart part, std::size_t file_index, ByteRange range)
-      : part_(std::move(part)),
-        file_index_(file_index),
-        range_(range),
-        remaining_size_(range.length) {}
+  FileStream(std::shared_ptr<OpenedPart> part, std::size_t file_index, ByteRange range)
+      : part_(std::move(part)), file_index_(file_index), remaining_range_(range) {}
 
   Task<Result<Bytes>> read_next() override {
-    if (remaining_size_ == 0) co_return Bytes();
-    co_return co_await part_.services.runtime.call(read_on_runtime());
+    if (remaining_range_.length == 0) co_return Bytes();
+    co_return co_await part_->services.runtime.call(read_on_runtime());
   }
 
  private:
   Task<Result<Bytes>> read_on_runtime() {
-    if (!source_) source_ = part_.services.blobs->read_file(part_.manifest, file_index_, range_);
-    Result<Bytes> bytes = co_await source_->read_next();
-    if (!bytes) {
-      co_return std::unexpected(
-          explain_read_error(part_.services, part_.name, part_.manifest_id, bytes.error()));
+    while (true) {
+      if (!source_) {
+        source_ = part_->services.blobs->read_file(part_->manifest, file_index_, remaining_range_);
+        source_ref_ = part_->ref;
+      }
+      Result<Bytes> bytes = co_await source_->read_next();
+      if (bytes) {
+        remaining_range_.offset += bytes->size();
+        remaining_range_.length -= bytes->size();
+        co_return bytes;
+      }
+      CO_RETURN_IF_ERROR(co_await follow_relocation(bytes.error()));
     }
-    remaining_size_ -= bytes->size();
-    co_return bytes;
   }
 
-  OpenedPart part_;
+  Task<Status> follow_relocation(Error error) {
+    Services& services = part_->services;
+    CO_ASSIGN_OR_RETURN(Ref ref,
+                        find_relocated_ref(services, part_->name, source_ref_, std::move(error)));
+    CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, part_->name, ref));
+    services.runtime.record_probe("read_follows_relocation");
+    part_->ref = std::move(ref);
+    part_->manifest = std::move(manifest);
+    source_.reset();
+    co_return Status();
+  }
+
+  std::shared_ptr<OpenedPart> part_;
   std::size_t file_index_;
-  ByteRange range_;
-  std::uint64_t remaining_size_;
+  ByteRange remaining_range_;
   std::unique_ptr<ByteSource> source_;
+  /// The ref whose manifest `source_` reads.
+  Ref source_ref_;
 };
 
 class ManifestPartReader final : public PartReader {
  public:
   ManifestPartReader(OpenedPart part, PartInfo info)
-      : part_(std::move(part)), info_(std::move(info)) {}
+      : part_(std::make_shared<OpenedPart>(std::move(part))),
+        manifest_(part_->manifest),
+        info_(std::move(info)) {}
 
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
 
   [[nodiscard]] std::vector<FileInfo> list_files() const override {
     std::vector<FileInfo> files;
-    files.reserve(part_.manifest->files.size());
-    for (const ManifestFile& file : part_.manifest->files) files.push_back({file.path, file.size});
+    files.reserve(manifest_->files.size());
+    for (const ManifestFile& file : manifest_->files) files.push_back({file.path, file.size});
     return files;
   }
 
   [[nodiscard]] Result<FileInfo> find_file(std::string_view path) const override {
-    ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*part_.manifest, part_.name, path));
-    return FileInfo{std::string(path), part_.manifest->files[index].size};
+    ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest_, part_->name, path));
+    return FileInfo{std::string(path), manifest_->files[index].size};
   }
 
   [[nodiscard]] Result<std::shared_ptr<ByteSource>> read_file(std::string_view path,
                                                               ByteRange range) const override {
-    ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*part_.manifest, part_.name, path));
-    const std::uint64_t size = part_.manifest->files[index].size;
+    ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest_, part_->name, path));
+    const std::uint64_t size = manifest_->files[index].size;
     if (range.offset > size || range.length > size - range.offset) {
       return make_error(ErrorCode::invalid_range, "offset={} length={} exceeds the file size={}",
                         range.offset, range.length, size);
     }
-    return make_shared_on<FileStream>(part_.services.runtime, part_, index, range);
+    return make_shared_on<FileStream>(part_->services.runtime, part_, index, range);
   }
 
  private:
-  OpenedPart part_;
+  std::shared_ptr<OpenedPart> part_;
+  /// As of the opening. A relocation changes no path, size or file index.
+  std::shared_ptr<const Manifest> manifest_;
   PartInfo info_;
 };
 
@@ -101,17 +125,20 @@ class ManifestPartReader final : public PartReader {
 Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, RefName name,
                                                           ReadOptions options) {
   CO_ASSIGN_OR_RETURN(const Ref ref, co_await find_ref(services, name, std::move(options)));
-  CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, name, ref.manifest));
+  CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, name, ref));
   PartInfo info = make_part_info(name.second, ref);
   co_return std::make_shared<ManifestPartReader>(
-      OpenedPart{services, std::move(name), ref.manifest, std::move(manifest)}, std::move(info));
+      OpenedPart{services, std::move(name), ref, std::move(manifest)}, std::move(info));
 }
 
 Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(Services& services, RefName name,
-                                                                 ManifestId manifest_id) {
-  co_return (co_await services.blobs->load_manifest(manifest_id)).transform_error([&](Error error) {
-    return explain_read_error(services, name, manifest_id, std::move(error));
-  });
+                                                                 Ref ref) {
+  auto manifest = co_await services.blobs->load_manifest(ref.manifest);
+  if (manifest) co_return manifest;
+  CO_RETURN_IF_ERROR(find_relocated_ref(services, name, ref, manifest.error()));
+  co_return make_error(ErrorCode::storage_unavailable,
+                       "table={} part={} was repacked while its manifest was loading", name.first,
+                       name.second);
 }
 
 Result<std::size_t> find_file_index(const Manifest& manifest, const RefName& name,

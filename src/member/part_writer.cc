@@ -142,8 +142,7 @@ class BufferedPartWriter final : public PartWriter {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
     CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await lane_->find_committed_ref(name));
     if (!found.ref) co_return make_part_not_found(name);
-    CO_ASSIGN_OR_RETURN(auto manifest,
-                        co_await load_part_manifest(services_, name, found.ref->manifest));
+    CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services_, name, *found.ref));
     co_return std::pair(std::move(manifest), found.evidence);
   }
 

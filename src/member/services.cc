@@ -1,5 +1,6 @@
 #include "member/services.h"
 
+#include "member/repacker.h"
 #include "replication/proof_server.h"
 
 namespace blobpool {
@@ -35,6 +36,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
   peer_chunk_locator.serve_chunks(*blobs);
   serve_proofs(runtime, channel, own_namespace, follower);
+  runtime.spawn(run_repacker(*this));
 }
 
 Result<const NamespaceState*> Services::get_live_state() {

@@ -11,6 +11,7 @@ void NamespaceState::apply_transaction(const Transaction& transaction) {
   summary.apply_transaction(transaction);
   for (const NamedRef& drop : transaction.drops) refs.drop_ref(drop);
   for (const NamedRef& put : transaction.puts) refs.put_ref(put);
+  for (const Relocation& relocation : transaction.relocations) refs.relocate_ref(relocation);
 }
 
 void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,

@@ -17,7 +17,8 @@ struct RefRecord {
   Hash content_hash;
   std::uint64_t byte_count = 0;
   Version version;
-  std::uint64_t attributes_size = 0;
+  std::uint32_t attributes_size = 0;
+  bool is_borrowed = false;
 };
 
 template <typename Value>
@@ -42,10 +43,14 @@ PartEntry::PartEntry(std::string_view name, const RefList& refs) {
   const Header header{static_cast<std::uint32_t>(name.size()),
                       static_cast<std::uint32_t>(refs.size())};
   char* output = store_value(data_.get(), header, name);
-  for (const auto& [manifest, content_hash, byte_count, version, attributes] : refs) {
-    output = store_value(output,
-                         RefRecord{manifest, content_hash, byte_count, version, attributes.size()},
-                         attributes);
+  for (const Ref& ref : refs) {
+    const RefRecord record{ref.manifest,
+                           ref.content_hash,
+                           ref.byte_count,
+                           ref.version,
+                           static_cast<std::uint32_t>(ref.attributes.size()),
+                           ref.is_borrowed};
+    output = store_value(output, record, ref.attributes);
   }
 }
 
@@ -61,7 +66,7 @@ RefList PartEntry::get_refs() const {
     const auto record = load_value<RefRecord>(input);
     const std::string_view attributes(input + sizeof(RefRecord), record.attributes_size);
     refs.push_back({record.manifest, record.content_hash, record.byte_count, record.version,
-                    std::string(attributes)});
+                    std::string(attributes), record.is_borrowed});
     input += sizeof(RefRecord) + attributes.size();
   }
   return refs;

@@ -4,13 +4,21 @@ namespace blobpool {
 
 void RefChanges::add_transaction(const Transaction& transaction) {
   for (const NamedRef& drop : transaction.drops) {
-    if (puts_.contains_ref(drop)) {
+    if (puts_.find_version(drop)) {
       puts_.drop_ref(drop);
     } else {
       drops_.put_ref(drop);
     }
   }
   for (const NamedRef& put : transaction.puts) puts_.put_ref(put);
+  for (const Relocation& relocation : transaction.relocations) {
+    if (puts_.find_version(relocation.previous)) {
+      puts_.relocate_ref(relocation);
+    } else {
+      relocated_.drop_ref(relocation.previous);
+      relocated_.put_ref(relocation.get_result());
+    }
+  }
 }
 
 std::vector<NamedRef> RefChanges::merge_with_shard(std::vector<NamedRef> shard) {
@@ -20,7 +28,9 @@ std::vector<NamedRef> RefChanges::merge_with_shard(std::vector<NamedRef> shard) 
   const NamedRef last = shard.back();
   for (NamedRef& named : shard) {
     while (compare_first_put(named) < 0) puts_.take_first_refs(merged);
-    if (!drops_.contains_ref(named)) merged.push_back(std::move(named));
+    if (drops_.find_version(named)) continue;
+    if (const auto relocated = relocated_.find_version(named)) named.ref = *relocated;
+    merged.push_back(std::move(named));
   }
   if (compare_first_put(last) == 0) puts_.take_first_refs(merged);
   return merged;

@@ -22,8 +22,9 @@ class RefChanges {
   [[nodiscard]] std::strong_ordering compare_first_put(const NamedRef& named) const;
 
   RefTable puts_;
-  /// Of refs in the checkpoint.
+  /// Both are of refs in the checkpoint.
   RefTable drops_;
+  RefTable relocated_;
 };
 
 }  // namespace blobpool

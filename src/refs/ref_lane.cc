@@ -116,7 +116,7 @@ bool RefLane::can_apply_relink(const Transaction& transaction) const {
 }
 
 void RefLane::apply_relink(PendingRelink relink) {
-  BLOBPOOL_ASSERT(relink.transaction.puts.empty() || pins_->accepts_evidence(relink.evidence));
+  BLOBPOOL_ASSERT(!relink.transaction.needs_evidence() || pins_->accepts_evidence(relink.evidence));
   const bool is_first = memory_.get_relinks().is_empty();
   memory_.apply_relink(std::move(relink));
   if (is_first || is_relink_queue_full()) wake();

@@ -16,8 +16,11 @@ RefList RefTable::get_refs(std::string_view table, std::string_view part) const 
   return entry == parts.end() ? RefList() : entry->get_refs();
 }
 
-bool RefTable::contains_ref(const NamedRef& named) const {
-  return std::ranges::contains(get_refs(named.table, named.part), named.ref.version, &Ref::version);
+std::optional<Ref> RefTable::find_version(const NamedRef& named) const {
+  for (Ref& ref : get_refs(named.table, named.part)) {
+    if (ref.version == named.ref.version) return std::move(ref);
+  }
+  return std::nullopt;
 }
 
 void RefTable::edit_refs(const std::string& table_name, std::string_view part, const auto& edit) {
@@ -50,6 +53,14 @@ void RefTable::drop_ref(const NamedRef& named) {
   edit_refs(named.table, named.part, [&](RefList& refs) {
     const auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
     if (ref != refs.end()) refs.erase(ref);
+  });
+}
+
+void RefTable::relocate_ref(const Relocation& relocation) {
+  const NamedRef& named = relocation.previous;
+  edit_refs(named.table, named.part, [&](RefList& refs) {
+    auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
+    if (ref != refs.end()) ref->manifest = relocation.manifest;
   });
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,11 +26,12 @@ class RefTable {
   [[nodiscard]] const Parts& get_parts(std::string_view table) const;
   /// Empty if the name is absent.
   [[nodiscard]] RefList get_refs(std::string_view table, std::string_view part) const;
-  /// True if there is a ref with the name and version of `named`.
-  [[nodiscard]] bool contains_ref(const NamedRef& named) const;
+  /// Returns the ref with the name and version of `named`.
+  [[nodiscard]] std::optional<Ref> find_version(const NamedRef& named) const;
 
   void put_ref(const NamedRef& named);
   void drop_ref(const NamedRef& named);
+  void relocate_ref(const Relocation& relocation);
   /// Moves the refs of the first name to the end of `output`. Requires a ref.
   void take_first_refs(std::vector<NamedRef>& output);
 

@@ -35,7 +35,7 @@ bool RelinkQueue::changes_name(const RefName& name, std::size_t first_index) con
 
 bool RelinkQueue::has_evidence_for(Generation generation, std::size_t first_index) const {
   return std::ranges::all_of(relinks_ | std::views::drop(first_index), [&](const auto& relink) {
-    return relink.transaction.puts.empty() || is_in_window(relink.evidence, generation);
+    return !relink.transaction.needs_evidence() || is_in_window(relink.evidence, generation);
   });
 }
 

@@ -14,7 +14,7 @@ namespace blobpool {
 /// log makes it recoverable, so many of them can share one head write.
 struct PendingRelink {
   Transaction transaction;
-  /// A generation in which the source had every ref that the transaction puts.
+  /// A generation in which the source named every manifest that the transaction adds.
   Generation evidence = 0;
   /// True once every blob that it names is in the bucket. It may not be committed earlier.
   std::function<bool()> is_uploaded;

@@ -71,7 +71,7 @@ Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {
   const bool is_owned = std::ranges::any_of(refs, [&](const Ref& existing) {
     return existing.version.origin == version_.origin && existing.content_hash == ref.content_hash;
   });
-  ref.version = version_;
+  assign_version(ref);
   if (!is_owned) refs.push_back(std::move(ref));
   return is_absent;
 }
@@ -82,8 +82,22 @@ bool TransactionBuilder::has_put(const RefName& name, const ManifestId& manifest
 }
 
 void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref) {
-  ref.version = version_;
+  assign_version(ref);
   access_refs(name) = {std::move(ref)};
+}
+
+void TransactionBuilder::assign_version(Ref& ref) const {
+  const bool is_copy = ref.version != Version();
+  ref.is_borrowed = ref.is_borrowed || (is_copy && ref.version.origin != version_.origin);
+  ref.version = version_;
+}
+
+bool TransactionBuilder::relocate_ref(const Relocation& relocation) {
+  RefList& refs = access_refs(relocation.previous.get_name());
+  auto* const ref = std::ranges::find(refs, relocation.previous.ref);
+  if (ref == refs.end() || relocation.manifest <= ref->manifest) return false;
+  ref->manifest = relocation.manifest;
+  return true;
 }
 
 void TransactionBuilder::drop_part(const RefName& name) {
@@ -98,8 +112,12 @@ Transaction TransactionBuilder::make_transaction() const {
   Transaction transaction{.sequence = version_.sequence};
   for (const auto& [name, refs] : overlay_) {
     for (const Ref& previous : get_previous_refs(name)) {
-      if (std::ranges::contains(refs, previous.version, &Ref::version)) continue;
-      transaction.drops.push_back({name.first, name.second, previous});
+      const auto* const ref = std::ranges::find(refs, previous.version, &Ref::version);
+      if (ref == refs.end()) {
+        transaction.drops.push_back({name.first, name.second, previous});
+      } else if (ref->manifest != previous.manifest) {
+        transaction.relocations.push_back({{name.first, name.second, previous}, ref->manifest});
+      }
     }
     if (!refs.empty() && refs.back().version == version_) {
       transaction.puts.push_back({name.first, name.second, refs.back()});

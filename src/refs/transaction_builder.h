@@ -40,6 +40,9 @@ class TransactionBuilder {
   bool has_put(const RefName& name, const ManifestId& manifest);
   /// Drops the visible ref, and the hidden ones that have the same content.
   void drop_part(const RefName& name);
+  /// Returns false, without a change, unless the ref is still `relocation.previous` and the new
+  /// manifest is the greater.
+  bool relocate_ref(const Relocation& relocation);
 
   /// The refs, after this transaction, of every name that it has read or changed.
   [[nodiscard]] const RefOverlay& get_accessed_names() const { return overlay_; }
@@ -50,6 +53,8 @@ class TransactionBuilder {
   [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
+  /// `ref` is new, or a copy of another ref.
+  void assign_version(Ref& ref) const;
 
   const RefTable& refs_;
   const RefOverlay& batch_overlay_;

@@ -5,29 +5,40 @@
 namespace blobpool {
 namespace {
 
-bool contains_version(const RefList& refs, const Version& version) {
-  return std::ranges::contains(refs, version, &Ref::version);
+/// Moves the replica of `source_ref`, if there is one, to the greater of their manifests.
+void resolve_manifest(const NamedRef& source_ref, const RefTable& own_refs,
+                      Transaction& transaction) {
+  const std::optional<Ref> replica = own_refs.find_version(source_ref);
+  if (!replica || replica->manifest >= source_ref.ref.manifest) return;
+  transaction.relocations.push_back(
+      {{source_ref.table, source_ref.part, *replica}, source_ref.ref.manifest});
 }
 
 }  // namespace
 
 Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
                                 const NamespaceState& own, const Runtime& runtime) {
-  const auto is_new = [&](const std::string& table, const Version& version) {
-    return filter.matches_table(table) && !own.summary.has_seen(table, version);
-  };
   Transaction transaction;
   for (const NamedRef& drop : source_transaction.drops) {
-    if (filter.matches_table(drop.table) && own.refs.contains_ref(drop)) {
-      transaction.drops.push_back(drop);
+    // The replica's manifest differs if a relocation has reached only one of the two members.
+    std::optional<Ref> replica = own.refs.find_version(drop);
+    if (replica && filter.matches_table(drop.table)) {
+      transaction.drops.push_back({drop.table, drop.part, *std::move(replica)});
     }
   }
   for (const NamedRef& put : source_transaction.puts) {
-    const bool is_repeated_by_mistake = !runtime.is_enforced(SafetyRule::skip_seen_versions) &&
-                                        filter.matches_table(put.table) &&
-                                        !own.refs.contains_ref(put);
-    if (is_new(put.table, put.ref.version) || is_repeated_by_mistake)
+    if (!filter.matches_table(put.table)) continue;
+    const bool is_repeated_by_mistake =
+        !runtime.is_enforced(SafetyRule::skip_seen_versions) && !own.refs.find_version(put);
+    if (!own.summary.has_seen(put.table, put.ref.version) || is_repeated_by_mistake) {
       transaction.puts.push_back(put);
+    } else {
+      resolve_manifest(put, own.refs, transaction);
+    }
+  }
+  for (const Relocation& relocation : source_transaction.relocations) {
+    if (!filter.matches_table(relocation.previous.table)) continue;
+    resolve_manifest(relocation.get_result(), own.refs, transaction);
   }
   return transaction;
 }
@@ -35,11 +46,13 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
 void resolve_table(const std::string& table, const NamespaceState& source,
                    const NamespaceState& own, Transaction& transaction) {
   for (const PartEntry& entry : own.refs.get_parts(table)) {
-    const std::string part(entry.get_name());
     for (const Ref& ref : entry.get_refs()) {
-      if (source.summary.has_seen(table, ref.version) &&
-          !contains_version(source.refs.get_refs(table, part), ref.version)) {
-        transaction.drops.push_back({table, part, ref});
+      NamedRef replica{table, std::string(entry.get_name()), ref};
+      if (const std::optional<Ref> source_ref = source.refs.find_version(replica)) {
+        replica.ref.manifest = source_ref->manifest;
+        resolve_manifest(replica, own.refs, transaction);
+      } else if (source.summary.has_seen(table, ref.version)) {
+        transaction.drops.push_back(std::move(replica));
       }
     }
   }

@@ -5,7 +5,8 @@
 
 // A followed table is an observed-remove set. A ref is put at most once, because the table's
 // version vector remembers it; a drop removes only the version that it names. Every log is in
-// causal order, so chains, diamonds and mutual follows neither echo nor resurrect a part.
+// causal order, so chains, diamonds and mutual follows neither echo nor resurrect a part. A
+// relocation changes only a ref that the follower has, and only to a greater manifest.
 
 namespace blobpool {
 

@@ -210,7 +210,7 @@ Task<Status> SourceFollower::apply_relink(Sequence sequence, Generation evidence
     CO_RETURN_IF_ERROR(check_active());
     Transaction transaction = resolve();
     ReplicationStatistics& statistics = context_.statistics;
-    if (!transaction.puts.empty() && !lane_->get_pins().accepts_evidence(evidence)) {
+    if (transaction.needs_evidence() && !lane_->get_pins().accepts_evidence(evidence)) {
       runtime_.record_probe("proof_too_old");
       ++statistics.unproven_count;
       co_return make_error(ErrorCode::unproven, "the proof of generation={} is too old", evidence);

@@ -89,6 +89,8 @@ void add_blob_metrics(FamilyBuilder& metrics, const BlobStatistics& blobs) {
   metrics.add_sample("written_bytes_total", "File bytes that clients wrote.", blobs.written_bytes);
   metrics.add_sample("deduplicated_bytes_total", "Written bytes that were already stored.",
                      blobs.deduplicated_bytes);
+  metrics.add_sample("repacked_bytes_total", "File bytes that were copied out of sparse blobs.",
+                     blobs.repacked_bytes);
   metrics.add_sample("uploaded_blobs_total", "Uploaded blobs.", blobs.uploaded_blob_count);
   metrics.add_sample("read_bytes_total", "File bytes that clients read.", blobs.read_bytes);
   metrics.add_sample("cache_hit_bytes_total", "Read bytes that came from the cache.",

@@ -201,12 +201,15 @@ Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
   if (world_.get_recorder().has_violation()) co_return Status();
 
   co_await server_.get_runtime().sleep_for(delay);
+  const PoolHistory& history = world_.get_history();
+  const RefSet initial_refs = server_.history.mounted_namespace->states.back().live;
   const Status status = co_await compare_files(**reader, is_whole);
   world_.get_recorder().record_event("{} reads {}/{}: {}", server_.get_name(), name.first,
                                      name.second, describe_result(status));
-  // A part that was dropped stays readable for one grace window only.
+  // A part that was dropped stays readable for one grace window only. One that was repacked stays.
   const bool has_expired =
       has_error(status, ErrorCode::not_found) &&
+      !history.has_undropped_ref(initial_refs, name, (*reader)->get_info().content_hash) &&
       (world_.get_scenario().has_faulty_clocks ||
        world_.get_runtime().get_wall_time() - start.time > world_.get_scenario().gc_grace);
   if (!status && !has_expired) check_error(start, "read_file", status.error());

@@ -277,7 +277,7 @@ void FaultInjector::damage_manifest() {
   if (server == nullptr || server->history.mounted_namespace == nullptr) return;
   const std::vector<RefId>& ids = server->history.mounted_namespace->states.back().order;
   if (ids.empty()) return;
-  const ManifestId& manifest = world_.get_history().catalog.get_ref(ids.back()).ref.manifest;
+  const ManifestId& manifest = server->history.mounted_namespace->manifests.at(ids.back());
   damage_object(make_blob_key(manifest.blob), ByteRange{manifest.offset, manifest.length});
 }
 

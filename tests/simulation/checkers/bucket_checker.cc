@@ -7,6 +7,15 @@
 #include "refs/store_clock.h"
 
 namespace blobpool::simulation {
+namespace {
+
+/// Ignores the manifests, which relocations change.
+bool is_same_ref(const NamedRef& left, NamedRef right) {
+  right.ref.manifest = left.ref.manifest;
+  return left == right;
+}
+
+}  // namespace
 
 BucketChecker::BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
                              emulator::SimulatedBucket& bucket, Duration gc_grace,
@@ -86,20 +95,19 @@ Status BucketChecker::check_head(std::string_view writer_name,
   }
   update_leases(history, head, writer);
 
-  RefSet exposed_refs;  // Those whose blobs this version may have failed to keep.
+  exposed_blobs_.clear();
   for (const CarriedBlob& blob : history.head.carried_blobs) {
-    exposed_refs |= refs_by_blob_[make_blob_key(blob.key)];
+    exposed_blobs_.insert(make_blob_key(blob.key));
   }
   for (const CarriedBlob& blob : head.carried_blobs) {
     contents_.try_emplace(make_blob_key(blob.key), blob.content);
   }
-  exposed_refs |= ~history.states.back().live;
   RETURN_IF_ERROR(append_batches(history, head, writer));
   check_new_log_keys(history, head);
   history.head = std::move(head);
   if (history.is_retired()) return {};
 
-  check_blobs_exist(history, exposed_refs & history.states.back().live);
+  check_blobs_exist(history, exposed_blobs_);
   for (const ContentKey& log_key : history.head.get_log_keys()) {
     if (const std::string key = make_log_key(history.id, log_key); !bucket_.find_body(key)) {
       recorder_.report_violation("dangling_log_key", "member={} key={}", history.member, key);
@@ -177,24 +185,21 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   RefSet puts;
   for (const NamedRef& drop : transaction.drops) {
     const RefId id = catalog.intern_ref(drop);
-    if (std::erase(state.order, id) == 0 || catalog.get_ref(id) != drop) {
-      return make_error(ErrorCode::corrupt, "part={} is dropped but absent", drop.part);
-    }
+    RETURN_IF_ERROR(release_manifest(history, drop, generation));
+    std::erase(state.order, id);
     drops.set(id);
-    drop_times_[id] = get_time();
-    for (const std::string& key : blobs_by_ref_[id])
-      evidence_[key] = std::max(evidence_[key], generation);
   }
   for (const NamedRef& put : transaction.puts) {
-    const std::size_t ref_count = catalog.get_ref_count();
     const RefId id = catalog.intern_ref(put);
-    if (id == ref_count) RETURN_IF_ERROR(index_blobs(id));
-    if (state.seen[id] || catalog.get_ref(id) != put) {
+    if (state.seen[id] || !is_same_ref(catalog.get_ref(id), put)) {
       recorder_.report_violation("ref_resurrected", "member={} part={}", history.member, put.part);
     }
-    for (const std::string& key : blobs_by_ref_[id]) check_evidence(history, key, generation);
+    RETURN_IF_ERROR(name_manifest(history, put, generation));
     state.order.push_back(id);
     puts.set(id);
+  }
+  for (const Relocation& relocation : transaction.relocations) {
+    RETURN_IF_ERROR(relocate_ref(history, relocation, generation));
   }
   for (const BlobKey& blob : transaction.touched_blobs) {
     const std::string key = make_blob_key(blob);
@@ -211,8 +216,58 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   return {};
 }
 
-Status BucketChecker::index_blobs(RefId id) {
-  const ManifestId& manifest_id = history_.catalog.get_ref(id).ref.manifest;
+Status BucketChecker::relocate_ref(NamespaceHistory& history, const Relocation& relocation,
+                                   Generation generation) {
+  const NamedRef& previous = relocation.previous;
+  recorder_.record_event("  relocation of {}/{}#{} to {:.40}", previous.table, previous.part,
+                         history_.catalog.intern_ref(previous),
+                         make_blob_key(relocation.manifest.blob));
+  if (relocation.manifest <= previous.ref.manifest) {
+    return make_error(ErrorCode::corrupt, "part={} is relocated backwards", previous.part);
+  }
+  RETURN_IF_ERROR(release_manifest(history, previous, generation));
+  return name_manifest(history, relocation.get_result(), generation);
+}
+
+Status BucketChecker::name_manifest(NamespaceHistory& history, const NamedRef& named,
+                                    Generation generation) {
+  RETURN_IF_ERROR(index_blobs(named.ref));
+  for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
+    check_evidence(history, key, generation);
+    exposed_blobs_.insert(key);
+  }
+  history.manifests[history_.catalog.intern_ref(named)] = named.ref.manifest;
+  return {};
+}
+
+Status BucketChecker::release_manifest(NamespaceHistory& history, const NamedRef& named,
+                                       Generation generation) {
+  const RefId id = history_.catalog.intern_ref(named);
+  const auto entry = history.manifests.extract(id);
+  if (entry.empty() || entry.mapped() != named.ref.manifest ||
+      !is_same_ref(history_.catalog.get_ref(id), named)) {
+    return make_error(ErrorCode::corrupt, "part={} is dropped or relocated but absent", named.part);
+  }
+  for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
+    evidence_[key] = std::max(evidence_[key], generation);
+    release_times_[key] = get_time();
+  }
+  return {};
+}
+
+RefSet BucketChecker::find_naming_refs(const NamespaceHistory& history,
+                                       const std::string& key) const {
+  RefSet refs;
+  const auto naming_manifests = manifests_by_blob_.find(key);
+  if (naming_manifests == manifests_by_blob_.end()) return refs;
+  for (const auto& [id, manifest] : history.manifests) {
+    refs[id] = naming_manifests->second.contains(manifest);
+  }
+  return refs;
+}
+
+Status BucketChecker::index_blobs(const Ref& ref) {
+  const ManifestId& manifest_id = ref.manifest;
   const std::string key = make_blob_key(manifest_id.blob);
   const Result<Bytes> blob = find_content(key);
   if (!blob) {
@@ -222,11 +277,14 @@ Status BucketChecker::index_blobs(RefId id) {
   ASSIGN_OR_RETURN(
       const Manifest manifest,
       decode_manifest(manifest_id, blob->get_slice(manifest_id.offset, manifest_id.length)));
-  std::set<std::string>& keys = blobs_by_ref_[id] = {key};
+  if (compute_content_hash(manifest) != ref.content_hash) {
+    return make_error(ErrorCode::corrupt, "the manifest in key={} has other content", key);
+  }
+  std::set<std::string>& keys = blobs_by_manifest_[manifest_id] = {key};
   for (const ManifestFile& file : manifest.files) {
     for (const Chunk& chunk : file.chunks) keys.insert(make_blob_key(chunk.location.blob));
   }
-  for (const std::string& blob_key : keys) refs_by_blob_[blob_key].set(id);
+  for (const std::string& blob_key : keys) manifests_by_blob_[blob_key].insert(manifest_id);
   return {};
 }
 
@@ -234,8 +292,9 @@ void BucketChecker::check_evidence(const NamespaceHistory& history, const std::s
                                    Generation generation) {
   Generation evidence = std::max(evidence_[key], parse_content_key(key).value_or({}).generation);
   for (const auto& [id, other] : history_.namespaces) {
-    if ((other.states.back().live & refs_by_blob_[key]).any())
-      evidence = std::max(evidence, other.head.generation);
+    if (other.head.generation > evidence && find_naming_refs(other, key).any()) {
+      evidence = other.head.generation;
+    }
   }
   if (is_in_window(evidence, std::max(generation, history.head.generation))) return;
   recorder_.report_violation("stale_evidence", "member={} key={} evidence={}", history.member, key,
@@ -252,16 +311,17 @@ void BucketChecker::check_new_log_keys(const NamespaceHistory& history, const He
   }
 }
 
-void BucketChecker::check_blobs_exist(const NamespaceHistory& history, const RefSet& refs) {
-  if (refs.none()) return;
-  for (const auto& [key, naming_refs] : refs_by_blob_) {
+void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
+                                      const std::set<std::string>& keys) {
+  for (const std::string& key : keys) {
+    const RefSet naming_refs = find_naming_refs(history, key);
     const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
-    if ((naming_refs & refs).none() || bucket_.find_body(key) ||
+    if (naming_refs.none() || bucket_.find_body(key) ||
         std::ranges::any_of(history.head.carried_blobs, is_carried)) {
       continue;
     }
     recorder_.report_violation("dangling_ref", "member={} refs={} key={}", history.member,
-                               history_.catalog.describe_refs(naming_refs & refs), key);
+                               history_.catalog.describe_refs(naming_refs), key);
   }
 }
 
@@ -270,10 +330,9 @@ void BucketChecker::check_delete(const std::string& key) {
   if (key == kPoolConfigKey || key == kPoolStateKey || key.starts_with("heads/")) {
     recorder_.report_violation("reachable_object_deleted", "key={}", key);
   }
-  const RefSet naming_refs = refs_by_blob_.contains(key) ? refs_by_blob_.at(key) : RefSet();
   for (const auto& [id, history] : history_.namespaces) {
     if (history.is_retired()) continue;
-    const RefSet live_refs = naming_refs & history.states.back().live;
+    const RefSet live_refs = find_naming_refs(history, key);
     const auto is_key = [&](const ContentKey& log_key) { return make_log_key(id, log_key) == key; };
     if (live_refs.any() ||
         (key.starts_with("logs/") && std::ranges::any_of(history.head.get_log_keys(), is_key))) {
@@ -281,13 +340,10 @@ void BucketChecker::check_delete(const std::string& key) {
                                  history.member, history_.catalog.describe_refs(live_refs));
     }
   }
-  if (history_.has_faulty_clocks) return;
-  for (const auto& [id, drop_time] : drop_times_) {
-    if (naming_refs[id] &&
-        get_time() - drop_time + history_.store_clock_skew < gc_grace_ * (1 - kMaxClockDrift)) {
-      recorder_.report_violation("deleted_within_grace", "key={} part={}", key,
-                                 history_.catalog.get_ref(id).part);
-    }
+  const auto release = release_times_.find(key);
+  if (history_.has_faulty_clocks || release == release_times_.end()) return;
+  if (get_time() - release->second + history_.store_clock_skew < gc_grace_ * (1 - kMaxClockDrift)) {
+    recorder_.report_violation("deleted_within_grace", "key={}", key);
   }
 }
 

@@ -39,12 +39,19 @@ class BucketChecker {
   Status append_batches(NamespaceHistory& history, const Head& head, const ProcessHistory& writer);
   Status append_transaction(NamespaceHistory& history, const Transaction& transaction,
                             Generation generation);
-  Status index_blobs(RefId id);
+  Status relocate_ref(NamespaceHistory& history, const Relocation& relocation,
+                      Generation generation);
+  Status name_manifest(NamespaceHistory& history, const NamedRef& named, Generation generation);
+  Status release_manifest(NamespaceHistory& history, const NamedRef& named, Generation generation);
+  Status index_blobs(const Ref& ref);
+  /// The live refs of `history` whose manifests reach the blob.
+  [[nodiscard]] RefSet find_naming_refs(const NamespaceHistory& history,
+                                        const std::string& key) const;
   /// The commit rule. Breaking it loses data only in a narrow race, so it is checked by itself.
   void check_evidence(const NamespaceHistory& history, const std::string& key,
                       Generation generation);
   void check_new_log_keys(const NamespaceHistory& history, const Head& head);
-  void check_blobs_exist(const NamespaceHistory& history, const RefSet& refs);
+  void check_blobs_exist(const NamespaceHistory& history, const std::set<std::string>& keys);
   void check_delete(const std::string& key);
 
   [[nodiscard]] Result<Bytes> find_content(const std::string& key) const;
@@ -60,11 +67,14 @@ class BucketChecker {
   Generation delete_generation_ = 0;
   /// Every immutable object that was ever written or carried.
   std::map<std::string, Bytes> contents_;
-  std::map<std::string, RefSet> refs_by_blob_;
-  std::map<RefId, std::set<std::string>> blobs_by_ref_;
+  std::map<std::string, std::set<ManifestId>> manifests_by_blob_;
+  std::map<ManifestId, std::set<std::string>> blobs_by_manifest_;
+  /// The blobs that the head write under check has newly named, or may have failed to keep.
+  std::set<std::string> exposed_blobs_;
   /// The newest generation in which a dropped ref or a touch has named each blob.
   std::map<std::string, Generation> evidence_;
-  std::map<RefId, WallTime> drop_times_;
+  /// When a ref that reached each blob was last dropped or relocated.
+  std::map<std::string, WallTime> release_times_;
   /// The process that has written each namespace's newest mounted head.
   std::map<NamespaceId, ProcessHistory*> holders_;
 };

@@ -66,7 +66,13 @@ bool has_converged(const PoolHistory& history, const NamespaceHistory& follower,
     const NamespaceHistory* source = history.find_namespace(rule.member);
     if (source == nullptr) return true;
     const RefSet followed = history.catalog.get_followed_refs(rules, rule.member);
-    return state.merge_with(source->states.back(), followed).live == state.live;
+    const auto is_relocated = [&](const auto& entry) {
+      const auto replica = follower.manifests.find(entry.first);
+      return !followed[entry.first] || replica == follower.manifests.end() ||
+             replica->second >= entry.second;
+    };
+    return state.merge_with(source->states.back(), followed).live == state.live &&
+           std::ranges::all_of(source->manifests, is_relocated);
   });
 }
 

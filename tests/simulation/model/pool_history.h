@@ -18,6 +18,8 @@ struct NamespaceHistory {
   std::string member;
   /// Indexed by sequence.
   std::vector<CommittedState> states{1};
+  /// Of the live refs. Replicas of one ref differ while a relocation spreads.
+  std::map<RefId, ManifestId> manifests;
   /// The newest version, without a void batch.
   Head head;
   /// The holder may not know of later transactions yet, because their reply is in flight.
@@ -98,6 +100,18 @@ struct PoolHistory {
       return candidate.second.member == member && !candidate.second.is_retired();
     });
     return entry == namespaces.end() ? nullptr : &entry->second;
+  }
+
+  /// True if `refs` has a ref with this name and content that no namespace has dropped.
+  [[nodiscard]] bool has_undropped_ref(RefSet refs, const RefName& name,
+                                       const Hash& content_hash) const {
+    for (const auto& [id, other] : namespaces) {
+      refs &= other.states.back().live | ~other.states.back().seen;
+    }
+    return std::ranges::any_of(catalog.list_ids(refs), [&](RefId id) {
+      return catalog.get_ref(id).get_name() == name &&
+             catalog.get_value(id).content_hash == content_hash;
+    });
   }
 
   [[nodiscard]] bool has_changed_rules(std::string_view member) const {

@@ -67,6 +67,7 @@ class RefCatalog {
   RefId intern_ref(const NamedRef& ref);
 
   [[nodiscard]] std::size_t get_ref_count() const { return refs_.size(); }
+  /// Has the manifest with which the ref was created.
   [[nodiscard]] const NamedRef& get_ref(RefId id) const { return refs_.at(id); }
   [[nodiscard]] PartValue get_value(RefId id) const {
     return {get_ref(id).ref.content_hash, get_ref(id).ref.attributes};

@@ -1,0 +1,145 @@
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+using Process = MemberFixture::Process;
+
+constexpr std::size_t kFileSize = 20'000;
+// A blob becomes sparse, is repacked and leaves the window.
+constexpr int kGenerationCount = 10;
+
+struct RepackTest : ::testing::Test {
+  /// Leaves the part "kept" with half of the blob of a dropped part.
+  void mutate_part(const Process& writer) {
+    ASSERT_TRUE(fixture.insert_part(
+        writer, "t", "base",
+        {{"kept.bin", kept_files.at("kept.bin")}, {"removed.bin", std::string(kFileSize, 'r')}}));
+    const auto part_writer = fixture.time.run(writer.member->begin_part()).value();
+    ASSERT_TRUE(fixture.time.run(part_writer->keep_files("t", "base", {"removed.bin"})));
+    const auto staged = fixture.time.run(part_writer->finish()).value();
+    ASSERT_TRUE(
+        fixture.commit(writer, {InsertOperation{"t", "kept", staged}, DropOperation{"t", "base"}}));
+  }
+
+  std::uint64_t get_stored_bytes() {
+    std::uint64_t byte_count = 0;
+    for (const std::string& key : fixture.bucket.list_keys("blobs/")) {
+      byte_count += fixture.bucket.find_body(key).value().size();
+    }
+    return byte_count;
+  }
+
+  std::uint64_t get_repacked_bytes(const Process& process) {
+    return fixture.get_status(process).statistics.blobs.repacked_bytes;
+  }
+
+  void expect_kept_part_after_restart(Process& process, const std::string& name) {
+    process.kill();
+    EXPECT_EQ(fixture.read_part(fixture.start_live_member(name), "t", "kept"), kept_files);
+  }
+
+  MemberFixture fixture{{.gc_grace = 1s}};
+  Files kept_files{{"kept.bin", std::string(kFileSize, 'k')}};
+};
+
+TEST_F(RepackTest, OriginCopiesOnceAndEveryReplicaAndSnapshotMoves) {
+  auto& writer = fixture.start_live_member("writer");
+  auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  auto& sink = fixture.start_live_member("sink", {{"relay"}});
+  mutate_part(writer);
+  ASSERT_TRUE(fixture.time.run(writer.member->create_snapshot("snapshot", "", "")));
+  const std::string position = fixture.time.run(writer.member->read_changes("", 0s))->position;
+
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+  EXPECT_EQ(get_repacked_bytes(writer), kFileSize);
+  EXPECT_EQ(get_repacked_bytes(relay) + get_repacked_bytes(sink), 0);
+  EXPECT_THAT(fixture.time.run(writer.member->read_changes(position, 0s))->transactions, IsEmpty());
+  expect_kept_part_after_restart(sink, "sink");
+  expect_kept_part_after_restart(writer, "writer");
+}
+
+TEST_F(RepackTest, FollowerThatWasDownMovesItsReplica) {
+  auto& writer = fixture.start_live_member("writer");
+  auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  mutate_part(writer);
+  fixture.time.run_for(6s);
+  follower.kill();
+  collect_garbage(fixture, writer, kGenerationCount);
+  EXPECT_GT(get_stored_bytes(), 3 * kFileSize);
+
+  auto& restarted = fixture.start_live_member("follower", {{"writer"}});
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+  expect_kept_part_after_restart(restarted, "follower");
+}
+
+TEST_F(RepackTest, OpenReaderOutlivesTheOldBlobs) {
+  auto& writer = fixture.start_live_member("writer");
+  auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  mutate_part(writer);
+  fixture.time.run_for(6s);
+  const auto reader = fixture.time.run(follower.member->open_part("t", "kept", {})).value();
+  collect_garbage(fixture, writer, kGenerationCount);
+  ASSERT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+
+  const auto source = reader->read_file("kept.bin", {0, kFileSize}).value();
+  const Result<ByteChain> content = fixture.time.run(read_all(*source, kFileSize));
+
+  ASSERT_TRUE(content);
+  EXPECT_EQ(content->flatten().get_view(), kept_files.at("kept.bin"));
+}
+
+TEST_F(RepackTest, DropDuringTheCopyWins) {
+  auto& writer = fixture.start_live_member("writer");
+  auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  mutate_part(writer);
+  fixture.time.run_for(6s);
+  bool has_lost_race = false;
+  writer.runtime.set_probe_observer(
+      [&](std::string_view probe) { has_lost_race |= probe == "repacked_part_was_dropped"; });
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .key_prefix = "blobs/",
+                            .operations = {FaultOperation::put},
+                            .delay = 5s});
+  fixture.start_process({.name = "collector"});
+  while (fixture.get_status(writer).statistics.blobs.read_bytes == 0) fixture.time.run_for(100ms);
+
+  ASSERT_TRUE(fixture.commit(writer, {DropOperation{"t", "kept"}}));
+  fixture.time.run_for(120s);
+
+  EXPECT_TRUE(has_lost_race);
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), IsEmpty());
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+  EXPECT_EQ(get_stored_bytes(), 0);
+}
+
+TEST_F(RepackTest, ExplicitRelinkIsNotRepacked) {
+  auto& writer = fixture.start_live_member("writer");
+  auto& borrower = fixture.start_live_member("borrower");
+  mutate_part(writer);
+  ASSERT_TRUE(fixture.commit(borrower, {RelinkOperation{"writer", "t", "kept"}}));
+
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  EXPECT_EQ(get_repacked_bytes(writer), kFileSize);
+  EXPECT_EQ(get_repacked_bytes(borrower), 0);
+  expect_kept_part_after_restart(borrower, "borrower");
+}
+
+TEST_F(RepackTest, PoolWithLittleDeadSpaceIsNotRepacked) {
+  auto& writer = fixture.start_live_member("writer");
+  mutate_part(writer);
+  ASSERT_TRUE(
+      fixture.insert_part(writer, "t", "large", make_files(std::string(20 * kFileSize, 'l'))));
+
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  EXPECT_EQ(get_repacked_bytes(writer), 0);
+}
+
+}  // namespace
+}  // namespace blobpool
