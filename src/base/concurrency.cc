@@ -40,6 +40,12 @@ Task<Status> run_in_parallel(Runtime& runtime, std::size_t count, std::size_t ma
   co_return status;
 }
 
+struct Semaphore::Waiter {
+  std::uint64_t units;
+  Condition served;
+  std::optional<Permit> permit;
+};
+
 Semaphore::Permit::Permit(Semaphore& semaphore, std::uint64_t units)
     : semaphore_(&semaphore), units_(units) {
   semaphore.used_units_ += units;
@@ -48,7 +54,7 @@ Semaphore::Permit::Permit(Semaphore& semaphore, std::uint64_t units)
 Semaphore::Permit::~Permit() {
   if (semaphore_ == nullptr) return;
   semaphore_->used_units_ -= units_;
-  semaphore_->notify_first_waiter();
+  semaphore_->serve_waiters();
 }
 
 Semaphore::Permit Semaphore::Permit::split(std::uint64_t units) {
@@ -73,18 +79,28 @@ std::optional<Semaphore::Permit> Semaphore::try_acquire(std::uint64_t units) {
 
 Task<std::optional<Semaphore::Permit>> Semaphore::acquire(std::uint64_t units, TimePoint deadline) {
   if (std::optional<Permit> permit = try_acquire(units)) co_return permit;
-  const auto waiter = waiters_.emplace(waiters_.end(), runtime_);
+  Waiter waiter{units, Condition(runtime_)};
+  const auto position = waiters_.insert(waiters_.end(), &waiter);
   const absl::Cleanup leave_queue = [&] {
-    waiters_.erase(waiter);
-    notify_first_waiter();
+    if (waiter.permit) return;
+    waiters_.erase(position);
+    serve_waiters();
   };
-  const auto is_served = [&] { return waiter == waiters_.begin() && has_room(units); };
-  if (!co_await waiter->wait_until(is_served, deadline)) co_return std::nullopt;
-  co_return Permit(*this, units);
+  if (!co_await waiter.served.wait_until([&] { return waiter.permit.has_value(); }, deadline)) {
+    co_return std::nullopt;
+  }
+  co_return *std::move(waiter.permit);
 }
 
-void Semaphore::notify_first_waiter() {
-  if (!waiters_.empty()) waiters_.front().notify_one();
+// If each waiter woke its successor instead, only one would be served per pass through the
+// executor's queue, which is longest when the most are waiting.
+void Semaphore::serve_waiters() {
+  while (!waiters_.empty() && has_room(waiters_.front()->units)) {
+    Waiter& waiter = *waiters_.front();
+    waiters_.pop_front();
+    waiter.permit = Permit(*this, waiter.units);
+    waiter.served.notify_one();
+  }
 }
 
 Task<> Backoff::wait(TimePoint deadline) {

@@ -87,15 +87,17 @@ class Semaphore {
   [[nodiscard]] std::size_t get_waiter_count() const { return waiters_.size(); }
 
  private:
+  struct Waiter;
+
   [[nodiscard]] bool has_room(std::uint64_t units) const {
     return used_units_ == 0 || used_units_ + units <= capacity_;
   }
-  void notify_first_waiter();
+  void serve_waiters();
 
   Runtime& runtime_;
   std::uint64_t capacity_;
   std::uint64_t used_units_ = 0;
-  std::list<Condition> waiters_;
+  std::list<Waiter*> waiters_;
 };
 
 /// Exponential backoff with jitter.

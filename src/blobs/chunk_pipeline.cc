@@ -148,9 +148,15 @@ Task<> ChunkPipeline::send_pack(BlobKey key, Pack pack) {
   progress_.notify_all();
 }
 
+bool ChunkPipeline::has_unsealed_chunks() const {
+  return !batch_.empty() || finished_batch_count_ < started_batch_count_ ||
+         !file_stream_.chunks.empty() || !mixed_stream_.chunks.empty();
+}
+
+// Thousands of small uploads can be blocked before their first chunk, and must not poll.
 void ChunkPipeline::set_blocked(bool is_blocked) {
   is_blocked_ = is_blocked;
-  if (is_blocked && !std::exchange(is_flush_scheduled_, true)) {
+  if (is_blocked && has_unsealed_chunks() && !std::exchange(is_flush_scheduled_, true)) {
     context_.runtime.spawn(run_owned(shared_from_this(), flush_packs_while_blocked()));
   }
 }
@@ -158,7 +164,7 @@ void ChunkPipeline::set_blocked(bool is_blocked) {
 // A blocked writer eventually holds no memory that its PUTs will not release, so writers cannot
 // deadlock.
 Task<> ChunkPipeline::flush_packs_while_blocked() {
-  while (is_blocked_) {
+  while (is_blocked_ && has_unsealed_chunks()) {
     co_await context_.runtime.sleep_for(kFlushCheckInterval);
     if (!is_blocked_ ||
         context_.sending_bytes > context_.budget.bulk_uploads / kMinSendingDivisor) {

@@ -66,6 +66,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   Pack take_pack(PackStream& stream);
   void seal_pack(PackStream& stream);
   Task<> send_pack(BlobKey key, Pack pack);
+  [[nodiscard]] bool has_unsealed_chunks() const;
   Task<> flush_packs_while_blocked();
 
   BlobContext& context_;

@@ -69,6 +69,39 @@ TEST(SemaphoreTest, ServesWaitersInArrivalOrder) {
   EXPECT_EQ(semaphore.get_used_units(), 0);
 }
 
+TEST(SemaphoreTest, ServesEveryWaiterThatFitsAtTheRelease) {
+  testing::VirtualTime time;
+  Runtime& runtime = time.get_runtime();
+  Semaphore semaphore(runtime, 10);
+  std::optional<Semaphore::Permit> permit = semaphore.try_acquire(10);
+  for (int index = 0; index < 4; ++index) {
+    runtime.spawn([&]() -> Task<> { EXPECT_TRUE(co_await semaphore.acquire(3)); });
+  }
+  time.run_for(1s);
+  permit.reset();
+  EXPECT_EQ(semaphore.get_used_units(), 9);
+  EXPECT_EQ(semaphore.get_waiter_count(), 1);
+  time.run_for(1s);
+  EXPECT_EQ(semaphore.get_used_units(), 0);
+}
+
+TEST(SemaphoreTest, ServesTheSuccessorOfAWaiterThatTimesOut) {
+  testing::VirtualTime time;
+  Runtime& runtime = time.get_runtime();
+  Semaphore semaphore(runtime, 10);
+  const std::optional<Semaphore::Permit> permit = semaphore.try_acquire(6);
+  std::vector<bool> outcomes;
+  for (const int units : {6, 4}) {
+    runtime.spawn([&, units]() -> Task<> {
+      const TimePoint deadline = units == 6 ? runtime.get_time() + 1s : kNoDeadline;
+      outcomes.push_back((co_await semaphore.acquire(units, deadline)).has_value());
+    });
+  }
+  time.run_for(2s);
+  EXPECT_THAT(outcomes, ElementsAre(false, true));
+  EXPECT_EQ(semaphore.get_used_units(), 6);
+}
+
 TEST(ByteChainTest, SliceSpansSegments) {
   ByteChain chain(Bytes("abc"));
   chain.append(Bytes("defg"));
