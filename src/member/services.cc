@@ -24,10 +24,10 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
         [&] { return follower.get_source_blobs().find_blob(key); });
   };
   const bool has_disk = !options.state_directory.empty();
-  // The other half of the memory is for refs, the collector and connections.
+  // The rest of the memory is for refs, the collector and connections.
   blobs = BlobStore::create(
       runtime, pool->get_store(),
-      {.memory_limit = options.memory_limit / 2 / environment.tuning.memory_divisor,
+      {.memory_limit = options.memory_limit / 16 * 9 / environment.tuning.memory_divisor,
        .cache_directory = has_disk ? options.state_directory / "cache" : "",
        .cache_size = options.cache_size,
        .chunk_size = environment.tuning.chunk_size,
