@@ -179,6 +179,17 @@ def test_outage_is_503_and_never_an_absent_key(start_cluster):
     assert list_keys(client) == ["key"]
 
 
+def test_access_denied_by_the_store_is_503(cluster, member, client):
+    put_body(client, "key", bytes(MIB))
+    member.restart(empty_disk=True)
+    with cluster.emulator.inject_fault("error", status=403, key_prefix=BLOB_PREFIX):
+        with expect_s3_error(503):
+            get_body(client, "key")
+        with expect_s3_error(503):
+            put_body(client, "other", b"1" * MIB)
+    assert get_body(client, "key") == bytes(MIB)
+
+
 def test_corrupt_blob_is_an_error_and_never_wrong_bytes(cluster, member, client):
     put_body(client, "key", random.Random(1).randbytes(MIB))
     member.restart(empty_disk=True)

@@ -53,12 +53,12 @@ Reply<SignatureFields> parse_query_fields(const http::Target& target) {
     return target.find_parameter(name).value_or("");
   };
   if (get_parameter("X-Amz-Algorithm") != kSigningAlgorithm) {
-    return make_error(ErrorCode::access_denied, "the request has no {} signature",
+    return make_error(ErrorCode::unauthorized, "the request has no {} signature",
                       kSigningAlgorithm);
   }
   const std::optional<std::uint64_t> seconds = http::parse_decimal(get_parameter("X-Amz-Expires"));
   if (!seconds || *seconds > kMaxPresignedSeconds) {
-    return make_error(ErrorCode::access_denied, "X-Amz-Expires must be between 0 and {}",
+    return make_error(ErrorCode::unauthorized, "X-Amz-Expires must be between 0 and {}",
                       kMaxPresignedSeconds);
   }
   return SignatureFields{get_parameter("X-Amz-Credential"),
@@ -71,9 +71,9 @@ Reply<SignatureFields> parse_query_fields(const http::Target& target) {
 
 Reply<> check_timestamp(const SignatureFields& fields, WallTime now) {
   const std::optional<WallTime> time = http::parse_time(kTimestampFormat, fields.timestamp);
-  if (!time) return make_error(ErrorCode::access_denied, "X-Amz-Date is absent or malformed");
+  if (!time) return make_error(ErrorCode::unauthorized, "X-Amz-Date is absent or malformed");
   if (fields.lifetime && now > *time + *fields.lifetime) {
-    return make_error(ErrorCode::access_denied, "the presigned URL has expired");
+    return make_error(ErrorCode::unauthorized, "the presigned URL has expired");
   }
   if (*time > now + kMaxClockSkew || (!fields.lifetime && *time < now - kMaxClockSkew)) {
     return make_service_error(403, "RequestTimeTooSkewed", "request_time={}, server_time={}",
@@ -89,7 +89,7 @@ Reply<> check_signed_headers(const http::Headers& headers, const std::vector<std
                                 (absl::StartsWithIgnoreCase(name, "x-amz-") &&
                                  !absl::EqualsIgnoreCase(name, "x-amz-content-sha256"));
     if (must_be_signed && !std::ranges::contains(names, absl::AsciiStrToLower(name))) {
-      return make_error(ErrorCode::access_denied, "header={} is not signed", name);
+      return make_error(ErrorCode::unauthorized, "header={} is not signed", name);
     }
   }
   return {};

@@ -14,11 +14,12 @@ std::pair<int, const char*> get_status_and_code(ErrorCode code) {
     case ErrorCode::not_mounted:
     case ErrorCode::unproven:
     case ErrorCode::outcome_unknown:
+    // The store has refused the member, not the client, and a client does not retry a 403.
+    case ErrorCode::access_denied:
       return {503, "ServiceUnavailable"};
     case ErrorCode::invalid_argument:
       return {400, "InvalidArgument"};
     case ErrorCode::unauthorized:
-    case ErrorCode::access_denied:
       return {403, "AccessDenied"};
     case ErrorCode::not_found:
       return {404, "NoSuchKey"};

@@ -57,12 +57,11 @@ Task<Result<std::uint64_t>> Gateway::admit_request(const s3::Request& request) {
   }
   if (!s3::is_write(request.action)) co_return status.epoch;
   if (find_key(request.access_key)->is_read_only) {
-    co_return make_error(ErrorCode::access_denied, "access_key={} is read-only",
-                         request.access_key);
+    co_return make_error(ErrorCode::unauthorized, "access_key={} is read-only", request.access_key);
   }
   for (const FollowRule& rule : status.follow_rules) {
     if (!TableFilter{{rule.table_pattern}}.matches_table(request.name.bucket)) continue;
-    co_return make_error(ErrorCode::access_denied,
+    co_return make_error(ErrorCode::unauthorized,
                          "table={} follows member={}, so it is read-only here", request.name.bucket,
                          rule.member);
   }

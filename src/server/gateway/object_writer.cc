@@ -8,7 +8,7 @@ namespace {
 using s3::Reply;
 
 std::unexpected<Error> make_foreign_part_error(std::string_view part) {
-  return make_error(ErrorCode::access_denied,
+  return make_error(ErrorCode::unauthorized,
                     "part={} was not written through S3, so it is read-only here", part);
 }
 
