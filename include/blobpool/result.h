@@ -20,7 +20,7 @@ enum class ErrorCode : std::uint8_t {
   // Permanent.
   invalid_argument,
   unauthorized,
-  access_denied,  ///< The store refused the credentials, or the bucket does not exist.
+  access_denied,  ///< The store refused the credentials, bucket, region or encryption key.
   not_found,
   conflict,
   precondition_failed,

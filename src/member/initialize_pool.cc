@@ -3,6 +3,7 @@
 #include "member/host.h"
 #include "refs/pool.h"
 #include "store/request_scheduler.h"
+#include "store/store_probe.h"
 
 namespace blobpool {
 namespace {
@@ -31,6 +32,8 @@ Result<PoolDescription> initialize_pool(const StoreOptions& store_options,
     const TimePoint deadline = runtime.get_time() + timeout;
     CO_ASSIGN_OR_RETURN(auto warnings, co_await check_bucket_settings(runtime, store, deadline));
     scheduler = RequestScheduler::create(runtime, store);
+    CO_RETURN_IF_ERROR(
+        co_await probe_concurrent_writes(runtime, *scheduler, {.deadline = deadline}));
     CO_ASSIGN_OR_RETURN(
         const auto pool,
         co_await Pool::initialize(runtime, *scheduler, store.get_location(), settings, deadline));

@@ -94,13 +94,16 @@ inline constexpr std::size_t kMaxDeleteKeyCount = 1000;
 
 struct DeleteReply {
   std::vector<std::string> failed_keys;
+  /// The store refused some of `failed_keys` because of the request rate.
+  bool is_throttled = false;
 };
 
 /// The objects of one pool. Keys are relative to the pool's prefix.
 ///
 /// Errors:
 /// - `throttled`, `storage_unavailable`, `overloaded`: the request had no effect and never will.
-/// - `outcome_unknown`: a write timed out, lost its reply, or got 409 or a 5xx other than 503. It
+/// - `outcome_unknown`: a write timed out, lost its reply, or got 409 or a 5xx other than SlowDown.
+/// It
 ///   may have been applied, or may be applied at any later time. Reads report such failures, and a
 ///   truncated body, as `storage_unavailable`.
 /// - `not_found` (get_object only), `precondition_failed`, `invalid_range`, `access_denied`.

@@ -113,11 +113,12 @@ class DispatchingScheduler final : public RequestScheduler {
   Task<Result<DeletedBatch>> delete_batch(std::span<const std::string> keys,
                                           RequestOptions options) {
     Result<DeleteReply> reply = co_await store_.delete_objects({keys.begin(), keys.end()}, options);
-    if (has_error(reply, ErrorCode::throttled)) {
+    if (reply ? reply->is_throttled : has_error(reply, ErrorCode::throttled)) {
       max_delete_batch_size_ = std::max<std::size_t>(keys.size() / 2, 1);
+    } else if (reply) {
+      max_delete_batch_size_ = std::min(2 * max_delete_batch_size_, kMaxDeleteKeyCount);
     }
     if (!reply) co_return std::unexpected(std::move(reply).error());
-    max_delete_batch_size_ = std::min(2 * max_delete_batch_size_, kMaxDeleteKeyCount);
     co_return DeletedBatch{keys.size(), *std::move(reply)};
   }
 

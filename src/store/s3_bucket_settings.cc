@@ -3,24 +3,25 @@
 #include <pugixml.hpp>
 
 #include "base/errors.h"
+#include "store/s3_replies.h"
 
 namespace blobpool {
 namespace {
 
 using Warnings = std::vector<std::string>;
 
-/// Leaves `document` empty if the bucket lacks the setting, or the store does not reveal it.
-Task<Status> read_setting(s3::BucketClient& client, std::string name, TimePoint deadline,
-                          pugi::xml_document& document, Warnings& warnings) {
+/// `document` has no such setting if the bucket lacks the setting, or the store does not reveal it.
+Task<Status> read_setting(s3::BucketClient& client, std::string name, const char* root_name,
+                          TimePoint deadline, pugi::xml_document& document, Warnings& warnings) {
   const auto response = co_await client.send_request(
       {.request = {.target = client.get_address().get_bucket_target({{name, ""}}),
                    .deadline = deadline}});
-  if (response) {
-    if (document.load_buffer(response->body.data(), response->body.size())) co_return Status();
-    co_return make_error(ErrorCode::storage_unavailable, "GET ?{}: the reply has malformed XML",
-                         name);
-  }
-  const Error& error = response.error();
+  const Result<pugi::xml_node> root = response.and_then([&](const http::ClientResponse& reply) {
+    return parse_document(document, reply.body.get_view(), root_name, s3::RequestKind::read);
+  });
+  // A store that does not know the subresource may list the bucket instead.
+  if (root || !document.child("ListBucketResult").empty()) co_return Status();
+  const Error& error = root.error();
   if (error.is_transient()) co_return make_error(error.code, "GET ?{}: {}", name, error.message);
   if (error.code != ErrorCode::not_found && error.code != ErrorCode::unsupported) {
     warnings.push_back(fmt::format("the bucket's {} setting was not checked: {}", name, error));
@@ -72,14 +73,16 @@ Status check_lifecycle_rule(pugi::xml_node rule, Warnings& warnings) {
 Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client, TimePoint deadline) {
   Warnings warnings;
   pugi::xml_document lifecycle;
-  CO_RETURN_IF_ERROR(co_await read_setting(client, "lifecycle", deadline, lifecycle, warnings));
+  CO_RETURN_IF_ERROR(co_await read_setting(client, "lifecycle", "LifecycleConfiguration", deadline,
+                                           lifecycle, warnings));
   for (const pugi::xml_node rule : lifecycle.document_element().children("Rule")) {
     if (can_match_pool(rule, client.get_address().key_prefix)) {
       CO_RETURN_IF_ERROR(check_lifecycle_rule(rule, warnings));
     }
   }
   pugi::xml_document versioning;
-  CO_RETURN_IF_ERROR(co_await read_setting(client, "versioning", deadline, versioning, warnings));
+  CO_RETURN_IF_ERROR(co_await read_setting(client, "versioning", "VersioningConfiguration",
+                                           deadline, versioning, warnings));
   if (has_text(versioning.document_element(), "Status", "Enabled")) {
     warnings.emplace_back(
         "the bucket has versioning enabled: collected blobs remain billed as noncurrent versions, "

@@ -1,12 +1,10 @@
 #include "store/s3_replies.h"
 
-#include <pugixml.hpp>
 #include <sstream>
 
 #include "base/errors.h"
 #include "http/fields.h"
 #include "http/url.h"
-#include "s3/client/error_reply.h"
 
 namespace blobpool {
 namespace {
@@ -15,17 +13,6 @@ using s3::RequestKind;
 
 std::unexpected<Error> make_reply_error(RequestKind kind, std::string_view defect) {
   return make_error(s3::get_lost_reply_code(kind), "the reply has {}", defect);
-}
-
-/// A 200 can hold an <Error> or a truncated document, so success needs the whole expected root.
-Result<pugi::xml_node> parse_document(pugi::xml_document& document, std::string_view body,
-                                      const char* root_name, RequestKind kind) {
-  if (!document.load_buffer(body.data(), body.size())) {
-    return make_reply_error(kind, "malformed XML");
-  }
-  if (const pugi::xml_node root = document.child(root_name)) return root;
-  return make_reply_error(kind, fmt::format("no <{}> element: code={}", root_name,
-                                            document.child("Error").child_value("Code")));
 }
 
 Result<std::string> decode_key(std::string_view text, bool is_encoded, std::string_view key_prefix,
@@ -47,6 +34,16 @@ Result<PutReply> decode_version(const http::ClientResponse& response, TimePoint 
 }
 
 }  // namespace
+
+Result<pugi::xml_node> parse_document(pugi::xml_document& document, std::string_view body,
+                                      const char* root_name, RequestKind kind) {
+  if (!document.load_buffer(body.data(), body.size())) {
+    return make_reply_error(kind, "malformed XML");
+  }
+  if (const pugi::xml_node root = document.child(root_name)) return root;
+  return make_reply_error(kind, fmt::format("no <{}> element: code={}", root_name,
+                                            document.child("Error").child_value("Code")));
+}
 
 Result<GetReply> decode_get_reply(const http::ClientResponse& response,
                                   std::optional<ByteRange> range, TimePoint sent_at) {
@@ -135,6 +132,7 @@ Result<DeleteReply> decode_delete_reply(std::string_view body, std::string_view 
       return make_error(ErrorCode::access_denied, "key={} code={}: {}", key, code,
                         error.child_value("Message"));
     }
+    reply.is_throttled = reply.is_throttled || code == "SlowDown";
     if (code != "NoSuchKey") reply.failed_keys.push_back(std::move(key));
   }
   return reply;

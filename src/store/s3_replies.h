@@ -1,8 +1,10 @@
 #pragma once
 
+#include <pugixml.hpp>
 #include <span>
 
 #include "http/client.h"
+#include "s3/client/error_reply.h"
 #include "store/object_store.h"
 
 // Decoders of the successful replies of S3. A reply that is incomplete or inconsistent gives
@@ -10,6 +12,10 @@
 // `key_prefix`.
 
 namespace blobpool {
+
+/// A 200 can hold an <Error> or a truncated document, so success needs the whole expected root.
+Result<pugi::xml_node> parse_document(pugi::xml_document& document, std::string_view body,
+                                      const char* root_name, s3::RequestKind kind);
 
 Result<GetReply> decode_get_reply(const http::ClientResponse& response,
                                   std::optional<ByteRange> range, TimePoint sent_at);

@@ -12,4 +12,10 @@ namespace blobpool {
 Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string key,
                               GetReply existing, RequestOptions options);
 
+/// Checks that exactly one of several concurrent PUTs succeeds, with If-None-Match and then with
+/// If-Match, on a new key that it deletes afterwards. Fails with `unsupported`, naming the
+/// condition, or with the error of a request. It can expose an unsound store, not prove a sound
+/// one.
+Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options);
+
 }  // namespace blobpool

@@ -9,6 +9,7 @@
 
 #include <future>
 
+#include "base/clock.h"
 #include "base/errors.h"
 
 namespace blobpool::s3 {
@@ -17,6 +18,8 @@ namespace {
 namespace crt = Aws::Crt;
 
 constexpr Duration kStopPollInterval = 20ms;
+// The library has no timeout for a reply, so one stalled request would end all refreshes.
+constexpr Duration kQueryTimeout = 10s;
 
 std::string get_variable(std::initializer_list<const char*> names) {
   for (const char* name : names) {
@@ -108,7 +111,9 @@ Result<ExpiringCredentials> query_provider(aws_credentials_provider* handle,
     }
   });
   if (!has_started) return make_query_error(aws_last_error());
+  const TimePoint deadline = get_boot_time() + kQueryTimeout;
   while (future.wait_for(kStopPollInterval) != std::future_status::ready) {
+    if (get_boot_time() >= deadline) return make_error(ErrorCode::storage_unavailable, "timeout");
     if (stop_token.stop_requested()) return make_error(ErrorCode::storage_unavailable, "stopped");
   }
   return future.get();
@@ -165,20 +170,22 @@ bool is_instance_metadata_allowed(const StoreOptions& options) {
 
 Result<ExpiringCredentials> fetch_credentials(bool uses_instance_metadata,
                                               const std::stop_token& stop_token) {
-  std::string remote_failures;
+  std::string failure;
   for (const CredentialSource& source : list_credential_sources(uses_instance_metadata)) {
     if (!source.is_enabled || stop_token.stop_requested()) continue;
     Result<ExpiringCredentials> result = query_provider(source.create(), stop_token);
     if (result) return result;
+    // A later source has another identity, such as the machine's role instead of the pod's.
     if (source.is_remote && result.error().is_transient()) {
-      remote_failures += fmt::format("; source={} failed: {}", source.name, result.error().message);
+      failure = fmt::format("; source={} failed: {}", source.name, result.error().message);
+      break;
     }
   }
   return make_error(
-      remote_failures.empty() ? ErrorCode::access_denied : ErrorCode::storage_unavailable,
+      failure.empty() ? ErrorCode::access_denied : ErrorCode::storage_unavailable,
       "no AWS credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or configure a profile "
       "or a role{}",
-      remote_failures);
+      failure);
 }
 
 }  // namespace blobpool::s3

@@ -24,7 +24,8 @@ struct ExpiringCredentials {
 
 /// Blocks while it tries, in order: the environment, the profile (with its role), a web identity
 /// token, credential_process, single sign-on, the container's endpoint, and instance metadata.
-/// Fails with `access_denied` if no source is configured, and otherwise with `storage_unavailable`.
+/// Fails with `access_denied` if no source is configured, and with `storage_unavailable` if the
+/// first that is configured fails.
 Result<ExpiringCredentials> fetch_credentials(bool uses_instance_metadata,
                                               const std::stop_token& stop_token);
 

@@ -15,8 +15,6 @@ std::optional<ErrorCode> classify_code(std::string_view code) {
       {"NoSuchKey", ErrorCode::not_found},
       {"NoSuchLifecycleConfiguration", ErrorCode::not_found},
       {"NoSuchBucket", ErrorCode::access_denied},
-      {"AuthorizationHeaderMalformed", ErrorCode::access_denied},
-      {"InvalidToken", ErrorCode::access_denied},
       {"EntityTooLarge", ErrorCode::too_large},
       {"KMS.ThrottlingException", ErrorCode::throttled},
       {"ThrottlingException", ErrorCode::throttled},
@@ -35,12 +33,18 @@ std::optional<ErrorCode> classify_code(std::string_view code) {
   return found == kClasses.end() ? std::nullopt : std::optional(found->second);
 }
 
-ErrorCode classify_status(int status, RequestKind kind) {
+ErrorCode classify_status(int status, std::string_view code, RequestKind kind) {
   switch (status) {
     case 429:
-    case 503:
       return ErrorCode::throttled;
+    // A proxy also answers 503 when it has forwarded the request and lost the reply.
+    case 503:
+      return code == "SlowDown" || kind == RequestKind::read ? ErrorCode::throttled
+                                                             : ErrorCode::outcome_unknown;
+    // A wrong region, endpoint, session token or KMS key, and never a defect of the caller's input.
     case 301:
+    case 308:
+    case 400:
     case 401:
     case 403:
       return ErrorCode::access_denied;
@@ -53,10 +57,9 @@ ErrorCode classify_status(int status, RequestKind kind) {
       return ErrorCode::unsupported;
     // A 404 without a known code comes from a proxy, and says nothing about the key.
     case 404:
+    case 302:
     case 307:
       return ErrorCode::storage_unavailable;
-    case 400:
-      return ErrorCode::invalid_argument;
     default:
       return get_lost_reply_code(kind);
   }
@@ -67,6 +70,7 @@ ErrorCode classify_status(int status, RequestKind kind) {
 ErrorReply ErrorReply::parse_response(const http::ClientResponse& response) {
   ErrorReply reply{.status = response.status};
   reply.bucket_region = response.headers.find("x-amz-bucket-region").value_or("");
+  reply.location = response.headers.find("Location").value_or("").substr(0, kMaxMessageLength);
   pugi::xml_document document;
   if (document.load_buffer(response.body.data(), response.body.size())) {
     const pugi::xml_node error = document.child("Error");
@@ -79,11 +83,13 @@ ErrorReply ErrorReply::parse_response(const http::ClientResponse& response) {
 Error ErrorReply::to_error(RequestKind kind) const {
   const bool is_client_error = status >= 400 && status < 500;
   const std::optional<ErrorCode> known_code = is_client_error ? classify_code(code) : std::nullopt;
-  Error error{known_code.value_or(classify_status(status, kind)), fmt::format("status={}", status)};
+  Error error{known_code.value_or(classify_status(status, code, kind)),
+              fmt::format("status={}", status)};
   if (!code.empty()) error.message += fmt::format(" code={}: {}", code, message);
   if (error.code == ErrorCode::access_denied && !bucket_region.empty()) {
     error.message += fmt::format(" (the bucket is in region={})", bucket_region);
   }
+  if (!location.empty()) error.message += fmt::format(" (redirected to location={})", location);
   return error;
 }
 

@@ -17,6 +17,8 @@ struct ErrorReply {
   std::string message;
   /// From x-amz-bucket-region.
   std::string bucket_region;
+  /// The target of a redirect. It is not followed, because the signature covers the host.
+  std::string location;
 
   static ErrorReply parse_response(const http::ClientResponse& response);
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <boost/asio/steady_timer.hpp>
 #include <fstream>
 
 #include "s3/client/bucket_address.h"
@@ -96,6 +97,44 @@ credential_process = echo '{"Version":1,"AccessKeyId":"process-key","SecretAcces
   const ExpiringCredentials fetched = fetch_local_credentials().value();
   EXPECT_EQ(fetched.credentials.session_token, "token");
   EXPECT_EQ(fetched.expires_at, WallTime(std::chrono::sys_days(std::chrono::year(2100) / 1 / 1)));
+}
+
+/// Adds a container credentials endpoint on a loopback port.
+class ContainerCredentialsTest : public AwsEnvironmentTest {
+ protected:
+  void SetUp() override {
+    AwsEnvironmentTest::SetUp();
+    set_variable("AWS_CONTAINER_CREDENTIALS_FULL_URI", testing::get_origin(*server_) + "/role");
+  }
+
+  Task<http::ServerResponse> handle_request() {
+    if (is_stalled_) {
+      asio::steady_timer timer(co_await asio::this_coro::executor, 1h);
+      co_await timer.async_wait(asio::use_awaitable);
+    }
+    co_return http::ServerResponse{
+        .body = {Bytes(std::string(
+            R"({"AccessKeyId": "container-key", "SecretAccessKey": "s", "Token": "token",)"
+            R"( "Expiration": "2100-01-01T00:00:00Z"})"))}};
+  }
+
+  std::atomic<bool> is_stalled_ = false;
+  IoThreads threads_{1, "test-io"};
+  std::unique_ptr<http::Server> server_ = testing::start_loopback_server(
+      threads_, [this](auto& /*request*/) { return handle_request(); });
+};
+
+TEST_F(ContainerCredentialsTest, FailedSourceIsNotReplacedByTheNextIdentity) {
+  EXPECT_EQ(fetch_local_credentials().value().credentials.access_key_id, "container-key");
+  std::ofstream(config_file_) << "[default]\ncredential_process = false\n";
+  EXPECT_TRUE(has_error(fetch_local_credentials(), ErrorCode::storage_unavailable));
+}
+
+TEST_F(ContainerCredentialsTest, StalledSourceTimesOutAndIsQueriedAgain) {
+  is_stalled_ = true;
+  EXPECT_TRUE(has_error(fetch_local_credentials(), ErrorCode::storage_unavailable));
+  is_stalled_ = false;
+  EXPECT_EQ(fetch_local_credentials().value().credentials.session_token, "token");
 }
 
 TEST_F(AwsEnvironmentTest, MissingCredentialsAreAPermanentError) {

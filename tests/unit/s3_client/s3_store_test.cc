@@ -103,6 +103,13 @@ TEST_F(S3StoreTest, ClassifiesFailuresOfReadsAndWrites) {
   const std::vector<std::tuple<ServerResponse, ErrorCode, ErrorCode>> cases = {
       {make_error_reply(503, "SlowDown"), throttled, throttled},
       {make_reply(429, ""), throttled, throttled},
+      {make_reply(503, "upstream reset"), throttled, outcome_unknown},
+      {make_error_reply(301, "PermanentRedirect"), access_denied, access_denied},
+      {make_reply(308, ""), access_denied, access_denied},
+      {make_error_reply(307, "TemporaryRedirect"), storage_unavailable, storage_unavailable},
+      {make_error_reply(400, "AuthorizationHeaderMalformed"), access_denied, access_denied},
+      {make_error_reply(400, "KMS.DisabledException"), access_denied, access_denied},
+      {make_error_reply(400, "ExpiredToken"), storage_unavailable, storage_unavailable},
       {make_error_reply(500, "InternalError"), storage_unavailable, outcome_unknown},
       {make_reply(504, "<html/>"), storage_unavailable, outcome_unknown},
       {make_error_reply(409, "ConditionalRequestConflict"), storage_unavailable, outcome_unknown},
@@ -122,6 +129,15 @@ TEST_F(S3StoreTest, ClassifiesFailuresOfReadsAndWrites) {
     EXPECT_TRUE(has_error(get_object(reply), read_code));
     EXPECT_TRUE(has_error(put_object(reply), write_code));
   }
+}
+
+TEST_F(S3StoreTest, ErrorNamesTheRegionOrLocationOfARedirect) {
+  ServerResponse permanent = make_error_reply(301, "PermanentRedirect");
+  permanent.headers.add("x-amz-bucket-region", "eu-west-1");
+  EXPECT_THAT(get_object(permanent).error().message, HasSubstr("region=eu-west-1"));
+  ServerResponse temporary = make_error_reply(307, "TemporaryRedirect");
+  temporary.headers.add("Location", "https://store.invalid/key");
+  EXPECT_THAT(get_object(temporary).error().message, HasSubstr("https://store.invalid/key"));
 }
 
 TEST_F(S3StoreTest, ReturnsExactlyTheRequestedRange) {
@@ -185,6 +201,10 @@ TEST_F(S3StoreTest, ReportsFailedKeysOfABatchDelete) {
                   .value()
                   .failed_keys,
               ElementsAre("b"));
+  EXPECT_TRUE(delete_objects("<DeleteResult><Error><Key>pool/a</Key><Code>SlowDown</Code></Error>"
+                             "</DeleteResult>")
+                  .value()
+                  .is_throttled);
   EXPECT_TRUE(has_error(delete_objects("<Error/>"), ErrorCode::outcome_unknown));
   EXPECT_TRUE(has_error(delete_objects("<DeleteResult>"), ErrorCode::outcome_unknown));
 }
@@ -202,6 +222,13 @@ TEST_F(S3StoreTest, RefusesLifecycleRulesThatCanRemovePoolObjects) {
         std::string("<AbortIncompleteMultipartUpload/><NoncurrentVersionExpiration/>")}) {
     EXPECT_THAT(check_rule(rule).value(), IsEmpty()) << rule;
   }
+}
+
+TEST_F(S3StoreTest, ErrorWithStatus200IsNotAnEmptyLifecycleConfiguration) {
+  const auto warnings = run_with_replies(
+      {make_error_reply(200, "InternalError"), make_reply(200, "<VersioningConfiguration/>")},
+      store_->check_bucket_settings(kNoDeadline));
+  EXPECT_TRUE(has_error(warnings, ErrorCode::storage_unavailable));
 }
 
 TEST_F(S3StoreTest, WarnsAboutVersioningAndUnreadableSettings) {

@@ -10,7 +10,7 @@ namespace {
 using ::testing::HasSubstr;
 
 /// Passes PUTs to a sound store after `modify` has changed them.
-class ModifyingStore final : public ObjectStore {
+class ModifyingStore : public ObjectStore {
  public:
   ModifyingStore(ObjectStore& store, std::function<void(PutRequest&)> modify)
       : store_(store), modify_(std::move(modify)) {}
@@ -60,6 +60,41 @@ TEST(StoreProbeTest, NamesTheIgnoredCondition) {
               HasSubstr("ignores If-None-Match"));
   EXPECT_THAT(run_probe([](PutRequest& request) { request.if_match.reset(); }).error().message,
               HasSubstr("ignores If-Match"));
+}
+
+/// Evaluates a condition when the request arrives, and not when it is applied.
+class NonAtomicStore final : public ModifyingStore {
+ public:
+  using ModifyingStore::ModifyingStore;
+
+  Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
+    if (request.if_absent && co_await get_object({.key = request.key}, options)) {
+      co_return make_error(ErrorCode::precondition_failed, "the key exists");
+    }
+    co_return co_await ModifyingStore::put_object(std::move(request), options);
+  }
+};
+
+TEST(StoreProbeTest, ConcurrentWritesOnASoundStoreLeaveNoObject) {
+  testing::StoreFixture fixture(1);
+  EXPECT_TRUE(fixture.time.run(probe_concurrent_writes(fixture.runtime, fixture.store, {})));
+  EXPECT_TRUE(fixture.time.run(fixture.store.list_objects({}, {})).value().objects.empty());
+}
+
+TEST(StoreProbeTest, RefusesAStoreWhoseConditionIsNotAtomic) {
+  testing::StoreFixture fixture(1);
+  NonAtomicStore store(fixture.store, [](PutRequest& request) { request.if_absent = false; });
+  const Status status = fixture.time.run(probe_concurrent_writes(fixture.runtime, store, {}));
+  EXPECT_THAT(status.error().message, HasSubstr("concurrent PUTs with If-None-Match"));
+}
+
+TEST(StoreProbeTest, RefusesAStoreThatMatchesNoEtag) {
+  testing::StoreFixture fixture(1);
+  ModifyingStore store(fixture.store, [](PutRequest& request) {
+    if (request.if_match) request.if_match = "other";
+  });
+  const Status status = fixture.time.run(probe_concurrent_writes(fixture.runtime, store, {}));
+  EXPECT_THAT(status.error().message, HasSubstr("applied 0 of 8 concurrent PUTs with If-Match"));
 }
 
 }  // namespace
