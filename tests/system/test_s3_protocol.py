@@ -151,6 +151,14 @@ def test_multipart_upload_with_copied_part(client):
         client.abort_multipart_upload(**upload)
 
 
+def test_repeated_completion_succeeds_without_effect(client):
+    completion = upload_parts(client, "key", [b"part"])
+    etag = client.complete_multipart_upload(**completion, IfNoneMatch="*")["ETag"]
+    put_body(client, "key", b"newer")
+    assert client.complete_multipart_upload(**completion, IfNoneMatch="*")["ETag"] == etag
+    assert get_body(client, "key") == b"newer"
+
+
 def test_multipart_completion_is_refused(client):
     with expect_s3_error(400, "EntityTooSmall"):
         client.complete_multipart_upload(**upload_parts(client, "small", [b"a", b"b"]))
@@ -238,7 +246,22 @@ def test_unsupported_operation_leaves_the_object_unchanged(client):
         client.put_object_tagging(Bucket=BUCKET, Key="key", Tagging={"TagSet": []})
     with expect_s3_error(501, "NotImplemented"):
         client.delete_object_tagging(Bucket=BUCKET, Key="key")
+    with expect_s3_error(501, "NotImplemented"):
+        put_body(client, "key", b"other", ObjectLockLegalHoldStatus="ON")
     assert get_body(client, "key") == b"content"
+
+
+def test_paged_bucket_listing(client):
+    names = ["paged-a", "paged-b", "paged-c"]
+    for name in names:
+        client.create_bucket(Bucket=name)
+    with expect_s3_error(400, "InvalidBucketName"):
+        client.create_bucket(Bucket="127.0.0.1")
+    pages = client.get_paginator("list_buckets").paginate(Prefix="paged-", MaxBuckets=2)
+    assert [[bucket["Name"] for bucket in page["Buckets"]] for page in pages] == [
+        names[:2],
+        names[2:],
+    ]
 
 
 def test_bucket_is_deleted_only_when_empty(client):

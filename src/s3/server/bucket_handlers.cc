@@ -12,9 +12,11 @@ bool is_valid_bucket_name(std::string_view name) {
   const auto is_character = [&](unsigned char character) {
     return is_edge_character(character) || character == '.' || character == '-';
   };
+  const bool is_ip_address = std::ranges::count(name, '.') == 3 &&
+                             name.find_first_not_of("0123456789.") == std::string_view::npos;
   return name.size() >= 3 && name.size() <= 63 && std::ranges::all_of(name, is_character) &&
          is_edge_character(name.front()) && is_edge_character(name.back()) &&
-         !name.contains("..") && !name.contains(".-") && !name.contains("-.");
+         !name.contains("..") && !name.contains(".-") && !name.contains("-.") && !is_ip_address;
 }
 
 bool is_lifecycle_request(const Request& request) {
@@ -38,8 +40,16 @@ Task<Response> list_buckets(RequestContext context) {
   reply.get_root().add_element("Owner").add_text("ID", context.request.access_key);
   XmlElement list = reply.get_root().add_element("Buckets");
   const std::string prefix = context.request.get_parameter("prefix");
+  // The token is the first name of the next page.
+  const std::string token = context.request.get_parameter("continuation-token");
+  CO_ASSIGN_OR_RETURN(std::uint64_t remaining_count,
+                      context.request.parse_count("max-buckets", UINT64_MAX, UINT64_MAX));
   for (const BucketInfo& bucket : buckets) {
-    if (!bucket.name.starts_with(prefix)) continue;
+    if (!bucket.name.starts_with(prefix) || bucket.name < token) continue;
+    if (remaining_count-- == 0) {
+      reply.get_root().add_text("ContinuationToken", bucket.name);
+      break;
+    }
     list.add_element("Bucket")
         .add_text("Name", bucket.name)
         .add_time("CreationDate", bucket.creation_time);
@@ -59,9 +69,10 @@ Task<Response> get_location(RequestContext /*context*/) {
 Task<Response> create_bucket(RequestContext context) {
   const std::string& bucket = context.request.name.bucket;
   if (!is_valid_bucket_name(bucket) && !co_await context.backend.check_bucket(bucket)) {
-    co_return make_service_error(
-        400, "InvalidBucketName",
-        "bucket={} is not 3 to 63 lowercase letters, digits, periods and hyphens", bucket);
+    co_return make_service_error(400, "InvalidBucketName",
+                                 "bucket={} is not 3 to 63 lowercase letters, digits, periods and "
+                                 "hyphens, or is an IP address",
+                                 bucket);
   }
   CO_RETURN_IF_ERROR(co_await context.backend.create_bucket(bucket));
   co_return http::ServerResponse{.headers = {{"Location", "/" + http::encode_component(bucket)}}};

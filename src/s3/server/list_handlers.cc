@@ -42,6 +42,7 @@ class Listing {
 
   [[nodiscard]] http::ServerResponse make_response(const ListPage& page) const {
     const bool has_versions = context_.request.action == Action::list_versions;
+    const bool has_owners = context_.request.get_parameter("fetch-owner") == "true";
     for (const auto& [key, info] : page.objects) {
       XmlElement element = get_root().add_element(has_versions ? "Version" : "Contents");
       add_key(element, "Key", key);
@@ -49,6 +50,7 @@ class Listing {
           .add_text("ETag", info.etag)
           .add_number("Size", info.size)
           .add_text("StorageClass", "STANDARD");
+      if (has_owners) element.add_element("Owner").add_text("ID", context_.request.access_key);
       if (has_versions) element.add_text("VersionId", "null").add_flag("IsLatest", true);
     }
     for (const std::string& prefix : page.common_prefixes) {

@@ -120,6 +120,14 @@ XmlElement add_object_name(const XmlReply& reply, const ObjectName& name) {
   return reply.get_root().add_text("Bucket", name.bucket).add_text("Key", name.key);
 }
 
+http::ServerResponse make_completion_response(const Request& request, std::string_view etag) {
+  const XmlReply reply("CompleteMultipartUploadResult");
+  add_object_name(reply, request.name)
+      .add_text("ETag", etag)
+      .add_text("Location", http::encode_path(request.target.path));
+  return reply.make_response();
+}
+
 }  // namespace
 
 Task<Response> create_upload(RequestContext context) {
@@ -152,6 +160,9 @@ Task<Response> copy_part(RequestContext context) {
 
 Task<Response> complete_upload(RequestContext context) {
   const Request& request = context.request;
+  if (const auto etag = context.uploads.find_completion(request.name, get_upload_id(request))) {
+    co_return make_completion_response(request, *etag);
+  }
   CO_ASSIGN_OR_RETURN(const MultipartUpload upload,
                       context.uploads.get_upload(request.name, get_upload_id(request)));
   CO_ASSIGN_OR_RETURN(const std::vector<OpenObject> parts, select_parts(request, upload));
@@ -164,13 +175,8 @@ Task<Response> complete_upload(RequestContext context) {
     pieces.push_back(part.content);
   }
   CO_RETURN_IF_ERROR(co_await commit_write(context, std::move(pieces), info));
-  // A concurrent completion or abort may have removed the upload already.
-  std::ignore = context.uploads.remove_upload(request.name, upload.id);
-  const XmlReply reply("CompleteMultipartUploadResult");
-  add_object_name(reply, request.name)
-      .add_text("ETag", info.etag)
-      .add_text("Location", http::encode_path(request.target.path));
-  co_return reply.make_response();
+  context.uploads.record_completion(request.name, upload.id, info.etag);
+  co_return make_completion_response(request, info.etag);
 }
 
 Task<Response> abort_upload(RequestContext context) {

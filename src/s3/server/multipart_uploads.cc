@@ -46,6 +46,21 @@ Reply<> MultipartUploads::remove_upload(const ObjectName& name, const std::strin
   return {};
 }
 
+void MultipartUploads::record_completion(const ObjectName& name, const std::string& id,
+                                         std::string etag) {
+  const std::scoped_lock lock(mutex_);
+  uploads_.erase({name, id});
+  if (completed_etags_.size() == kMaxUploadCount) completed_etags_.erase(completed_etags_.begin());
+  completed_etags_[{id, name}] = std::move(etag);
+}
+
+std::optional<std::string> MultipartUploads::find_completion(const ObjectName& name,
+                                                             const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = completed_etags_.find({id, name});
+  return entry == completed_etags_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 std::vector<MultipartUpload> MultipartUploads::list_uploads(const ObjectName& prefix) {
   const std::scoped_lock lock(mutex_);
   std::vector<MultipartUpload> uploads;

@@ -37,6 +37,11 @@ class MultipartUploads {
                    OpenObject part);
   Reply<> remove_upload(const ObjectName& name, const std::string& id);
 
+  /// Removes the upload, if it still exists, and remembers the ETag of its object.
+  void record_completion(const ObjectName& name, const std::string& id, std::string etag);
+  /// Returns the ETag of a recent completion, for a client that repeats it after a lost reply.
+  std::optional<std::string> find_completion(const ObjectName& name, const std::string& id);
+
   /// Sorted by key and id, and without their parts.
   std::vector<MultipartUpload> list_uploads(const ObjectName& prefix);
   void record_key_change(const ObjectName& name);
@@ -47,6 +52,8 @@ class MultipartUploads {
 
   std::mutex mutex_;
   std::map<std::pair<ObjectName, std::string>, MultipartUpload> uploads_;
+  /// At most kMaxUploadCount, by id, which sorts by creation time.
+  std::map<std::pair<std::string, ObjectName>, std::string> completed_etags_;
   TimePoint next_expiry_check_;
 };
 

@@ -1,5 +1,6 @@
 #include "s3/server/request.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <utf8_validity.h>
@@ -34,6 +35,20 @@ Reply<WriteCondition> parse_condition(Action action, const http::Headers& header
   if (if_none_match.value_or("*") != "*")
     return make_unsupported_error("If-None-Match: ETAG on a write");
   return WriteCondition{if_match, if_none_match.has_value()};
+}
+
+// A client that asks for one of these relies on it, so it must not be ignored.
+Reply<> refuse_unsupported_protection(const http::Headers& headers) {
+  if (headers.find("x-amz-server-side-encryption-customer-algorithm")) {
+    return make_unsupported_error("encryption with a customer's key");
+  }
+  if (headers.find("x-amz-object-lock-mode") ||
+      headers.find("x-amz-object-lock-legal-hold") == "ON" ||
+      absl::EqualsIgnoreCase(headers.find("x-amz-bucket-object-lock-enabled").value_or(""),
+                             "true")) {
+    return make_unsupported_error("Object Lock");
+  }
+  return {};
 }
 
 Reply<> check_version(std::string_view version_id) {
@@ -71,9 +86,7 @@ Reply<Request> parse_header(const http::ServerRequest& http_request,
   ASSIGN_OR_RETURN(request.name, parse_object_name(request.target.path));
   ASSIGN_OR_RETURN(request.action, find_action(http_request, request.target, request.name));
   RETURN_IF_ERROR(check_version(request.get_parameter("versionId")));
-  if (http_request.headers.find("x-amz-server-side-encryption-customer-algorithm")) {
-    return make_unsupported_error("encryption with a customer's key");
-  }
+  RETURN_IF_ERROR(refuse_unsupported_protection(http_request.headers));
   ASSIGN_OR_RETURN(request.condition, parse_condition(request.action, http_request.headers));
   ASSIGN_OR_RETURN(request.payload, Payload::open(http_request, authentication,
                                                   request.action != Action::complete_upload));
