@@ -55,6 +55,19 @@ Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& stor
       etags.size(), kConcurrentWriteCount, get_condition_name(request));
 }
 
+Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, RequestOptions options) {
+  const std::string key = fmt::format("pool/probe-{:016x}", runtime.get_random().generate_bits());
+  Result<std::string> etag =
+      co_await expect_one_success(runtime, store, {.key = key, .if_absent = true}, options);
+  if (etag) {
+    etag = co_await expect_one_success(runtime, store, {.key = key, .if_match = *etag}, options);
+  }
+  const Result<DeleteReply> deleted = co_await store.delete_objects({key}, options);
+  CO_RETURN_IF_ERROR(etag);
+  CO_RETURN_IF_ERROR(deleted);
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string key,
@@ -69,16 +82,13 @@ Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string 
 }
 
 Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options) {
-  const std::string key = fmt::format("pool/probe-{:016x}", runtime.get_random().generate_bits());
-  Result<std::string> etag =
-      co_await expect_one_success(runtime, store, {.key = key, .if_absent = true}, options);
-  if (etag) {
-    etag = co_await expect_one_success(runtime, store, {.key = key, .if_match = *etag}, options);
+  Backoff backoff = make_recovery_backoff(runtime);
+  while (true) {
+    const Status status = co_await probe_new_key(runtime, store, options);
+    if (status || !status.error().is_transient()) co_return status;
+    co_await backoff.wait(options.deadline);
+    if (runtime.get_time() >= options.deadline) co_return status;
   }
-  const Result<DeleteReply> deleted = co_await store.delete_objects({key}, options);
-  CO_RETURN_IF_ERROR(etag);
-  CO_RETURN_IF_ERROR(deleted);
-  co_return Status();
 }
 
 }  // namespace blobpool

@@ -75,8 +75,9 @@ class NonAtomicStore final : public ModifyingStore {
   }
 };
 
-TEST(StoreProbeTest, ConcurrentWritesOnASoundStoreLeaveNoObject) {
+TEST(StoreProbeTest, ConcurrentWritesOutlastThrottlingAndLeaveNoObject) {
   testing::StoreFixture fixture(1);
+  fixture.bucket.add_fault({.kind = emulator::FaultKind::throttle, .duration = 2s});
   EXPECT_TRUE(fixture.time.run(probe_concurrent_writes(fixture.runtime, fixture.store, {})));
   EXPECT_TRUE(fixture.time.run(fixture.store.list_objects({}, {})).value().objects.empty());
 }
