@@ -40,6 +40,12 @@ class Shape:
         source = f"numbers({first_insert * self.row_count}, {insert_count * self.row_count})"
         return f"SELECT number AS id, {', '.join(values)} FROM {source}"
 
+    def verify_rows(self, server: ClickHouse, table: str, insert_count: int) -> None:
+        checksum = "SELECT count(), sum(cityHash64(*)) FROM"
+        expected = server.run_query(f"{checksum} ({self.select_rows(0, insert_count)})")
+        if (actual := server.run_query(f"{checksum} {table}")) != expected:
+            raise AssertionError(f"table={table}: expected={expected}, actual={actual}")
+
 
 SHAPES = {"compact": Shape(10, 1000, 300), "wide": Shape(100, 100_000, 40)}
 
@@ -81,25 +87,24 @@ def measure_inserts(
             )
             time.sleep(SETTLING_SECONDS if side.name == "gateway" else 0)
             side.put_counts.append(count_puts(cluster, side) - initial_put_count)
-
-    checksum = "SELECT count(), sum(cityHash64(*)) FROM"
-    expected = server.run_query(f"{checksum} ({shape.select_rows(0, insert_count + 1)})")
     for side in sides:
-        if (actual := server.run_query(f"{checksum} db.{side.name}")) != expected:
-            raise AssertionError(f"side={side.name}: expected={expected}, actual={actual}")
+        shape.verify_rows(server, f"db.{side.name}", insert_count + 1)
     return sides
 
 
+def summarize_latencies(seconds: list[float]) -> dict[str, object]:
+    percentiles = statistics.quantiles(seconds, n=100, method="inclusive")
+    return {"insert_count": len(seconds)} | {
+        f"p{rank}_ms": round(1000 * percentiles[rank - 1]) for rank in (50, 90, 99)
+    }
+
+
 def summarize_side(side: Side) -> dict[str, object]:
-    percentiles = statistics.quantiles(side.seconds, n=100, method="inclusive")
     return {
         "side": side.name,
-        "insert_count": len(side.seconds),
         "mean_put_count": round(statistics.mean(side.put_counts), 2),
         "max_put_count": max(side.put_counts),
-        "p50_ms": round(1000 * percentiles[49]),
-        "p99_ms": round(1000 * percentiles[98]),
-    }
+    } | summarize_latencies(side.seconds)
 
 
 def main() -> None:

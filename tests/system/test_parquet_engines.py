@@ -1,4 +1,4 @@
-"""pyarrow, Polars and DuckDB query Parquet parts on a replica, through its gateway."""
+"""pyarrow, Polars and DuckDB query Parquet parts on a replica, through its gateway or fsspec."""
 
 import io
 
@@ -10,6 +10,7 @@ import pyarrow.fs
 import pyarrow.parquet
 import pytest
 
+from blobpool.filesystem import BlobpoolFileSystem
 from harness import GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY
 from pool_checks import wait_for_parts
 
@@ -38,6 +39,11 @@ def make_file_system(member):
     )
 
 
+def sum_selected_values(rows):
+    selected = rows.filter(polars.col("id") >= MIN_SELECTED_ID)
+    return selected.select(polars.col("value").sum()).collect().item()
+
+
 @pytest.fixture
 def replica(cluster):
     """A follower whose table `events` has one inserted and one merged part."""
@@ -50,9 +56,15 @@ def replica(cluster):
     return follower
 
 
-def test_pyarrow_and_duckdb_query_a_replica(replica):
-    dataset = pyarrow.dataset.dataset("events", filesystem=make_file_system(replica))
+@pytest.mark.parametrize("interface", ["gateway", "fsspec"])
+def test_engines_query_a_replica_through_pyarrow(replica, interface):
+    file_system = (
+        make_file_system(replica) if interface == "gateway" else BlobpoolFileSystem(replica.url)
+    )
+    dataset = pyarrow.dataset.dataset("events", filesystem=file_system)
     assert dataset.to_table().sort_by("id") == make_rows(0, ROW_COUNT)
+
+    assert sum_selected_values(polars.scan_pyarrow_dataset(dataset)) == EXPECTED_SUM
 
     connection = duckdb.connect(config={"autoinstall_known_extensions": False})
     connection.register("events", dataset)
@@ -71,8 +83,7 @@ def test_polars_queries_a_replica_with_its_own_s3_client(replica):
     rows = polars.scan_parquet(
         "s3://events/*/data.parquet", storage_options=options, credential_provider=None
     )
-    selected = rows.filter(polars.col("id") >= MIN_SELECTED_ID)
-    assert selected.select(polars.col("value").sum()).collect().item() == EXPECTED_SUM
+    assert sum_selected_values(rows) == EXPECTED_SUM
 
 
 def test_pyarrow_writes_a_dataset(cluster):
