@@ -108,8 +108,8 @@ class ContainerCredentialsTest : public AwsEnvironmentTest {
   }
 
   Task<http::ServerResponse> handle_request() {
-    if (is_stalled_) {
-      asio::steady_timer timer(co_await asio::this_coro::executor, 1h);
+    while (is_stalled_) {
+      asio::steady_timer timer(co_await asio::this_coro::executor, 10ms);
       co_await timer.async_wait(asio::use_awaitable);
     }
     co_return http::ServerResponse{
@@ -132,8 +132,10 @@ TEST_F(ContainerCredentialsTest, FailedSourceIsNotReplacedByTheNextIdentity) {
 
 TEST_F(ContainerCredentialsTest, StalledSourceTimesOutAndIsQueriedAgain) {
   is_stalled_ = true;
-  EXPECT_TRUE(has_error(fetch_local_credentials(), ErrorCode::storage_unavailable));
+  const Result<ExpiringCredentials> stalled = fetch_local_credentials();
   is_stalled_ = false;
+  ASSERT_TRUE(has_error(stalled, ErrorCode::storage_unavailable));
+  EXPECT_THAT(stalled.error().message, ::testing::HasSubstr("source=container failed: timeout"));
   EXPECT_EQ(fetch_local_credentials().value().credentials.session_token, "token");
 }
 
