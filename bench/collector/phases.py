@@ -62,6 +62,7 @@ def measure_full_round(fleet: Fleet, timeline: Timeline, should_kill_leader: boo
             indexed_blob_count=fleet.get_status()["indexed_blob_count"],
             requests=fleet.count_requests_since(request_counts),
             cpu_seconds=round(samples[-1].leader_cpu_seconds - samples[0].leader_cpu_seconds),
+            steal_percent=round(statistics.fmean(sample.steal_percent for sample in samples)),
             memory_before_mib=memory_before_mib,
             peak_memory_mib=get_peak_memory_mib(fleet.leader),
             memory_after_mib=get_memory_mib(fleet.leader),
@@ -108,6 +109,7 @@ def measure_incremental_rounds(fleet: Fleet, timeline: Timeline, round_count: in
         request_count=[sum(entry["requests"].values()) for entry in rounds],
         last_requests=rounds[-1]["requests"],
         max_garbage_age_seconds=max(sample.garbage_age_seconds for sample in samples),
+        steal_percent=round(statistics.fmean(sample.steal_percent for sample in samples)),
         min_memory_mib=min(sample.leader_memory_mib for sample in samples),
         max_memory_mib=max(sample.leader_memory_mib for sample in samples),
     )

@@ -1,6 +1,8 @@
 """Samples the collector's state and its leader's memory, once a second."""
 
 import json
+import os
+import statistics
 import threading
 import time
 from dataclasses import dataclass
@@ -19,6 +21,8 @@ class Sample:
     garbage_age_seconds: float
     leader_memory_mib: int
     leader_cpu_seconds: float
+    #: The share of the benchmark's cores that a hypervisor withheld since the previous sample.
+    steal_percent: float
 
 
 class Timeline:
@@ -49,6 +53,7 @@ class Timeline:
         log_lines = fleet.cluster.store.read_log().splitlines()
         churn = json.loads(next(line for line in reversed(log_lines) if line.endswith("}")))
         cpu_times = psutil.Process(fleet.leader.pid).cpu_times()
+        core_times = psutil.cpu_times_percent(percpu=True)
         leader = fleet.spare if status["leader"] == "spare" else fleet.leader
         return Sample(
             round(time.monotonic() - self._start_time, 1),
@@ -57,4 +62,5 @@ class Timeline:
             churn["garbage_age_seconds"],
             get_memory_mib(leader if leader.is_running() else fleet.leader),
             cpu_times.user + cpu_times.system,
+            statistics.fmean(core_times[core].steal for core in os.sched_getaffinity(0)),
         )
