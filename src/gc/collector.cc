@@ -17,7 +17,7 @@ class PoolCollector final : public Collector {
 
   Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) override {
     return runtime_.call(options.is_dry_run
-                             ? gc::preview_collection(shared_, options_.tuning, std::move(options))
+                             ? preview_collection(std::move(options))
                              : gc::request_collection(shared_, leader_, std::move(options)));
   }
 
@@ -82,7 +82,11 @@ class PoolCollector final : public Collector {
   }
 
  private:
-  /// Surveys run one at a time, which bounds their memory.
+  Task<Result<CollectionResult>> preview_collection(CollectionOptions options) {
+    const auto permit = co_await survey_lock_.acquire(1);
+    co_return co_await gc::preview_collection(shared_, options_.tuning, std::move(options));
+  }
+
   template <typename Report>
   Task<Result<Report>> run_survey(ProgressObserver observe_progress,
                                   std::function<Task<Result<Report>>(gc::Job&)> survey) {
@@ -96,6 +100,7 @@ class PoolCollector final : public Collector {
   Pool& pool_;
   Runtime& runtime_ = pool_.get_runtime();
   CollectorOptions options_;
+  /// Surveys and dry runs run one at a time, which bounds their memory.
   Semaphore survey_lock_{runtime_, 1};
   gc::SharedState shared_{pool_};
   gc::Leader leader_{shared_, options_};

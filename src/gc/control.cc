@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "format/proto_conversion.h"
 #include "gc/members.h"
 
 namespace blobpool::gc {
@@ -54,13 +55,23 @@ struct AwaitedRounds {
       const bool has_full_ended =
           last_full >= min_last_generation && last_full <= round.generation();
       if (is_full && !round.is_full() && !has_full_ended) continue;
-      const auto is_awaited = [&](const auto& deletes) {
-        return deletes.generation() <= round.generation();
-      };
-      if (std::ranges::any_of(state.collector.pending_deletes(), is_awaited)) break;
-      return result;
+      return find_outcome_of_deletes(state, result);
     }
     return std::nullopt;
+  }
+
+  static std::optional<Result<CollectionResult>> find_outcome_of_deletes(
+      const State& state, const CollectionResult& result) {
+    Result<CollectionResult> outcome = result;
+    for (const proto::PendingDeletes& deletes : state.collector.pending_deletes()) {
+      if (deletes.generation() > result.generation) continue;
+      if (deletes.refused_generation() < result.generation) return std::nullopt;
+      outcome = make_error(ErrorCode::storage_unavailable,
+                           "the store refuses to delete some of the blobs that key={} lists; see "
+                           "the leader's log event gc_delete_refused",
+                           make_index_key(read_message(deletes.list())));
+    }
+    return outcome;
   }
 };
 

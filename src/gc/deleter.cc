@@ -48,23 +48,39 @@ class BatchSource {
   Semaphore turn_{runtime_, 1};
 };
 
-/// Repeats the keys that fail, and returns those that the store refuses persistently.
+/// Repeats the keys that fail, and returns those that the store refuses persistently. One key that
+/// a lock or a policy protects makes the reply for its whole batch `access_denied`.
 Task<Result<std::vector<std::string>>> delete_keys(Job& job, std::vector<std::string> keys) {
   Backoff backoff(job.get_runtime(), 50ms, 1s);
   for (int refusal_count = 0; !keys.empty() && refusal_count < kMaxRefusalCount;) {
-    CO_ASSIGN_OR_RETURN(DeleteReply reply, co_await job.send_request([&](RequestOptions options) {
+    Result<DeleteReply> reply = co_await job.send_request([&](RequestOptions options) {
       return job.get_pool().get_store().delete_objects(keys, options);
-    }));
-    if (reply.failed_keys.size() >= keys.size()) {
+    });
+    if (has_error(reply, ErrorCode::access_denied)) {
+      log_event(LogLevel::warning, "gc_delete_refused", "{}", reply.error());
+      co_return keys;
+    }
+    if (!reply) co_return std::unexpected(reply.error());
+    if (reply->failed_keys.size() >= keys.size()) {
       ++refusal_count;
       co_await backoff.wait();
     }
-    keys = std::move(reply.failed_keys);
+    keys = std::move(reply->failed_keys);
   }
+  if (!keys.empty()) log_event(LogLevel::warning, "gc_delete_refused", "key={}", keys.front());
   co_return keys;
 }
 
+bool is_blob_key(const std::string& key) { return key.starts_with("blobs/"); }
+
 }  // namespace
+
+const proto::PendingDeletes* find_due_deletes(const State& state) {
+  for (const proto::PendingDeletes& deletes : state.collector.pending_deletes()) {
+    if (deletes.refused_generation() < state.pool.generation) return &deletes;
+  }
+  return nullptr;
+}
 
 Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,
                                             proto::PendingDeletes deletes) {
@@ -87,9 +103,8 @@ Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,
           CO_ASSIGN_OR_RETURN(std::vector<std::string> keys, co_await batches.take_batch());
           if (keys.empty()) co_return Status();
           CO_ASSIGN_OR_RETURN(keys, co_await delete_keys(job, std::move(keys)));
-          if (keys.empty()) continue;
-          log_event(LogLevel::warning, "gc_delete_refused", "key={}", keys.front());
-          outcome = DeleteOutcome::refused;
+          // A later round lists the log and index objects again.
+          if (std::ranges::any_of(keys, is_blob_key)) outcome = DeleteOutcome::refused;
         }
       }));
   // If the store refuses this, a later round finds the list.
@@ -107,7 +122,9 @@ void finish_deletes(const proto::PendingDeletes& deletes, DeleteOutcome outcome,
   if (pending == collector.pending_deletes().end()) return;
   collector.mutable_pending_deletes()->erase(pending);
   if (outcome == DeleteOutcome::refused) {
-    *collector.add_pending_deletes() = deletes;
+    proto::PendingDeletes& refused = *collector.add_pending_deletes() = deletes;
+    refused.set_refused_generation(state.pool.generation);
+    refused.set_key_count(deletes.blob_count());
     return;
   }
   if (outcome == DeleteOutcome::unreadable) {

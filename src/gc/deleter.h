@@ -7,11 +7,15 @@ namespace blobpool::gc {
 
 enum class DeleteOutcome : std::uint8_t {
   deleted,
-  /// The store refuses some keys, as under an object lock. The list moves behind the others.
+  /// The store refuses some blobs, as under an object lock. The list is tried again in the next
+  /// generation, until a full round replaces it.
   refused,
   /// The list is damaged, and is discarded. A full round finds its keys again.
   unreadable,
 };
+
+/// Returns the list to execute next, or nullptr if none is due.
+const proto::PendingDeletes* find_due_deletes(const State& state);
 
 /// Deletes every key of a list, at the pool's rate limit, and then the list.
 Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,

@@ -223,22 +223,19 @@ Task<Status> Leader::end_round(Job& job, RoundOutcome outcome, const Snapshot& s
 }
 
 Task<Status> Leader::run_next_deletes() {
-  if (shared_.get_cached().collector.pending_deletes().empty()) {
+  const proto::PendingDeletes* due_deletes = find_due_deletes(shared_.get_cached());
+  if (due_deletes == nullptr) {
     co_await wait_for_change(kNoDeadline);
     co_return Status();
   }
-  const proto::PendingDeletes deletes = shared_.get_cached().collector.pending_deletes(0);
+  const proto::PendingDeletes deletes = *due_deletes;
   Job job(pool_, options_.tuning, make_job_options(deletes.generation()));
   CO_ASSIGN_OR_RETURN(const DeleteOutcome outcome, co_await execute_deletes(job, shared_, deletes));
   CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& state) {
     finish_deletes(deletes, outcome, state);
     return Status();
   }));
-  if (outcome != DeleteOutcome::refused) co_return Status();
-  co_return make_error(
-      ErrorCode::storage_unavailable,
-      "the store refuses to delete some keys of generation={}, which are in key={}",
-      deletes.generation(), make_index_key(read_message(deletes.list())));
+  co_return Status();
 }
 
 }  // namespace blobpool::gc

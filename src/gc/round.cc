@@ -192,11 +192,15 @@ class Round {
   proto::PublishedIndex& index_ = outcome_.index;
 };
 
-/// A round stays while it has pending deletes, because callers wait for them and report them.
+bool is_refused(const proto::PendingDeletes& deletes) { return deletes.refused_generation() > 0; }
+
+/// A round stays until its deletes have been tried, because callers wait for them and report them.
 void trim_history(proto::CollectorState& collector) {
-  const auto& pending = collector.pending_deletes();
+  const auto keeps_oldest_round = [&](const proto::PendingDeletes& deletes) {
+    return !is_refused(deletes) && deletes.generation() <= collector.rounds(0).generation();
+  };
   while (collector.rounds_size() > kMaxRoundRecordCount &&
-         (pending.empty() || pending[0].generation() > collector.rounds(0).generation())) {
+         std::ranges::none_of(collector.pending_deletes(), keeps_oldest_round)) {
     collector.mutable_rounds()->DeleteSubrange(0, 1);
   }
 }
@@ -255,7 +259,12 @@ Status publish_round(const RoundOutcome& outcome, const Snapshot& snapshot, Stat
   trim_history(collector);
   if (outcome.record.error().empty()) {
     *collector.mutable_index() = outcome.index;
-    collector.mutable_pending_deletes()->Add(outcome.deletes.begin(), outcome.deletes.end());
+    auto& pending = *collector.mutable_pending_deletes();
+    // A full round has found the refused blobs again.
+    if (outcome.record.is_full()) {
+      pending.erase(std::ranges::remove_if(pending, is_refused).begin(), pending.end());
+    }
+    pending.Add(outcome.deletes.begin(), outcome.deletes.end());
     update_registrations(outcome.index, snapshot, state.pool.registrations);
     return {};
   }

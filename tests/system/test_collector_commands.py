@@ -5,7 +5,13 @@ import json
 import pytest
 
 from harness import BLOB_PREFIX, BUCKET, POOL_PREFIX, make_part_files
-from pool_checks import assert_members_hold, collect_dead_blobs, get_blob_bytes
+from pool_checks import (
+    assert_all_blobs_are_collected,
+    assert_members_hold,
+    collect_dead_blobs,
+    get_blob_bytes,
+    wait_for_parts,
+)
 
 FILES = make_part_files("kept", size=600_000)
 
@@ -108,6 +114,28 @@ def test_member_drop_refuses_a_live_member_and_keeps_the_replicas(cluster, write
     assert get_blob_bytes(cluster) == shared_bytes
     writer.restart(empty_disk=False)
     assert_members_hold([writer], {("t", "kept"): FILES, ("t", "shared"): shared_files})
+
+
+def test_snapshot_keeps_dropped_parts_of_its_member_without_a_copy(cluster, writer):
+    def run_snapshot_command(member, *arguments, check=True):
+        return cluster.run_cli("snapshot", *arguments, "--server", member.url, check=check)
+
+    other = cluster.start_member("other", follow=["writer"], arguments=["--no-gc"])
+    blobs = cluster.store.list_objects(BLOB_PREFIX)
+    run_snapshot_command(writer, "create", "nightly")
+    assert read_json(run_snapshot_command(other, "ls", "--json")) == {"snapshots": []}
+    assert run_snapshot_command(other, "restore", "nightly", check=False).returncode == 1
+    writer.client.drop_part("t", "kept")
+    wait_for_parts(other, [])
+    collect_dead_blobs(writer)
+
+    run_snapshot_command(writer, "restore", "nightly")
+    wait_for_parts(other, [("t", "kept")])
+    assert_members_hold([writer, other], {("t", "kept"): FILES})
+    assert cluster.store.list_objects(BLOB_PREFIX) == blobs
+    writer.client.drop_part("t", "kept")
+    run_snapshot_command(writer, "delete", "nightly")
+    assert_all_blobs_are_collected(cluster, writer)
 
 
 def test_inspect_decodes_every_key_of_the_bucket(cluster, writer, run):

@@ -1,6 +1,9 @@
 """The collector beside faults and concurrent writers, on real processes."""
 
+import itertools
+import json
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,8 +11,16 @@ import pytest
 
 from blobpool import CorruptError, NotFoundError
 from blobpool.tar_stream import TarStream
-from harness import BLOB_PREFIX, BUCKET, POOL_PREFIX, make_part_files, wait_until
-from pool_checks import assert_members_hold
+from harness import (
+    BIN_DIRECTORY,
+    BLOB_PREFIX,
+    BUCKET,
+    POOL_PREFIX,
+    make_environment,
+    make_part_files,
+    wait_until,
+)
+from pool_checks import assert_members_hold, collect_dead_blobs
 from raw_api import send_request
 
 PART_SIZE = 400_000
@@ -118,6 +129,80 @@ def test_successor_finishes_for_an_interrupted_leader(
     assert_nothing_remains(cluster, [writer])
 
 
+def pause_collection(cluster, request_index, run_successor):
+    """Runs `blobpool gc`, stalls its requests from `request_index` on, and pauses it.
+
+    It continues after `run_successor`. Returns False if it needed fewer requests.
+    """
+    emulator = cluster.emulator
+    fault_count = emulator.get_statistics()["fault_count"]
+    access_key = f"leader-{request_index}"
+    fault_id = emulator.add_fault(
+        "stall", access_key=access_key, skip_count=request_index, delay_seconds=8
+    )
+    command = [BIN_DIRECTORY / "blobpool", "gc", *cluster.pool_arguments]
+    environment = make_environment(cluster.store.get_credentials(access_key))
+    with subprocess.Popen(command, env=environment) as leader:
+
+        def is_stalled():
+            return emulator.get_statistics()["fault_count"] > fault_count
+
+        try:
+            wait_until(lambda: is_stalled() or leader.poll() is not None, "a stall", interval=0.01)
+            leader.send_signal(signal.SIGSTOP)
+            emulator.remove_fault(fault_id)
+            run_successor()
+        finally:
+            leader.send_signal(signal.SIGCONT)
+    assert leader.returncode == 0
+    return is_stalled()
+
+
+@pytest.mark.fleet
+@pytest.mark.timeout(1200)
+def test_leader_that_is_paused_and_deposed_at_each_request_loses_nothing(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    files_by_part = {}
+    for index in itertools.count():
+        # Each round has blobs to delete, and their bytes are inserted again while it is stalled.
+        writer.client.insert_part("t", "dropped", make_files(index))
+        writer.client.drop_part("t", "dropped")
+
+        def run_successor(seed=index - 2):
+            writer.client.insert_part("t", str(seed), make_files(seed))
+            files_by_part["t", str(seed)] = make_files(seed)
+            writer.client.collect_garbage()
+
+        if not pause_collection(cluster, index, run_successor):
+            break
+    assert index > 20
+    cluster.start_member("collector")
+    wait_for_generations(writer, 5)
+    assert_pool_is_intact(cluster)
+    assert_members_hold([writer], files_by_part)
+    assert_nothing_remains(cluster, [writer])
+
+
+def test_incremental_round_agrees_with_a_full_one_in_every_generation(cluster):
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    follower = cluster.start_member("follower", follow=["writer"], arguments=["--no-gc"])
+    deleted_bytes = 0
+    for step in range(10):
+        writer.client.insert_part("t", f"kept-{step}", make_files(step % 4))
+        writer.client.insert_part("t", f"merged-{step}", make_files(100 + step))
+        if step >= 2:
+            writer.client.drop_part("t", f"merged-{step - 2}")
+            follower.client.insert_part("own", str(step), make_files(100 + step - step % 3 * 2))
+        predicted = cluster.run_cli("gc", "--dry-run", "--full", "--json", *cluster.pool_arguments)
+        result = writer.client.request_json("POST", "/v1/gc")
+        assert step == 0 or not result["is_full"]
+        assert result["deleted_bytes"] == json.loads(predicted.stdout)["deleted_bytes"]
+        deleted_bytes += result["deleted_bytes"]
+    assert deleted_bytes > 0
+    assert_pool_is_intact(cluster)
+
+
 def test_relinks_that_race_drops_never_name_a_missing_blob(cluster):
     source, replica = (cluster.start_member(name) for name in ("source", "replica"))
 
@@ -185,3 +270,37 @@ def test_damaged_manifest_blocks_collection_until_it_is_restored(cluster):
     s3.put_object(Bucket=BUCKET, Key=key, Body=content)
     assert writer.client.collect_garbage().deleted_blob_count == 1
     assert list(cluster.store.list_objects(BLOB_PREFIX)) == [key]
+
+
+def test_damaged_index_is_named_frees_nothing_and_is_rebuilt(cluster):
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    writer.client.insert_part("t", "kept", make_files(1))
+    kept_blobs = cluster.store.list_objects(BLOB_PREFIX)
+    writer.client.insert_part("t", "dropped", make_files(2))
+    writer.client.drop_part("t", "dropped")
+    assert sum(writer.client.collect_garbage().deleted_blob_count for _ in range(2)) == 0
+    s3 = cluster.store.make_s3_client()
+    for key in cluster.store.list_objects(f"{POOL_PREFIX}/index/"):
+        s3.put_object(Bucket=BUCKET, Key=key, Body=b"damage")
+    with pytest.raises(CorruptError, match="key=index/"):
+        writer.client.collect_garbage()
+    assert len(cluster.store.list_objects(BLOB_PREFIX)) == 2
+
+    assert writer.client.request_json("POST", "/v1/gc")["is_full"]
+    assert cluster.store.list_objects(BLOB_PREFIX) == kept_blobs
+    assert_pool_is_intact(cluster)
+
+
+def test_denied_deletes_are_reported_and_repeated(cluster):
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    writer.client.insert_part("t", "dropped", make_files(1))
+    writer.client.drop_part("t", "dropped")
+    assert sum(writer.client.collect_garbage().deleted_blob_count for _ in range(2)) == 0
+    with cluster.emulator.inject_fault(
+        "error", operations=["delete"], key_prefix=BLOB_PREFIX, status=403
+    ):
+        result = cluster.run_cli("gc", *cluster.pool_arguments, check=False)
+    assert result.returncode == 75
+    assert "refuses to delete" in result.stderr
+    collect_dead_blobs(writer)
+    assert not cluster.store.list_objects(BLOB_PREFIX)

@@ -160,6 +160,38 @@ TEST_F(SafetyTest, KeyThatTheStoreRefusesToDeleteDoesNotBlockLaterDeletes) {
   EXPECT_THAT(list_blobs(), IsEmpty());
 }
 
+TEST_F(SafetyTest, LockedBlobIsReportedAndNeitherBlocksOtherDeletesNorGrowsTheState) {
+  insert(*writer, "locked", 1);
+  time.run_for(2s);
+  const std::vector<std::string> locked_blobs = list_blobs();
+  drop(*writer, "locked");
+  for (const std::string& key : locked_blobs) {
+    bucket.add_fault({.kind = FaultKind::error,
+                      .key_prefix = key,
+                      .operations = {FaultOperation::remove},
+                      .status = 403});
+  }
+  start_collector("background", true);
+  time.run_for(20s);
+  insert(*writer, "unlocked", 2);
+  drop(*writer, "unlocked");
+  time.run_for(3min);
+  EXPECT_THAT(list_blobs(), ::testing::IsSubsetOf(locked_blobs));
+  EXPECT_THAT(bucket.list_keys("logs/"), IsEmpty());
+
+  for (int count = 0; count < 3; ++count) {
+    const Result<CollectionResult> result = collect({.is_full = true});
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr("refuses to delete"));
+  }
+  const CollectorStatus status = get_collector_status();
+  EXPECT_EQ(status.backlog_key_count, list_blobs().size());
+  EXPECT_EQ(status.rounds.size(), 32);
+
+  bucket.remove_all_faults();
+  expect_nothing_remains();
+}
+
 TEST_F(SafetyTest, WriteThatOutlastsManyGraceWindowsCommitsIntact) {
   const auto staged = time.run(testing::stage_part(*writer->member, make_files(1))).value();
   EXPECT_EQ(collect_repeatedly(5), 0);
