@@ -20,8 +20,8 @@ namespace {
 // Covers the receive buffers of uploads and the extents of reads.
 constexpr std::size_t kMinPooledSize = 128 * kKiB;
 constexpr std::size_t kMaxPooledSize = 8 * kMiB;
-// Above the fluctuation of a writer's buffers at 1 GB/s.
-constexpr std::size_t kMaxIdleBytes = 256 * kMiB;
+// A writer's buffers fluctuate by about this much with the default memory limit.
+constexpr std::size_t kMaxIdleBytes = 512 * kMiB;
 // Sizes are rounded up by at most an eighth.
 constexpr std::size_t kSizeClassesPerDoubling = 8;
 

@@ -11,8 +11,9 @@
 namespace blobpool {
 namespace {
 
-// A small part then crosses to the member's thread once, instead of twice per file.
-constexpr std::size_t kMaxBufferedSize = 256 * kKiB;
+// A small part then crosses to the member's thread once, instead of twice per file. A crossing
+// wakes two threads, which costs about as much as receiving 200 KiB.
+constexpr std::size_t kMaxBufferedSize = kMiB;
 constexpr std::size_t kMaxBufferedCallCount = 256;
 
 struct UploadedStagedPart final : StagedPart {
