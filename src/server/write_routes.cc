@@ -1,5 +1,6 @@
 // Inserts, drops and transactions.
 
+#include "member/names.h"
 #include "server/routes.h"
 #include "server/tar_ingest.h"
 #include "server/transaction_parser.h"
@@ -62,10 +63,8 @@ Task<ApiResult> retry_mutation(const ApiRequest& request, Error missing_base) {
 
 Task<ApiResult> insert_part(const ApiRequest& request) {
   const std::string& table = request.variables.at("table");
-  // This also refuses invalid names before the body is uploaded.
-  const Result<PartInfo> existing =
-      co_await request.member.find_part(table, request.variables.at("part"), {});
-  if (!has_error(existing, ErrorCode::not_found)) CO_RETURN_IF_ERROR(existing);
+  // The commit would refuse an invalid name only after the body is uploaded.
+  CO_RETURN_IF_ERROR(check_part_name(table, request.variables.at("part")));
 
   const std::vector<std::string> bases = request.target.find_parameters("base");
   if (bases.size() > 1 || (bases.empty() && request.target.find_parameter("remove"))) {
