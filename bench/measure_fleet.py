@@ -27,6 +27,7 @@ def main() -> None:
     parser.add_argument("--gc-grace", default="10s", help="short, so that a run spans rounds")
     parser.add_argument("--output-directory", type=Path, help="keeps the full reports, for plots")
     parser.add_argument("--generator", type=Path, default=ROOT_DIRECTORY / "build/bin/blobpool")
+    parser.add_argument("--memory-limit", help="of each member of a fleet (default: 2GiB)")
     arguments = parser.parse_args()
     for name in arguments.scenario or SCENARIOS:
         with tempfile.TemporaryDirectory() as directory:
@@ -37,6 +38,7 @@ def main() -> None:
                 arguments.seed,
                 arguments.gc_grace,
                 arguments.generator,
+                ["--memory-limit", arguments.memory_limit] if arguments.memory_limit else [],
             )
             report = SCENARIOS[name](settings)
         if arguments.output_directory:

@@ -24,6 +24,7 @@ class RunSettings:
     seed: int
     gc_grace: str
     generator_path: Path
+    serve_arguments: Sequence[str]
 
     def create_cluster(self, *, is_sampled: bool = False) -> Cluster:
         """If `is_sampled`, the emulator verifies every blob but keeps only each one's end."""

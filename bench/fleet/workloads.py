@@ -89,7 +89,9 @@ def measure_workload(
 ) -> Report:
     settings = replace(settings, part_rate=settings.part_rate or part_rate)
     with settings.create_cluster(is_sampled=is_sampled) as cluster:
-        writers, readers = cluster.start_fleet(WRITER_COUNT, reader_count)
+        writers, readers = cluster.start_fleet(
+            WRITER_COUNT, reader_count, arguments=settings.serve_arguments
+        )
         initial_totals = _read_totals(cluster, writers, readers)
         arguments = [*arguments, *(_SAMPLED_READS if is_sampled else ())]
         report = run_generator(cluster, settings, arguments, writers, readers)
@@ -127,6 +129,11 @@ SCENARIOS: dict[str, Scenario] = {
     "ingest": partial(measure_workload, ["ingest"], is_sampled=True),
     # Keeps every byte, so that parts of every size are read back: 2 GB of memory a second.
     "ingest-unsampled": partial(measure_workload, ["ingest"]),
+    # Offers 6 GB/s.
+    "ceiling": partial(
+        measure_workload, ["ingest", "--threads", "8"], is_sampled=True, part_rate=100
+    ),
+    "many-small": partial(measure_workload, ["small", "--threads", "8"], part_rate=10_000),
     "burst": partial(measure_workload, ["burst", "--threads", "8"], part_rate=10_000),
     "240-members": partial(measure_workload, ["mixed"], reader_count=240 - WRITER_COUNT),
     "cpp-44kb": partial(measure_interface, "44KB", 8, True),
