@@ -5,6 +5,8 @@ import random
 from collections import defaultdict
 from collections.abc import Iterable
 
+from recovery.fleet import sum_metric
+
 from data_path.measurement import Report, Scenario, measure_usage, run_closed_loop
 from data_path.synthetic import (
     Part,
@@ -59,16 +61,15 @@ def start_writer(cluster: Cluster) -> Member:
 
 def measure_collection(cluster: Cluster, member: Member, live_bytes: int) -> Report:
     """Collects garbage, and restarts `member` with empty caches."""
-    with measure_usage(cluster, member) as usage:
-        for _ in range(_ROUND_COUNT):
-            member.client.collect_garbage()
+    for _ in range(_ROUND_COUNT):
+        member.client.collect_garbage()
+    repacked_bytes = sum_metric(member, "repacked_bytes_total")
     stored_bytes = sum(cluster.store.list_objects(BLOB_PREFIX).values())
     member.terminate()
     member.restart(empty_disk=True)
     return {
         "stored_to_live": stored_bytes / live_bytes,
-        "repacked_to_live": usage.uploaded_bytes / live_bytes,
-        "repack_put_count": usage.put_count,
+        "repacked_to_live": repacked_bytes / live_bytes,
         "live_mb": live_bytes / 1e6,
     }
 
