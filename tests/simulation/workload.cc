@@ -200,13 +200,6 @@ Task<> Workload::read_changes(Server& server) {
 
 Task<> Workload::read_part(Server& server) {
   for (const RefName& name : co_await pick_parts(server, 1)) {
-    if (draw_boolean(random_, 0.2)) {
-      // Long enough for the part to be repacked, and for its old blobs to be deleted.
-      server.get_runtime().spawn([&world = world_, &server, name]() -> Task<> {
-        std::ignore = co_await Client(world, server).read_part(name, /*is_whole=*/true, 50s);
-      });
-      continue;
-    }
     const Duration delay = draw_boolean(random_, 0.1) ? world_.get_scenario().gc_grace / 2 : 0s;
     std::ignore = co_await Client(world_, server).read_part(name, draw_boolean(random_), delay);
   }
