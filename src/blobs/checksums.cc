@@ -4,9 +4,12 @@
 #include <isa-l/crc.h>
 
 #include <algorithm>
+#include <limits>
+#include <optional>
+#include <ranges>
 
+#include "base/dual_hasher.h"
 #include "base/errors.h"
-#include "base/hashing.h"
 
 namespace blobpool {
 namespace {
@@ -16,6 +19,48 @@ std::uint32_t extend_crc32c(std::uint32_t checksum, std::string_view bytes) {
   auto* buffer = reinterpret_cast<unsigned char*>(const_cast<char*>(bytes.data()));
   return ~crc32_iscsi(buffer, static_cast<int>(bytes.size()), ~checksum);
 }
+
+/// Walks through the content of a chunk, and fills in its size and block checksums.
+class ChunkCursor {
+ public:
+  ChunkCursor(const ByteChain& content, Chunk& chunk)
+      : segments_(content.get_segments()), chunk_(chunk) {
+    BLOBPOOL_ASSERT(!content.empty());
+    chunk.size = static_cast<std::uint32_t>(content.size());
+    chunk.block_checksums.resize(get_block_count(chunk.size));
+  }
+
+  [[nodiscard]] Chunk& get_chunk() const { return chunk_; }
+  [[nodiscard]] bool is_finished() const { return segments_.empty(); }
+
+  /// A piece ends with its block, so that it is still in the CPU cache for its checksum.
+  [[nodiscard]] std::size_t get_max_piece_size() const {
+    const std::size_t block_size = get_block_size(chunk_.size);
+    return std::min(segments_.front().size() - segment_offset_,
+                    block_size - (offset_ % block_size));
+  }
+
+  [[nodiscard]] std::string_view get_piece(std::size_t size) const {
+    return segments_.front().get_view().substr(segment_offset_, size);
+  }
+
+  void checksum_piece(std::size_t size) {
+    std::uint32_t& checksum = chunk_.block_checksums[offset_ / get_block_size(chunk_.size)];
+    checksum = extend_crc32c(checksum, get_piece(size));
+    offset_ += size;
+    segment_offset_ += size;
+    if (segment_offset_ == segments_.front().size()) {
+      segments_ = segments_.subspan(1);
+      segment_offset_ = 0;
+    }
+  }
+
+ private:
+  std::span<const Bytes> segments_;
+  Chunk& chunk_;
+  std::size_t offset_ = 0;
+  std::size_t segment_offset_ = 0;
+};
 
 }  // namespace
 
@@ -36,26 +81,36 @@ std::uint32_t combine_block_checksums(const Chunk& chunk) {
   return checksum;
 }
 
-Chunk digest_chunk(const ByteChain& content) {
-  Chunk chunk{.size = static_cast<std::uint32_t>(content.size())};
-  const std::uint32_t block_size = get_block_size(chunk.size);
-  chunk.block_checksums.resize(get_block_count(chunk.size));
-  Hasher hasher;
-  std::size_t offset = 0;
-  // One pass, so that the checksum reads each piece from the CPU cache.
-  for (const Bytes& segment : content.get_segments()) {
-    for (std::string_view remainder = segment.get_view(); !remainder.empty();) {
-      const std::string_view piece = remainder.substr(0, block_size - offset % block_size);
-      hasher.update(piece);
-      std::uint32_t& checksum = chunk.block_checksums[offset / block_size];
-      checksum = extend_crc32c(checksum, piece);
-      offset += piece.size();
-      remainder.remove_prefix(piece.size());
+std::vector<Chunk> digest_chunks(std::span<const ByteChain> contents) {
+  std::vector<Chunk> chunks(contents.size());
+  // Largest first, so that both lanes end at about the same time.
+  auto waiting = std::views::iota(0UZ, contents.size()) | std::ranges::to<std::vector>();
+  std::ranges::sort(waiting, {}, [&](std::size_t index) { return contents[index].size(); });
+  DualHasher hasher;
+  std::array<std::optional<ChunkCursor>, DualHasher::kLaneCount> lanes;
+  while (!waiting.empty() || lanes[0] || lanes[1]) {
+    std::size_t piece_size = std::numeric_limits<std::size_t>::max();
+    for (std::optional<ChunkCursor>& lane : lanes) {
+      if (!lane && !waiting.empty()) {
+        lane.emplace(contents[waiting.back()], chunks[waiting.back()]);
+        waiting.pop_back();
+      }
+      if (lane) piece_size = std::min(piece_size, lane->get_max_piece_size());
+    }
+    const auto get_piece = [&](auto& lane) { return lane ? lane->get_piece(piece_size) : ""; };
+    hasher.update({get_piece(lanes[0]), get_piece(lanes[1])});
+    for (auto&& [index, lane] : std::views::enumerate(lanes)) {
+      if (!lane) continue;
+      lane->checksum_piece(piece_size);
+      if (!lane->is_finished()) continue;
+      lane->get_chunk().hash = hasher.finish(index);
+      lane.reset();
     }
   }
-  chunk.hash = hasher.finish();
-  return chunk;
+  return chunks;
 }
+
+Chunk digest_chunk(const ByteChain& content) { return digest_chunks({&content, 1}).front(); }
 
 BlockRun BlockRun::cover_range(const Chunk& chunk, ByteRange range) {
   const std::uint32_t block_size = get_block_size(chunk.size);

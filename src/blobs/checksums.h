@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string_view>
+#include <vector>
 
 #include "blobpool/bytes.h"
 #include "format/manifest.h"
@@ -15,7 +17,9 @@ std::uint32_t concatenate_crc32c(std::uint32_t first, std::uint32_t second,
 /// Returns the CRC-32C of the whole chunk, without reading its bytes.
 std::uint32_t combine_block_checksums(const Chunk& chunk);
 
-/// Returns the chunk that `content` forms, without a location.
+/// Returns the chunks that the non-empty `contents` form, without locations. Two of similar size
+/// take little longer than one.
+std::vector<Chunk> digest_chunks(std::span<const ByteChain> contents);
 Chunk digest_chunk(const ByteChain& content);
 
 /// Consecutive blocks of one chunk, which must outlive this object.

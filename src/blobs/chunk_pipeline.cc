@@ -39,7 +39,8 @@ std::shared_ptr<const Chunk> ChunkPipeline::add_chunk(std::size_t file_index, By
   auto chunk = std::make_shared<Chunk>();
   batch_bytes_ += content.size();
   batch_.push_back({chunk, file_index, std::move(content), std::move(memory)});
-  if (batch_bytes_ >= context_.options.chunk_size / 2) start_batch();
+  // More than one chunk, because two are hashed at once.
+  if (batch_bytes_ >= context_.options.chunk_size * 3UL / 2) start_batch();
   return chunk;
 }
 
@@ -52,13 +53,18 @@ void ChunkPipeline::start_batch() {
 
 Task<> ChunkPipeline::process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index) {
   std::vector<const Chunk*> chunks;
+  std::vector<ByteChain> contents;
   std::uint64_t byte_count = 0;
   for (const PendingChunk& pending : batch) {
+    contents.push_back(pending.content);
     chunks.push_back(pending.chunk.get());
     byte_count += pending.content.size();
   }
   co_await context_.run_computation(byte_count, [&] {
-    for (const PendingChunk& pending : batch) *pending.chunk = digest_chunk(pending.content);
+    std::vector<Chunk> digested = digest_chunks(std::exchange(contents, {}));
+    for (auto&& [pending, chunk] : std::views::zip(batch, digested)) {
+      *pending.chunk = std::move(chunk);
+    }
   });
   const auto stored_locations = co_await deduplicator_.reuse_chunks(std::move(chunks), *pin_);
 

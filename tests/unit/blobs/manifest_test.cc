@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "base/hashing.h"
+#include "blob_fixture.h"
 #include "blobs/checksums.h"
 
 namespace blobpool {
@@ -56,6 +59,26 @@ TEST(ChecksumTest, MatchesTheCheckValueOfCrc32cAcrossSegments) {
   EXPECT_EQ(compute_crc32c("123456789"), 0xE3069283);
   EXPECT_EQ(digest_chunk(content).block_checksums, std::vector<std::uint32_t>{0xE3069283});
   EXPECT_EQ(digest_chunk(content).hash, compute_hash("123456789"));
+}
+
+TEST(ChecksumTest, ChunksOfAnySizeAndSegmentationMatchTheirSeparateDigests) {
+  SeededRandomGenerator random(1);
+  const auto draw_size = [&] { return 1 + random.generate_below(4U << random.generate_below(17)); };
+  const Bytes source(testing::generate_content(kMiB, 1));
+  for (int round = 0; round < 200; ++round) {
+    std::vector<ByteChain> contents(1 + random.generate_below(5));
+    for (ByteChain& content : contents) {
+      for (auto count = 1 + random.generate_below(6); count > 0; --count) {
+        content.append(source.get_slice(random.generate_below(source.size()), draw_size()));
+      }
+    }
+    const std::vector<Chunk> chunks = digest_chunks(contents);
+    for (const auto& [content, chunk] : std::views::zip(contents, chunks)) {
+      EXPECT_EQ(chunk.hash, compute_hash(content));
+      const BlockRun blocks = BlockRun::cover_range(chunk, {0, content.size()});
+      EXPECT_TRUE(blocks.verify_content(content.flatten().get_view()));
+    }
+  }
 }
 
 TEST(ChecksumTest, BlockChecksumsCombineToTheChecksumOfTheChunk) {
