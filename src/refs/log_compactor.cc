@@ -11,7 +11,7 @@ namespace blobpool {
 namespace {
 
 // A checkpoint is rewritten when the log after it has a quarter of its size. That bounds both the
-// write amplification and the memory in which a load folds the log.
+// write amplification and the memory in which the next checkpoint folds the log.
 constexpr std::uint64_t kCheckpointToLogRatio = 4;
 // Old log is worth a checkpoint earlier, so that it can be trimmed: always if the checkpoint is
 // small, and otherwise at this ratio.

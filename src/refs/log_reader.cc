@@ -109,6 +109,12 @@ std::uint64_t get_scan_size(const Head& head) {
   return size;
 }
 
+Task<> release_scan_memory(Pool& pool, const Head& head) {
+  if (get_scan_size(head) > kMinReleasedScanSize) {
+    co_await pool.get_runtime().offload(release_free_memory);
+  }
+}
+
 Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
                                        RefVisitor visit) {
   const Checkpoint& checkpoint = head.checkpoint;
@@ -144,10 +150,6 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
   while (changes.has_puts()) {
     CO_RETURN_IF_ERROR(co_await visit(changes.take_puts()));
     co_await pool.get_runtime().sleep_for(0s);
-  }
-  // The allocator would keep the decoding buffers, which are as large as the refs themselves.
-  if (get_scan_size(head) > kMinReleasedScanSize) {
-    co_await pool.get_runtime().offload(release_free_memory);
   }
   co_return summary.to_records();
 }

@@ -27,6 +27,9 @@ Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
 /// The stored bytes that scan_refs() reads.
 std::uint64_t get_scan_size(const Head& head);
 
+/// After a large scan, frees what the allocator would keep of the decoding buffers.
+Task<> release_scan_memory(Pool& pool, const Head& head);
+
 using RefVisitor = std::function<Task<Status>(std::vector<NamedRef> refs)>;
 
 /// Visits the refs that are live at the head's sequence, a shard at a time and in the order of a

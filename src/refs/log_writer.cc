@@ -105,6 +105,7 @@ Task<Result<Checkpoint>> write_checkpoint(Pool& pool, const Lease& lease, const 
       co_await scan_refs(pool, head, {RequestClass::background}, [&](std::vector<NamedRef> refs) {
         return writer.add_refs(std::move(refs));
       }));
+  co_await release_scan_memory(pool, head);
   co_return co_await writer.finish(head, records);
 }
 

@@ -25,15 +25,23 @@ void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,
 }
 
 Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOptions options) {
-  NamespaceState state{.sequence = head.get_sequence(),
-                       .chain_checksum = head.get_chain_checksum()};
+  // Applying the log to the loaded checkpoint is faster than letting scan_refs() merge the two.
+  const Head base{.namespace_id = head.namespace_id, .checkpoint = head.checkpoint};
+  NamespaceState state{.sequence = base.get_sequence(),
+                       .chain_checksum = base.get_chain_checksum()};
   CO_ASSIGN_OR_RETURN(
       const SummaryRecords records,
-      co_await scan_refs(pool, head, options, [&](std::vector<NamedRef> refs) -> Task<Status> {
+      co_await scan_refs(pool, base, options, [&](std::vector<NamedRef> refs) -> Task<Status> {
         for (const NamedRef& ref : refs) state.refs.put_ref(ref);
         co_return Status();
       }));
   state.summary = NamespaceSummary(records);
+  CO_RETURN_IF_ERROR(co_await read_batches(pool, head, state.sequence, options,
+                                           [&](Batch batch, Bytes encoded) -> Task<Status> {
+                                             state.apply_batch(batch, encoded);
+                                             co_return Status();
+                                           }));
+  co_await release_scan_memory(pool, head);
   co_return state;
 }
 

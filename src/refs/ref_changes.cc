@@ -22,7 +22,7 @@ void RefChanges::add_transaction(const Transaction& transaction) {
 }
 
 std::vector<NamedRef> RefChanges::merge_with_shard(std::vector<NamedRef> shard) {
-  if (shard.empty()) return shard;
+  if (shard.empty() || !has_changes()) return shard;
   std::vector<NamedRef> merged;
   merged.reserve(shard.size());
   const NamedRef last = shard.back();
@@ -41,6 +41,10 @@ std::vector<NamedRef> RefChanges::take_puts() {
   std::vector<NamedRef> refs;
   while (has_puts() && refs.size() < kMaxRefCount) puts_.take_first_refs(refs);
   return refs;
+}
+
+bool RefChanges::has_changes() const {
+  return has_puts() || !drops_.get_tables().empty() || !relocated_.get_tables().empty();
 }
 
 std::strong_ordering RefChanges::compare_first_put(const NamedRef& named) const {

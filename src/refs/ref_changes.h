@@ -18,6 +18,7 @@ class RefChanges {
   [[nodiscard]] bool has_puts() const { return !puts_.get_tables().empty(); }
 
  private:
+  [[nodiscard]] bool has_changes() const;
   /// Compares the name of the first put with that of `named`. Without a put it is `greater`.
   [[nodiscard]] std::strong_ordering compare_first_put(const NamedRef& named) const;
 
