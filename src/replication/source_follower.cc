@@ -15,6 +15,8 @@ constexpr std::chrono::milliseconds kPeerWait = 1s;
 constexpr Duration kPeerTimeout = 1s;
 // A failed peer call costs no request to the store, so it is repeated sooner than a bucket poll.
 constexpr Duration kPeerRetryDelay = 100ms;
+// If half of the peer calls fail, a follower thereby reads the bucket after 6% of the failures.
+constexpr Duration kFirstBucketPollDelay = 300ms;
 // The interval doubles while the source's log does not grow.
 constexpr Duration kMinBucketPollInterval = 500ms;
 constexpr Duration kMaxBucketPollInterval = 2s;
@@ -89,6 +91,7 @@ Task<Status> SourceFollower::poll_peer() {
   }
   synchronized_at_ = received_at;
   bucket_poll_interval_ = {};
+  bucket_poll_time_ = received_at + kFirstBucketPollDelay;
   co_return Status();
 }
 
