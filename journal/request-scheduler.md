@@ -1,0 +1,83 @@
+# The request scheduler
+
+## Problem
+
+Through 40 s of a degraded store no lease may lapse. After 40 s of an absent one, the worst of 24
+members must serve a write and a read within 3 s, and meanwhile the fleet may attempt at most twice its
+normal 255 requests/s. Clients retry, so a storm also leaves a backlog of about 4,000 reads and 1,300
+inserts (2.7 GB), which competes with the first new request.
+
+## Method
+
+- *Model*: `tests/unit/scheduler/storm_test.cc`. 24 schedulers share the in-process emulator in virtual
+  time, with one seed. Its recovery time is the end of the last call of the backlog. Differences under
+  0.3 s, and the renewal gap under 80% 503s (9 to 16 s), are noise.
+- *Fleet*: `bench/measure_recovery.py`, on real processes. The figures here are single runs on 9 cores of a
+  busy machine, often beside other runs. The final ones are in `docs/performance.md`.
+
+## The first design
+
+Each class has one pool of credits, which a success refills with a gain and a failure halves. One
+mechanism is then the rate limit, the concurrency limit and the retry budget, and its growth is clocked by
+replies, not by a timer. A fixed rate limit with exponential backoff was not built: the wait after an
+outage would be as long as the last backoff.
+
+| Fault found in the model | Change | Commit |
+|---|---|---|
+| A full queue served only calls that were about to expire: 443 requests/s into a stalled store | No attempt in a call's last 0.7 s: 146 requests/s | `2006e46` |
+| At 20 MB/s, duplicates of overdue requests doubled the traffic, and no large transfer completed | A duplicate that loses delays later ones fourfold | `5b66fa5` |
+| With 3 s of latency, large transfers ran one at a time | A late transfer that is as fast as a lone one earns byte credits | `5b66fa5` |
+
+That design (`3facaf7`) passed the model, and missed the target on the fleet: 4.3 s after total 503s even
+though the clients gave up after 5 s, 14.2 s after a stall, and 17.7 s after the rate limit (4.2 s with the
+cores to itself). The members were live within 1 to 4 s. The rest was the new request's wait behind the
+backlog.
+
+## What each change gains
+
+Each row removes one change from the final scheduler, in the model.
+
+| Without | Storm | Figure | Without | With |
+|---|---|---|---|---|
+| 16 credits for every class at the first success after 24 failures | total 503 | recovery | 1.12 s | 0.60 s |
+| | refused connections | recovery | 1.06 s | 0.63 s |
+| Fourfold growth after 8 successes in a row | 150 requests/s | recovery | 1.44 s | 0.99 s |
+| | 80% 503 | recovery | 1.81 s | 1.35 s |
+| LIFO order once the oldest call has used half of its timeout | 3 MB/s | successful reads | 0/s | 12/s |
+| | 150 requests/s | recovery | 1.44 s | 0.99 s |
+| A late small transfer returns half a credit, and stops the refill | 3 MB/s | longest renewal gap | 11.1 s | 7.2 s |
+| | | successful reads | 0/s | 12/s |
+| Metadata refill of 4/s and retries within 200 ms, for 2/s and 400 ms | total 503 | recovery | 0.81 s | 0.60 s |
+| | | attempts | 170/s | 217/s |
+| Stall probes every 250 ms, for 400 ms | stall | recovery | 0.51 s | 0.52 s |
+| | | attempts | 153/s | 188/s |
+
+The last change shows no gain with this seed. It is kept because the interval bounds the worst case.
+Together, and with MD5 switched off in the emulator, they took the fleet from 14.2 s to 2.2 s after a stall,
+and to 1.4 s after total 503s with the whole backlog.
+
+## Other changes
+
+| Symptom on the fleet | Cause | Change |
+|---|---|---|
+| Three leases lapsed *after* a bandwidth storm at 1.4 GB/s, on saturated cores | The HTTP server accepted one connection per turn of an event loop that also moved bodies. Every timeout and hedge opens a connection, so the emulator's accept queue grew to many seconds. Members use the same server. | A thread that only accepts. No lapse since. |
+| After 80% 503s, uploads stayed at 10/s per writer for 6 s | Large uploads held their class's few credits for a second each, and each overdue one halved the rest | Separate credits for transfers over 512 KiB: 60/s after 2 s |
+| The smallest lease margin under 80% 503s was 9 s | A resend every 260 ms, latency included, gives 58 attempts in a lease. By calculation, one storm in 1,400 lapses some lease. | Resends within 150 ms: 80 attempts, and one storm in 200,000 |
+| With half of the peer calls failing, a burst took 1.42 times the requests | Each failure led to a read of the source's head, twice a second at most | The first such read waits until 300 ms after the last reply |
+
+## Rejected
+
+| Option | Why |
+|---|---|
+| LIFO as soon as a queue is 1 s old | Not built. A client with a fixed number of threads would get timeouts where FIFO gives it only latency. |
+| A run of successes in one class raises every class's limit | Not built. S3 throttles PUTs and GETs separately, so successful reads would feed failing uploads. |
+| A second failure in a row cuts the unused credits to those in flight | In the model, the renewal gap at 3 MB/s fell only from 7.2 to 6.6 s, and reads fell from 12/s to 9/s. |
+| Clients that give up after 5 s, in the benchmark | It hides the backlog, which was the real cost. It remains only at 2 GB/s, where the backlog would be 80 GB. |
+
+## Wrong guesses
+
+- A write that took 10 s after 80% 503s looked like a wait for credits. Separating large transfers fixed the
+  upload rate, and the write still took 10.8 s.
+- The lapses looked like TCP memory pressure from hundreds of blocked uploads. The kernel had counted 2 s of it.
+- Refused inserts looked like a cause of CPU load, through bodies sent in vain. The client already stops
+  at an early reply.
