@@ -2,7 +2,7 @@
 
 The pool is in the emulator's compact form: manifests, heads, logs and the index are real, and the
 other blobs have only a key and a size. Twenty readers have a ref to every part. Each phase prints
-one JSON line. 100 million blobs need about 60 GB of memory.
+one JSON line. 100 million blobs need 40 GB of memory, and 1 GB for each running reader.
 """
 
 import argparse
@@ -28,7 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--blobs", type=float, default=1e6, help="reachable blobs, such as 1e8")
     parser.add_argument("--orphan-share", type=float, default=0.05)
-    parser.add_argument("--readers", type=int, default=20)
+    parser.add_argument("--readers", type=int, default=20, help="namespaces with every part")
+    parser.add_argument("--stopped-readers", type=int, default=0, help="those without a process")
     parser.add_argument("--grace-seconds", type=float, default=30)
     parser.add_argument("--rounds", type=int, default=5, help="incremental rounds to measure")
     parser.add_argument("--insert-rate", type=float, default=100, help="real parts per second")
@@ -41,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    fleet = Fleet(cluster, arguments.readers, arguments.insert_rate)
+    fleet = Fleet(cluster, arguments.readers - arguments.stopped_readers, arguments.insert_rate)
     cluster.run_cli("gc", "pause", *cluster.pool_arguments)
     for member in fleet.writers + fleet.readers:
         member.start()

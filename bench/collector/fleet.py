@@ -46,6 +46,7 @@ class Fleet:
 
     def get_status(self) -> Any:
         """Asks a member whose requests count_collector_requests() does not count."""
+        self.cluster.store.require_running()
         return self.observer.client.request_json("GET", "/v1/gc")
 
     def wait_for_round(self, after_generation: int) -> Any:

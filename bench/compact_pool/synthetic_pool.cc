@@ -32,7 +32,7 @@ struct PartContent {
   std::vector<emulator::Placeholder> blobs;
 };
 
-/// The chunks have no block checksums, which the collector does not read.
+/// Each chunk is a whole blob. It has no block checksums, which the collector does not read.
 PartContent generate_part(const SyntheticPart& part) {
   std::mt19937_64 random(part.index);
   PartContent content;
@@ -41,8 +41,7 @@ PartContent generate_part(const SyntheticPart& part) {
   for (std::uint64_t index = 1; index < kBlobsPerPart; ++index) {
     const auto size = static_cast<std::uint32_t>((kMeanBlobSize / 2) + (random() % kMeanBlobSize));
     const emulator::Placeholder& blob = content.blobs.emplace_back(generate_hash(random), size);
-    manifest.files[0].chunks.push_back(
-        {generate_hash(random), size, {{part.generation, blob.hash}, 0, size}});
+    manifest.files[0].chunks.push_back({blob.hash, size, {{part.generation, blob.hash}, 0, size}});
     ref.byte_count += size;
   }
   content.manifest = encode_manifest(manifest);

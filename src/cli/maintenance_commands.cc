@@ -101,7 +101,7 @@ void add_collector_commands(const MaintenanceCommands& commands, CLI::App& root)
   commands.add_command(gc, "resume", "End a pause", format_collector_status);
   commands.add_command(gc, "limit", "Limit the rate of deletes", format_collector_status)
       .add_option("keys_per_second", arguments.delete_rate_limit, "0 restores the default")
-      ->check(CLI::NonNegativeNumber)
+      ->check(CLI::Range(0, 1'000'000'000))
       ->required();
 }
 
