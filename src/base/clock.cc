@@ -15,15 +15,18 @@ class SystemClock final : public Clock {
 
   void set_alarm(TimePoint time, std::function<void()> callback) override {
     timer_.cancel();
+    callback_ = std::make_shared<std::function<void()>>(std::move(callback));
     if (time == kNoDeadline) return;
     timer_.expires_after(time - get_time());
-    timer_.async_wait([callback = std::move(callback)](const boost::system::error_code& error) {
-      if (!error) callback();
+    timer_.async_wait([weak_callback = std::weak_ptr(callback_)](const boost::system::error_code&) {
+      if (const auto current_callback = weak_callback.lock()) (*current_callback)();
     });
   }
 
  private:
   asio::steady_timer timer_;
+  /// The handler of an expired timer runs even after cancel(), and after the clock's destruction.
+  std::shared_ptr<std::function<void()>> callback_;
 };
 
 }  // namespace
