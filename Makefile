@@ -15,6 +15,8 @@ ifdef SANITIZER
   CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O1 \
     -DBLOBPOOL_SANITIZERS=$(or $(SANITIZERS_$(SANITIZER)),$(error SANITIZER must be asan or tsan))
   PYTEST_OPTIONS ?= -m "not fleet and not packaging"
+  # SafetyRuleTest tests the simulator's checkers, on thousands of seeds.
+  CTEST_OPTIONS ?= --exclude-regex SafetyRuleTest
   TEST_SUITES := test-unit test-system
   export BLOBPOOL_SIMULATION_SEEDS ?= 50
   export UBSAN_OPTIONS ?= print_stacktrace=1

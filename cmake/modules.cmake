@@ -11,6 +11,10 @@ if(BLOBPOOL_SANITIZERS)
   # Keeps the layout of Abseil's hash tables equal to that in the prebuilt libraries.
   add_compile_definitions(NDEBUG_SANITIZER)
 endif()
+if(BLOBPOOL_SANITIZERS MATCHES "address")
+  # A recycled coroutine frame would hide a use after free.
+  add_compile_definitions(BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING)
+endif()
 
 # Builds everything that clang-tidy reads apart from the sources.
 add_custom_target(generated_sources)
@@ -45,9 +49,11 @@ function(blobpool_add_unit_test name)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE blobpool_test_support GTest::gmock_main ${ARGN})
   blobpool_use_precompiled_header(${name}_test)
-  add_test(NAME ${name}_test COMMAND ${name}_test)
-  set_tests_properties(${name}_test PROPERTIES ENVIRONMENT
-    "AWS_EC2_METADATA_DISABLED=true;AWS_ACCESS_KEY_ID=test;AWS_SECRET_ACCESS_KEY=test-secret")
+  set_property(TARGET ${name}_test PROPERTY TEST_LAUNCHER
+    env AWS_EC2_METADATA_DISABLED=true AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test-secret)
+  # CTest runs each case as a process, so that the long cases of one program run in parallel.
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120)
 endfunction()
 
 # Adds the code generated from the current directory's .proto files to `target`. Include it by its

@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+include(GoogleTest)
 
 add_subdirectory(support)
 file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/CMakeLists.txt fuzz/CMakeLists.txt)

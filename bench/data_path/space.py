@@ -21,7 +21,7 @@ from harness import BLOB_PREFIX, Cluster, Member
 _MIN_DEDUPLICATED_FILE_SIZE = 64 * 1024
 _MEAN_PART_SIZE = 30_000_000
 _PART_COUNT = 80
-# A dropped blob is deleted within 4 generations. A repacked one needs two such periods, and the copy.
+# A dropped blob is deleted within 4 generations. A repacked one needs twice that, and the copy.
 _ROUND_COUNT = 14
 _SMALL_PART_SIZE = 44_000
 _BUCKET = "bench"

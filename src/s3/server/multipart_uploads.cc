@@ -7,8 +7,8 @@ namespace blobpool::s3 {
 
 Reply<std::string> MultipartUploads::create_upload(const ObjectName& name, Metadata metadata) {
   const WallTime now = get_system_wall_time();
-  const std::string id = fmt::format("{:016x}{:016x}", now.time_since_epoch().count(),
-                                     SystemRandomGenerator().generate_bits());
+  std::string id = fmt::format("{:016x}{:016x}", now.time_since_epoch().count(),
+                               SystemRandomGenerator().generate_bits());
   const std::scoped_lock lock(mutex_);
   remove_idle_uploads();
   if (uploads_.size() >= kMaxUploadCount) {
