@@ -47,7 +47,11 @@ class Shape:
             raise AssertionError(f"table={table}: expected={expected}, actual={actual}")
 
 
-SHAPES = {"compact": Shape(10, 1000, 300), "wide": Shape(100, 100_000, 40)}
+SHAPES = {
+    "compact": Shape(10, 1000, 300),
+    "compact-2mb": Shape(10, 50_000, 300),
+    "wide": Shape(100, 100_000, 100),
+}
 
 
 @dataclass
@@ -110,8 +114,8 @@ def summarize_side(side: Side) -> dict[str, object]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--disk", choices=get_args(DiskType), action="append", help="default: both")
-    parser.add_argument("--shape", choices=list(SHAPES), action="append", help="default: both")
-    parser.add_argument("--insert-count", type=int, help="default: 300 compact, 40 wide")
+    parser.add_argument("--shape", choices=list(SHAPES), action="append", help="default: all")
+    parser.add_argument("--insert-count", type=int, help="default: 300 compact, 100 wide")
     parser.add_argument("--upload-threads", type=int, default=DEFAULT_UPLOAD_THREAD_COUNT)
     options = parser.parse_args()
     for disk_type in options.disk or get_args(DiskType):
