@@ -182,7 +182,7 @@ void add_listener_options(CLI::App& command, ServeArguments& arguments) {
       ->check(CLI::Range(1, 1'000'000).description(""))
       ->capture_default_str();
   add_option("--threads", daemon.thread_count, "COUNT",
-             "Network threads of the listeners (default: a quarter of the cores, 2 to 8)")
+             "Network threads of the listeners (default: 2 to 8, by the number of cores)")
       ->check(CLI::Range(1, 256).description(""));
   add_duration_option(command, "--drain-timeout", daemon.drain_timeout,
                       "How long SIGTERM waits for pending requests")

@@ -18,7 +18,7 @@ constexpr Duration kRelinkCommitDelay = 1s;
 constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
 // An upper estimate of an encoded change with ordinary names, for batches not yet encoded.
 constexpr std::uint64_t kTypicalChangeSize = 160;
-// ClickHouse sends the files of a compact part within 3 ms, and a shared pack closes 3 ms later.
+// The files of a ClickHouse part arrive, and leave their shared pack, within a few milliseconds.
 // Both are measured in journal/gateway-bursts.md.
 constexpr Duration kBurstQuietInterval = 2ms;
 constexpr Duration kMaxBurstDelay = 20ms;
@@ -42,7 +42,8 @@ Task<Result<LaneOutcome>> RefLane::commit(LaneRequest request) {
   const auto self = shared_from_this();
   ++queued_counts_by_table_[request.table];
   for (const auto& pin : request.pins) pin->mark_queued();
-  const TimePoint deadline = runtime_.get_time() + (request.is_in_burst ? kMaxBurstDelay : 0s);
+  last_queued_at_ = runtime_.get_time();
+  const TimePoint deadline = last_queued_at_ + (request.is_in_burst ? kMaxBurstDelay : 0s);
   queue_deadline_ = queue_.empty() ? deadline : std::min(queue_deadline_, deadline);
   const auto commit =
       std::make_shared<Commit>(std::move(request), Future<Result<LaneOutcome>>(runtime_));
@@ -173,7 +174,10 @@ TimePoint RefLane::get_relink_commit_time() const {
 
 TimePoint RefLane::get_queue_commit_time() const {
   if (queue_.empty()) return kNoDeadline;
-  return std::min(queue_deadline_, pins_->get_burst_end(kBurstQuietInterval, kMaxBurstDelay));
+  // The commits of parts that shared a pack arrive one by one, long after the parts were begun.
+  return std::min(queue_deadline_,
+                  std::max(last_queued_at_ + kBurstQuietInterval,
+                           pins_->get_burst_end(kBurstQuietInterval, kMaxBurstDelay)));
 }
 
 bool RefLane::is_drained() const {
@@ -254,10 +258,13 @@ Task<Status> RefLane::write_head() {
     memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
   }
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
-  // Without a hedge, one write is already faster than the slowest of the PUTs that a burst
-  // replaces.
-  const auto is_alone = [](const auto& commit) { return !commit->request.is_in_burst; };
-  const bool is_urgent = has_batch && std::ranges::any_of(open_batch_->commits, is_alone);
+  // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
+  // replaces. But if the head carries nothing, an insert has already waited for its upload.
+  const auto needs_hedge = [&](const auto& commit) {
+    return !commit->request.is_in_burst ||
+           (!commit->request.pins.empty() && next.carried_blobs.empty());
+  };
+  const bool is_urgent = has_batch && std::ranges::any_of(open_batch_->commits, needs_hedge);
   ++statistics_.head_write_count;
   CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), is_urgent));
 

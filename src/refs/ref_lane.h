@@ -100,6 +100,7 @@ class RefLane : public std::enable_shared_from_this<RefLane> {
   CommitList queue_;
   /// The latest time at which the queued requests enter a batch, if the lane is idle.
   TimePoint queue_deadline_;
+  TimePoint last_queued_at_;
   absl::flat_hash_map<std::string, std::size_t> queued_counts_by_table_;
   std::optional<OpenBatch> open_batch_;
   TimePoint drain_deadline_ = kNoDeadline;

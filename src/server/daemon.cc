@@ -22,9 +22,12 @@ constexpr Duration kReleaseTimeout = 5s;
 // For the replies to calls that the release has ended.
 constexpr Duration kFinalReplyTimeout = 500ms;
 
-std::size_t select_thread_count(std::size_t configured_count) {
-  if (configured_count > 0) return configured_count;
-  return std::clamp(std::thread::hardware_concurrency() / 4, kMinThreadCount, kMaxThreadCount);
+std::size_t select_thread_count(const DaemonOptions& options) {
+  if (options.thread_count > 0) return options.thread_count;
+  // The gateway computes the MD5 and the signed hash of every upload on these threads.
+  const unsigned core_divisor = options.gateway_listen_address.empty() ? 4 : 1;
+  return std::clamp(std::thread::hardware_concurrency() / core_divisor, kMinThreadCount,
+                    kMaxThreadCount);
 }
 
 Status validate_gateway_keys(const std::vector<GatewayKey>& keys) {
@@ -85,7 +88,7 @@ Result<std::unique_ptr<Daemon>> Daemon::start(DaemonOptions options) {
 }
 
 Daemon::Daemon(DaemonOptions options)
-    : options_(std::move(options)), threads_(select_thread_count(options_.thread_count), "api") {}
+    : options_(std::move(options)), threads_(select_thread_count(options_), "api") {}
 
 Daemon::~Daemon() {
   if (gateway_server_) gateway_server_->stop(0s);
