@@ -33,6 +33,10 @@ constexpr Duration kOverduePollInterval = 50ms;
 constexpr int kMaxRenewalFailureCount = 4;
 // A store that fails 80% of the attempts yields such a run before 0.5% of its successes.
 constexpr std::uint64_t kOutageFailureCount = 24;
+// A store that fails half of the attempts yields such a run after 0.02% of its failures.
+constexpr std::uint64_t kStormEndSuccessCount = 12;
+// If only one class is throttled, the successes of the others add 8 attempts/s to it at most.
+constexpr Duration kMinRestoreInterval = 2s;
 // Longer than the interval between a renewal's resends.
 constexpr Duration kGrowthSuspension = 1s;
 
@@ -284,7 +288,7 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
     call.request.hedge_policy->record_success(call.request.transfer_size, now - sent_at);
   }
   call.limiter.release(permit, outcome);
-  detect_outage_end(outcome);
+  detect_storm_end(outcome);
 
   // A large transfer's reply can be timely on a store whose latency alone makes small ones overdue.
   if (now < deadline && now - sent_at < get_overdue_age(0)) {
@@ -295,12 +299,20 @@ void RequestDispatcher::record_attempt(Call& call, const Status& status, TimePoi
   if (outcome == AttemptOutcome::succeeded) record_renewal_success();
 }
 
-void RequestDispatcher::detect_outage_end(AttemptOutcome outcome) {
-  if (outcome == AttemptOutcome::failed) ++consecutive_failure_count_;
-  if (outcome != AttemptOutcome::succeeded ||
-      std::exchange(consecutive_failure_count_, 0) < kOutageFailureCount) {
+// A class with one credit and slow replies would take seconds to notice the end by itself.
+void RequestDispatcher::detect_storm_end(AttemptOutcome outcome) {
+  if (outcome == AttemptOutcome::inconclusive) return;
+  if (outcome != AttemptOutcome::succeeded) {
+    consecutive_success_count_ = 0;
+    if (outcome == AttemptOutcome::failed) ++consecutive_failure_count_;
     return;
   }
+  const TimePoint now = runtime_.get_time();
+  const bool has_outage_ended = std::exchange(consecutive_failure_count_, 0) >= kOutageFailureCount;
+  const bool has_storm_ended = ++consecutive_success_count_ == kStormEndSuccessCount &&
+                               now >= credits_restored_at_ + kMinRestoreInterval;
+  if (!has_outage_ended && !has_storm_ended) return;
+  credits_restored_at_ = now;
   for (RequestLimiter* limiter : limiters_) limiter->restore_credits();
 }
 

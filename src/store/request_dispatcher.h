@@ -65,7 +65,7 @@ class RequestDispatcher {
   Task<> run_attempt(std::shared_ptr<Call> call, RequestLimiter::Permit permit, int attempt_index);
   void record_attempt(Call& call, const Status& status, TimePoint sent_at, TimePoint deadline,
                       const RequestLimiter::Permit& permit);
-  void detect_outage_end(AttemptOutcome outcome);
+  void detect_storm_end(AttemptOutcome outcome);
   void record_renewal_failure(bool is_overdue);
   void record_renewal_success();
 
@@ -78,6 +78,8 @@ class RequestDispatcher {
   int renewal_failure_count_ = 0;
   /// Over all classes.
   std::uint64_t consecutive_failure_count_ = 0;
+  std::uint64_t consecutive_success_count_ = 0;
+  TimePoint credits_restored_at_ = TimePoint::min();
 };
 
 }  // namespace blobpool

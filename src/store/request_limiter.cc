@@ -17,7 +17,7 @@ constexpr double kSpareCreditCount = 4;
 constexpr double kMaxInFlightByteCount = kGiB;
 // Bounds what is sent between a loss of bandwidth and its detection.
 constexpr double kMaxByteCreditCount = 256 * kMiB;
-constexpr double kByteCreditCountAfterOutage = 64 * kMiB;
+constexpr double kByteCreditCountAfterStall = 64 * kMiB;
 // Byte credits per second while no large transfer is in flight.
 constexpr double kIdleByteRefillRate = 64 * kMiB;
 // A late transfer that is about as fast as a lone one is limited by its connection or by latency,
@@ -156,11 +156,10 @@ void RequestLimiter::reduce_limits(bool is_overdue) {
 }
 
 void RequestLimiter::restore_credits() {
+  if (is_congested_) return;
   refill_credits();
   credit_count_ = std::max(credit_count_, kCreditCountAfterOutage);
-  byte_credit_count_ = std::max(byte_credit_count_, kByteCreditCountAfterOutage);
-  is_congested_ = false;
-  is_bandwidth_limited_ = false;
+  consecutive_success_count_ = kRecoverySuccessCount;
   notify_next_waiter();
 }
 
@@ -169,6 +168,9 @@ void RequestLimiter::reset_after_stall() {
   ++reset_count_;
   in_flight_credit_count_ = 0;
   in_flight_byte_count_ = 0;
+  byte_credit_count_ = std::max(byte_credit_count_, kByteCreditCountAfterStall);
+  is_congested_ = false;
+  is_bandwidth_limited_ = false;
   restore_credits();
 }
 

@@ -91,7 +91,8 @@ class RequestLimiter {
   void reduce_limits(bool is_overdue);
   /// Successes earn no credits until `time`.
   void suspend_growth(TimePoint time) { growth_resumes_at_ = time; }
-  /// Grants enough credits for a remount and the first operations after an outage.
+  /// Grants enough credits for a remount and the first operations after a storm, unless the
+  /// last transfer found the link congested.
   void restore_credits();
   /// Stops counting the attempts in flight, which a stall has lost, and calls restore_credits().
   void reset_after_stall();

@@ -163,6 +163,17 @@ TEST_F(RequestSchedulerTest, FirstSuccessAfterOutageRestoresEveryClass) {
   EXPECT_LT(measure_reads(16, 16, kKiB).back(), 150ms);
 }
 
+TEST_F(RequestSchedulerTest, RunOfSuccessesRestoresOtherClasses) {
+  bucket.add_fault({.kind = FaultKind::throttle, .max_count = 12});
+  EXPECT_TRUE(time.run(read_range(1)).has_value());
+  measure_latencies(12, 12, [&]() -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await put_key(RequestClass::upload));
+    co_return Status();
+  });
+  bucket.add_fault({.kind = FaultKind::stall, .delay = 300ms});
+  EXPECT_LT(measure_reads(16, 16, kKiB).back(), 500ms);
+}
+
 TEST_F(RequestSchedulerTest, OverdueLargeTransfersDoNotDelaySmallOnes) {
   bucket.put_body("slow", Bytes(std::string(kMiB, 'x')));
   bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "slow", .delay = 5s});
