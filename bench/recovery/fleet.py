@@ -164,8 +164,9 @@ def start_fleet(
     emulator_arguments: Sequence[str] = (),
     prepare_writer: Callable[[Member], None] = lambda _: None,
 ) -> Iterator[Fleet]:
-    # MD5 would be most of the emulator's work, on cores that it shares with the members.
-    arguments = ["--etag", "random", *emulator_arguments]
+    # MD5 would be most of the emulator's work, on cores that it shares with the members. With
+    # few threads, a small request would wait there for other members' uploads, unlike on S3.
+    arguments = ["--etag", "random", "--threads", "256", *emulator_arguments]
     with Cluster(
         directory, latency="s3", is_persistent=is_persistent, emulator_arguments=arguments
     ) as cluster:
