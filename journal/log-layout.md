@@ -14,8 +14,8 @@ a large batch by pointer are the same operation.
 
 Checkpoints are computed from the previous checkpoint and the log in the bucket, not from memory.
 Memory includes relinks that are not durable, and a snapshot of it would need copy-on-write or a
-pause. The cost is GETs of objects that the member wrote itself. The same function serves loads,
-checkpoints, resynchronization, the collector and `fsck`.
+pause. The cost is GETs of objects that the member wrote itself. The same function serves
+checkpoints, the collector and `fsck`.
 
 ## Long writes
 
