@@ -20,6 +20,7 @@ ifdef SANITIZER
   TEST_SUITES := test-unit test-system
   export BLOBPOOL_SIMULATION_SEEDS ?= 50
   export UBSAN_OPTIONS ?= print_stacktrace=1
+  export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 else
   BUILD_DIRECTORY ?= build
   CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O2

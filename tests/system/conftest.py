@@ -28,7 +28,8 @@ def pytest_configure():
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     report = yield
-    if report.failed:
+    # After the teardown, pytest has removed the logs if the test itself passed.
+    if report.failed and report.when != "teardown":
         for cluster in item.stash.get(CLUSTERS_KEY, []):
             report.sections.append(("cluster logs", cluster.format_logs()))
     return report
