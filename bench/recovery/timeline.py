@@ -62,7 +62,7 @@ class Timeline:
 def measure_cpu_percent() -> float:
     """Returns the use of this process's cores, by all processes, since the last call."""
     percents = psutil.cpu_percent(percpu=True)
-    return statistics.mean(percents[core] for core in os.sched_getaffinity(0))
+    return statistics.fmean(percents[core] for core in os.sched_getaffinity(0))
 
 
 @contextmanager
