@@ -60,21 +60,10 @@ bool CacheFiles::read_blocks(const BlockRun& run, std::span<char> output) const 
   const boost::scope::unique_fd file(
       ::open(get_path(run.chunk->hash).c_str(), O_RDONLY | O_CLOEXEC));
   std::string markers(run.block_count, '\0');
-  if (!file || !read_exactly(file.get(), markers, get_marker_offset(run)) ||
-      markers != std::string(run.block_count, kBlockPresent)) {
-    return false;
-  }
-  // Block by block, so that the checksum reads the CPU cache.
-  for (std::uint32_t index = 0; index < run.block_count; ++index) {
-    const BlockRun block = run.get_block(index);
-    const std::span<char> content = output.first(block.get_range().length);
-    if (!read_exactly(file.get(), content, block.get_range().offset) ||
-        !block.verify_content({content.data(), content.size()})) {
-      return false;
-    }
-    output = output.subspan(content.size());
-  }
-  return true;
+  return file && read_exactly(file.get(), markers, get_marker_offset(run)) &&
+         markers == std::string(run.block_count, kBlockPresent) &&
+         read_exactly(file.get(), output, run.get_range().offset) &&
+         run.verify_content({output.data(), output.size()});
 }
 
 std::expected<std::uint64_t, std::error_code> CacheFiles::write_blocks(
