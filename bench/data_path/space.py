@@ -63,7 +63,7 @@ def measure_collection(cluster: Cluster, member: Member, live_bytes: int) -> Rep
     """Collects garbage, and restarts `member` with empty caches."""
     for _ in range(_ROUND_COUNT):
         member.client.collect_garbage()
-    repacked_bytes = sum_metric(member, "repacked_bytes_total")
+    repacked_bytes = sum(sum_metric(other, "repacked_bytes_total") for other in cluster.members)
     stored_bytes = sum(cluster.store.list_objects(BLOB_PREFIX).values())
     member.terminate()
     member.restart(empty_disk=True)
@@ -147,7 +147,9 @@ def measure_burst_survivors(cluster: Cluster) -> Report:
     writer = start_writer(cluster)
     cluster.start_member("reader", follow=["writer"])
     client = StreamingClient(writer.url)
-    parts = {str(index): make_part(str(index), _SMALL_PART_SIZE) for index in range(4000)}
+    parts: dict[str, Part] = {
+        str(index): make_part(str(index), _SMALL_PART_SIZE) for index in range(4000)
+    }
     insert_parts(client, parts, concurrency=128)
     dropped_names = random.Random(1).sample(list(parts), len(parts) * 9 // 10)
     run_closed_loop(lambda index: client.drop_part(dropped_names[index]), len(dropped_names), 128)
