@@ -136,6 +136,7 @@ Task<Status> IndexLocator::load_filters(proto::PublishedIndex index) {
   }
   filters_ = std::move(filters);
   root_key_ = read_message(index.root());
+  co_await job.release_memory();
   co_return Status();
 }
 

@@ -10,7 +10,7 @@ namespace blobpool::gc {
 namespace {
 
 constexpr Duration kRequestTimeout = 20s;
-constexpr std::uint64_t kMinReleasedSize = 16 * kMiB;
+constexpr std::uint64_t kLargeJobReadSize = 8 * kMiB;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ Status Job::check_active() const {
 }
 
 Task<> Job::release_memory() {
-  if (std::exchange(freed_size_, 0) >= kMinReleasedSize) co_await offload(release_free_memory);
+  if (std::exchange(read_size_, 0) >= kLargeJobReadSize) co_await offload(release_free_memory);
 }
 
 void Job::begin_phase(std::string phase, std::uint64_t total_count) {
@@ -66,6 +66,7 @@ Task<Result<ContentKey>> Job::write_scratch_object(Hash hash, Bytes content) {
 
 Task<Result<Bytes>> Job::read_object(ContentKey key) {
   if (const auto scratch = scratch_objects_.find(key); scratch != scratch_objects_.end()) {
+    read_size_ += scratch->second.length;
     co_return co_await offload(
         [this, range = scratch->second] { return scratch_file_->read_range(range); });
   }
@@ -76,6 +77,7 @@ Task<Result<Bytes>> Job::read_object(ContentKey key) {
   if (has_error(content, ErrorCode::not_found)) {
     co_return make_error(ErrorCode::not_found, "key={} is missing", object_key);
   }
+  if (content) read_size_ += content->size();
   co_return content;
 }
 

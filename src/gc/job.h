@@ -4,7 +4,6 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <span>
 #include <type_traits>
 
 #include "base/concurrency.h"
@@ -57,11 +56,10 @@ class Job {
 
   /// Freeing a large buffer takes tens of milliseconds, which the runtime's thread cannot spare.
   template <typename Buffer>
-  Task<> free_buffer(Buffer buffer) {
-    freed_size_ += std::span(buffer).size_bytes();
+  Task<> free_buffer(Buffer buffer) const {
     co_await offload([&] { const Buffer freed = std::move(buffer); });
   }
-  /// Returns the allocator's free memory to the system, if the job has freed much.
+  /// Returns the allocator's free memory to the system, if the job has read many index objects.
   Task<> release_memory();
 
   void begin_phase(std::string phase, std::uint64_t total_count = 0);
@@ -117,7 +115,7 @@ class Job {
   const CollectorTuning& tuning_;
   JobOptions options_;
   Progress progress_;
-  std::uint64_t freed_size_ = 0;
+  std::uint64_t read_size_ = 0;
   std::unique_ptr<ScratchFile> scratch_file_;
   std::uint64_t scratch_size_ = 0;
   std::map<ContentKey, ByteRange> scratch_objects_;
