@@ -50,7 +50,15 @@ class Round {
       job_.get_runtime().record_probe("gc_idle_round");
       co_return std::move(outcome_);
     }
-    CO_ASSIGN_OR_RETURN(BuiltIndex built, co_await build());
+    BuiltIndex built;
+    // The index of 100 million blobs takes 14 sequential pages to list.
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(job_.get_runtime(), has_metadata_backlog() ? 1 : 2,
+                                                2, [&](std::size_t index) -> Task<Status> {
+                                                  if (index == 1)
+                                                    co_return co_await sweep_.list_index_objects();
+                                                  CO_ASSIGN_OR_RETURN(built, co_await build());
+                                                  co_return Status();
+                                                }));
     *index_.mutable_cursors() = built.cursors;
     outcome_.record.set_is_full(request_.is_full);
     outcome_.record.set_read_manifest_count(built.read_manifest_count);
@@ -62,6 +70,14 @@ class Round {
  private:
   [[nodiscard]] bool is_small() const {
     return state_.index().blob_count() < job_.get_tuning().small_pool_blob_count;
+  }
+
+  /// Log and index objects that await their deletion would be found again by every round, so such a
+  /// backlog would grow by its own size each time.
+  [[nodiscard]] bool has_metadata_backlog() const {
+    return std::ranges::any_of(state_.pending_deletes(), [](const auto& deletes) {
+      return deletes.key_count() > deletes.blob_count();
+    });
   }
 
   [[nodiscard]] bool is_idle() const {
@@ -115,7 +131,6 @@ class Round {
   }
 
   Task<Status> sweep(IndexRoot& root) {
-    Sweep sweep(job_, generation_);
     // Blobs that await their deletion would be found, and counted, again.
     const bool has_no_backlog = std::ranges::all_of(
         state_.pending_deletes(), [](const auto& deletes) { return deletes.blob_count() == 0; });
@@ -123,14 +138,14 @@ class Round {
         is_small() && has_no_backlog &&
         root.blobs.get_record_count() < job_.get_tuning().small_pool_blob_count;
     const bool is_listing_complete = request_.is_full || is_listing_small;
-    CO_RETURN_IF_ERROR(co_await sweep.find_orphans(
+    CO_RETURN_IF_ERROR(co_await sweep_.find_orphans(
         root.blobs, is_listing_complete ? 0 : index_.unlisted_generation(), is_listing_small));
     index_.set_unlisted_generation(get_window_start(generation_));
     job_.begin_phase("writing delete lists");
-    CO_RETURN_IF_ERROR(co_await sweep.remove_expired_blobs(root.blobs));
+    CO_RETURN_IF_ERROR(co_await sweep_.remove_expired_blobs(root.blobs));
     CO_ASSIGN_OR_RETURN(std::vector<ContentKey> named_keys, co_await write_root(root));
-    CO_RETURN_IF_ERROR(co_await find_unnamed_objects(sweep, std::move(named_keys)));
-    CO_ASSIGN_OR_RETURN(outcome_.deletes, co_await sweep.finish());
+    CO_RETURN_IF_ERROR(co_await find_unnamed_objects(std::move(named_keys)));
+    CO_ASSIGN_OR_RETURN(outcome_.deletes, co_await sweep_.finish());
     proto::RoundRecord& record = outcome_.record;
     for (const proto::PendingDeletes& deletes : outcome_.deletes) {
       record.set_dead_blob_count(record.dead_blob_count() + deletes.blob_count());
@@ -139,20 +154,17 @@ class Round {
     co_return Status();
   }
 
-  Task<Status> find_unnamed_objects(Sweep& sweep, std::vector<ContentKey> named_keys) {
+  Task<Status> find_unnamed_objects(std::vector<ContentKey> named_keys) {
+    if (has_metadata_backlog()) {
+      // A later round, which must not be idle, lists them.
+      index_.set_changed_generation(generation_);
+      co_return Status();
+    }
     for (const proto::PendingDeletes& deletes : state_.pending_deletes()) {
-      // Objects that await their deletion would be found again by every round, so a backlog would
-      // grow by its own size each time. A later round, which must not be idle, lists them.
-      if (deletes.key_count() > deletes.blob_count()) {
-        index_.set_changed_generation(generation_);
-        co_return Status();
-      }
       named_keys.push_back(read_message(deletes.list()));
     }
-    co_return co_await run_in_parallel(job_.get_runtime(), 2, 2, [&](std::size_t index) {
-      return index == 0 ? sweep.find_unnamed_log_objects(snapshot_)
-                        : sweep.find_unnamed_index_objects(named_keys);
-    });
+    CO_RETURN_IF_ERROR(co_await sweep_.find_unnamed_log_objects(snapshot_));
+    co_return co_await sweep_.find_unnamed_index_objects(std::move(named_keys));
   }
 
   /// Returns the keys of all objects of the index.
@@ -188,6 +200,7 @@ class Round {
   const Snapshot& snapshot_;
   RoundRequest request_;
   Generation generation_ = request_.generation;
+  Sweep sweep_{job_, generation_};
   RoundOutcome outcome_;
   proto::PublishedIndex& index_ = outcome_.index;
 };

@@ -64,9 +64,29 @@ Task<Status> Sweep::find_unnamed_log_objects(const Snapshot& snapshot) {
       named_keys.insert(make_log_key(member.head.namespace_id, key));
     }
   }
-  co_return co_await find_dead_objects(
-      "logs/", [&](const std::string& object_key, const ContentKey& key) {
-        return key.generation < get_window_start(generation_) && !named_keys.contains(object_key);
+  co_return co_await job_.list_objects(
+      "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
+        for (ListedObject& object : page) {
+          const std::optional<ContentKey> key = parse_content_key(object.key);
+          if (!key || key->generation >= get_window_start(generation_) ||
+              named_keys.contains(object.key)) {
+            continue;
+          }
+          CO_RETURN_IF_ERROR(co_await add_dead_object({std::move(object.key)}));
+        }
+        co_return Status();
+      });
+}
+
+Task<Status> Sweep::list_index_objects() {
+  const std::string end = make_index_key({generation_});
+  co_return co_await job_.list_objects(
+      "index/", "", end, [&](std::vector<ListedObject> page) -> Task<Status> {
+        for (const ListedObject& object : page) {
+          const std::optional<ContentKey> key = parse_content_key(object.key);
+          if (key && make_index_key(*key) == object.key) index_keys_.push_back(*key);
+        }
+        co_return Status();
       });
 }
 
@@ -74,27 +94,16 @@ Task<Status> Sweep::find_unnamed_log_objects(const Snapshot& snapshot) {
 // object of an earlier generation that this round does not name is never named again.
 Task<Status> Sweep::find_unnamed_index_objects(std::vector<ContentKey> named_keys) {
   std::ranges::sort(named_keys);
-  co_return co_await find_dead_objects("index/", [&](const std::string&, const ContentKey& key) {
-    return key.generation < generation_ && !std::ranges::binary_search(named_keys, key);
-  });
+  for (const ContentKey& key : index_keys_) {
+    if (std::ranges::binary_search(named_keys, key)) continue;
+    CO_RETURN_IF_ERROR(co_await add_dead_object({make_index_key(key)}));
+  }
+  co_return Status();
 }
 
 Task<Result<std::vector<proto::PendingDeletes>>> Sweep::finish() {
   if (!dead_objects_.empty()) CO_RETURN_IF_ERROR(co_await write_list());
   co_return std::move(lists_);
-}
-
-Task<Status> Sweep::find_dead_objects(
-    std::string prefix, std::function<bool(const std::string&, const ContentKey&)> is_dead) {
-  co_return co_await job_.list_objects(
-      std::move(prefix), "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
-        for (ListedObject& object : page) {
-          const std::optional<ContentKey> key = parse_content_key(object.key);
-          if (!key || !is_dead(object.key, *key)) continue;
-          CO_RETURN_IF_ERROR(co_await add_dead_object({std::move(object.key)}));
-        }
-        co_return Status();
-      });
 }
 
 Task<Status> Sweep::add_dead_blob(const BlobKey& key, std::uint64_t size) {

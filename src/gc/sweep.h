@@ -18,7 +18,9 @@ class Sweep {
   Task<Status> remove_expired_blobs(IndexRun& blobs);
   /// Finds the log objects before the window that no head of `snapshot` names.
   Task<Status> find_unnamed_log_objects(const Snapshot& snapshot);
-  /// Finds the index objects of earlier rounds that are not in `named_keys`.
+  /// Lists the index objects of earlier rounds, for find_unnamed_index_objects().
+  Task<Status> list_index_objects();
+  /// Finds the listed index objects that are not in `named_keys`.
   Task<Status> find_unnamed_index_objects(std::vector<ContentKey> named_keys);
 
   /// Writes the last list, and returns all.
@@ -34,12 +36,10 @@ class Sweep {
   Task<Status> add_dead_object(DeadObject object);
   Task<Status> add_dead_blob(const BlobKey& key, std::uint64_t size);
   Task<Status> write_list();
-  /// `is_dead` is asked about each well-formed key under `prefix`.
-  Task<Status> find_dead_objects(
-      std::string prefix, std::function<bool(const std::string&, const ContentKey&)> is_dead);
 
   Job& job_;
   Generation generation_;
+  std::vector<ContentKey> index_keys_;
   std::vector<DeadObject> dead_objects_;
   std::vector<proto::PendingDeletes> lists_;
 };
