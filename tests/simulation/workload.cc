@@ -223,7 +223,14 @@ Task<> Workload::change_follow_rules(Server& server) {
       draw_follow_rules(random_, world_.get_scenario().members, server.scenario.name);
   world_.get_recorder().record_event("{} follows {}", server.get_name(), describe_rules(rules));
   server.history.add_rule_set(rules);
-  if (co_await server.member->set_follow_rules(rules)) server.scenario.follow_rules = rules;
+  const std::size_t rule_set_count = server.history.rule_sets.size();
+  const Status status = co_await server.member->set_follow_rules(rules);
+  if (status) server.scenario.follow_rules = rules;
+  // A process refuses the call until it has opened the pool, and keeps its initial rules.
+  if (has_error(status, ErrorCode::not_mounted) &&
+      server.history.rule_sets.size() == rule_set_count) {
+    server.history.add_rule_set(server.history.rule_sets.front());
+  }
 }
 
 Task<> Workload::collect_garbage(Server& server) {
