@@ -92,6 +92,7 @@ def make_valid_history() -> History:
         holds=[Hold("writer", 20.2, 21)],
         recoveries=[Recovery(0.5, 4), Recovery(21, 31)],
         blob_delete_request_count=1,
+        repacked_byte_count=1,
         has_full_read=True,
         remaining_blob_count=0,
     )
@@ -146,6 +147,7 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
     "hold_affects_no_write": (set_field("holds", [Hold("writer", 10, 18)]), Promise.COVERAGE),
     "fsck_finds_a_missing_blob": (set_field("fsck_problems", ["missing"]), Promise.INTEGRITY),
     "blob_is_never_deleted": (set_field("remaining_blob_count", 1), Promise.RECLAMATION),
+    "nothing_is_repacked": (set_field("repacked_byte_count", 0), Promise.COVERAGE),
     "run_ends_early": (set_field("remaining_blob_count", None), Promise.COVERAGE),
     "running_process_does_not_reply": (
         add_read(make_failed_read("writer", 20, Outcome.TIMED_OUT, has_reply=False)),

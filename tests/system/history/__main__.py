@@ -86,6 +86,7 @@ def print_summary(history: History) -> None:
     print_counts("final_reads", (read.query.kind for read in history.reads if read.is_final))
     print_counts("fired", (fault.name.split()[0] for fault in history.faults if fault.has_fired))
     print(f"blob_delete_requests={history.blob_delete_request_count}")
+    print(f"repacked_bytes={history.repacked_byte_count}")
     print("recovery_seconds:", *(f"{r.ended_at - r.started_at:.1f}" for r in history.recoveries))
 
 

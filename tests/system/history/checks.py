@@ -135,6 +135,7 @@ def _check_coverage(history: History) -> Iterator[Violation]:
     counts = {
         "fault_count": len(history.faults),
         "blob_delete_request_count": history.blob_delete_request_count,
+        "repacked_byte_count": history.repacked_byte_count,
         "acknowledged_write_count": sum(write.is_acknowledged for write in history.writes),
         "follower_file_read_count": sum(
             isinstance(read.answer, str) and read.exchange.member != read.table.origin

@@ -181,6 +181,11 @@ class Endpoint:
             self.last_live_epoch = max(self.last_live_epoch, sample.epoch)
         return sample
 
+    def get_metric(self, name: str) -> float:
+        """Returns the value of a metric without labels."""
+        lines = self.send_request("GET", "/metrics").data.decode().splitlines()
+        return sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+
     def supports_position(self, origin: str) -> bool:
         """min_position is promised for the origin, and for members that follow it directly."""
         sources = self.last_status.peer_connections if self.last_status else {}

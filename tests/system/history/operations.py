@@ -16,6 +16,7 @@ from history.records import Outcome, Write
 # Few enough that all writers insert, drop and revive the same bytes throughout a run.
 SHARED_CONTENT_COUNT = 24
 MAX_PART_COUNT = 5
+MAX_SPARSE_PART_COUNT = 15
 OBJECT_KEYS = ("a", "b", "dir/c", "dir/d é")
 # Several chunks and more than a pack, so that blobs are uploaded before the body is complete.
 SLOW_INSERT_SIZE = 18 << 20
@@ -134,6 +135,16 @@ def generate_slow_insert(log: TableLog, generator: random.Random) -> Operation:
     """Half of the inserts deduplicate against blobs that the previous part is about to release."""
     content = Content(generator.choice([0, generator.randrange(1 << 62)]), SLOW_INSERT_SIZE)
     return _make_insert(log, {"data.bin": content}, list(log.state), is_slow=True)
+
+
+def generate_dead_space_operation(log: TableLog, generator: random.Random) -> Operation:
+    """Alternately inserts a part and removes its large file, which leaves a pack to be repacked."""
+    names = list(log.state)
+    if names and "data.bin" in log.state[names[-1]]:
+        return _make_insert(log, {"count.txt": Content(0, 8)}, names[-1:], base=names[-1])
+    sizes = {"data.bin": 1_500_000, "marks.mrk": 20_000}
+    files = {path: Content(generator.randrange(1 << 62), size) for path, size in sizes.items()}
+    return _make_insert(log, files, names[:-MAX_SPARSE_PART_COUNT])
 
 
 def generate_api_probe(log: TableLog, generator: random.Random) -> Operation:

@@ -133,7 +133,9 @@ class History:
     fsck_problems: list[str] = field(default_factory=list)
     # Descriptions of the processes that exited although nothing stopped them.
     unexpected_exits: list[str] = field(default_factory=list)
+    # Lower bounds, because a restart resets the counters.
     blob_delete_request_count: int = 0
+    repacked_byte_count: int = 0
     # False if the run ended before the read that follows the cold restart.
     has_full_read: bool = False
     # After everything was dropped and collected. None if the run ended before that.

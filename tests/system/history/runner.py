@@ -27,6 +27,7 @@ from history.workload import Workload, start_status_polls
 FAULT_FREE_SECONDS = 5
 MAX_RECLAMATION_PASS_COUNT = 3
 MAX_HOLD_REPETITION_COUNT = 20
+REPACKED_BYTES_METRIC = "blobpool_repacked_bytes_total"
 
 
 @dataclass(frozen=True)
@@ -77,7 +78,7 @@ class Runner(ABC):
                 self._inject_faults()
                 quiet_until = self.history.recoveries[-1].started_at + MAX_RECOVERY_SECONDS
                 time.sleep(max(0, quiet_until - time.monotonic()) + FAULT_FREE_SECONDS)
-                self._count_blob_deletes()
+                self._count_background_work()
             finally:
                 self._client.members_without_retries.update(self.history.get_members())
                 self._workload_loops.stop()
@@ -140,10 +141,14 @@ class Runner(ABC):
             raise RecoveryFailedError
         print(f"recovered in {recovery.ended_at - started_at:.1f} s", flush=True)
 
-    def _count_blob_deletes(self) -> None:
-        """Keeps the maximum, because a restart of the emulator resets its statistics."""
-        count = self._emulator.get_statistics(BLOB_PREFIX)["requests"]["DELETE"]
-        self.history.blob_delete_request_count = max(self.history.blob_delete_request_count, count)
+    def _count_background_work(self) -> None:
+        """Keeps each maximum, because a restart resets the counters."""
+        history = self.history
+        delete_count = self._emulator.get_statistics(BLOB_PREFIX)["requests"]["DELETE"]
+        history.blob_delete_request_count = max(history.blob_delete_request_count, delete_count)
+        endpoints = self._get_live_endpoints().values()
+        byte_count = sum(endpoint.get_metric(REPACKED_BYTES_METRIC) for endpoint in endpoints)
+        history.repacked_byte_count = max(history.repacked_byte_count, int(byte_count))
 
 
 class LocalRunner(Runner):
@@ -193,7 +198,7 @@ class LocalRunner(Runner):
                 self._ended_faults.append(self._injector.inject_fault(process_fault, target))
             injection.result()
         self._wait_for_recovery(time.monotonic())
-        self._count_blob_deletes()
+        self._count_background_work()
 
 
 class RemoteRunner(Runner):

@@ -29,7 +29,9 @@ class Promise(Enum):
     )
     NO_REMEMBERED_ERROR = "4: no request fails later than 30 s after faults end"
     NO_RESTART = "4: no process exits"
-    COVERAGE = "the run is conclusive: each fault fired, and blobs were written, read and collected"
+    COVERAGE = (
+        "the run is conclusive: each fault fired, and blobs were read, repacked and collected"
+    )
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from history.operations import (
     OperationGenerator,
     TableLog,
     generate_api_operation,
+    generate_dead_space_operation,
     generate_gateway_operation,
     generate_relink_operation,
     generate_slow_insert,
@@ -23,6 +24,7 @@ from history.topology import RELINKER, is_writer
 WRITE_COUNT_PER_TABLE = 150
 STATUS_INTERVAL_SECONDS = 0.2
 FSCK_INTERVAL_SECONDS = 5
+DEAD_SPACE_INTERVAL_SECONDS = 0.4
 # Larger files are read in full only by one read in a hundred.
 MAX_READ_SIZE = 3_000_000
 
@@ -60,6 +62,7 @@ class Workload:
             for generate in [*generators, generate_gateway_operation]:
                 loops.start_loop(partial(self._write_table, origin, generate, []), max_interval)
         loops.start_loop(partial(self._write_table, self._writers[-1], generate_slow_insert, []))
+        loops.start_loop(partial(self._create_dead_space, []))
         if RELINKER in self._members:
             loops.start_loop(partial(self._write_table, RELINKER, generate_relink_operation, []))
         loops.start_loop(self._run_fsck)
@@ -72,6 +75,10 @@ class Workload:
         """Finds a deleted blob even if every member that reads it has it in a cache."""
         self._client.run_fsck(self._generator.choice(self._client.endpoints), is_deep=False)
         time.sleep(FSCK_INTERVAL_SECONDS)
+
+    def _create_dead_space(self, idle_logs: list[TableLog]) -> None:
+        self._write_table(self._writers[0], generate_dead_space_operation, idle_logs)
+        time.sleep(DEAD_SPACE_INTERVAL_SECONDS)
 
     def _create_log(self, origin: str) -> TableLog | None:
         if origin != RELINKER:
