@@ -2,8 +2,8 @@
 
 import functools
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 from data_path.measurement import Report
@@ -27,13 +27,6 @@ Storm = Callable[[Fleet], AbstractContextManager[None]]
 
 def make_storm(kind: str, **rule: object) -> Storm:
     return lambda fleet: fleet.cluster.emulator.inject_fault(kind, **rule)
-
-
-@contextmanager
-def refuse_connections(fleet: Fleet) -> Iterator[None]:
-    fleet.cluster.emulator.kill()
-    yield
-    fleet.cluster.emulator.start()
 
 
 def restart_some_members(fleet: Fleet) -> None:
@@ -63,7 +56,6 @@ def measure_storm(
     """Leaves the timeline in `directory`. Its time 0 is the start of the storm."""
     with start_fleet(
         directory,
-        is_persistent=storm is refuse_connections,
         emulator_arguments=FULL_LOAD_EMULATOR_ARGUMENTS if load is FULL_LOAD else (),
     ) as fleet:
         with run_load(fleet, load) as report:
@@ -87,10 +79,10 @@ def make_scenarios() -> dict[str, Scenario]:
         "mostly_503": make_storm("throttle", probability=0.8),
         "bandwidth_limit": make_storm("bandwidth", bytes_per_second=20_000_000),
     }
-    outages = {
+    outages: dict[str, Storm] = {
         "total_503": make_storm("throttle"),
         "stall": make_storm("stall", delay_seconds=600),
-        "refused_connections": refuse_connections,
+        "refused_connections": lambda fleet: fleet.cluster.emulator.refuse_connections(),
     }
     scenarios: dict[str, Scenario] = {}
     for name, storm in (degradations | outages).items():
@@ -100,8 +92,7 @@ def make_scenarios() -> dict[str, Scenario]:
             scenarios[f"{name}_with_restarts"] = functools.partial(
                 measure, load=MIXED_LOAD, restarts_members=True
             )
-        if storm is not refuse_connections:  # It needs a disk that holds all that is written.
-            scenarios[f"{name}_at_full_load"] = functools.partial(measure, load=FULL_LOAD)
+        scenarios[f"{name}_at_full_load"] = functools.partial(measure, load=FULL_LOAD)
     return scenarios
 
 

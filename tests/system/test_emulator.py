@@ -5,7 +5,12 @@ import struct
 import time
 
 import pytest
-from botocore.exceptions import ConnectionClosedError, ReadTimeoutError, ResponseStreamingError
+from botocore.exceptions import (
+    ConnectionClosedError,
+    EndpointConnectionError,
+    ReadTimeoutError,
+    ResponseStreamingError,
+)
 
 from harness import BUCKET, wait_until
 from harness.s3_endpoint import S3Endpoint
@@ -135,6 +140,15 @@ def test_bandwidth_rule_slows_both_directions_and_drops_abandoned_uploads(emulat
 def test_invalid_rule_is_refused_by_field_name(emulator, rule, field):
     with pytest.raises(RuntimeError, match=f"400 .*{field}"):
         emulator.add_fault(**rule)
+
+
+def test_objects_in_memory_survive_refused_connections(start_cluster):
+    emulator = start_cluster(initialize=False).emulator
+    client = emulator.make_s3_client()
+    put_body(client, "key", b"body")
+    with emulator.refuse_connections(), pytest.raises(EndpointConnectionError):
+        client.head_object(Bucket=BUCKET, Key="key")
+    assert client.get_object(Bucket=BUCKET, Key="key")["Body"].read() == b"body"
 
 
 def test_data_directory_survives_kill_and_frees_deleted_files(start_cluster):

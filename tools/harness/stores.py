@@ -1,6 +1,7 @@
 """The S3 servers that a cluster can run on."""
 
 import json
+import signal
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -112,6 +113,14 @@ class Emulator(Store, EmulatorControl):
     def start(self) -> None:
         """Returns when the emulator accepts requests."""
         super().start()
+        self.wait_until_listening()
+
+    @contextmanager
+    def refuse_connections(self) -> Iterator[None]:
+        self.send_signal(signal.SIGUSR1)
+        wait_until(lambda: not self.port.is_listening(), "the emulator refuses connections")
+        yield
+        self.send_signal(signal.SIGUSR2)
         self.wait_until_listening()
 
 

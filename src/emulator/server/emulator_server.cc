@@ -12,20 +12,25 @@ Result<std::unique_ptr<EmulatorServer>> EmulatorServer::start(const EmulatorOpti
   if (!options.data_directory.empty())
     RETURN_IF_ERROR(storage.open_directory(options.data_directory));
   for (const std::string& bucket : options.buckets) storage.create_bucket(bucket);
-
-  http::ServerOptions server_options = options.server;
-  server_options.format_error = [](const Error& error) { return s3::make_error_response(error); };
-  ASSIGN_OR_RETURN(
-      emulator->server_,
-      http::Server::start(emulator->threads_, server_options,
-                          std::bind_front(&EmulatorServer::serve_request, emulator.get())));
-  emulator->started_server_ = emulator->server_.get();
+  RETURN_IF_ERROR(emulator->start_listening());
   return emulator;
+}
+
+Status EmulatorServer::start_listening() {
+  started_server_ = nullptr;
+  if (server_) stop_listening();
+  http::ServerOptions options = state_.options.server;
+  options.format_error = [](const Error& error) { return s3::make_error_response(error); };
+  ASSIGN_OR_RETURN(server_,
+                   http::Server::start(threads_, options,
+                                       std::bind_front(&EmulatorServer::serve_request, this)));
+  started_server_ = server_.get();
+  return {};
 }
 
 EmulatorServer::~EmulatorServer() {
   state_.timer.cancel_sleeps();
-  if (server_) server_->stop(Duration::zero());
+  if (server_) stop_listening();
 }
 
 Task<http::ServerResponse> EmulatorServer::serve_request(const http::ServerRequest& request) {

@@ -14,6 +14,11 @@ class EmulatorServer {
   EmulatorServer& operator=(const EmulatorServer&) = delete;
   ~EmulatorServer();
 
+  /// Closes the listener and every connection, and waits for the requests in progress.
+  void stop_listening() { server_->stop(Duration::zero()); }
+  /// Replaces the listener with a new one at the configured address.
+  Status start_listening();
+
   [[nodiscard]] std::uint16_t get_port() const { return server_->get_port(); }
   /// Direct access to the buckets, the fault rules and the statistics.
   [[nodiscard]] EmulatorState& get_state() { return state_; }

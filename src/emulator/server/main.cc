@@ -68,8 +68,7 @@ int run_server(const EmulatorOptions& options) {
   // Blocked before any thread starts, so that only sigwait() receives them.
   sigset_t signals;
   sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
+  for (const int number : {SIGINT, SIGTERM, SIGUSR1, SIGUSR2}) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   raise_open_file_limit();
 
@@ -81,7 +80,16 @@ int run_server(const EmulatorOptions& options) {
   fmt::println("s3-emulator is listening on port {}", (*server)->get_port());
   std::ignore = std::fflush(stdout);
   int signal_number = 0;
-  sigwait(&signals, &signal_number);
+  while (sigwait(&signals, &signal_number) == 0) {
+    if (signal_number == SIGUSR1) {
+      (*server)->stop_listening();
+    } else if (signal_number != SIGUSR2) {
+      break;
+    } else if (const Status status = (*server)->start_listening(); !status) {
+      fmt::println(stderr, "s3-emulator: {}", status.error().message);
+      return EXIT_FAILURE;
+    }
+  }
   // Every acknowledged write is durable already, and freeing millions of objects takes long.
   std::quick_exit(EXIT_SUCCESS);
 }
