@@ -313,7 +313,8 @@ void RequestDispatcher::detect_storm_end(AttemptOutcome outcome) {
                                now >= credits_restored_at_ + kMinRestoreInterval;
   if (!has_outage_ended && !has_storm_ended) return;
   credits_restored_at_ = now;
-  for (RequestLimiter* limiter : limiters_) limiter->restore_credits();
+  // Large transfers grow by themselves, so that remounts and small calls precede their backlog.
+  for (RequestClassState& state : classes_) state.small_limiter.restore_credits();
 }
 
 void RequestDispatcher::record_renewal_failure(bool is_overdue) {
