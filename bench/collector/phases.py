@@ -119,6 +119,7 @@ def measure_filter_memory(fleet: Fleet) -> None:
     """A writer loads the filters at its first lookup, unless the pool is small."""
     fleet.cluster.store.send_signal(signal.SIGUSR2)
     writer = fleet.observer
+    writer.restart()  # The free memory of its earlier work would hide the growth.
     memory_before_mib = get_memory_mib(writer)
     writer.client.insert_part("filters", "p", make_part_files("filters", size=100_000))
     fleet.wait_for_next_round()
