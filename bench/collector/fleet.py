@@ -41,6 +41,9 @@ class Fleet:
             cluster.create_member(f"reader-{i}", follow=["loader", *names], arguments=["--no-gc"])
             for i in range(reader_count)
         ]
+        # In a real fleet the readers' checkpoints take no CPU time from the writers or the store.
+        for reader in self.readers:
+            reader.command = ["nice", "-n", "19", *reader.command]
         self.spare = cluster.create_member("spare")
         self.leader, self.reference_writer, self.observer = self.writers
 
