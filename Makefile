@@ -1,5 +1,9 @@
 # Every target installs what it needs from conda-forge, into .toolchain and .test-tools.
 
+ifneq ($(words $(CURDIR)),1)
+  $(error the checkout's path "$(CURDIR)" has a space, which make and conda do not support)
+endif
+
 TOOLCHAIN := $(CURDIR)/.toolchain
 TEST_TOOLS := $(CURDIR)/.test-tools
 JOBS ?= $(shell nproc)
@@ -82,7 +86,7 @@ clickhouse: test-tools
 	npm install --prefix tests/system/clickhouse --ignore-scripts --no-audit --no-fund --no-package-lock
 
 # A system test mostly waits, but it runs several processes.
-SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 3 + 2 )))
+SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) / 2 + 1 )))
 SUITE_JOBS ?= $(shell echo $$(( $(JOBS) >= 8 ? 3 : 1 )))
 
 test: build test-tools
@@ -99,7 +103,7 @@ test-models: toolchain
 	else echo "SKIPPED: the protocol models, because spin is not installed; see CONTRIBUTING.md"; fi
 
 test-system: build test-tools
-	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --dist worksteal $(PYTEST_OPTIONS)
+	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --maxschedchunk 1 $(PYTEST_OPTIONS)
 
 FUZZ_SECONDS ?= 60
 

@@ -25,6 +25,14 @@ def pytest_configure():
     os.environ.update(environment)
 
 
+def pytest_collection_modifyitems(items):
+    """Starts the long tests first. A worker takes two tests at a time, so they alternate."""
+    long_items = [item for item in items if item.get_closest_marker("fleet")]
+    for index, item in enumerate(long_items):
+        items.remove(item)
+        items.insert(2 * index, item)
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item):
     report = yield
