@@ -105,6 +105,8 @@ def test_bad_tar_names_its_cause_and_commits_nothing(member):
         (make_tar({"a/../../b": b"1"}), ".."),
         (make_tar([("a", b"1"), make_entry("../d", tarfile.DIRTYPE)]), ".."),
         (make_tar([("a", b"1"), ("./a", b"1")]), "duplicate"),
+        (make_tar([("a", b"1"), ("a/b", b"1")]), "both a file and a directory"),
+        (make_tar([("a/b", b"1"), ("a", b"1")]), "both a file and a directory"),
         (make_tar([("a", b"1"), make_entry("b", tarfile.SYMTYPE, "a")]), "symbolic link"),
         (make_tar([make_entry("b", tarfile.LNKTYPE, "absent")]), "hard link"),
         (make_tar([make_entry("b", tarfile.LNKTYPE, "b")]), "hard link"),
