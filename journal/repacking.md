@@ -1,0 +1,60 @@
+# Repacking
+
+## Problem
+
+A blob is deleted as a whole. Shared packs and in-place reuse therefore keep dead bytes stored, and the
+target is 1.1 stored bytes per unique live byte. `bench/measure_data_path.py` showed that four of six
+workloads miss it. "Copied" is the bytes that repacking uploads, per live byte.
+
+| Scenario | Without repacking | With | Copied |
+|---|---|---|---|
+| `merges`: heavy-tailed parts, half replaced | 1.00 | 1.00 | 0 |
+| `mutations`: one column of each part rewritten | 1.03 | 1.03 | 0 |
+| `shared-files`: half of the files reused, the originals dropped | 1.22 | 1.05 | 0.12 |
+| `small-part-merges`: Zipf tables of 44 KB parts | 1.33 | 1.03 to 1.05 | 0.38 |
+| `gateway-objects`: a fifth survive | 3.25 | 1.05 | 1.24 |
+| `burst-survivors`: a tenth survive | 7.85 | 1.03 to 1.05 | 1.77 |
+
+Copying exceeds 1 because the grace window of 2 s lets repacking begin while the drops are still going
+on. In an earlier run of `burst-survivors`, 0.96 was copied after the last drop, with 16 PUTs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| No shared packs | 1.01 for small parts, at 8 to 60 times the PUTs in a burst ([shared packs](shared-packs.md)). No help for reused chunks. |
+| Smaller packs | 1.19 instead of 1.22 for reused files, at 1.5 times the PUTs ([sizes](pack-and-chunk-sizes.md)). |
+| **The origin copies the part, and relocates its ref** | The table above. |
+
+These were rejected on paper.
+
+- *Swap by a drop and a new put.* The put has a new version, so it would survive a follower's
+  concurrent drop of the old one, and resurrect the part. It would also appear in the change feed, and
+  change which of two conflicting refs is visible.
+- *The collector copies, and publishes a map of manifests.* It would cover the replicas of dropped
+  members, but puts all copying on one process, and a member that is down for two generations loses
+  the evidence for the map.
+- *A table from blobs to manifests in the index.* It would save each origin one GET per ref after a
+  restart, but every round would pay for it, in pools that never repack too.
+
+## Design
+
+- A relocation keeps the ref's version, so drops and version vectors work unchanged. Manifests are
+  ordered by their id, which begins with the generation, and a replica takes the greater. That needs no
+  counter in the ref. `spec/relocation.pml` shows that a diamond needs the order, and that a follower's
+  drop must name its own manifest, or the collector's counts go wrong.
+- The trigger is the dead space of the whole pool, not of one blob. A threshold per blob that guarantees
+  1.1 would copy up to ten bytes to free one, in pools that meet the target anyway. The totals are in
+  `pool/state`, so a pool below the limit makes no request.
+- The index counts a chunk once per manifest that uses it. That understates the dead space of a blob
+  that several manifests share, but it is exactly what copying each of them would upload.
+- Repacked parts share packs only with each other, because they have proved long-lived.
+- Refs that a member has taken from another origin are marked, and not repacked. Otherwise twenty
+  readers that relink explicitly would store twenty copies.
+
+## Limits
+
+- A marked ref, or a replica whose origin is gone, keeps its old blobs. If the origin has repacked, the
+  pool stores one extra copy until that ref is dropped.
+- The simulator relocates refs in about a fifth of its seeds, but no read in it met a deleted blob of
+  a relocated ref, even with delays of 20 to 50 s. `RepackTest.OpenReaderOutlivesTheOldBlobs` covers that.
