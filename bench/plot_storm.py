@@ -9,7 +9,7 @@ from recovery.storms import AFTERMATH_SECONDS, BASELINE_SECONDS, STORM_SECONDS
 from recovery.timeline import TIMELINE_FILE_NAME, Timeline
 
 REQUEST_CLASSES = ("renewal", "metadata", "read", "upload")
-ROW_LABELS = ("attempted requests/s", "smallest lease margin (s)", "live members")
+ROW_LABELS = ("attempted requests/s", "smallest lease\nmargin (s)", "live members")
 
 
 def plot_timeline(timeline: Timeline, requests: Axes, margins: Axes, members: Axes) -> None:

@@ -35,7 +35,7 @@ backlog.
 
 ## What each change gains
 
-Each row removes one change from the final scheduler, in the model.
+Each row removes one change from the scheduler of `fd61056`, in the model.
 
 | Without | Storm | Figure | Without | With |
 |---|---|---|---|---|
@@ -63,7 +63,27 @@ and to 1.4 s after total 503s with the whole backlog.
 | Three leases lapsed *after* a bandwidth storm at 1.4 GB/s, on saturated cores | The HTTP server accepted one connection per turn of an event loop that also moved bodies. Every timeout and hedge opens a connection, so the emulator's accept queue grew to many seconds. Members use the same server. | A thread that only accepts. No lapse since. |
 | After 80% 503s, uploads stayed at 10/s per writer for 6 s | Large uploads held their class's few credits for a second each, and each overdue one halved the rest | Separate credits for transfers over 512 KiB: 60/s after 2 s |
 | The smallest lease margin under 80% 503s was 9 s | A resend every 260 ms, latency included, gives 58 attempts in a lease. By calculation, one storm in 1,400 lapses some lease. | Resends within 150 ms: 80 attempts, and one storm in 200,000 |
-| With half of the peer calls failing, a burst took 1.42 times the requests | Each failure led to a read of the source's head, twice a second at most | The first such read waits until 300 ms after the last reply |
+| With half of the peer calls failing, a burst took 1.42 times the requests | Each failure led to a read of the source's head, twice a second at most | The first such read waits until 300 ms after the last reply: 1.20 times, on 8 cores instead of 16 |
+| With four writers, the first write after 80% 503s took up to 3.7 s, and one sent 0.4 s later took 0.2 to 1.2 s | Uploads grew from one credit more slowly than retries arrived, so LIFO order kept the write behind them | 12 successes in a row, in any classes, give every class 16 credits (`03cf058`): 0.3 to 0.8 s |
+
+## The benchmark's own bottleneck
+
+On 8-core virtual machines, where a new page is slow, the same code needed 6.6 to 12.0 s after an outage.
+Members logged stalls *after* it: the emulator's two threads were receiving the backlog, and a one-byte GET
+waited behind it for over 0.7 s. S3 does not couple its clients like that. Recovery in seconds:
+
+| Step | Stall | Stall with restarts | Refused connections | 80% 503s |
+|---|---|---|---|---|
+| 2 emulator threads | 8.4, 8.6, 9.0 | 6.6, 10.6, 12.0 | 6.9, 7.3, 10.9 | 9.1, 9.6, 10.9 |
+| 8 threads | 7.2 | 11.2 | | |
+| 64 threads | 1.1 | 9.7 | | 3.6 |
+| 256 threads | 1.3 | 2.3 | | |
+| 256 threads and `03cf058` | 1.5, 1.5, 1.5 | 1.6, 1.8, 4.8 | 4.6, 4.8, 5.1 | 2.9, 3.3, 4.0 |
+| The emulator closes its listener instead of restarting from a disk, and only small transfers get the 16 credits (`60777f2`) | 1.3, 1.3, 3.4 | 1.5, 1.7, 2.0 | 0.9, 1.2, 1.6 | 2.7, 2.7, 3.6 |
+
+What `60777f2` gains by itself is within the noise. After 80% 503s the writers hold full upload buffers, and
+the cores are saturated at once. Not tried: sending every head write, not only renewals, on the reserved I/O
+thread.
 
 ## Rejected
 
@@ -77,7 +97,7 @@ and to 1.4 s after total 503s with the whole backlog.
 ## Wrong guesses
 
 - A write that took 10 s after 80% 503s looked like a wait for credits. Separating large transfers fixed the
-  upload rate, and the write still took 10.8 s.
+  upload rate, and the write still took 10.8 s. Most of it was the emulator's two threads.
 - The lapses looked like TCP memory pressure from hundreds of blocked uploads. The kernel had counted 2 s of it.
 - Refused inserts looked like a cause of CPU load, through bodies sent in vain. The client already stops
   at an early reply.
