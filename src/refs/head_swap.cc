@@ -90,7 +90,8 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
   /// True if a reply's Date proves, even between skewed store nodes, that the write is not void.
   [[nodiscard]] bool is_early(const StoreDate& reading) const {
     return !commit_deadline_ ||
-           reading.date + kStampResolution + pool_.get_config().lease_ttl / 4 <= *commit_deadline_;
+           get_latest_stamp(reading.date, pool_.get_config().lease_ttl) + kStampResolution <=
+               *commit_deadline_;
   }
 
   Task<Status> read_outcome() {
@@ -136,6 +137,11 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
 };
 
 }  // namespace
+
+WallTime get_latest_stamp(WallTime date, Duration lease_ttl) {
+  // Both times are truncated to seconds, so they can differ by the skew, rounded up.
+  return date + std::chrono::ceil<std::chrono::seconds>(lease_ttl / 4);
+}
 
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options) {
   const auto swap = std::make_shared<HeadSwap>(pool, head, std::move(etag), options);

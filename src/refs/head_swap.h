@@ -28,4 +28,8 @@ struct SwapResult {
 /// land later, so the caller no longer knows the head.
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options);
 
+/// Returns the latest Last-Modified of a write whose reply has `date`, if the clocks of the store's
+/// nodes agree within a quarter of `lease_ttl`.
+WallTime get_latest_stamp(WallTime date, Duration lease_ttl);
+
 }  // namespace blobpool

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "refs/head_swap.h"
 
 namespace blobpool {
 namespace {
@@ -32,6 +33,16 @@ TEST(StoreClockTest, BoundsHoldUnderDriftAndSlowReplies) {
       ASSERT_LE(clock.get_lower_bound(now), get_store_time(now));
       ASSERT_LE(get_store_time(clock.get_earliest_time(expiry)), expiry);
       ASSERT_GT(clock.get_earliest_time(expiry), now + 17s);
+    }
+  }
+}
+
+TEST(StoreClockTest, NoSkewedNodeStampsAWriteAfterItsLatestStamp) {
+  using std::chrono::floor;
+  for (std::chrono::milliseconds lease_ttl = 5s; lease_ttl <= 30s; lease_ttl += 500ms) {
+    for (WallTime reply_time(100s); reply_time < WallTime(101s); reply_time += 10ms) {
+      const WallTime stamp = floor<std::chrono::seconds>(reply_time + lease_ttl / 4);
+      ASSERT_LE(stamp, get_latest_stamp(floor<std::chrono::seconds>(reply_time), lease_ttl));
     }
   }
 }
