@@ -292,6 +292,11 @@ void Client::check_part(const CallStart& start, const RefName& name, const PartI
 
 void Client::check_error(const CallStart& start, std::string_view operation, const Error& error) {
   if (error.is_transient() || world_.get_history().is_explained_by_damage(error, start)) return;
+  // A holder whose clock stood still answers from a stale state, whose blobs may have been freed.
+  if (error.code == ErrorCode::corrupt && world_.get_history().has_faulty_clocks &&
+      world_.begin_call(server_).time >= server_.history.lease_end) {
+    return;
+  }
   world_.get_recorder().report_violation(fmt::format("permanent_error_in_{}", operation),
                                          "process={}: {}", server_.get_name(), error);
 }

@@ -130,7 +130,8 @@ void BucketChecker::remove_void_batch(const NamespaceHistory& history, Head& hea
 void BucketChecker::update_leases(NamespaceHistory& history, const Head& head,
                                   ProcessHistory& writer) {
   ProcessHistory*& holder = holders_[history.id];
-  if (holder != nullptr) holder->lease_end = std::min(holder->lease_end, get_time());
+  // Rounded up, because a call can have begun earlier in this millisecond.
+  if (holder != nullptr) holder->lease_end = std::min(holder->lease_end, get_time() + 1ms);
   holder = head.state == HeadState::mounted ? &writer : nullptr;
   if (holder != nullptr) {
     writer.mounted_namespace = &history;
@@ -139,11 +140,14 @@ void BucketChecker::update_leases(NamespaceHistory& history, const Head& head,
 
   // A relink that was shown but not committed is recovered from its source, so the promise that it
   // stays requires that the source still exists and is still followed (docs/promises.md).
-  if (head.epoch > history.head.epoch && history_.has_changed_rules(history.member)) {
-    history.observed = {};
+  if (head.epoch > history.head.epoch) {
+    if (history_.has_changed_rules(history.member)) history.forget_observations();
+    for (const auto& [id, source] : history_.namespaces) {
+      if (source.is_retired()) history.forget_observations(source.states.back().seen);
+    }
   }
   if (head.state == HeadState::retired) {
-    for (auto& [id, follower] : history_.namespaces) follower.observed = {};
+    for (auto& [id, follower] : history_.namespaces) follower.forget_observations();
   }
 }
 

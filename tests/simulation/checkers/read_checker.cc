@@ -118,6 +118,7 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
   }
 
   if (certain) {
+    if (start.observation_period != own.observation_period) return;
     own.observed_epoch = own.head.epoch;
     own.observed = own.observed.merge_with({certain->live & certain->seen, certain->seen}, mask);
     return;

@@ -26,8 +26,16 @@ struct NamespaceHistory {
   Sequence confirmed_sequence = 0;
   /// What clients have observed. No later read may show less.
   RefState observed;
+  /// Counts the calls of forget_observations().
+  std::uint64_t observation_period = 0;
   /// The newest epoch in which it has answered a read, and so has caught up with its sources.
   std::uint64_t observed_epoch = 0;
+
+  /// Also forgets what the calls that are pending will observe.
+  void forget_observations(const RefSet& refs = ~RefSet()) {
+    observed = {observed.live & ~refs, observed.seen & ~refs};
+    ++observation_period;
+  }
 
   [[nodiscard]] Sequence get_sequence() const { return states.size() - 1; }
   [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
@@ -49,7 +57,7 @@ struct ProcessHistory {
     rule_sets.push_back(std::move(rules));
     if (mounted_namespace != nullptr &&
         mounted_namespace->observed_epoch < mounted_namespace->head.epoch)
-      mounted_namespace->observed = {};
+      mounted_namespace->forget_observations();
   }
 };
 
@@ -58,6 +66,7 @@ struct CallStart {
   WallTime time;
   std::map<NamespaceId, Sequence> confirmed_sequences;
   RefState observed;
+  std::uint64_t observation_period = 0;
 
   [[nodiscard]] Sequence get_sequence(const NamespaceHistory& history) const {
     const auto entry = confirmed_sequences.find(history.id);
@@ -89,6 +98,7 @@ struct PoolHistory {
       start.confirmed_sequences[id] = history.confirmed_sequence;
       if (history.member == process.member && !history.is_retired()) {
         start.observed = history.observed;
+        start.observation_period = history.observation_period;
       }
     }
     return start;
