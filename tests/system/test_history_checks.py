@@ -2,10 +2,14 @@
 
 import dataclasses
 from collections.abc import Callable
+from pathlib import Path
+from time import monotonic
+from time import time as get_unix_time
 
 import pytest
 
 from history.checks import find_violations
+from history.fault_log import FaultLog
 from history.model import Answer, Content, Query, QueryKind, Table, compute_digest
 from history.records import (
     Exchange,
@@ -147,6 +151,10 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
     "hold_affects_no_write": (set_field("holds", [Hold("writer", 10, 18)]), Promise.COVERAGE),
     "fsck_finds_a_missing_blob": (set_field("fsck_problems", ["missing"]), Promise.INTEGRITY),
     "blob_is_never_deleted": (set_field("remaining_blob_count", 1), Promise.RECLAMATION),
+    "segment_is_never_deleted": (
+        set_field("remaining_metadata_object_count", 1),
+        Promise.RECLAMATION,
+    ),
     "nothing_is_repacked": (set_field("repacked_byte_count", 0), Promise.COVERAGE),
     "run_ends_early": (set_field("remaining_blob_count", None), Promise.COVERAGE),
     "running_process_does_not_reply": (
@@ -211,6 +219,21 @@ def test_altered_history_violates_the_expected_promise(name: str) -> None:
     history = make_valid_history()
     alter_history(history)
     assert expected_promise in {violation.promise for violation in find_violations(history)}
+
+
+@pytest.mark.parametrize(("later_offset", "has_fired"), [(600, False), (-600, True)])
+def test_clock_skew_fires_only_if_the_clock_jumps(
+    tmp_path: Path, later_offset: float, has_fired: bool
+) -> None:
+    history = History(replicas={})
+    history.status_samples = [
+        StatusSample(make_exchange("writer", monotonic() + delay), "live", clock_offset=offset)
+        for delay, offset in [(-10, 600), (10, later_offset)]
+    ]
+    path = tmp_path / "faults.log"
+    path.write_text(f"{get_unix_time()} begin skew clock_skew writer\n{get_unix_time()} end\n")
+    get_fault = FaultLog(path, history).wait_for_fault()
+    assert get_fault().has_fired == has_fired
 
 
 def test_every_promise_has_an_alteration() -> None:

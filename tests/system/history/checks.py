@@ -111,6 +111,8 @@ def _check_bucket(history: History) -> Iterator[Violation]:
         yield Violation(Promise.INTEGRITY, problem)
     if history.remaining_blob_count:
         yield Violation(Promise.RECLAMATION, f"{history.remaining_blob_count=}")
+    if history.remaining_metadata_object_count:
+        yield Violation(Promise.RECLAMATION, f"{history.remaining_metadata_object_count=}")
 
 
 def has_held_insert(history: History, hold: Hold) -> bool:

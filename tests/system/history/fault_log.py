@@ -8,7 +8,7 @@ Faults do not overlap. A fault has fired if each MEMBER's status shows the EFFEC
     remount     a later epoch, with every request answered
     disconnect  a later epoch; requests may end without a reply
     peer_loss   a source without a peer connection
-    clock_skew  a calendar time over a minute from the checker's
+    clock_skew  a calendar time that has jumped by over a minute
 """
 
 import time
@@ -68,5 +68,6 @@ class FaultLog:
             case "peer_loss":
                 return any(False in sample.peer_connections.values() for sample in later)
             case "clock_skew":
-                return any(abs(sample.clock_offset) > MIN_CLOCK_SKEW_SECONDS for sample in later)
+                jumps = (sample.clock_offset - earlier[-1].clock_offset for sample in later)
+                return any(abs(jump) > MIN_CLOCK_SKEW_SECONDS for jump in jumps)
         raise ValueError(f"{self._path}: unknown {effect=}")

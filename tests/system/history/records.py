@@ -140,6 +140,8 @@ class History:
     has_full_read: bool = False
     # After everything was dropped and collected. None if the run ended before that.
     remaining_blob_count: int | None = None
+    # Likewise the index objects, and the log objects beyond one summary per namespace.
+    remaining_metadata_object_count: int = 0
 
     def list_exchanges(self) -> list[Exchange]:
         return [

@@ -16,15 +16,20 @@ from history.operations import (
     generate_gateway_probe,
 )
 from history.records import Read, Recovery
+from history.topology import has_unfiltered_rules
 
-PROBE_GENERATORS: list[OperationGenerator] = [generate_api_probe, generate_gateway_probe]
+
+def _list_probe_generators(member: str) -> list[OperationGenerator]:
+    if has_unfiltered_rules(member):
+        return [generate_api_probe]
+    return [generate_api_probe, generate_gateway_probe]
 
 
 class RecoveryProbe:
     """A member passes when it has done the following, in this order.
 
     1. It is live.
-    2. It has acknowledged a write through the HTTP API, and one through the gateway.
+    2. It has acknowledged a write through the HTTP API, and one through a writable gateway.
     3. It has served the bytes of these writes, its own and its sources', without min_position.
     4. It has listed its tables. The list must reflect each write acknowledged before the probe.
     """
@@ -48,7 +53,7 @@ class RecoveryProbe:
             steps: dict[str, Callable[[Endpoint], bool]] = {
                 "write": partial(self._write_probes, written_logs[member]),
                 **{
-                    f"read {origin}": partial(self._read_probes, written_logs[origin])
+                    f"read {origin}": partial(self._read_probes, origin, written_logs[origin])
                     for origin, replicas in self._client.history.replicas.items()
                     if member in replicas
                 },
@@ -75,7 +80,7 @@ class RecoveryProbe:
         return next((endpoint for endpoint in endpoints if endpoint.is_live(since)), None)
 
     def _write_probes(self, written_logs: list[TableLog], endpoint: Endpoint) -> bool:
-        for generate in PROBE_GENERATORS[len(written_logs) :]:
+        for generate in _list_probe_generators(endpoint.member)[len(written_logs) :]:
             key = (endpoint.member, generate)
             log = self._logs.pop(key, None) or self._client.create_log(endpoint.member)
             operation = generate(log, self._client.generator)
@@ -87,14 +92,15 @@ class RecoveryProbe:
             written_logs.append(log)
         return True
 
-    def _read_probes(self, written_logs: list[TableLog], endpoint: Endpoint) -> bool:
+    def _read_probes(self, origin: str, written_logs: list[TableLog], endpoint: Endpoint) -> bool:
         def is_served(log: TableLog) -> bool:
             ((name, (path,)),) = log.state.items()
             query = Query(QueryKind.BYTES, name, path)
             read = self._client.read(endpoint, log, query)
             return read.answer == compute_answer(log.state, query)
 
-        return len(written_logs) == len(PROBE_GENERATORS) and all(map(is_served, written_logs))
+        is_written = len(written_logs) == len(_list_probe_generators(origin))
+        return is_written and all(map(is_served, written_logs))
 
     def _read_summaries(self, versions: dict[Table, int], endpoint: Endpoint) -> bool:
         history = self._client.history

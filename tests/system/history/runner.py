@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import BLOB_PREFIX, EmulatorControl, map_in_parallel
+from harness import BLOB_PREFIX, POOL_PREFIX, EmulatorControl, map_in_parallel
 from history.checks import MAX_RECOVERY_SECONDS, has_held_insert
 from history.client import RecordingClient
 from history.endpoint import Endpoint
@@ -100,12 +100,29 @@ class Runner(ABC):
         if not client.run_fsck(endpoints["writer-0"], is_deep=True):
             return
         map_in_parallel(lambda endpoint: drop_everything(client, endpoint), endpoints.values())
+        self.history.remaining_blob_count = self._collect_until_deleted(
+            endpoints["writer-0"], lambda: self._count_objects(BLOB_PREFIX)
+        )
+        self.history.remaining_metadata_object_count = self._collect_until_deleted(
+            endpoints["writer-0"], self._count_metadata_objects
+        )
+
+    def _collect_until_deleted(self, endpoint: Endpoint, count_objects: Callable[[], int]) -> int:
+        """Returns the number of objects that remain."""
         for _ in range(MAX_RECLAMATION_PASS_COUNT):
-            collect_garbage(client, endpoints["writer-0"])
-            statistics = self._emulator.get_statistics(BLOB_PREFIX)
-            self.history.remaining_blob_count = statistics["object_count"]
-            if not self.history.remaining_blob_count:
-                break
+            if not count_objects():
+                return 0
+            collect_garbage(self._client, endpoint)
+        return count_objects()
+
+    def _count_objects(self, prefix: str) -> int:
+        return int(self._emulator.get_statistics(prefix)["object_count"])
+
+    def _count_metadata_objects(self) -> int:
+        """Excludes the summary that each member's namespace keeps."""
+        log_count = self._count_objects(f"{POOL_PREFIX}/logs/")
+        segment_count = max(0, log_count - len(self.history.get_members()))
+        return segment_count + self._count_objects(f"{POOL_PREFIX}/index/")
 
     def _get_live_endpoints(self) -> dict[str, Endpoint]:
         return {

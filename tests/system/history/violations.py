@@ -14,7 +14,7 @@ class Promise(Enum):
         "that was acknowledged or shown, although the collector has run"
     )
     INTEGRITY = "1, 3: fsck finds no missing or damaged object, during a run and after it"
-    RECLAMATION = "1: once every ref is dropped, every blob is deleted"
+    RECLAMATION = "1: once every ref is dropped, every blob, segment and index object is deleted"
     FENCING = "2: a write that a later epoch lacks is never visible, on any member, at any time"
     LATE_WRITE_IS_VOID = "2: a write that the store applies after the lease lapsed is never visible"
     SINGLE_WRITER = "2: an epoch has one process, and none is live once a later epoch has been"
