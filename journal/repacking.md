@@ -52,6 +52,14 @@ These were rejected on paper.
 - Refs that a member has taken from another origin are marked, and not repacked. Otherwise twenty
   readers that relink explicitly would store twenty copies.
 
+## What failed
+
+The first version copied only the chunks of the selected blobs, and deduplicated them. One simulator
+seed in 2,000 never converged: a relocation turns the old manifest into dead space, which made a small
+blob sparse, so the part was repacked again in every second generation. Parts that reused each other's
+new blobs could do the same. Now a blob that would become sparse is copied at once, and repacking does
+not deduplicate. In 1,500 seeds, the most relocations of one ref fell from 19 to 2.
+
 ## Limits
 
 - A marked ref, or a replica whose origin is gone, keeps its old blobs. If the origin has repacked, the

@@ -21,7 +21,8 @@ class PackingBlobStore final : public BlobStore {
         blocks_(context_.budget.block_cache),
         manifests_(context_, blocks_),
         loader_(context_, blocks_),
-        deduplicator_(context_, manifests_),
+        deduplicator_(context_, manifests_, context_.options.chunk_locators),
+        repack_deduplicator_(context_, manifests_, {}),
         combiner_(context_, /*can_defer_uploads=*/true),
         repack_combiner_(context_, /*can_defer_uploads=*/false) {}
 
@@ -50,8 +51,8 @@ class PackingBlobStore final : public BlobStore {
         }
       }
     }
-    const auto uploader =
-        make_part_uploader({context_, deduplicator_, repack_combiner_, manifests_}, std::move(pin));
+    const auto uploader = make_part_uploader(
+        {context_, repack_deduplicator_, repack_combiner_, manifests_}, std::move(pin));
     auto part = co_await rewrite_part(*this, *uploader, *manifest, evidence, sparse_blobs);
     if (part) context_.statistics.repacked_bytes += copied_bytes;
     co_return part;
@@ -89,6 +90,8 @@ class PackingBlobStore final : public BlobStore {
   ManifestCache manifests_;
   ExtentLoader loader_;
   Deduplicator deduplicator_;
+  /// Finds nothing. Parts that reused each other's new blobs could keep making them sparse.
+  Deduplicator repack_deduplicator_;
   PackCombiner combiner_;
   /// Repacked parts are long-lived, so a pack that they shared with new parts would become sparse.
   PackCombiner repack_combiner_;

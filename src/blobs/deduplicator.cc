@@ -13,8 +13,12 @@ constexpr std::uint64_t kIndexEntryCost = sizeof(Hash) + sizeof(StoredChunk) + 5
 
 }  // namespace
 
-Deduplicator::Deduplicator(BlobContext& context, ManifestCache& manifests)
-    : context_(context), manifests_(manifests), published_(context.budget.chunk_index) {}
+Deduplicator::Deduplicator(BlobContext& context, ManifestCache& manifests,
+                           std::vector<ChunkLocator*> pool_locators)
+    : context_(context),
+      manifests_(manifests),
+      pool_locators_(std::move(pool_locators)),
+      published_(context.budget.chunk_index) {}
 
 bool Deduplicator::is_candidate(std::uint64_t chunk_size) const {
   return chunk_size >= std::min(kMinDeduplicatedChunkSize, context_.options.chunk_size);
@@ -51,7 +55,7 @@ Task<std::vector<std::optional<StoredChunk>>> Deduplicator::find_chunks(std::vec
 
 Task<> Deduplicator::search_locators(std::vector<Hash> hashes, bool is_pool_wide, Acceptor accept) {
   std::vector<ChunkLocator*> locators{this};
-  if (is_pool_wide) locators.append_range(context_.options.chunk_locators);
+  if (is_pool_wide) locators.append_range(pool_locators_);
   auto missing = std::views::iota(0UZ, hashes.size()) | std::ranges::to<std::vector>();
   const TimePoint deadline = context_.runtime.get_time() + kLookupTimeout;
   for (ChunkLocator* locator : locators) {

@@ -12,7 +12,9 @@ namespace blobpool {
 /// ChunkLocator it answers from the parts that this member has published.
 class Deduplicator final : public ChunkLocator {
  public:
-  Deduplicator(BlobContext& context, ManifestCache& manifests);
+  /// `pool_locators` are asked in order for what the published parts lack.
+  Deduplicator(BlobContext& context, ManifestCache& manifests,
+               std::vector<ChunkLocator*> pool_locators);
 
   void publish_part(const UploadedPart& part, Generation evidence);
   Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
@@ -39,6 +41,7 @@ class Deduplicator final : public ChunkLocator {
 
   BlobContext& context_;
   ManifestCache& manifests_;
+  std::vector<ChunkLocator*> pool_locators_;
   LruCache<Hash, StoredChunk> published_;
 };
 

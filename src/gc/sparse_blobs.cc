@@ -22,7 +22,7 @@ double get_excess(std::uint64_t dead_space, std::uint64_t referenced_bytes, doub
 std::vector<IndexShard> select_shards(std::vector<IndexShard> shards, Generation generation,
                                       std::size_t max_count) {
   std::erase_if(shards, [](const IndexShard& shard) {
-    return get_excess(shard.dead_space, shard.referenced_bytes, kDeadSpaceGoal) <= 0;
+    return !is_worth_repacking(shard.dead_space, shard.referenced_bytes);
   });
   if (shards.size() > max_count) {
     const auto offset = static_cast<std::ptrdiff_t>(generation * max_count % shards.size());
@@ -36,7 +36,7 @@ std::vector<BlobKey> select_blobs(std::vector<BlobRecord> records,
                                   const proto::PublishedIndex& index) {
   std::erase_if(records, [&](const BlobRecord& record) {
     return record.key.generation + kMinBlobAge > index.generation() ||
-           get_excess(record.get_dead_space(), record.count, kDeadSpaceGoal) <= 0;
+           !is_worth_repacking(record.get_dead_space(), record.count);
   });
   std::ranges::stable_sort(records, {}, [](const BlobRecord& record) {
     return static_cast<double>(record.count) / static_cast<double>(record.size);
@@ -56,6 +56,10 @@ std::vector<BlobKey> select_blobs(std::vector<BlobRecord> records,
 
 bool exceeds_dead_space_limit(const proto::PublishedIndex& index) {
   return get_excess(index.dead_space(), index.referenced_bytes(), kDeadSpaceLimit) > 0;
+}
+
+bool is_worth_repacking(std::uint64_t dead_space, std::uint64_t referenced_bytes) {
+  return get_excess(dead_space, referenced_bytes, kDeadSpaceGoal) > 0;
 }
 
 Task<Result<std::vector<BlobKey>>> select_sparse_blobs(Job& job, proto::PublishedIndex index) {

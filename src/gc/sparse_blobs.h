@@ -10,6 +10,8 @@
 namespace blobpool::gc {
 
 bool exceeds_dead_space_limit(const proto::PublishedIndex& index);
+/// True if blobs with these totals have enough dead space to be selected.
+bool is_worth_repacking(std::uint64_t dead_space, std::uint64_t referenced_bytes);
 
 /// Returns, in sorted order, the blobs that free the most space per copied byte. It reads one
 /// window of shards, which differs from one generation to the next if the index has more.

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "gc/manifest_reader.h"
+#include "gc/sparse_blobs.h"
 #include "member/commit.h"
 
 namespace blobpool {
@@ -152,10 +153,13 @@ class RepackPass {
       co_return Status();
 
     CO_ASSIGN_OR_RETURN(const auto manifest, co_await services_.blobs->load_manifest(id));
+    // The old manifest becomes dead space. If that left its blob sparse, repacking would never end.
     std::set<BlobKey> copied_blobs;
     for (const BlobRecord& blob :
          gc::list_manifest_blobs(ManifestRecord::from_id(id, 1, 0), *manifest)) {
-      if (is_sparse(blob.key)) copied_blobs.insert(blob.key);
+      const bool becomes_sparse =
+          blob.key == id.blob && gc::is_worth_repacking(id.length, blob.count - id.length);
+      if (is_sparse(blob.key) || becomes_sparse) copied_blobs.insert(blob.key);
     }
     const std::shared_ptr<Pin> pin = lane_->get_pins().create_pin();
     CO_ASSIGN_OR_RETURN(UploadedPart part, co_await services_.blobs->repack_part(

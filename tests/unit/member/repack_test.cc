@@ -130,6 +130,28 @@ TEST_F(RepackTest, ExplicitRelinkIsNotRepacked) {
   expect_kept_part_after_restart(borrower, "borrower");
 }
 
+TEST_F(RepackTest, PartWithLargeManifestIsRepackedOnlyOnce) {
+  auto& writer = fixture.start_live_member("writer");
+  const Files files{{"kept", std::string(300, 'k')}, {"new", std::string(300, 'n')}};
+  ASSERT_TRUE(fixture.insert_part(writer, "t", "base",
+                                  {{"kept", files.at("kept")}, {"old", std::string(300, 'o')}}));
+  {
+    const auto part_writer = fixture.time.run(writer.member->begin_part()).value();
+    ASSERT_TRUE(fixture.time.run(part_writer->begin_file("new")));
+    ASSERT_TRUE(fixture.time.run(part_writer->append_bytes(Bytes(files.at("new")))));
+    ASSERT_TRUE(fixture.time.run(part_writer->keep_files("t", "base", {"old"})));
+    const auto staged = fixture.time.run(part_writer->finish()).value();
+    ASSERT_TRUE(
+        fixture.commit(writer, {InsertOperation{"t", "p", staged}, DropOperation{"t", "base"}}));
+  }
+
+  collect_garbage(fixture, writer, 2 * kGenerationCount);
+
+  EXPECT_EQ(get_repacked_bytes(writer), 600);
+  EXPECT_EQ(fixture.bucket.list_keys("blobs/").size(), 1);
+  EXPECT_EQ(fixture.read_part(writer, "t", "p"), files);
+}
+
 TEST_F(RepackTest, PoolWithLittleDeadSpaceIsNotRepacked) {
   auto& writer = fixture.start_live_member("writer");
   mutate_part(writer);
