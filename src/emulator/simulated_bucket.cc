@@ -70,10 +70,13 @@ Task<Result<Reply>> SimulatedBucket::execute_request(
   const RequestPlan plan = faults_.plan_request(request, get_time());
   statistics_.record_request(request, plan.has_fault);
   statistics_.record_bytes(request, upload_size, 0);
-  if (!co_await transfer_bytes(caller, plan, upload_size)) {
+  if (plan.has_fault) ++faulted_request_count_;
+  const bool is_uploaded = co_await transfer_bytes(caller, plan, upload_size);
+  if (is_uploaded) co_await sleep_for(plan.request_delay);
+  if (plan.has_fault) --faulted_request_count_;
+  if (!is_uploaded) {
     co_return make_no_reply_error(is_write(request.kind), "the upload was abandoned");
   }
-  co_await sleep_for(plan.request_delay);
   Result<Reply> reply = plan.is_applied ? apply(plan) : Reply{};
   co_await sleep_for(plan.reply_delay);
 

@@ -41,6 +41,10 @@ class SimulatedBucket final : private Timer {
     return faults_.get_affected_count(id).value_or(0);
   }
 
+  /// The requests that a fault has affected and that are not applied yet. They outlive its rule,
+  /// and the delays of several rules add up.
+  [[nodiscard]] std::size_t get_faulted_request_count() const { return faulted_request_count_; }
+
   /// Calls `observer` right after each write that a request has applied.
   void set_write_observer(std::function<void(const AppliedWrite&)> observer) {
     write_observer_ = std::move(observer);
@@ -90,6 +94,7 @@ class SimulatedBucket final : private Timer {
   Bucket bucket_;
   FaultEngine faults_;
   RequestStatistics statistics_;
+  std::size_t faulted_request_count_ = 0;
   std::function<void(const AppliedWrite&)> write_observer_;
 };
 

@@ -39,7 +39,7 @@ FaultInjector::FaultInjector(World& world)
 
 Task<> FaultInjector::run() {
   Runtime& runtime = world_.get_runtime();
-  end_time_ = stall_end_time_ = runtime.get_time() + world_.get_scenario().fault_duration;
+  end_time_ = runtime.get_time() + world_.get_scenario().fault_duration;
   const double mean_interval = draw_magnitude(random_, 0.7, 7);
   while (true) {
     const Duration interval =
@@ -50,6 +50,12 @@ Task<> FaultInjector::run() {
   }
   co_await runtime.sleep_for(1ms);  // Lets the scheduled actions run.
   end_faults();
+}
+
+Task<> FaultInjector::wait_for_faulted_requests() {
+  while (world_.get_bucket().get_faulted_request_count() > 0) {
+    co_await world_.get_runtime().sleep_for(100ms);
+  }
 }
 
 void FaultInjector::end_faults() {
@@ -310,7 +316,6 @@ void FaultInjector::add_store_rule(FaultRule rule) {
   rule.duration = std::min(rule.duration.value(), end_time_ - world_.get_time());
   const TimePoint rule_end_time = world_.get_time() + *rule.duration;
   rule.delay = std::min(rule.delay, end_time_ + kMaxStallAfterFaults - rule_end_time);
-  stall_end_time_ = std::max(stall_end_time_, rule_end_time + rule.delay);
   recorder_.record_event(
       "store fault: kind={} duration={:.3f} probability={} max_count={} access_key={} "
       "key_prefix={} operations={} delay={:.3f}",

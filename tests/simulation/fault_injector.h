@@ -15,8 +15,8 @@ class FaultInjector {
   /// member has a running process, but requests that were stalled may still land.
   Task<> run();
 
-  /// After this time, no stalled request remains.
-  [[nodiscard]] TimePoint get_stall_end_time() const { return stall_end_time_; }
+  /// After run(), waits until no request that a fault has affected can land any more.
+  Task<> wait_for_faulted_requests();
 
  private:
   struct WeightedFault {
@@ -67,7 +67,6 @@ class FaultInjector {
   Recorder& recorder_;
   std::vector<std::size_t> fault_mix_;
   TimePoint end_time_;
-  TimePoint stall_end_time_;
 };
 
 }  // namespace blobpool::simulation

@@ -20,7 +20,7 @@ RunResult run_simulation(const Scenario& scenario) {
     // The slowest operation waits for a round and its deletes.
     co_await liveness.wait_for_collector(
         "call_hangs", [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
-    co_await world.get_runtime().sleep_until(faults.get_stall_end_time());
+    co_await faults.wait_for_faulted_requests();
     co_await liveness.check_convergence();
     co_await liveness.check_cold_restart(draw_boolean(world.get_random(), 0.2));
     co_await liveness.check_reclamation();
