@@ -17,7 +17,9 @@ constexpr std::uint64_t kMaxEventsPerInstant = 1'000'000;
 /// Queues functions as an io_context does, or after a delay as a pool of worker threads does.
 class Process::QueueExecutor {
  public:
-  QueueExecutor(Process& process, bool is_worker) : process_(&process), is_worker_(is_worker) {}
+  /// Without `worker_pool`, functions go to the run queue.
+  QueueExecutor(Process& process, std::optional<WorkerPool> worker_pool)
+      : process_(&process), worker_pool_(worker_pool) {}
 
   [[nodiscard]] asio::execution_context& query(asio::execution::context_t /*tag*/) const noexcept {
     return process_->loop_.context_;
@@ -30,10 +32,11 @@ class Process::QueueExecutor {
 
   template <typename Function>
   void execute(Function function) const {
-    if (is_worker_) {
+    if (worker_pool_) {
       const Duration delay = from_seconds(to_seconds(process_->options_.max_offload_delay) *
                                           process_->loop_.random_.generate_fraction());
       process_->offloaded_handlers_.emplace(process_->loop_.now_ + delay, std::move(function));
+      if (worker_pool_ == WorkerPool::background) process_->loop_.record_background_delay(delay);
     } else if (can_run_inline_ && process_->is_running_handler_) {
       function();
     } else {
@@ -49,7 +52,7 @@ class Process::QueueExecutor {
 
  private:
   Process* process_;
-  bool is_worker_;
+  std::optional<WorkerPool> worker_pool_;
   bool can_run_inline_ = true;
 };
 
@@ -58,8 +61,9 @@ Process::Process(EventLoop& loop, const ProcessOptions& options)
       options_(options),
 
       random_(loop.random_.generate_bits()),
-      runtime_(QueueExecutor(*this, /*is_worker=*/false), *this, random_,
-               QueueExecutor(*this, /*is_worker=*/true)) {}
+      runtime_(QueueExecutor(*this, std::nullopt), *this, random_,
+               QueueExecutor(*this, WorkerPool::foreground),
+               QueueExecutor(*this, WorkerPool::background)) {}
 
 void Process::pause_for(Duration duration) {
   if (!runtime_.is_stopped()) resume_time_ = std::max(resume_time_, loop_.now_ + duration);
@@ -143,6 +147,12 @@ Process& EventLoop::add_process(const ProcessOptions& options) {
 
 WallTime EventLoop::get_wall_time() const {
   return std::chrono::floor<WallTime::duration>(kStartDate + now_.time_since_epoch());
+}
+
+void EventLoop::record_background_delay(Duration delay) {
+  const TimePoint start_time = std::max(now_, background_end_time_);
+  background_end_time_ = std::max(start_time, now_ + delay);
+  background_busy_duration_ += background_end_time_ - start_time;
 }
 
 bool EventLoop::run_next_event() {

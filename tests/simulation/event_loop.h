@@ -86,6 +86,8 @@ class EventLoop {
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] WallTime get_wall_time() const;
   RandomGenerator& get_random() { return random_; }
+  /// The total time during which at least one function of WorkerPool::background is delayed.
+  [[nodiscard]] Duration get_background_busy_duration() const { return background_busy_duration_; }
 
   /// Runs events until `is_finished` is true. Returns false after a deadlock, or after a livelock
   /// at one instant.
@@ -96,11 +98,14 @@ class EventLoop {
  private:
   friend class Process;
 
+  void record_background_delay(Duration delay);
   [[nodiscard]] bool run_next_event();
 
   asio::execution_context context_;
   SeededRandomGenerator random_;
   TimePoint now_;
+  TimePoint background_end_time_;
+  Duration background_busy_duration_{};
   std::list<Process> processes_;
   /// The processes that may have events: a stopped one leaves when it is idle.
   std::vector<Process*> active_processes_;

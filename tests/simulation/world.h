@@ -46,6 +46,9 @@ class World {
   Runtime& get_runtime() { return driver_.get_runtime(); }
   RandomGenerator& get_random() { return loop_.get_random(); }
   [[nodiscard]] TimePoint get_time() const { return loop_.get_time(); }
+  [[nodiscard]] Duration get_background_busy_duration() const {
+    return loop_.get_background_busy_duration();
+  }
   Scenario& get_scenario() { return scenario_; }
   Recorder& get_recorder() { return recorder_; }
   PoolHistory& get_history() { return history_; }

@@ -13,6 +13,9 @@ constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kConvergenceTimeout = 30s;
 // With the smallest sizes, a round has hundreds of dependent requests.
 constexpr Duration kGenerationTimeout = 180s;
+// It also has thousands of dependent offloads, for which kGenerationTimeout allows this
+// `max_offload_delay`.
+constexpr Duration kReferenceOffloadDelay = 20ms;
 // The collector lists an idle pool in every twelfth generation.
 constexpr Generation kMaxIdleGenerationCount = 16;
 // With the smallest delete lists, the backlog of a long run takes hundreds of generations.
@@ -25,19 +28,36 @@ std::uint64_t count_transactions(const PoolHistory& history) {
   return count;
 }
 
+/// Virtual time, less the part of the background workers' delays that is due to a
+/// `max_offload_delay` above kReferenceOffloadDelay. It runs at full rate while they are idle, and
+/// never stops, so both a deadlock and a livelock reach a timeout.
+TimePoint get_scaled_time(World& world) {
+  const Duration max_delay =
+      std::max(world.get_scenario().max_offload_delay, kReferenceOffloadDelay);
+  const double excess_fraction = 1 - (to_seconds(kReferenceOffloadDelay) / to_seconds(max_delay));
+  return world.get_time() -
+         from_seconds(excess_fraction * to_seconds(world.get_background_busy_duration()));
+}
+
 }  // namespace
 
 Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
                                          std::function<Task<std::string>()> find_obstacle,
-                                         int max_extension_count) {
+                                         TimeoutOptions options) {
   Runtime& runtime = world_.get_runtime();
   // A watchdog, because `find_obstacle` itself may hang.
   const Future<bool> is_clear(runtime);
   const auto obstacle = std::make_shared<std::string>("a call does not return");
   runtime.spawn([=, &world = world_]() -> Task<> {
-    for (int count = 0; !co_await is_clear.wait(world.get_time() + timeout); ++count) {
+    const auto get_time = [&] {
+      return options.scales_offload_delays ? get_scaled_time(world) : world.get_time();
+    };
+    for (int count = 0;; ++count) {
+      for (const TimePoint deadline = get_time() + timeout; get_time() < deadline;) {
+        if (co_await is_clear.wait(world.get_time() + (deadline - get_time()))) co_return;
+      }
       const bool is_deleting = world.get_delete_generation() + 1 >= world.get_generation();
-      if (is_deleting && count < max_extension_count) continue;
+      if (is_deleting && count < options.max_extension_count) continue;
       world.get_recorder().report_violation(check, "{}", *obstacle);
     }
   });
@@ -47,8 +67,9 @@ Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
 
 Task<> LivenessChecker::wait_for_collector(std::string check,
                                            std::function<Task<std::string>()> find_obstacle) {
-  return wait_until_clear(std::move(check), kGenerationTimeout, std::move(find_obstacle),
-                          kMaxExtensionCount);
+  return wait_until_clear(
+      std::move(check), kGenerationTimeout, std::move(find_obstacle),
+      {.scales_offload_delays = true, .max_extension_count = kMaxExtensionCount});
 }
 
 Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
@@ -140,11 +161,13 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
   }
   co_await check_convergence();
   Server& server = *world_.list_running_servers().front();
-  co_await wait_until_clear("fsck_failed", kGenerationTimeout, [&]() -> Task<std::string> {
+  const auto run_fsck = [&]() -> Task<std::string> {
     Client client(world_, server);
     const Status status = co_await server.get_runtime().call(client.check_pool(/*is_deep=*/false));
     co_return status ? "" : format_as(status.error());
-  });
+  };
+  co_await wait_until_clear("fsck_failed", kGenerationTimeout, run_fsck,
+                            {.scales_offload_delays = true});
 }
 
 Task<> LivenessChecker::check_reclamation() {

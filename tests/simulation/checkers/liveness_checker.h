@@ -4,6 +4,13 @@
 
 namespace blobpool::simulation {
 
+struct TimeoutOptions {
+  /// Counts the delays of background workers as if `max_offload_delay` were at most 20 ms.
+  bool scales_offload_delays = false;
+  /// How often the timeout restarts while the collector's deletes make progress.
+  int max_extension_count = 0;
+};
+
 /// The checks of a pool without faults. Each reports a violation if it fails, and runs on the
 /// world's runtime.
 class LivenessChecker {
@@ -23,7 +30,7 @@ class LivenessChecker {
   /// Polls until `find_obstacle` returns an empty string, or reports that string after `timeout`.
   Task<> wait_until_clear(std::string check, Duration timeout,
                           std::function<Task<std::string>()> find_obstacle,
-                          int max_extension_count = 0);
+                          TimeoutOptions options = {});
   /// The same for a wait that includes the collector's deletes. The timeout restarts while they
   /// make progress.
   Task<> wait_for_collector(std::string check, std::function<Task<std::string>()> find_obstacle);
