@@ -132,6 +132,9 @@ void BucketChecker::update_leases(NamespaceHistory& history, const Head& head,
   ProcessHistory*& holder = holders_[history.id];
   // Rounded up, because a call can have begun earlier in this millisecond.
   if (holder != nullptr) holder->lease_end = std::min(holder->lease_end, get_time() + 1ms);
+  if (holder != nullptr && head.epoch > history.head.epoch) {
+    history.replaced_holders.emplace_back(holder->lease_end, history.head.confirmed_sequence);
+  }
   holder = head.state == HeadState::mounted ? &writer : nullptr;
   if (holder != nullptr) {
     writer.mounted_namespace = &history;

@@ -83,8 +83,15 @@ std::set<std::optional<PartValue>> WriteChecker::list_source_parts(
   for (const NamespaceHistory& source : history_.namespaces | std::views::values) {
     if (source.member != relink.source) continue;
     if (source.is_retired()) values.emplace();
-    for (const CommittedState& state :
-         source.states | std::views::drop(write.first_start.get_sequence(source))) {
+    // A replaced holder can answer a peer for as long as it can answer a read (docs/promises.md).
+    Sequence first_sequence = write.first_start.get_sequence(source);
+    for (const auto& [lease_end, sequence] : source.replaced_holders) {
+      if (write.first_start.time < lease_end + history_.store_clock_skew ||
+          history_.has_faulty_clocks) {
+        first_sequence = std::min(first_sequence, sequence);
+      }
+    }
+    for (const CommittedState& state : source.states | std::views::drop(first_sequence)) {
       const auto id = std::ranges::find_if(state.order, has_name);
       values.insert(id == state.order.end() ? std::nullopt
                                             : std::optional(history_.catalog.get_value(*id)));

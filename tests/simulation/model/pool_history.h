@@ -24,6 +24,8 @@ struct NamespaceHistory {
   Head head;
   /// The holder may not know of later transactions yet, because their reply is in flight.
   Sequence confirmed_sequence = 0;
+  /// The end of each replaced holder's lease, and a sequence that it had confirmed by then.
+  std::vector<std::pair<WallTime, Sequence>> replaced_holders;
   /// What clients have observed. No later read may show less.
   RefState observed;
   /// Counts the calls of forget_observations().
