@@ -78,6 +78,10 @@ class TarParser::Fiber {
     if (has_input_ended_) return false;
     if (!next_input_) caller_ = std::move(caller_).resume();
     input_ = std::exchange(next_input_, std::nullopt).value_or(Bytes());
+    if (const std::size_t index = input_.get_view().find_last_not_of('\0');
+        index != std::string_view::npos) {
+      nonzero_end_offset_ = received_size_ + index + 1;
+    }
     received_size_ += input_.size();
     has_input_ended_ = input_.empty();
     return !has_input_ended_;
@@ -163,21 +167,20 @@ class TarParser::Fiber {
     return {};
   }
 
-  /// libarchive also reports the end if the input stops between entries, or at one zero block.
+  /// libarchive also reports the end if the input stops between entries, or at one zero block,
+  /// even one that follows an extended header.
   Status check_end_of_archive() {
-    const std::int64_t end_offset = archive_filter_bytes(archive_.get(), 0);
-    if (end_offset - archive_read_header_position(archive_.get()) < kEndMarkerSize) {
+    const std::int64_t marker_offset = archive_read_header_position(archive_.get());
+    if (archive_filter_bytes(archive_.get(), 0) - marker_offset != kEndMarkerSize) {
       return make_error(ErrorCode::invalid_argument,
                         "truncated or malformed tar: no end-of-archive marker at offset={}",
-                        archive_read_header_position(archive_.get()));
+                        marker_offset);
     }
-    const std::size_t padding_size = std::min(received_size_ - end_offset, input_.size());
-    input_ = input_.get_slice(input_.size() - padding_size);
     do {  // NOLINT(cppcoreguidelines-avoid-do-while)
-      if (input_.get_view().find_first_not_of('\0') != std::string_view::npos) {
+      if (std::cmp_greater(nonzero_end_offset_, marker_offset)) {
         return make_error(ErrorCode::invalid_argument,
                           "malformed tar: data follows the end-of-archive marker at offset={}",
-                          end_offset - kEndMarkerSize);
+                          marker_offset);
       }
     } while (receive_input());
     return {};
@@ -202,6 +205,8 @@ class TarParser::Fiber {
   std::optional<Bytes> next_input_;
   Bytes input_;
   std::size_t received_size_ = 0;
+  /// Every received byte from this offset on is zero.
+  std::size_t nonzero_end_offset_ = 0;
   bool has_input_ended_ = false;
   std::uint64_t hole_bytes_ = 0;
   std::vector<TarEvent> events_;

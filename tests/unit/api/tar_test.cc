@@ -88,6 +88,12 @@ TEST(TarTest, RefusesADamagedOrZeroedHeader) {
   EXPECT_THAT(get_error_message(tar), HasSubstr("no end-of-archive marker"));
 }
 
+TEST(TarTest, RefusesAZeroedHeaderAfterALongName) {
+  std::string tar = write_tar({{"a", "1"}, {std::string(300, 'n'), ""}});
+  tar.replace(2048, 512, 512, '\0');
+  EXPECT_THAT(get_error_message(tar), HasSubstr("no end-of-archive marker at offset=1024"));
+}
+
 TEST(TarTest, NormalizesSafePathsAndRefusesOthers) {
   EXPECT_EQ(parse_tar(write_tar({{"./a//b/./c..", "1"}}), 512), (Files{{"a/b/c..", "1"}}));
   EXPECT_THAT(get_error_message(write_tar({{"/a", ""}})), HasSubstr("absolute"));
