@@ -10,12 +10,12 @@ workloads miss it. "Copied" is the bytes that repacking uploads, per live byte.
 |---|---|---|---|
 | `merges`: heavy-tailed parts, half replaced | 1.00 | 1.00 | 0 |
 | `mutations`: one column of each part rewritten | 1.03 | 1.03 | 0 |
-| `shared-files`: half of the files reused, the originals dropped | 1.22 | 1.05 | 0.12 |
-| `small-part-merges`: Zipf tables of 44 KB parts | 1.33 | 1.03 to 1.05 | 0.38 |
-| `gateway-objects`: a fifth survive | 3.25 | 1.05 | 1.24 |
-| `burst-survivors`: a tenth survive | 7.85 | 1.03 to 1.05 | 1.77 |
+| `shared-files`: half of the files reused, the originals dropped | 1.22 | 1.05 | 0.11 to 0.12 |
+| `small-part-merges`: Zipf tables of 44 KB parts | 1.33 | 1.03 to 1.05 | 0.38 to 0.71 |
+| `gateway-objects`: a fifth survive | 3.25 | 1.05 | 0.89 to 1.24 |
+| `burst-survivors`: a tenth survive | 7.85 | 1.03 to 1.06 | 1.8 to 2.2 |
 
-Copying exceeds 1 because the grace window of 2 s lets repacking begin while the drops are still going
+Copying exceeds 1, presumably because the grace window of 2 s lets repacking begin while the drops are still going
 on. In an earlier run of `burst-survivors`, 0.96 was copied after the last drop, with 16 PUTs.
 
 ## Options
