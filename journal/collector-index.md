@@ -1,0 +1,75 @@
+# The pool index, and how a round scales
+
+## The problem
+
+The target pool has 100 million blobs in 2.7 million manifests, and 57 million refs. A round that
+marks from the roots needs 2.7 million GETs and 100,000 LISTs. It cannot run every five minutes,
+while merges make 360,000 dead blobs in that time. All figures are from `bench/measure_collector.py`
+on the compact pool; `docs/performance.md` has the current ones.
+
+## The index
+
+Only the chosen options were built. The others were rejected on these estimates.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where do counts live? | In the leader's memory | 6.4 GB of blob records, and a change of leader costs a full round. |
+| | In shards by hash | 360,000 random keys touch all 6,100 shards: 4 GB rewritten per round. |
+| | **In copy-on-write shards sorted by key generation** | Young blobs share the last few shards, and the blobs of one old part share one. |
+| How are chunks found by hash? | In one table | The same problem as shards by hash. |
+| | **In runs of signed counts, merged by size** | A round writes one small run. Most records cancel in the first merges. |
+| Which filter? | Bloom, 15 bits | 0.07% false positives, and a hit still needs a block index. |
+| | **Elias-Fano positions, 15 bits** | 0.012%, and the rank of a match names the 256-record block to read. |
+| Where do sorts spill? | To a local disk | A member may have none, and a successor cannot resume from it. |
+| | **To the bucket** | 13,000 more PUTs at 100 million blobs. A saved round is just a list of those objects. |
+
+A full round is an incremental round from the empty index, so the two share all their code. That
+weakens the full round as an oracle, so the simulator also checks every delete against its own model.
+`verify_incremental_rounds` follows each incremental round with a full build and compares digests.
+It is off in production because it costs a full round each time. In 1,000 seeds it compared 2,051
+rounds, and all agreed.
+
+With 2% of the drops hitting parts of any age, a round writes about 270 objects at 1 million blobs,
+900 at 10 million and 1,350 at 30 million. That is the one cost which grows with the pool. It is
+bounded by the 200 old parts of a round: one manifest shard each, and one blob shard twice, at the
+drop and at the expiry.
+
+## What each change gained
+
+| Change | Before | After |
+|---|---|---|
+| Read three shards of changes at a time. Each shard had waited for its slowest GET, and for any spill that its last batch began. | 10 million blobs: about 48 s for the manifests, 89 s in all | 34 to 38 s, which is the 8,000 GETs/s that 256 connections allow; 77 to 85 s in all |
+| Return free memory after a job: `malloc_trim` | The leader, 45 MiB before the round, kept 293 MiB | 273 to 313 MiB: no gain, because the pool of large buffers kept its 256 MiB |
+| Also empty the buffer pool | 273 to 313 MiB | 87 to 127 MiB |
+| Compare a 16-byte prefix in sorts | `memcmp` took 4.7% of the leader's CPU time in a full round | Absent from the profile of the merge. Not timed by itself. |
+| Merge at most 128 runs at a time | Two shards per run: 0.3 GB at 100 million blobs, 2.6 GB at 1 billion, on paper | At most 0.4 GB. No extra pass up to about 140 million blobs, so only the simulator and the unit tests reach it. |
+| List `index/` while the round builds | 14 sequential pages at 100 million blobs, 130 at 1 billion | Off the critical path. Not timed by itself. |
+
+The first figure of the first row is from 9 cores of a busy machine, and the second from an idle one
+with 8, so part of that gain may be the machine's.
+
+The rest of the profile is flat. Of the leader's CPU time, the HTTP client takes 47%, the workers 36%
+(zstd 8%, SHA-256 2%), and the member's thread 13%.
+
+## Left alone
+
+- **More than 256 GETs in flight, or two windows of the listing at a time.** Each would shorten its
+  phase by up to half. The round takes two cores now, and raises the insert p99 of its leader by 13%
+  and of the other writers by 4%. More would spend the latency target to gain on a daily job.
+- **Prefetching in the merge.** The workers are busy for a third of "writing the index", which is an
+  eighth of the round.
+
+## Wrong guesses
+
+- *A refused delete is a key in the reply's error list.* Amazon S3 reports a locked key as
+  `AccessDenied`, which the client turns into an error of the whole call. That list stayed at the head
+  of the queue, and no later garbage was deleted. A list that was refused in the other way still
+  suspended the sweep of log and index objects, and kept the history in `pool/state` from being
+  trimmed. A refused list is now repeated once per generation, and a full round replaces it.
+- *Stopped readers make a cheaper benchmark of the same thing.* They never drop their refs, so no old
+  part dies, and the incremental round skips its only cost that grows. They suit the full round only.
+- *A running writer shows the filters' memory.* The growth of a writer's resident set was 4 to 5 bytes
+  per entry at 10 million blobs, because the buffers of the download stayed in the process, and then
+  negative, because releasing them also released older garbage. The benchmark now restarts the writer.
+- *The chunk hashes of a synthetic pool can be random.* A large chunk is a whole blob and has its hash,
+  which zstd stores once. Independent hashes made the chunk runs nearly twice as large.
