@@ -20,8 +20,12 @@ Result<Ref> find_relocated_ref(Services& services, const RefName& name, const Re
                       name.second, error.message);
   }
   const auto* const relocated = std::ranges::find(refs, ref.content_hash, &Ref::content_hash);
-  if (relocated == refs.end()) return make_part_not_found(name);
-  return *relocated;
+  if (relocated != refs.end()) return *relocated;
+  if (refs.empty()) return make_part_not_found(name);
+  // An overwritten name has existed throughout, so `not_found` would be a wrong answer.
+  return make_error(ErrorCode::storage_unavailable,
+                    "table={} part={} was replaced during the read; open it again", name.first,
+                    name.second);
 }
 
 /// Shared by a PartReader and its streams. Only the member's thread may use `ref` and `manifest`,

@@ -93,6 +93,23 @@ TEST_F(RepackTest, OpenReaderOutlivesTheOldBlobs) {
   EXPECT_EQ(content->flatten().get_view(), kept_files.at("kept.bin"));
 }
 
+TEST_F(RepackTest, ReadOfAFreedVersionIsNotFoundOnlyIfTheNameIsAbsent) {
+  auto& writer = fixture.start_live_member("writer");
+  ASSERT_TRUE(fixture.insert_part(writer, "t", "kept", kept_files));
+  const auto reader = fixture.time.run(writer.member->open_part("t", "kept", {})).value();
+  const auto read_content = [&] {
+    const auto source = reader->read_file("kept.bin", {0, kFileSize}).value();
+    return fixture.time.run(read_all(*source, kFileSize));
+  };
+  const auto staged = stage_content(fixture, writer, "other content");
+  ASSERT_TRUE(fixture.commit(writer, {InsertOperation{"t", "kept", staged, "", true}}));
+  collect_garbage(fixture, writer, kGenerationCount);
+  EXPECT_TRUE(has_error(read_content(), ErrorCode::storage_unavailable));
+
+  ASSERT_TRUE(fixture.commit(writer, {DropOperation{"t", "kept"}}));
+  EXPECT_TRUE(has_error(read_content(), ErrorCode::not_found));
+}
+
 TEST_F(RepackTest, DropDuringTheCopyWins) {
   auto& writer = fixture.start_live_member("writer");
   auto& follower = fixture.start_live_member("follower", {{"writer"}});
