@@ -84,10 +84,10 @@ std::set<std::optional<PartValue>> WriteChecker::list_source_parts(
     if (source.member != relink.source) continue;
     if (source.is_retired()) values.emplace();
     // A replaced holder can answer a peer for as long as it can answer a read (docs/promises.md).
+    const Duration skew = history_.store_clock_skew;
     Sequence first_sequence = write.first_start.get_sequence(source);
     for (const auto& [lease_end, sequence] : source.replaced_holders) {
-      if (write.first_start.time < lease_end + history_.store_clock_skew ||
-          history_.has_faulty_clocks) {
+      if ((skew > 0s && write.first_start.time < lease_end + skew) || history_.has_faulty_clocks) {
         first_sequence = std::min(first_sequence, sequence);
       }
     }
