@@ -30,7 +30,7 @@ It is off in production because it costs a full round each time. In 1,000 seeds 
 rounds, and all agreed.
 
 With 2% of the drops hitting parts of any age, a round writes about 270 objects at 1 million blobs,
-900 at 10 million and 1,350 at 30 million. That is the one cost which grows with the pool. It is
+900 at 10 million, 1,200 at 30 million and 1,400 at 100 million. That is the one cost which grows with the pool. It is
 bounded by the 200 old parts of a round: one manifest shard each, and one blob shard twice, at the
 drop and at the expiry.
 
@@ -53,6 +53,9 @@ The rest of the profile is flat. Of the leader's CPU time, the HTTP client takes
 
 ## Left alone
 
+- **Expiring blobs in the pass that applies the changes.** It would save one of the two rewrites of the
+  young shards. The incremental round at 100 million takes 1.8 times as long as at 1 million, against a
+  target of 1.5, and this is the next thing to try.
 - **More than 256 GETs in flight, or two windows of the listing at a time.** Each would shorten its
   phase by up to half. The round takes two cores now, and raises the insert p99 of its leader by 13%
   and of the other writers by 4%. More would spend the latency target to gain on a daily job.
@@ -68,6 +71,9 @@ The rest of the profile is flat. Of the leader's CPU time, the HTTP client takes
   trimmed. A refused list is now repeated once per generation, and a full round replaces it.
 - *Stopped readers make a cheaper benchmark of the same thing.* They never drop their refs, so no old
   part dies, and the incremental round skips its only cost that grows. They suit the full round only.
+- *The readers' share of the CPU does not matter.* On 8 cores, the insert p99 at 30 million blobs was
+  359 ms in the full round and 1,089 ms in the incremental ones. With the readers at a low priority, as
+  if they had their own machines, it was 300 and 314 ms, against 298 ms without the collector.
 - *A running writer shows the filters' memory.* The growth of a writer's resident set was 4 to 5 bytes
   per entry at 10 million blobs, because the buffers of the download stayed in the process, and then
   negative, because releasing them also released older garbage. The benchmark now restarts the writer.
