@@ -9,7 +9,7 @@ from typing import Any
 
 import psutil
 
-from harness import BIN_DIRECTORY, Cluster, Member, wait_until
+from harness import BIN_DIRECTORY, Cluster, Member, bind_to_parent, wait_until
 
 WRITER_COUNT = 3
 TIMEOUT = 3600
@@ -85,7 +85,7 @@ class Fleet:
         command += ["--duration", "2h", "--rate", str(self.insert_rate), "--keep-parts"]
         command += [word for member in self.writers for word in ("--writer", member.url)]
         command += [word for member in self.readers for word in ("--reader", member.url)]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        with subprocess.Popen(bind_to_parent(command), stdout=subprocess.PIPE) as process:
             try:
                 yield
             finally:

@@ -10,7 +10,7 @@ from typing import Any
 
 from data_path.measurement import Report
 
-from harness import BIN_DIRECTORY, BLOB_PREFIX, make_environment, wait_until
+from harness import BIN_DIRECTORY, BLOB_PREFIX, bind_to_parent, make_environment, wait_until
 from recovery.fleet import TABLE_COUNT, Fleet
 
 # The clients retry each operation until it succeeds, so an outage leaves a backlog of 2.7 GB.
@@ -57,7 +57,9 @@ def run_load(fleet: Fleet, workload: Sequence[str]) -> Iterator[Report]:
     ]
     report: Report = {}
     initial_bytes = fleet.sum_metric("written_bytes_total")
-    with subprocess.Popen(command, env=make_environment({}), stdout=subprocess.PIPE) as process:
+    with subprocess.Popen(
+        bind_to_parent(command), env=make_environment({}), stdout=subprocess.PIPE
+    ) as process:
         try:
             wait_until(
                 lambda: fleet.sum_metric("written_bytes_total") > initial_bytes, "the load runs"

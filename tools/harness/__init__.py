@@ -17,6 +17,7 @@ from harness.process import (
     ROOT_DIRECTORY,
     ReservedPort,
     ServerProcess,
+    bind_to_parent,
     make_environment,
 )
 from harness.stores import (
@@ -50,6 +51,7 @@ __all__ = [
     "ReservedPort",
     "ServerProcess",
     "Store",
+    "bind_to_parent",
     "make_environment",
     "make_part_files",
     "make_s3_client",

@@ -40,6 +40,11 @@ def make_environment(variables: Mapping[str, str]) -> dict[str, str]:
     }
 
 
+def bind_to_parent(command: Sequence[str | Path]) -> list[str | Path]:
+    """Returns `command` in a form that is killed when the thread that starts it ends."""
+    return ["setpriv", "--pdeathsig", "KILL", "--", *command]
+
+
 class ReservedPort:
     """A loopback port that no other program is assigned, even while its server is down.
 
@@ -90,7 +95,7 @@ class ServerProcess:
         with self.log_path.open("ab") as log:
             spawn = _spawner.submit(
                 subprocess.Popen[bytes],
-                ["setpriv", "--pdeathsig", "KILL", "--", *self.command],
+                bind_to_parent(self.command),
                 env=make_environment(self.environment),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
