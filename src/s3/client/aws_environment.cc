@@ -4,7 +4,8 @@
 #include <aws/auth/credentials.h>
 #include <aws/common/string.h>
 #include <aws/crt/Api.h>
-#include <aws/crt/auth/Credentials.h>
+#include <aws/crt/io/Bootstrap.h>
+#include <aws/crt/io/TlsOptions.h>
 #include <aws/sdkutils/aws_profile.h>
 
 #include <future>
@@ -81,36 +82,46 @@ aws_credentials_provider* create_provider(aws_credentials_provider* (*create)(aw
   return create(allocator, &options);
 }
 
-std::string copy_text(crt::ByteCursor cursor) { return {cursor.ptr, cursor.ptr + cursor.len}; }
+std::string copy_text(aws_byte_cursor cursor) { return {cursor.ptr, cursor.ptr + cursor.len}; }
 
-ExpiringCredentials convert_credentials(const crt::Auth::Credentials& source) {
-  ExpiringCredentials converted{.credentials = {copy_text(source.GetAccessKeyId()),
-                                                copy_text(source.GetSecretAccessKey()),
-                                                copy_text(source.GetSessionToken())}};
-  if (const std::uint64_t expiry = source.GetExpirationTimepointInSeconds(); expiry != UINT64_MAX) {
-    converted.expires_at = WallTime(std::chrono::seconds(expiry));
+Result<ExpiringCredentials> convert_reply(const aws_credentials* source, int error_code) {
+  if (error_code != 0 || source == nullptr) {
+    return make_error(ErrorCode::storage_unavailable, "{}", aws_error_str(error_code));
   }
+  ExpiringCredentials converted{
+      .credentials = {copy_text(aws_credentials_get_access_key_id(source)),
+                      copy_text(aws_credentials_get_secret_access_key(source)),
+                      copy_text(aws_credentials_get_session_token(source))}};
+  const std::uint64_t expiry = aws_credentials_get_expiration_timepoint_seconds(source);
+  if (expiry != UINT64_MAX) converted.expires_at = WallTime(std::chrono::seconds(expiry));
   return converted;
 }
+
+// The library's C++ wrapper is not used: it ignores the error of a query that cannot start.
+struct Query {
+  static void receive_reply(aws_credentials* credentials, int error_code, void* address) {
+    const std::shared_ptr<Query> query = std::move(static_cast<Query*>(address)->self);
+    query->promise.set_value(convert_reply(credentials, error_code));
+  }
+
+  std::shared_ptr<aws_credentials_provider> provider;
+  std::promise<Result<ExpiringCredentials>> promise;
+  /// Keeps the query alive until its reply, which can arrive after kQueryTimeout.
+  std::shared_ptr<Query> self;
+};
 
 /// Takes ownership of `handle`, which is null if the source is not configured.
 Result<ExpiringCredentials> query_provider(aws_credentials_provider* handle,
                                            const std::stop_token& stop_token) {
-  const auto make_query_error = [](int error_code) {
-    return make_error(ErrorCode::storage_unavailable, "{}", aws_error_str(error_code));
-  };
   if (handle == nullptr) return make_error(ErrorCode::not_found, "not configured");
-  const auto provider = std::make_shared<crt::Auth::CredentialsProvider>(handle);
-  const auto promise = std::make_shared<std::promise<Result<ExpiringCredentials>>>();
-  auto future = promise->get_future();
-  const bool has_started = provider->GetCredentials([=](const auto& credentials, int error_code) {
-    if (error_code == 0 && credentials && *credentials) {
-      promise->set_value(convert_credentials(*credentials));
-    } else {
-      promise->set_value(make_query_error(error_code));
-    }
-  });
-  if (!has_started) return make_query_error(aws_last_error());
+  const auto query = std::make_shared<Query>();
+  query->provider.reset(handle, aws_credentials_provider_release);
+  query->self = query;
+  auto future = query->promise.get_future();
+  if (aws_credentials_provider_get_credentials(handle, Query::receive_reply, query.get()) != 0 &&
+      query->self) {
+    Query::receive_reply(nullptr, aws_last_error(), query.get());
+  }
   const TimePoint deadline = get_boot_time() + kQueryTimeout;
   while (future.wait_for(kStopPollInterval) != std::future_status::ready) {
     if (get_boot_time() >= deadline) return make_error(ErrorCode::storage_unavailable, "timeout");

@@ -139,6 +139,13 @@ TEST_F(ContainerCredentialsTest, StalledSourceTimesOutAndIsQueriedAgain) {
   EXPECT_EQ(fetch_local_credentials().value().credentials.session_token, "token");
 }
 
+TEST_F(ContainerCredentialsTest, QueryThatCannotStartReportsItsCause) {
+  set_variable("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", config_file_ + ".absent");
+  const Result<ExpiringCredentials> result = fetch_local_credentials();
+  ASSERT_TRUE(has_error(result, ErrorCode::storage_unavailable));
+  EXPECT_THAT(result.error().message, ::testing::HasSubstr("token file"));
+}
+
 TEST_F(AwsEnvironmentTest, MissingCredentialsAreAPermanentError) {
   EXPECT_TRUE(has_error(fetch_local_credentials(), ErrorCode::access_denied));
 }
