@@ -65,6 +65,17 @@ class Fleet:
     def wait_for_next_round(self) -> Any:
         return self.wait_for_round(self.get_status()["rounds"][-1]["generation"])
 
+    def count_index_entries(self) -> int:
+        """Includes the entries of dropped chunks, which cancel only when their runs merge."""
+
+        def inspect_object(key: str) -> Any:
+            result = self.cluster.run_cli("inspect", key, *self.cluster.pool_arguments)
+            return json.loads(result.stdout)["content"]
+
+        key = inspect_object("pool/state")["collector_state"]["index"]["root"]
+        root = inspect_object(f"index/{key['generation']:010}/{key['hash']}")
+        return sum(shard["record_count"] for run in root["chunk_runs"] for shard in run["shards"])
+
     def count_collector_requests(self) -> dict[str, int]:
         """Subtracts the requests of a writer that has the same load, but does not collect."""
         statistics = self.cluster.emulator.get_statistics()["by_access_key"]

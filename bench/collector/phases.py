@@ -126,7 +126,12 @@ def measure_filter_memory(fleet: Fleet) -> None:
     fleet.wait_for_next_round()
     added_mib = get_memory_mib(writer) - memory_before_mib
     blob_count = fleet.get_status()["indexed_blob_count"]
-    print_report("filters", added_mib=added_mib, bytes_per_blob=(added_mib << 20) / blob_count)
+    print_report(
+        "filters",
+        added_mib=added_mib,
+        bytes_per_blob=(added_mib << 20) / blob_count,
+        bytes_per_entry=(added_mib << 20) / fleet.count_index_entries(),
+    )
 
 
 def measure_idle_rounds(fleet: Fleet, round_count: int) -> None:
