@@ -1,38 +1,45 @@
 #include "simulation/checkers/read_checker.h"
 
+#include <absl/hash/hash.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <unordered_set>
 
 #include "member/position.h"
 
 namespace blobpool::simulation {
 namespace {
 
-void append_distinct(std::vector<RefState>& states, const RefState& state) {
-  if (!std::ranges::contains(states, state)) states.push_back(state);
-}
+struct StateHash {
+  std::size_t operator()(const RefState& state) const {
+    return absl::HashOf(std::hash<RefSet>()(state.live), std::hash<RefSet>()(state.seen));
+  }
+};
+
+// Can hold the product of the sources' state counts, so it needs insertion in constant time.
+using StateSet = std::unordered_set<RefState, StateHash>;
 
 /// Returns the states, within `mask`, that `process` can show on top of `committed`.
-std::vector<RefState> list_showable_states(const PoolHistory& history,
-                                           const ProcessHistory& process, const RefState& committed,
-                                           const std::string& table, const RefSet& mask) {
-  std::vector<RefState> states{RefState().merge_with(committed, mask)};
+StateSet list_showable_states(const PoolHistory& history, const ProcessHistory& process,
+                              const RefState& committed, const std::string& table,
+                              const RefSet& mask) {
+  StateSet states{RefState().merge_with(committed, mask)};
   for (const NamespaceHistory& source : history.namespaces | std::views::values) {
     const auto is_source = [&](const auto& rules) {
       return is_followed(rules, source.member, table);
     };
     if (std::ranges::none_of(process.rule_sets, is_source)) continue;
-    std::vector<RefState> source_states;
+    StateSet source_states;
     for (const RefState& state : source.states | std::views::reverse) {
       if (committed.includes(state, mask)) break;
-      append_distinct(source_states, RefState().merge_with(state, mask));
+      source_states.insert(RefState().merge_with(state, mask));
     }
-    for (const RefState& state : std::vector(states)) {
+    for (const RefState& state : std::ranges::to<std::vector>(states)) {
       for (const RefState& source_state : source_states) {
-        append_distinct(states, state.merge_with(source_state, mask));
+        states.insert(state.merge_with(source_state, mask));
       }
     }
   }
