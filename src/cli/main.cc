@@ -1,6 +1,13 @@
+#include <malloc.h>
+
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
+  // By default both thresholds grow with the largest freed block, until the arena of each thread
+  // keeps up to 64 MiB that malloc_trim() cannot release (journal/ref-memory.md).
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+
   namespace cli = blobpool::cli;
   cli::CommandLine command_line;
   cli::add_init_command(command_line);
