@@ -145,6 +145,7 @@ class Fleet:
         return {key: max(report[key] for report in reports) for key in reports[0]}
 
     def summarize_health(self) -> Report:
+        self.cluster.store.require_running()  # It is the first to be killed for lack of memory.
         return {
             "lapse_count": self.sum_metric("lease_lapses_total"),
             "peak_memory_mib": max(map(get_peak_memory_mib, self.members)),
