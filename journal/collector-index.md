@@ -54,8 +54,8 @@ The rest of the profile is flat. Of the leader's CPU time, the HTTP client takes
 ## Left alone
 
 - **Expiring blobs in the pass that applies the changes.** It would save one of the two rewrites of the
-  young shards. The incremental round at 100 million takes 1.8 times as long as at 1 million, against a
-  target of 1.5, and this is the next thing to try.
+  young shards. The incremental round at 100 million takes 1.8 times as long as at 1 million on 9 busy
+  cores, and 1.3 times on 32 idle ones, against a target of 1.5. This is the next thing to try.
 - **More than 256 GETs in flight, or two windows of the listing at a time.** Each would shorten its
   phase by up to half. The round takes two cores now, and raises the insert p99 of its leader by 13%
   and of the other writers by 4%. More would spend the latency target to gain on a daily job.
@@ -77,5 +77,8 @@ The rest of the profile is flat. Of the leader's CPU time, the HTTP client takes
 - *A running writer shows the filters' memory.* The growth of a writer's resident set was 4 to 5 bytes
   per entry at 10 million blobs, because the buffers of the download stayed in the process, and then
   negative, because releasing them also released older garbage. The benchmark now restarts the writer.
+- *Entries of unmerged runs explain a growth of 3.5 bytes per blob at 10 million.* They are only 7% of
+  the index. At 1 million blobs, whose filters take 2 MB, the writer also grew by 20 MiB (with tcmalloc),
+  so the excess does not scale with the pool. At 100 million the growth was 2.02 bytes per entry.
 - *The chunk hashes of a synthetic pool can be random.* A large chunk is a whole blob and has its hash,
   which zstd stores once. Independent hashes made the chunk runs nearly twice as large.

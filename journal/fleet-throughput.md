@@ -66,10 +66,7 @@ machine the gain is small, because the allocator dominates.
 | mimalloc, behind a `malloc` that forwards to it | 228, 241; but a reader takes 124-135 MiB instead of 76-83 | |
 | jemalloc 5.3 from conda-forge | crashes at startup when preloaded | |
 
-The programs still use glibc's. Namespace loads and the collector return memory with `malloc_trim`,
-and their memory targets were measured that way. Linking tcmalloc is the next step, and needs its own
-release call there and those measurements again. Until then `LD_PRELOAD` gives the gain to a writer
-that needs it. The mission's rate is 33 parts/s.
+The programs use glibc's. [allocator.md](allocator.md) has the comparison with tcmalloc linked in.
 
 ## Thread crossings of a large upload
 
