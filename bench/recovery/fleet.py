@@ -145,7 +145,6 @@ class Fleet:
         return {key: max(report[key] for report in reports) for key in reports[0]}
 
     def summarize_health(self) -> Report:
-        self.cluster.store.require_running()  # It is the first to be killed for lack of memory.
         return {
             "lapse_count": self.sum_metric("lease_lapses_total"),
             "peak_memory_mib": max(map(get_peak_memory_mib, self.members)),
@@ -181,3 +180,4 @@ def start_fleet(
         map_in_parallel(insert_table, range(TABLE_COUNT), thread_count=96)
         map_in_parallel(wait_until_loaded, writers + readers)
         yield Fleet(cluster, writers, readers)
+        cluster.store.require_running()  # It is the first to be killed for lack of memory.
