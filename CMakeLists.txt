@@ -19,8 +19,8 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # Each module depends only on modules that precede it.
-foreach(directory base http api s3 format store blobs refs replication gc member server emulator
-                  bench cli)
+foreach(directory base http api s3 format store pool blobs refs replication gc maintenance member
+                  gateway server emulator load_generator cli)
   add_subdirectory(src/${directory})
 endforeach()
 

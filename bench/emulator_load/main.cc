@@ -11,7 +11,7 @@
 #include "base/hashing.h"
 #include "base/runtime.h"
 #include "emulator/server/emulator_server.h"
-#include "store/s3_store.h"
+#include "store/s3/s3_store.h"
 
 namespace blobpool::emulator {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/concurrency.h"
-#include "blobs/blob_range.h"
 #include "blobs/blob_store.h"
-#include "blobs/lru_cache.h"
+#include "blobs/cache/lru_cache.h"
+#include "blobs/read/blob_range.h"
 
 namespace blobpool {
 

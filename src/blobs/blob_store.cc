@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "blobs/file_reader.h"
-#include "blobs/part_rewrite.h"
-#include "blobs/part_uploader.h"
+#include "blobs/read/file_reader.h"
+#include "blobs/write/part_rewrite.h"
+#include "blobs/write/part_uploader.h"
 
 namespace blobpool {
 namespace {

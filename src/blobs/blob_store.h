@@ -9,9 +9,9 @@
 
 #include "base/runtime.h"
 #include "blobpool/statistics.h"
-#include "blobs/chunk_locator.h"
-#include "blobs/fetch.h"
-#include "blobs/write_pin.h"
+#include "blobs/deduplication/chunk_locator.h"
+#include "blobs/read/fetch.h"
+#include "blobs/write/write_pin.h"
 #include "format/manifest.h"
 #include "store/object_store.h"
 

@@ -2,6 +2,6 @@ find_package(CLI11 CONFIG REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(indicators REQUIRED)
 find_package(Boost REQUIRED COMPONENTS process)
-blobpool_add_module(cli blobpool_server blobpool_bench Boost::process
+blobpool_add_module(cli blobpool_server blobpool_load_generator Boost::process
                     CLI11::CLI11 tomlplusplus::tomlplusplus indicators::indicators)
 blobpool_add_program(blobpool main.cc blobpool_cli)

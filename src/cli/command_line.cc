@@ -9,7 +9,7 @@
 #include <cstdio>
 
 #include "api/error_mapping.h"
-#include "cli/output.h"
+#include "cli/output/output.h"
 
 namespace blobpool::cli {
 namespace {

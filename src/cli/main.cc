@@ -1,6 +1,6 @@
 #include <malloc.h>
 
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 
 int main(int argument_count, char** arguments) {
   // By default both thresholds grow with the largest freed block, until the arena of each thread

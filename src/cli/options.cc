@@ -8,7 +8,7 @@
 #include <map>
 #include <memory>
 
-#include "cli/output.h"
+#include "cli/output/output.h"
 
 namespace blobpool::cli {
 namespace {

@@ -102,7 +102,7 @@ struct Head {
 };
 
 Bytes encode_head(const Head& head);
-/// Returns the head as written. Only refs/head_store.h knows its effective state.
+/// Returns the head as written. Only refs/head/head_store.h knows its effective state.
 Result<Head> decode_head(const Bytes& object);
 
 }  // namespace blobpool

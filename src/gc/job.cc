@@ -14,7 +14,7 @@ constexpr std::uint64_t kLargeJobReadSize = 8 * kMiB;
 
 }  // namespace
 
-bool is_damage(const Error& error) {
+bool is_unreadable_error(const Error& error) {
   return error.code == ErrorCode::corrupt || error.code == ErrorCode::not_found ||
          error.code == ErrorCode::unproven || error.code == ErrorCode::unsupported;
 }

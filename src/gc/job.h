@@ -10,9 +10,9 @@
 #include "blobpool/maintenance.h"
 #include "format/envelope.h"
 #include "format/index.h"
-#include "gc/scratch_file.h"
+#include "gc/index/scratch_file.h"
 #include "gc/tuning.h"
-#include "refs/pool.h"
+#include "pool/pool.h"
 
 namespace blobpool::gc {
 
@@ -22,7 +22,7 @@ constexpr Generation get_window_start(Generation generation) {
 }
 
 /// True if an object is unreadable, or is missing from a log, so that no retry helps.
-bool is_damage(const Error& error);
+bool is_unreadable_error(const Error& error);
 
 /// For a single request, as opposed to a Job's.
 RequestOptions make_request_options(Pool& pool,

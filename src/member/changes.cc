@@ -2,7 +2,7 @@
 
 #include "member/catalog.h"
 #include "member/position.h"
-#include "refs/log_reader.h"
+#include "refs/log/log_reader.h"
 
 namespace blobpool {
 namespace {
@@ -42,7 +42,8 @@ Task<Result<std::vector<Bytes>>> read_next_batches(Services& services, const Lea
 
 Task<Result<ChangeList>> read_changes(Services& services, std::string after_position,
                                       Duration timeout) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
+                      services.follower.get_live_commit_queue());
   NamespaceMemory& memory = services.own_namespace.get_memory();
   const NamespaceState& state = memory.get_state();
   if (after_position.empty()) co_return ChangeList{{}, format_position(services, state.sequence)};
@@ -52,14 +53,14 @@ Task<Result<ChangeList>> read_changes(Services& services, std::string after_posi
                          after_position);
   }
 
-  const Lease& lease = lane->get_lease();
+  const Lease& lease = commit_queue->get_lease();
   const TimePoint deadline = services.runtime.get_time() + timeout;
   Sequence sequence = position.sequence;
   ChangeList changes;
-  const auto has_news = [&] { return !lease.is_valid() || state.sequence > sequence; };
+  const auto has_new_batches = [&] { return !lease.is_valid() || state.sequence > sequence; };
   while (changes.transactions.empty() &&
-         co_await memory.get_changed().wait_until(has_news, deadline)) {
-    CO_RETURN_IF_ERROR(lease.check());
+         co_await memory.get_changed().wait_until(has_new_batches, deadline)) {
+    CO_RETURN_IF_ERROR(lease.check_validity());
     CO_ASSIGN_OR_RETURN(const auto batches, co_await read_next_batches(services, lease, sequence));
     for (const Bytes& encoded : batches) {
       CO_ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));

@@ -20,20 +20,20 @@ Status check_precondition(TransactionBuilder& builder, const RefName& name,
   return precondition(&info);
 }
 
-/// A CommitRequest on its way through the ref lane. The lane shares it, because a request can stay
-/// in a batch after its caller has timed out.
+/// A CommitRequest on its way through the commit queue. The commit queue shares it, because a
+/// request can stay in a batch after its caller has timed out.
 class PendingCommit {
  public:
   PendingCommit(Services& services, std::vector<Operation> operations)
       : services_(services), operations_(std::move(operations)) {}
 
   /// Validates the operations, and fills in all of the request but its build function.
-  Result<LaneRequest> prepare_request(const std::string& idempotency_key) {
+  Result<QueuedRequest> prepare_request(const std::string& idempotency_key) {
     if (operations_.size() > kMaxOperationsPerCommit) {
       return make_error(ErrorCode::too_large, "operation_count={} exceeds the limit of {}",
                         operations_.size(), kMaxOperationsPerCommit);
     }
-    LaneRequest request;
+    QueuedRequest request;
     for (const Operation& operation : operations_) {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
@@ -90,7 +90,7 @@ class PendingCommit {
     return *get_uploaded_part(services_, insert.content.get()).value();
   }
 
-  Status prepare_operation(const InsertOperation& insert, LaneRequest& request) {
+  Status prepare_operation(const InsertOperation& insert, QueuedRequest& request) {
     ASSIGN_OR_RETURN(const UploadedPart* part, get_uploaded_part(services_, insert.content.get()));
     if (insert.attributes.size() > kMaxAttributesSize) {
       return make_error(ErrorCode::too_large, "the attributes have {} bytes, and the limit is {}",
@@ -101,14 +101,14 @@ class PendingCommit {
     return {};
   }
 
-  static Status prepare_operation(const DropOperation&, LaneRequest&) { return {}; }
+  static Status prepare_operation(const DropOperation&, QueuedRequest&) { return {}; }
 
-  Status prepare_operation(const RenameOperation& rename, LaneRequest&) {
+  Status prepare_operation(const RenameOperation& rename, QueuedRequest&) {
     add_to_checksum({rename.to_table, rename.to_part});
     return check_part_name(rename.to_table, rename.to_part);
   }
 
-  Status prepare_operation(const RelinkOperation& relink, LaneRequest&) {
+  Status prepare_operation(const RelinkOperation& relink, QueuedRequest&) {
     add_to_checksum({relink.source});
     relinked_names_[relink.source].emplace_back(relink.table, relink.part);
     return check_member_name(relink.source);
@@ -177,7 +177,7 @@ class PendingCommit {
 
 }  // namespace
 
-Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOutcome outcome) {
+Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, CommitOutcome outcome) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   co_await memory.get_changed().wait_until([&] {
     return memory.get_deferred_uploads().get_uploaded_sequence(outcome.sequence) ==
@@ -188,21 +188,24 @@ Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOu
 
 Task<Result<CommitResult>> commit_request(Services& services, CommitRequest request) {
   const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));
-  CO_ASSIGN_OR_RETURN(LaneRequest lane_request, pending->prepare_request(request.idempotency_key));
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
+  CO_ASSIGN_OR_RETURN(QueuedRequest queued_request,
+                      pending->prepare_request(request.idempotency_key));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
+                      services.follower.get_live_commit_queue());
 
   // A repeated request needs no proof, which the source may no longer be able to give.
   const NamespaceSummary& summary = services.own_namespace.get_memory().get_state().summary;
-  if (const auto& record = lane_request.idempotency) {
+  if (const auto& record = queued_request.idempotency) {
     if (const auto committed = summary.find_idempotency_record(*record)) {
-      CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, make_repeated_outcome(*record, *committed));
+      CO_ASSIGN_OR_RETURN(const CommitOutcome outcome, make_repeated_outcome(*record, *committed));
       co_return CommitResult{format_position(services, outcome.sequence)};
     }
   }
   CO_RETURN_IF_ERROR(co_await pending->fetch_proofs());
-  lane_request.is_in_burst = request.is_in_burst;
-  lane_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
-  CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, co_await lane->commit(std::move(lane_request)));
+  queued_request.is_in_burst = request.is_in_burst;
+  queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
+  CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
+                      co_await commit_queue->commit(std::move(queued_request)));
   if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {
     services.runtime.spawn(publish_parts(services, std::move(parts), outcome));
   }

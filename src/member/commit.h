@@ -10,6 +10,6 @@ Task<Result<CommitResult>> commit_request(Services& services, CommitRequest requ
 Result<CommitResult> find_commit(Services& services, std::string_view idempotency_key);
 
 /// Offers committed parts for deduplication, once their blobs are in the bucket.
-Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, LaneOutcome outcome);
+Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, CommitOutcome outcome);
 
 }  // namespace blobpool

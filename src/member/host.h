@@ -8,7 +8,7 @@
 
 #include "base/io_threads.h"
 #include "base/runtime.h"
-#include "store/s3_store.h"
+#include "store/s3/s3_store.h"
 
 namespace blobpool {
 

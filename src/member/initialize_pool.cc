@@ -1,8 +1,8 @@
 #include "base/concurrency.h"
 #include "blobpool/pool.h"
 #include "member/host.h"
-#include "refs/pool.h"
-#include "store/request_scheduler.h"
+#include "pool/pool.h"
+#include "store/scheduler/request_scheduler.h"
 #include "store/store_probe.h"
 
 namespace blobpool {

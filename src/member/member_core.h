@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "member/services.h"
-#include "store/request_scheduler.h"
+#include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
 

@@ -1,7 +1,7 @@
 #include "blobpool/maintenance.h"
-#include "gc/collector.h"
+#include "maintenance/collector.h"
 #include "member/host.h"
-#include "store/request_scheduler.h"
+#include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
 namespace {

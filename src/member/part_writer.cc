@@ -30,9 +30,11 @@ struct UploadedStagedPart final : StagedPart {
 /// Buffers calls on the caller's thread, and passes them to a PartUploader on the member's.
 class BufferedPartWriter final : public PartWriter {
  public:
-  BufferedPartWriter(Services& services, std::shared_ptr<RefLane> lane,
+  BufferedPartWriter(Services& services, std::shared_ptr<CommitQueue> commit_queue,
                      std::unique_ptr<PartUploader> uploader)
-      : services_(services), lane_(std::move(lane)), uploader_(std::move(uploader)) {}
+      : services_(services),
+        commit_queue_(std::move(commit_queue)),
+        uploader_(std::move(uploader)) {}
 
   Task<Status> begin_file(std::string path) override {
     CO_RETURN_IF_ERROR(check_file_path(path));
@@ -58,8 +60,8 @@ class BufferedPartWriter final : public PartWriter {
       CO_ASSIGN_OR_RETURN(const UploadedPart* uploaded, get_uploaded_part(services_, part.get()));
       for (const ManifestFile& file : uploaded->manifest->files) {
         CO_RETURN_IF_ERROR(uploaded->pin->check_lease());
-        CO_RETURN_IF_ERROR(
-            co_await uploader_->append_stored_file(file, lane_->get_pins().get_pinned_evidence()));
+        CO_RETURN_IF_ERROR(co_await uploader_->append_stored_file(
+            file, commit_queue_->get_pins().get_pinned_evidence()));
       }
       co_return Status();
     });
@@ -141,14 +143,14 @@ class BufferedPartWriter final : public PartWriter {
   /// Returns the manifest of a committed part, and the evidence for its blobs.
   Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(RefName name) {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
-    CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await lane_->find_committed_ref(name));
+    CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await commit_queue_->find_committed_ref(name));
     if (!found.ref) co_return make_part_not_found(name);
     CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services_, name, *found.ref));
     co_return std::pair(std::move(manifest), found.evidence);
   }
 
   Services& services_;
-  std::shared_ptr<RefLane> lane_;
+  std::shared_ptr<CommitQueue> commit_queue_;
   std::unique_ptr<PartUploader> uploader_;
   /// A path begins a file.
   std::vector<std::variant<std::string, ByteChain>> buffered_calls_;
@@ -158,9 +160,11 @@ class BufferedPartWriter final : public PartWriter {
 }  // namespace
 
 Result<std::shared_ptr<PartWriter>> begin_part(Services& services) {
-  ASSIGN_OR_RETURN(std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
-  ASSIGN_OR_RETURN(auto uploader, services.blobs->begin_upload(lane->get_pins().create_pin()));
-  return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(lane),
+  ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> commit_queue,
+                   services.follower.get_live_commit_queue());
+  ASSIGN_OR_RETURN(auto uploader,
+                   services.blobs->begin_upload(commit_queue->get_pins().create_pin()));
+  return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(commit_queue),
                                             std::move(uploader));
 }
 

@@ -6,8 +6,8 @@
 #include <map>
 
 #include "base/log.h"
-#include "gc/manifest_reader.h"
-#include "gc/sparse_blobs.h"
+#include "gc/index/sparse_blobs.h"
+#include "gc/round/manifest_reader.h"
 #include "member/commit.h"
 
 namespace blobpool {
@@ -37,8 +37,9 @@ Status skip_damage(const NamedRef& named, Status status) {
 /// Finds the own refs that use sparse blobs, and repacks them, within one epoch.
 class RepackPass {
  public:
-  RepackPass(Services& services, std::shared_ptr<RefLane> lane, ReusedBlobs& reused_blobs)
-      : services_(services), lane_(std::move(lane)), reused_blobs_(reused_blobs) {}
+  RepackPass(Services& services, std::shared_ptr<CommitQueue> commit_queue,
+             ReusedBlobs& reused_blobs)
+      : services_(services), commit_queue_(std::move(commit_queue)), reused_blobs_(reused_blobs) {}
 
   Task<Status> run() {
     CO_RETURN_IF_ERROR(co_await select_parts());
@@ -89,7 +90,7 @@ class RepackPass {
     ReusedBlobs live_entries;
     for (std::optional<RefName> next_name(std::in_place); next_name;) {
       co_await runtime_.sleep_for(0s);
-      CO_RETURN_IF_ERROR(lane_->get_lease().check());
+      CO_RETURN_IF_ERROR(commit_queue_->get_lease().check_validity());
       const std::vector<NamedRef> page = read_page(next_name);
       if (page.empty()) continue;
       if (sparse_blobs_.empty()) {  // A member without own refs never reads the index.
@@ -145,9 +146,9 @@ class RepackPass {
       const std::optional<Ref> ref = get_refs().find_version(named);
       return ref && ref->manifest == id;
     };
-    CO_RETURN_IF_ERROR(lane_->get_lease().check());
+    CO_RETURN_IF_ERROR(commit_queue_->get_lease().check_validity());
     // An own ref in memory is committed, so the head names it now.
-    const Generation evidence = lane_->get_lease().get_head().generation;
+    const Generation evidence = commit_queue_->get_lease().get_head().generation;
     // Only a later generation makes the new manifest certain to be the greater.
     if (std::ranges::none_of(refs, is_current) || id.blob.generation >= evidence)
       co_return Status();
@@ -161,7 +162,7 @@ class RepackPass {
           blob.key == id.blob && gc::is_worth_repacking(id.length, blob.count - id.length);
       if (is_sparse(blob.key) || becomes_sparse) copied_blobs.insert(blob.key);
     }
-    const std::shared_ptr<Pin> pin = lane_->get_pins().create_pin();
+    const std::shared_ptr<Pin> pin = commit_queue_->get_pins().create_pin();
     CO_ASSIGN_OR_RETURN(UploadedPart part, co_await services_.blobs->repack_part(
                                                manifest, evidence, std::move(copied_blobs), pin));
 
@@ -171,9 +172,9 @@ class RepackPass {
       for (const NamedRef& named : refs) *is_relocated |= builder.relocate_ref({named, id});
       return Status();
     };
-    CO_ASSIGN_OR_RETURN(
-        const LaneOutcome outcome,
-        co_await lane_->commit({.build = relocate_refs, .pins = {pin}, .is_in_burst = true}));
+    CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
+                        co_await commit_queue_->commit(
+                            {.build = relocate_refs, .pins = {pin}, .is_in_burst = true}));
     runtime_.record_probe(*is_relocated ? "part_repacked" : "repacked_part_was_dropped");
     part.pin.reset();
     if (*is_relocated) runtime_.spawn(publish_parts(services_, {std::move(part)}, outcome));
@@ -182,7 +183,7 @@ class RepackPass {
 
   Services& services_;
   Runtime& runtime_ = services_.runtime;
-  std::shared_ptr<RefLane> lane_;
+  std::shared_ptr<CommitQueue> commit_queue_;
   ReusedBlobs& reused_blobs_;
   std::vector<BlobKey> sparse_blobs_;
   std::map<ManifestId, std::vector<NamedRef>> parts_;
@@ -194,9 +195,10 @@ Task<> run_repacker(Services& services) {
   ReusedBlobs reused_blobs;
   for (Generation generation = 0;;) {
     generation = co_await services.collector->wait_for_dead_space(generation);
-    const Result<std::shared_ptr<RefLane>> lane = services.follower.get_live_lane();
-    if (!lane) continue;
-    RepackPass pass(services, *lane, reused_blobs);
+    const Result<std::shared_ptr<CommitQueue>> commit_queue =
+        services.follower.get_live_commit_queue();
+    if (!commit_queue) continue;
+    RepackPass pass(services, *commit_queue, reused_blobs);
     if (const Status status = co_await pass.run(); !status) {
       log_event(LogLevel::info, "repack_interrupted", "{}", status.error());
     }

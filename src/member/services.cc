@@ -40,7 +40,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
 }
 
 Result<const NamespaceState*> Services::get_live_state() {
-  RETURN_IF_ERROR(follower.get_live_lane());
+  RETURN_IF_ERROR(follower.get_live_commit_queue());
   return &own_namespace.get_memory().get_state();
 }
 

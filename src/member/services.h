@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "blobs/blob_store.h"
-#include "gc/collector.h"
+#include "maintenance/collector.h"
 #include "member/create_member.h"
 #include "refs/namespace.h"
 #include "replication/follower.h"

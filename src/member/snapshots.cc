@@ -18,11 +18,14 @@ Task<Result<CommitResult>> commit_snapshot_change(Services& services, std::strin
                                                   std::optional<IdempotencyRecord> idempotency,
                                                   SnapshotBuilder build) {
   CO_RETURN_IF_ERROR(check_name("snapshot", name));
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, services.follower.get_live_lane());
-  LaneRequest request{.build = [build = std::move(build), prefix = make_table_prefix(name)](
-                                   TransactionBuilder& builder) { return build(builder, prefix); },
-                      .idempotency = idempotency};
-  CO_ASSIGN_OR_RETURN(const LaneOutcome outcome, co_await lane->commit(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
+                      services.follower.get_live_commit_queue());
+  QueuedRequest request{
+      .build = [build = std::move(build), prefix = make_table_prefix(name)](
+                   TransactionBuilder& builder) { return build(builder, prefix); },
+      .idempotency = idempotency};
+  CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
+                      co_await commit_queue->commit(std::move(request)));
   co_return CommitResult{format_position(services, outcome.sequence)};
 }
 

@@ -1,1 +1,1 @@
-blobpool_add_module(refs blobpool_format blobpool_store)
+blobpool_add_module(refs blobpool_blobs blobpool_pool)

@@ -26,14 +26,14 @@ Namespace::Namespace(Pool& pool, std::string name, Holder holder, const LogLimit
   runtime_.spawn(poll_pool_state());
 }
 
-std::shared_ptr<RefLane> Namespace::get_lane() const {
-  return lane_ && lane_->get_lease().is_valid() ? lane_ : nullptr;
+std::shared_ptr<CommitQueue> Namespace::get_commit_queue() const {
+  return commit_queue_ && commit_queue_->get_lease().is_valid() ? commit_queue_ : nullptr;
 }
 
 void Namespace::describe_status(MemberStatus& status) const {
-  const bool has_lapsed_just_now = lane_ && !get_lane() && !release_deadline_;
+  const bool has_lapsed_just_now = commit_queue_ && !get_commit_queue() && !release_deadline_;
   status.lease_lapse_count = lapse_count_ + (has_lapsed_just_now ? 1 : 0);
-  if (get_lane()) {
+  if (get_commit_queue()) {
     status.state = MemberState::live;
   } else if (is_standby_) {
     status.state = MemberState::standby;
@@ -42,7 +42,8 @@ void Namespace::describe_status(MemberStatus& status) const {
     status.state = has_had_lease ? MemberState::lapsed : MemberState::mounting;
   }
   status.epoch = epoch_;
-  status.generation = lane_ ? lane_->get_lease().get_head().generation : generation_;
+  status.generation =
+      commit_queue_ ? commit_queue_->get_lease().get_head().generation : generation_;
   status.mount_error = mount_error_;
   status.has_failed = has_failed_;
   for (const auto& [name, table] : memory_.get_state().refs.get_tables()) {
@@ -52,10 +53,10 @@ void Namespace::describe_status(MemberStatus& status) const {
     status.byte_count += table.byte_count;
   }
   NamespaceStatistics& statistics = status.statistics.refs = statistics_;
-  if (lane_) {
-    statistics.lease_margin = lane_->get_lease().get_margin();
-    statistics.head_size = lane_->get_lease().get_head_size();
-    statistics.lane_depth = lane_->get_depth();
+  if (commit_queue_) {
+    statistics.lease_margin = commit_queue_->get_lease().get_margin();
+    statistics.head_size = commit_queue_->get_lease().get_head_size();
+    statistics.lane_depth = commit_queue_->get_depth();
   }
 }
 
@@ -63,7 +64,7 @@ Task<Status> Namespace::release(TimePoint deadline) {
   if (!release_deadline_) {
     release_deadline_ = deadline;
     // The other half of the time is for the write that releases the lease.
-    if (lane_) lane_->begin_drain(deadline - (deadline - runtime_.get_time()) / 2);
+    if (commit_queue_) commit_queue_->begin_drain(deadline - (deadline - runtime_.get_time()) / 2);
   }
   if (co_await memory_.get_changed().wait_until([&] { return release_status_.has_value(); },
                                                 deadline)) {
@@ -98,13 +99,14 @@ Task<> Namespace::poll_pool_state() {
   const PoolConfig& config = pool_.get_config();
   const Duration interval = std::min(config.get_renewal_interval(), config.gc_grace / 2);
   while (true) {
-    if (!co_await pool_.get_state_changed().wait(runtime_.get_time() + interval) && get_lane()) {
+    if (!co_await pool_.get_state_changed().wait(runtime_.get_time() + interval) &&
+        get_commit_queue()) {
       const RequestOptions options{.deadline = runtime_.get_time() + config.lease_ttl / 2};
       if (const Result<PoolState> state = co_await pool_.read_state(options); !state) {
         log_event(LogLevel::debug, "pool_state_poll_failed", "{}", state.error());
       }
     }
-    if (lane_) lane_->wake();
+    if (commit_queue_) commit_queue_->notify_work();
     memory_.get_changed().notify_all();
   }
 }
@@ -180,11 +182,11 @@ Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
   log_event(LogLevel::info, "mounted", "member={} epoch={} sequence={}", name_, epoch_,
             lease->get_head().get_sequence());
   memory_.get_deferred_uploads().adopt_head(lease->get_head());
-  lane_ = std::make_shared<RefLane>(pool_, memory_, lease, limits_, statistics_);
-  if (release_deadline_) lane_->begin_drain(runtime_.get_time());
+  commit_queue_ = std::make_shared<CommitQueue>(pool_, memory_, lease, limits_, statistics_);
+  if (release_deadline_) commit_queue_->begin_drain(runtime_.get_time());
   memory_.get_changed().notify_all();
-  const Status status = co_await lane_->run();
-  lane_.reset();
+  const Status status = co_await commit_queue_->run();
+  commit_queue_.reset();
   generation_ = lease->get_head().generation;
   memory_.get_changed().notify_all();
   if (status) {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "blobpool/member.h"
-#include "refs/namespace_memory.h"
-#include "refs/ref_lane.h"
+#include "refs/commit/commit_queue.h"
+#include "refs/state/namespace_memory.h"
 
 namespace blobpool {
 
@@ -25,9 +25,9 @@ class Namespace {
   /// pool's cached state changes.
   NamespaceMemory& get_memory() { return memory_; }
 
-  /// Returns the lane of the current epoch, or nullptr if there is no valid lease. The memory may
-  /// be read only while there is one.
-  [[nodiscard]] std::shared_ptr<RefLane> get_lane() const;
+  /// Returns the commit queue of the current epoch, or nullptr if there is no valid lease. The
+  /// memory may be read only while there is one.
+  [[nodiscard]] std::shared_ptr<CommitQueue> get_commit_queue() const;
 
   /// Fills in the fields about the lease and the refs. `live` here means only a valid lease.
   void describe_status(MemberStatus& status) const;
@@ -62,7 +62,7 @@ class Namespace {
   /// The id under which this process would register, kept so that retries create one head.
   NamespaceId unregistered_id_;
   ObservedVersion observed_version_;
-  std::shared_ptr<RefLane> lane_;
+  std::shared_ptr<CommitQueue> commit_queue_;
   std::uint64_t epoch_ = 0;
   Generation generation_ = 0;
   std::uint64_t lapse_count_ = 0;

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "blobs/chunk_locator.h"
+#include "blobs/deduplication/chunk_locator.h"
 
 // The messages of PeerMethod::find_chunks.
 

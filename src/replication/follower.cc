@@ -30,10 +30,11 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
   runtime_.spawn(run());
 }
 
-Result<std::shared_ptr<RefLane>> Follower::get_live_lane() const {
-  if (live_lane_ && live_lane_->get_lease().is_valid()) return live_lane_;
-  return make_error(ErrorCode::not_mounted, "the member {}",
-                    own_namespace_.get_lane() ? "is catching up with its sources" : "has no lease");
+Result<std::shared_ptr<CommitQueue>> Follower::get_live_commit_queue() const {
+  if (live_commit_queue_ && live_commit_queue_->get_lease().is_valid()) return live_commit_queue_;
+  return make_error(
+      ErrorCode::not_mounted, "the member {}",
+      own_namespace_.get_commit_queue() ? "is catching up with its sources" : "has no lease");
 }
 
 Sequence Follower::get_applied_sequence(NamespaceId source) const {
@@ -44,7 +45,7 @@ Sequence Follower::get_applied_sequence(NamespaceId source) const {
 }
 
 void Follower::describe_status(MemberStatus& status) const {
-  if (status.state == MemberState::live && !get_live_lane()) {
+  if (status.state == MemberState::live && !get_live_commit_queue()) {
     status.state = status.lease_lapse_count > 0 ? MemberState::lapsed : MemberState::mounting;
   }
   status.follow_rules = rules_;
@@ -59,8 +60,8 @@ Task<Status> Follower::set_rules(std::vector<FollowRule> rules) {
   rules_ = std::move(rules);
   NamespaceMemory& memory = context_.memory;
   memory.get_changed().notify_all();
-  const std::shared_ptr<RefLane> lane = own_namespace_.get_lane();
-  if (lane) update_sources(lane);
+  const std::shared_ptr<CommitQueue> commit_queue = own_namespace_.get_commit_queue();
+  if (commit_queue) update_sources(commit_queue);
   const TimePoint change_time = runtime_.get_time();
   const auto is_durable = [&] {
     const auto& relinks = memory.get_relinks().get_relinks();
@@ -76,14 +77,14 @@ Task<Status> Follower::set_rules(std::vector<FollowRule> rules) {
 Task<> Follower::run() {
   while (true) {
     co_await context_.memory.get_changed().wait_until(
-        [&] { return own_namespace_.get_lane() != nullptr; });
-    co_await follow_sources(own_namespace_.get_lane());
-    live_lane_.reset();
+        [&] { return own_namespace_.get_commit_queue() != nullptr; });
+    co_await follow_sources(own_namespace_.get_commit_queue());
+    live_commit_queue_.reset();
   }
 }
 
-Task<> Follower::follow_sources(std::shared_ptr<RefLane> lane) {
-  const Lease& lease = lane->get_lease();
+Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
+  const Lease& lease = commit_queue->get_lease();
   Condition& changed = context_.memory.get_changed();
   const auto read_registrations = [&]() -> Task<Status> {
     if (rules_.empty() || !lease.is_valid()) co_return Status();
@@ -95,12 +96,12 @@ Task<> Follower::follow_sources(std::shared_ptr<RefLane> lane) {
   co_await retry_forever(runtime_, "follow_failed", read_registrations);
 
   while (lease.is_valid()) {
-    const bool has_all_sources = update_sources(lane);
+    const bool has_all_sources = update_sources(commit_queue);
     const auto state = pool_.get_cached_state();
     const std::vector<FollowRule> rules = rules_;
     const auto needs_update = [&] {
-      if (!live_lane_ && has_caught_up()) {
-        live_lane_ = lane;
+      if (!live_commit_queue_ && has_caught_up()) {
+        live_commit_queue_ = commit_queue;
         changed.notify_all();
       }
       return !lease.is_valid() || pool_.get_cached_state() != state || rules_ != rules;
@@ -113,7 +114,7 @@ Task<> Follower::follow_sources(std::shared_ptr<RefLane> lane) {
   }
 }
 
-bool Follower::update_sources(const std::shared_ptr<RefLane>& lane) {
+bool Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) {
   std::map<std::string, TableFilter> filters;
   for (const FollowRule& rule : rules_) filters[rule.member].patterns.insert(rule.table_pattern);
 
@@ -127,7 +128,8 @@ bool Follower::update_sources(const std::shared_ptr<RefLane>& lane) {
       sources_.insert(previous_sources.extract(previous));
       continue;
     }
-    auto source = std::make_shared<SourceFollower>(context_, lane, registration, filter->second);
+    auto source =
+        std::make_shared<SourceFollower>(context_, commit_queue, registration, filter->second);
     sources_.emplace(registration.namespace_id, source);
     runtime_.spawn([source] { return source->run(); });
   }

@@ -20,7 +20,7 @@ class Follower {
            std::vector<FollowRule> rules, ReplicationStatistics& statistics);
 
   /// Fails with `not_mounted` unless the member is live.
-  [[nodiscard]] Result<std::shared_ptr<RefLane>> get_live_lane() const;
+  [[nodiscard]] Result<std::shared_ptr<CommitQueue>> get_live_commit_queue() const;
   [[nodiscard]] const SourceBlobs& get_source_blobs() const { return source_blobs_; }
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
@@ -34,9 +34,9 @@ class Follower {
 
  private:
   Task<> run();
-  Task<> follow_sources(std::shared_ptr<RefLane> lane);
+  Task<> follow_sources(std::shared_ptr<CommitQueue> commit_queue);
   /// Starts and stops source followers. Returns false if a rule names an unregistered member.
-  bool update_sources(const std::shared_ptr<RefLane>& lane);
+  bool update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
   [[nodiscard]] bool has_caught_up() const;
 
   Pool& pool_;
@@ -47,8 +47,8 @@ class Follower {
   Semaphore source_copies_;
   FollowContext context_;
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
-  /// The lane of the epoch in which the member has caught up.
-  std::shared_ptr<RefLane> live_lane_;
+  /// The commit queue of the epoch in which the member has caught up.
+  std::shared_ptr<CommitQueue> live_commit_queue_;
 };
 
 }  // namespace blobpool

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "refs/pool.h"
+#include "pool/pool.h"
 #include "replication/peer_transport.h"
 
 namespace blobpool {

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "base/concurrency.h"
-#include "refs/head_store.h"
+#include "refs/head/head_store.h"
 #include "replication/chunk_lookup_messages.h"
 
 namespace blobpool {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "blobs/chunk_locator.h"
+#include "blobs/deduplication/chunk_locator.h"
 #include "replication/peer_channel.h"
 
 namespace blobpool {

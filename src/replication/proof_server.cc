@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kMaxWait = 5s;
 
 Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_id) {
-  if (own_namespace.get_lane() && own_namespace.get_id() == NamespaceId{requested_id}) return {};
+  if (own_namespace.get_commit_queue() && own_namespace.get_id() == NamespaceId{requested_id})
+    return {};
   return make_error(ErrorCode::not_mounted, "namespace_id={} is not mounted here",
                     NamespaceId{requested_id});
 }
@@ -18,13 +19,14 @@ Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_i
 Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_namespace,
                                            proto::ReadLogRequest request) {
   NamespaceMemory& memory = own_namespace.get_memory();
-  const auto has_news = [&] {
-    return !own_namespace.get_lane() || memory.get_state().sequence > request.after_sequence() ||
+  const auto has_new_batches = [&] {
+    return !own_namespace.get_commit_queue() ||
+           memory.get_state().sequence > request.after_sequence() ||
            memory.get_uploaded_sequence() > request.uploaded_sequence();
   };
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
-  co_await memory.get_changed().wait_until(has_news, runtime.get_time() + wait);
+  co_await memory.get_changed().wait_until(has_new_batches, runtime.get_time() + wait);
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
 
   const auto batches = memory.get_recent_log().read_batches(request.after_sequence());
@@ -46,13 +48,14 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
                                                const Follower& follower,
                                                proto::ProveRefsRequest request) {
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<RefLane> lane, follower.get_live_lane());
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
+                      follower.get_live_commit_queue());
   proto::ProveRefsReply reply;
-  reply.set_evidence(lane->get_lease().get_head().generation);
+  reply.set_evidence(commit_queue->get_lease().get_head().generation);
   std::vector<NamedRef> refs;
   for (const auto& name : request.names()) {
     CO_ASSIGN_OR_RETURN(CommittedRef found,
-                        co_await lane->find_committed_ref({name.table(), name.part()}));
+                        co_await commit_queue->find_committed_ref({name.table(), name.part()}));
     if (found.ref) refs.push_back({name.table(), name.part(), *std::move(found.ref)});
   }
   write_refs(refs, *reply.mutable_refs());
@@ -61,7 +64,7 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
   const Sequence sequence = memory.get_state().sequence;
   const bool is_uploaded = co_await memory.get_changed().wait_until(
       [&] { return memory.get_uploaded_sequence() >= sequence; }, runtime.get_time() + kMaxWait);
-  CO_RETURN_IF_ERROR(lane->get_lease().check());
+  CO_RETURN_IF_ERROR(commit_queue->get_lease().check_validity());
   if (!is_uploaded) co_return make_error(ErrorCode::unproven, "uploads are still in progress");
   co_return reply;
 }

@@ -1,7 +1,7 @@
 #include "replication/relink_prover.h"
 
 #include "format/proto_conversion.h"
-#include "refs/head_store.h"
+#include "refs/head/head_store.h"
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
 

@@ -6,7 +6,7 @@
 
 #include "base/concurrency.h"
 #include "blobpool/statistics.h"
-#include "refs/namespace_state.h"
+#include "refs/state/namespace_state.h"
 #include "replication/peer_channel.h"
 
 namespace blobpool {

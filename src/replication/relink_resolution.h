@@ -1,6 +1,6 @@
 #pragma once
 
-#include "refs/namespace_state.h"
+#include "refs/state/namespace_state.h"
 #include "replication/table_filter.h"
 
 // A followed table is an observed-remove set. A ref is put at most once, because the table's

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/concurrency.h"
-#include "refs/head_store.h"
+#include "refs/head/head_store.h"
 
 namespace blobpool {
 namespace {
@@ -24,7 +24,7 @@ void SourceBlobs::add_blob(NamespaceId source, CarriedBlob blob, Duration check_
 }
 
 void SourceBlobs::confirm_uploads(NamespaceId source, Sequence sequence) {
-  if (std::erase_if(blobs_, make_matcher(source, sequence)) > 0) wake_lane();
+  if (std::erase_if(blobs_, make_matcher(source, sequence)) > 0) notify_commit_queue();
 }
 
 bool SourceBlobs::is_uploaded(NamespaceId source, Sequence sequence) const {
@@ -45,11 +45,12 @@ Task<> SourceBlobs::ensure_upload(Key key, Duration check_delay) {
     if (entry == blobs_.end()) co_return Status();
     co_return co_await upload_carried_blobs(pool_, {entry->second}, {RequestClass::metadata});
   });
-  if (blobs_.erase(key) > 0) wake_lane();
+  if (blobs_.erase(key) > 0) notify_commit_queue();
 }
 
-void SourceBlobs::wake_lane() {
-  if (const std::shared_ptr<RefLane> lane = own_namespace_.get_lane()) lane->wake();
+void SourceBlobs::notify_commit_queue() {
+  if (const std::shared_ptr<CommitQueue> commit_queue = own_namespace_.get_commit_queue())
+    commit_queue->notify_work();
 }
 
 }  // namespace blobpool

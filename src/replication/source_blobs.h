@@ -26,7 +26,7 @@ class SourceBlobs {
   using Key = std::pair<BlobKey, NamespaceId>;
 
   Task<> ensure_upload(Key key, Duration check_delay);
-  void wake_lane();
+  void notify_commit_queue();
 
   Pool& pool_;
   Namespace& own_namespace_;

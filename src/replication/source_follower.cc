@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 #include "format/proto_conversion.h"
-#include "refs/log_reader.h"
+#include "refs/log/log_reader.h"
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
 #include "replication/relink_resolution.h"
@@ -23,11 +23,11 @@ constexpr Duration kMaxBucketPollInterval = 2s;
 
 }  // namespace
 
-SourceFollower::SourceFollower(FollowContext context, std::shared_ptr<RefLane> lane,
+SourceFollower::SourceFollower(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
                                Registration source, TableFilter filter)
     : context_(context),
       runtime_(context.pool.get_runtime()),
-      lane_(std::move(lane)),
+      commit_queue_(std::move(commit_queue)),
       source_(std::move(source)),
       filter_(std::move(filter)),
       filter_checksum_(filter_.get_checksum()),
@@ -56,7 +56,7 @@ Task<> SourceFollower::run() {
 
 Status SourceFollower::check_active() const {
   if (is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
-  return lane_->get_lease().check();
+  return commit_queue_->get_lease().check_validity();
 }
 
 std::optional<Sequence> SourceFollower::get_cursor() const {
@@ -132,7 +132,7 @@ Task<Status> SourceFollower::follow_head() {
 
   Status status = make_error(ErrorCode::unproven, "the log does not reach back to the cursor");
   const bool is_retired = head.state == HeadState::retired;
-  if (is_retired && !lane_->get_pins().accepts_evidence(head.generation)) {
+  if (is_retired && !commit_queue_->get_pins().accepts_evidence(head.generation)) {
     status = {};  // The collector may have freed all that it names.
   } else if (cursor && is_replayable(head, *cursor)) {
     status = co_await read_batches(
@@ -159,7 +159,7 @@ Task<Status> SourceFollower::resynchronize(const Head& head) {
     Transaction transaction;
     for (end_table = first_table;
          end_table != tables.end() &&
-         transaction.get_change_count() < lane_->get_limits().max_atomic_change_count;
+         transaction.get_change_count() < commit_queue_->get_limits().max_atomic_change_count;
          ++end_table) {
       if (!filter_.matches_table(end_table->first)) continue;
       resolve_table(end_table->first, source_state, context_.memory.get_state(), transaction);
@@ -206,27 +206,29 @@ Task<Status> SourceFollower::apply_batch(Batch batch) {
 Task<Status> SourceFollower::apply_relink(Sequence sequence, Generation evidence,
                                           std::function<Transaction()> resolve) {
   while (true) {
-    // Resolving can be expensive, so it waits until the lane accepts at least an empty relink.
-    while (check_active() && !lane_->can_apply_relink({})) {
+    // Resolving can be expensive, so it waits until the commit queue accepts at least an empty
+    // relink.
+    while (check_active() && !commit_queue_->can_apply_relink({})) {
       co_await context_.memory.get_changed().wait();
     }
     CO_RETURN_IF_ERROR(check_active());
     Transaction transaction = resolve();
     ReplicationStatistics& statistics = context_.statistics;
-    if (transaction.needs_evidence() && !lane_->get_pins().accepts_evidence(evidence)) {
+    if (transaction.needs_evidence() && !commit_queue_->get_pins().accepts_evidence(evidence)) {
       runtime_.record_probe("proof_too_old");
       ++statistics.unproven_count;
       co_return make_error(ErrorCode::unproven, "the proof of generation={} is too old", evidence);
     }
-    if (lane_->can_apply_relink(transaction)) {
+    if (commit_queue_->can_apply_relink(transaction)) {
       statistics.proof_count += transaction.puts.size();
       statistics.conflict_count += count_conflicts(transaction, context_.memory.get_state().refs);
       const auto is_uploaded = [&blobs = context_.source_blobs, source = source_.namespace_id,
                                 sequence] { return blobs.is_uploaded(source, sequence); };
-      lane_->apply_relink({std::move(transaction), evidence, is_uploaded, runtime_.get_time()});
+      commit_queue_->apply_relink(
+          {std::move(transaction), evidence, is_uploaded, runtime_.get_time()});
       co_return Status();
     }
-    runtime_.record_probe("relink_waits_for_lane");
+    runtime_.record_probe("relink_waits_for_commit_queue");
     co_await context_.memory.get_changed().wait();
   }
 }

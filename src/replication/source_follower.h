@@ -28,8 +28,8 @@ struct FollowContext {
 /// request for their proofs is pending.
 class SourceFollower {
  public:
-  SourceFollower(FollowContext context, std::shared_ptr<RefLane> lane, Registration source,
-                 TableFilter filter);
+  SourceFollower(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
+                 Registration source, TableFilter filter);
 
   /// Returns after stop(), at the end of the lease, or when the source is retired.
   Task<> run();
@@ -53,13 +53,13 @@ class SourceFollower {
   Task<Status> resynchronize(const Head& head);
   /// Fails with `unproven` if only a resynchronization can get past the batch.
   Task<Status> apply_batch(Batch batch);
-  /// Waits until the lane accepts what `resolve` returns, and applies it.
+  /// Waits until the commit queue accepts what `resolve` returns, and applies it.
   Task<Status> apply_relink(Sequence sequence, Generation evidence,
                             std::function<Transaction()> resolve);
 
   FollowContext context_;
   Runtime& runtime_;
-  std::shared_ptr<RefLane> lane_;
+  std::shared_ptr<CommitQueue> commit_queue_;
   Registration source_;
   TableFilter filter_;
   std::uint64_t filter_checksum_;

@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
-#include "server/routes.h"
+#include "server/routes/routes.h"
 
 namespace blobpool::server {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "server/access_policy.h"
 #include "server/drain_gate.h"
-#include "server/history.h"
-#include "server/metrics.h"
+#include "server/monitoring/history.h"
+#include "server/monitoring/metrics.h"
 #include "server/router.h"
 
 namespace blobpool::server {

@@ -6,10 +6,10 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "gateway/gateway.h"
 #include "member/member_core.h"
 #include "s3/client/bucket_address.h"
 #include "server/api_service.h"
-#include "server/gateway/gateway.h"
 
 namespace blobpool::server {
 namespace {

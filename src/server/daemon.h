@@ -7,10 +7,10 @@
 
 #include "base/io_threads.h"
 #include "blobpool/member.h"
+#include "gateway/gateway_key.h"
 #include "http/server.h"
 #include "http/url.h"
 #include "server/access_policy.h"
-#include "server/gateway/gateway_key.h"
 
 namespace blobpool::gateway {
 class Gateway;

@@ -2,7 +2,7 @@
 
 #include "fuzzer.h"
 #include "s3/client/error_reply.h"
-#include "store/s3_replies.h"
+#include "store/s3/s3_replies.h"
 
 namespace blobpool {
 

@@ -11,7 +11,7 @@
 #include "server/access_policy.h"
 #include "server/follow_rules.h"
 #include "server/router.h"
-#include "server/transaction_parser.h"
+#include "server/routes/transaction_parser.h"
 
 namespace blobpool {
 namespace {

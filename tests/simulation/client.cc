@@ -54,18 +54,18 @@ Task<Result<Acknowledgement>> Client::attempt_write(Write& write) {
     }
   }
 
-  WriteChecker& checker = world_.get_write_checker();
-  const CallStart start = world_.begin_call(server_);
+  WriteChecker& checker = cluster_.get_write_checker();
+  const CallStart start = cluster_.begin_call(server_);
   if (write.tracked == nullptr) write.tracked = &checker.add_write(write.steps, start);
   TrackedWrite& tracked = *write.tracked;
-  world_.get_recorder().record_event("{} write={} begins: {} key={}", server_.get_name(),
-                                     tracked.id, describe_steps(write.steps),
-                                     write.idempotency_key);
+  cluster_.get_recorder().record_event("{} write={} begins: {} key={}", server_.get_name(),
+                                       tracked.id, describe_steps(write.steps),
+                                       write.idempotency_key);
   WriteChecker::begin_attempt(tracked, server_.history);
   const Result<CommitResult> result = co_await send_write(write, std::move(content));
-  world_.get_recorder().record_event("{} write={} ends: {}", server_.get_name(), tracked.id,
-                                     describe_result(result));
-  world_.get_recorder().record_probe(
+  cluster_.get_recorder().record_event("{} write={} ends: {}", server_.get_name(), tracked.id,
+                                       describe_result(result));
+  cluster_.get_recorder().record_probe(
       server_.get_name(),
       fmt::format("write_{}", result ? "acknowledged" : get_error_code_name(result.error().code)));
   const RefState state = checker.end_attempt(tracked, server_.history, start, get_status(result));
@@ -93,7 +93,7 @@ Task<Status> Client::write_files(PartWriter& writer, const PartPlan& plan, PartC
   for (const auto& [path, file] : plan.files) {
     CO_RETURN_IF_ERROR(co_await writer.begin_file(path));
     const Bytes bytes = file.generate_bytes();
-    const std::size_t split = draw_integer(world_.get_random(), 0, bytes.size());
+    const std::size_t split = draw_integer(cluster_.get_random(), 0, bytes.size());
     CO_RETURN_IF_ERROR(co_await writer.append_bytes(bytes.get_slice(0, split)));
     CO_RETURN_IF_ERROR(co_await writer.append_bytes(bytes.get_slice(split)));
     content[path] = file;
@@ -126,7 +126,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(PartPlan plan
     CO_RETURN_IF_ERROR(co_await write_files(*writer, plan, content));
     co_return co_await writer->finish();
   };
-  const CallStart start = world_.begin_call(server_);
+  const CallStart start = cluster_.begin_call(server_);
   Result<std::shared_ptr<const StagedPart>> part = co_await write_part();
   if (!part) {
     // keep_files() has checked the absence of its base.
@@ -135,9 +135,10 @@ Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(PartPlan plan
     }
     co_return part;
   }
-  if (world_.get_contents().try_emplace((*part)->get_content_hash(), content).first->second !=
+  if (cluster_.get_contents().try_emplace((*part)->get_content_hash(), content).first->second !=
       content) {
-    world_.get_recorder().report_violation("wrong_content_hash", "process={}", server_.get_name());
+    cluster_.get_recorder().report_violation("wrong_content_hash", "process={}",
+                                             server_.get_name());
   }
   co_await server_.get_runtime().sleep_for(plan.delay);
   co_return part;
@@ -145,15 +146,15 @@ Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(PartPlan plan
 
 Task<Result<PartContent>> Client::keep_files(PartWriter& writer, const PartPlan& plan) {
   const RefName& base = plan.base.value();
-  const CallStart start = world_.begin_call(server_);
+  const CallStart start = cluster_.begin_call(server_);
   const Status status = co_await writer.keep_files(base.first, base.second, plan.removed_paths);
   if (has_error(status, ErrorCode::not_found)) check_part(start, base, nullptr);
   CO_RETURN_IF_ERROR(status);
 
-  const RefCatalog& catalog = world_.get_history().catalog;
+  const RefCatalog& catalog = cluster_.get_history().catalog;
   for (const RefId id : catalog.list_ids(catalog.get_table_refs(base.first))) {
     if (catalog.get_ref(id).part != base.second) continue;
-    PartContent content = world_.get_contents().at(catalog.get_value(id).content_hash);
+    PartContent content = cluster_.get_contents().at(catalog.get_value(id).content_hash);
     for (const std::string& path : plan.removed_paths) content.erase(path);
 
     co_return content;
@@ -163,7 +164,7 @@ Task<Result<PartContent>> Client::keep_files(PartWriter& writer, const PartPlan&
 
 Task<Result<std::vector<PartInfo>>> Client::list_parts(std::string table,
                                                        std::optional<Acknowledgement> after) {
-  const CallStart start = world_.begin_call(server_);
+  const CallStart start = cluster_.begin_call(server_);
   const std::size_t rule_set_count = server_.history.rule_sets.size();
   Result<std::vector<PartInfo>> parts =
       co_await member_.list_parts(table, {.min_position = after ? after->position : ""});
@@ -178,46 +179,46 @@ Task<Result<std::vector<PartInfo>>> Client::list_parts(std::string table,
   for (const PartInfo& part : *parts) {
     observation.parts[part.name] = {part.content_hash, part.attributes};
   }
-  world_.get_recorder().record_event("{} lists table={}: part_count={} min_position={}",
-                                     server_.get_name(), table, parts->size(),
-                                     after ? after->position : "");
-  check_observation(world_.get_recorder(), world_.get_history(), server_.history, start,
+  cluster_.get_recorder().record_event("{} lists table={}: part_count={} min_position={}",
+                                       server_.get_name(), table, parts->size(),
+                                       after ? after->position : "");
+  check_observation(cluster_.get_recorder(), cluster_.get_history(), server_.history, start,
                     observation);
   co_return parts;
 }
 
 Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
-  const CallStart start = world_.begin_call(server_);
+  const CallStart start = cluster_.begin_call(server_);
   const Result<std::shared_ptr<const PartReader>> reader =
       co_await member_.open_part(name.first, name.second, {});
-  world_.get_recorder().record_event("{} opens {}/{}: {}", server_.get_name(), name.first,
-                                     name.second, describe_result(reader));
+  cluster_.get_recorder().record_event("{} opens {}/{}: {}", server_.get_name(), name.first,
+                                       name.second, describe_result(reader));
   if (reader || has_error(reader, ErrorCode::not_found)) {
     check_part(start, name, reader ? &(*reader)->get_info() : nullptr);
   } else {
     check_error(start, "open_part", reader.error());
   }
   if (!reader) co_return std::unexpected(reader.error());
-  if (world_.get_recorder().has_violation()) co_return Status();
+  if (cluster_.get_recorder().has_violation()) co_return Status();
 
   co_await server_.get_runtime().sleep_for(delay);
-  const PoolHistory& history = world_.get_history();
+  const PoolHistory& history = cluster_.get_history();
   const RefSet initial_refs = server_.history.mounted_namespace->states.back().live;
   const Status status = co_await compare_files(**reader, is_whole);
-  world_.get_recorder().record_event("{} reads {}/{}: {}", server_.get_name(), name.first,
-                                     name.second, describe_result(status));
+  cluster_.get_recorder().record_event("{} reads {}/{}: {}", server_.get_name(), name.first,
+                                       name.second, describe_result(status));
   // A part that was dropped stays readable for one grace window only. One that was repacked stays.
   const bool has_expired =
       has_error(status, ErrorCode::not_found) &&
       !history.has_undropped_ref(initial_refs, name, (*reader)->get_info().content_hash) &&
-      (world_.get_scenario().has_faulty_clocks ||
-       world_.get_runtime().get_wall_time() - start.time > world_.get_scenario().gc_grace);
+      (cluster_.get_scenario().has_faulty_clocks ||
+       cluster_.get_runtime().get_wall_time() - start.time > cluster_.get_scenario().gc_grace);
   if (!status && !has_expired) check_error(start, "read_file", status.error());
   co_return status;
 }
 
 Task<Status> Client::compare_files(const PartReader& reader, bool is_whole) {
-  const PartContent& content = world_.get_contents().at(reader.get_info().content_hash);
+  const PartContent& content = cluster_.get_contents().at(reader.get_info().content_hash);
   const auto is_same_file = [](const FileInfo& info, const auto& entry) {
     return info.path == entry.first && info.size == entry.second.size;
   };
@@ -226,22 +227,22 @@ Task<Status> Client::compare_files(const PartReader& reader, bool is_whole) {
     if (!is_equal) break;
     ByteRange range{0, file.size};
     if (!is_whole) {
-      range.offset = draw_integer(world_.get_random(), 0, file.size);
-      range.length = draw_integer(world_.get_random(), 0, file.size - range.offset);
+      range.offset = draw_integer(cluster_.get_random(), 0, file.size);
+      range.length = draw_integer(cluster_.get_random(), 0, file.size - range.offset);
     }
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<ByteSource> source, reader.read_file(path, range));
     CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await read_all(*source, file.size));
     is_equal = bytes.flatten() == file.generate_bytes().get_slice(range.offset, range.length);
   }
   if (!is_equal) {
-    world_.get_recorder().report_violation("wrong_bytes", "process={} part={}", server_.get_name(),
-                                           reader.get_info().name);
+    cluster_.get_recorder().report_violation("wrong_bytes", "process={} part={}",
+                                             server_.get_name(), reader.get_info().name);
   }
   co_return Status();
 }
 
 Task<Result<std::string>> Client::read_changes(std::string position) {
-  const CallStart start = world_.begin_call(server_);
+  const CallStart start = cluster_.begin_call(server_);
   const Result<ChangeList> changes = co_await member_.read_changes(position, 300ms);
   if (!changes) {
     // The log may be trimmed, or the position may be from before the member rejoined.
@@ -251,7 +252,7 @@ Task<Result<std::string>> Client::read_changes(std::string position) {
     co_return std::unexpected(changes.error());
   }
   if (!position.empty())
-    check_changes(world_.get_recorder(), world_.get_history(), position, *changes);
+    check_changes(cluster_.get_recorder(), cluster_.get_history(), position, *changes);
   co_return changes->position;
 }
 
@@ -268,11 +269,11 @@ Task<Status> Client::read_all_parts() {
 }
 
 Task<Status> Client::check_pool(bool is_deep) {
-  const CallStart start = world_.begin_call(server_);
+  const CallStart start = cluster_.begin_call(server_);
   CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await member_.get_maintenance());
   const Result<CheckReport> report = co_await maintenance->check_pool({.is_deep = is_deep});
-  world_.get_recorder().record_event("{} runs fsck: {}", server_.get_name(),
-                                     describe_result(report));
+  cluster_.get_recorder().record_event("{} runs fsck: {}", server_.get_name(),
+                                       describe_result(report));
   if (!report) {
     check_error(start, "fsck", report.error());
   } else if (!report->problems.empty()) {
@@ -286,19 +287,19 @@ Task<Status> Client::check_pool(bool is_deep) {
 void Client::check_part(const CallStart& start, const RefName& name, const PartInfo* info) {
   Observation observation{name.first, name.second};
   if (info != nullptr) observation.parts[info->name] = {info->content_hash, info->attributes};
-  check_observation(world_.get_recorder(), world_.get_history(), server_.history, start,
+  check_observation(cluster_.get_recorder(), cluster_.get_history(), server_.history, start,
                     observation);
 }
 
 void Client::check_error(const CallStart& start, std::string_view operation, const Error& error) {
-  if (error.is_transient() || world_.get_history().is_explained_by_damage(error, start)) return;
+  if (error.is_transient() || cluster_.get_history().is_explained_by_damage(error, start)) return;
   // A holder whose clock stood still answers from a stale state, whose blobs may have been freed.
-  if (error.code == ErrorCode::corrupt && world_.get_history().has_faulty_clocks &&
-      world_.begin_call(server_).time >= server_.history.lease_end) {
+  if (error.code == ErrorCode::corrupt && cluster_.get_history().has_faulty_clocks &&
+      cluster_.begin_call(server_).time >= server_.history.lease_end) {
     return;
   }
-  world_.get_recorder().report_violation(fmt::format("permanent_error_in_{}", operation),
-                                         "process={}: {}", server_.get_name(), error);
+  cluster_.get_recorder().report_violation(fmt::format("permanent_error_in_{}", operation),
+                                           "process={}: {}", server_.get_name(), error);
 }
 
 }  // namespace blobpool::simulation

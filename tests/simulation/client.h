@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "simulation/checkers/read_checker.h"
-#include "simulation/world.h"
+#include "simulation/simulated_cluster.h"
 
 namespace blobpool::simulation {
 
@@ -39,7 +39,8 @@ struct Acknowledgement {
 /// is a permitted one. Its tasks run on the server's runtime.
 class Client {
  public:
-  Client(World& world, Server& server) : world_(world), server_(server), member_(*server.member) {}
+  Client(SimulatedCluster& cluster, Server& server)
+      : cluster_(cluster), server_(server), member_(*server.member) {}
 
   Task<Result<Acknowledgement>> attempt_write(Write& write);
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part(PartPlan plan);
@@ -65,7 +66,7 @@ class Client {
   /// Reports an error that no injected fault explains.
   void check_error(const CallStart& start, std::string_view operation, const Error& error);
 
-  World& world_;
+  SimulatedCluster& cluster_;
   Server& server_;
   Member& member_;
 };

@@ -31,15 +31,15 @@ const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::damage_manifest, 1},     {&FaultInjector::damage_metadata, 1},
 };
 
-FaultInjector::FaultInjector(World& world)
-    : world_(world),
-      random_(world.get_random()),
-      recorder_(world.get_recorder()),
+FaultInjector::FaultInjector(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      random_(cluster.get_random()),
+      recorder_(cluster.get_recorder()),
       fault_mix_(draw_action_mix(random_, kFaults, draw_value(random_, {0.2, 0.5, 0.8}))) {}
 
 Task<> FaultInjector::run() {
-  Runtime& runtime = world_.get_runtime();
-  end_time_ = runtime.get_time() + world_.get_scenario().fault_duration;
+  Runtime& runtime = cluster_.get_runtime();
+  end_time_ = runtime.get_time() + cluster_.get_scenario().fault_duration;
   const double mean_interval = draw_magnitude(random_, 0.7, 7);
   while (true) {
     const Duration interval =
@@ -53,21 +53,21 @@ Task<> FaultInjector::run() {
 }
 
 Task<> FaultInjector::wait_for_faulted_requests() {
-  while (world_.get_bucket().get_faulted_request_count() > 0) {
-    co_await world_.get_runtime().sleep_for(100ms);
+  while (cluster_.get_bucket().get_faulted_request_count() > 0) {
+    co_await cluster_.get_runtime().sleep_for(100ms);
   }
 }
 
 void FaultInjector::end_faults() {
   recorder_.record_event("faults end");
-  world_.get_bucket().remove_all_faults();
-  world_.get_network().remove_all_faults();
-  for (Server* server : world_.list_running_servers()) {
+  cluster_.get_bucket().remove_all_faults();
+  cluster_.get_network().remove_all_faults();
+  for (Server* server : cluster_.list_running_servers()) {
     server->process.resume();
     server->store.set_connection_refused(false);
   }
-  for (MemberScenario& member : world_.get_scenario().members) {
-    if (world_.list_running_servers(member.name).empty()) world_.start_server(member);
+  for (MemberScenario& member : cluster_.get_scenario().members) {
+    if (cluster_.list_running_servers(member.name).empty()) cluster_.start_server(member);
   }
 }
 
@@ -92,7 +92,7 @@ void FaultInjector::add_delay_rule() {
 
 // Head writes land around the end of their lease. Other writes land up to many generations late.
 void FaultInjector::add_late_write_rule() {
-  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  const Duration lease_ttl = cluster_.get_scenario().lease_ttl;
   FaultRule rule = draw_store_rule(FaultKind::stall);
   rule.key_prefix = draw_value(random_, {"heads/", "heads/", "blobs/", "pool/", "logs/", ""});
   rule.operations = {rule.key_prefix.empty() ? FaultOperation::remove : FaultOperation::put};
@@ -109,14 +109,14 @@ void FaultInjector::add_late_write_rule() {
 // Heads stay writable, so blobs stay carried and relinks pending while generations pass. Then one
 // process may die for longer than its lease, with the only other copy of a blob.
 void FaultInjector::block_uploads() {
-  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  const Duration lease_ttl = cluster_.get_scenario().lease_ttl;
   FaultRule rule{
       .kind = draw_value(random_, {FaultKind::error, FaultKind::throttle, FaultKind::stall_reply}),
       .duration = draw_duration(random_, 1s, 15s),
       .key_prefix = draw_value(random_, {"blobs/", "blobs/", "blobs/", "logs/"}),
       .delay = draw_duration(random_, 3s, 9s)};
   Server* blocked_server = nullptr;
-  for (Server* server : world_.list_running_servers()) {
+  for (Server* server : cluster_.list_running_servers()) {
     if (draw_boolean(random_, 0.35)) continue;
     rule.access_key = server->get_name();
     add_store_rule(rule);
@@ -126,7 +126,7 @@ void FaultInjector::block_uploads() {
   schedule_action(*rule.duration / 2, [=, this] {
     if (draw_boolean(random_)) return blocked_server->process.pause_for(2 * lease_ttl);
     if (!blocked_server->is_running()) return;
-    world_.kill_server(*blocked_server);
+    cluster_.kill_server(*blocked_server);
     schedule_action(2 * lease_ttl, [=, this] { restart_member(*blocked_server); });
   });
 }
@@ -148,7 +148,7 @@ void FaultInjector::add_body_rule() {
 void FaultInjector::refuse_connections() {
   const Server* only_server = draw_boolean(random_) ? draw_server() : nullptr;
   const Duration duration = draw_fault_duration();
-  for (Server* server : world_.list_running_servers()) {
+  for (Server* server : cluster_.list_running_servers()) {
     if (only_server != nullptr && server != only_server) continue;
     recorder_.record_event("{} cannot connect for {:.3f} s", server->get_name(),
                            to_seconds(duration));
@@ -168,11 +168,11 @@ void FaultInjector::add_network_fault() {
                            draw_address(),
                            draw_value(random_, {0.3, 1.0, 1.0}),
                            draw_duration(random_, 20ms, 10s),
-                           world_.get_time() + (2 * draw_fault_duration())};
+                           cluster_.get_time() + (2 * draw_fault_duration())};
   recorder_.record_event("network fault: kind={} sender={} receiver={} until {:.3f}",
                          std::to_underlying(fault.kind), fault.sender, fault.receiver,
                          to_seconds(fault.end_time.time_since_epoch()));
-  world_.get_network().add_fault(fault);
+  cluster_.get_network().add_fault(fault);
 }
 
 void FaultInjector::pause_process() {
@@ -199,14 +199,14 @@ void FaultInjector::pause_collector() {
 
 void FaultInjector::crash_process() {
   interrupt_process([this](Server& server) {
-    world_.kill_server(server);
+    cluster_.kill_server(server);
     restart_later(server);
   });
 }
 
 void FaultInjector::crash_all_processes() {
-  for (Server* server : world_.list_running_servers()) {
-    world_.kill_server(*server);
+  for (Server* server : cluster_.list_running_servers()) {
+    cluster_.kill_server(*server);
     restart_later(*server);
   }
 }
@@ -219,20 +219,20 @@ void FaultInjector::shut_down_process() {
   // As a service manager, kills the process if it takes too long.
   const auto end_process = [this, server, has_ended = std::make_shared<bool>()] {
     if (std::exchange(*has_ended, true)) return;
-    world_.kill_server(*server);
+    cluster_.kill_server(*server);
     restart_later(*server);
   };
   schedule_action(timeout + 1s, end_process);
-  world_.get_runtime().spawn([=]() -> Task<> {
+  cluster_.get_runtime().spawn([=]() -> Task<> {
     std::ignore = co_await server->member->release(timeout);
     end_process();
   });
 }
 
 void FaultInjector::start_duplicate() {
-  MemberScenario& member = draw_element(random_, world_.get_scenario().members);
-  if (world_.list_running_servers(member.name).size() < kMaxProcessesPerMember) {
-    world_.start_server(member);
+  MemberScenario& member = draw_element(random_, cluster_.get_scenario().members);
+  if (cluster_.list_running_servers(member.name).size() < kMaxProcessesPerMember) {
+    cluster_.start_server(member);
   }
 }
 
@@ -240,8 +240,8 @@ void FaultInjector::shift_clock() {
   interrupt_process([this](Server& server) {
     Process& process = server.process;
     process.shift_wall_clock(draw_value(random_, {-1, 1}) * draw_duration(random_, 1s, 9h));
-    if (!world_.get_scenario().has_faulty_clocks || world_.get_time() >= end_time_) return;
-    Duration offset = std::min(draw_fault_duration(), end_time_ - world_.get_time());
+    if (!cluster_.get_scenario().has_faulty_clocks || cluster_.get_time() >= end_time_) return;
+    Duration offset = std::min(draw_fault_duration(), end_time_ - cluster_.get_time());
     if (draw_boolean(random_)) {  // As in a virtual machine that is suspended.
       process.pause_for(offset);
       offset = -offset;
@@ -255,22 +255,22 @@ void FaultInjector::shift_clock() {
 // The member's processes are dead or merely paused, and some try to come back meanwhile.
 void FaultInjector::drop_member() {
   Server* client = draw_server();
-  const std::string& name = draw_element(random_, world_.get_scenario().members).name;
+  const std::string& name = draw_element(random_, cluster_.get_scenario().members).name;
   if (client == nullptr || client->scenario.name == name) return;
-  const Duration lease_ttl = world_.get_scenario().lease_ttl;
-  for (Server* server : world_.list_running_servers(name)) {
+  const Duration lease_ttl = cluster_.get_scenario().lease_ttl;
+  for (Server* server : cluster_.list_running_servers(name)) {
     recorder_.record_event("{} is paused for its drop", server->get_name());
     server->process.pause_for(draw_duration(random_, lease_ttl, 2 * lease_ttl));
     schedule_action(draw_duration(random_, lease_ttl, 3 * lease_ttl), [this, server] {
       if (!server->is_running()) return;
-      world_.kill_server(*server);
+      cluster_.kill_server(*server);
       restart_later(*server);
     });
   }
-  world_.get_runtime().spawn([=, this]() -> Task<> {
-    co_await world_.get_runtime().sleep_for(lease_ttl);
+  cluster_.get_runtime().spawn([=, this]() -> Task<> {
+    co_await cluster_.get_runtime().sleep_for(lease_ttl);
     const Result<Maintenance*> maintenance = co_await client->member->get_maintenance();
-    if (!maintenance || world_.get_time() >= end_time_) co_return;
+    if (!maintenance || cluster_.get_time() >= end_time_) co_return;
     const auto result = co_await (*maintenance)->drop_member(name, /*is_dry_run=*/false);
     recorder_.record_event("{} drops member={}: {}", client->get_name(), name,
                            result ? "ok" : format_as(result.error()));
@@ -289,15 +289,15 @@ void FaultInjector::damage_manifest() {
 
 void FaultInjector::damage_metadata() {
   const std::vector<std::string> keys =
-      world_.get_bucket().list_keys(draw_value(random_, {"index/", "logs/"}));
+      cluster_.get_bucket().list_keys(draw_value(random_, {"index/", "logs/"}));
   if (!keys.empty()) damage_object(draw_element(random_, keys), std::nullopt);
 }
 
 void FaultInjector::damage_object(const std::string& key, std::optional<ByteRange> range) {
-  PoolHistory& history = world_.get_history();
-  emulator::SimulatedBucket& bucket = world_.get_bucket();
+  PoolHistory& history = cluster_.get_history();
+  emulator::SimulatedBucket& bucket = cluster_.get_bucket();
   const std::optional<Bytes> body = bucket.find_body(key);
-  if (!body || world_.get_runtime().get_wall_time() <= history.damage_end) return;
+  if (!body || cluster_.get_runtime().get_wall_time() <= history.damage_end) return;
 
   std::string damaged(body->get_view());
   const auto [offset, length] = range.value_or(ByteRange{0, damaged.size()});
@@ -308,13 +308,13 @@ void FaultInjector::damage_object(const std::string& key, std::optional<ByteRang
   schedule_action(draw_duration(random_, 2s, 20s), [=, this, &bucket, &history] {
     recorder_.record_event("key={} is repaired", key);
     if (bucket.find_body(key)) bucket.put_body(key, *body);
-    history.damage_end = world_.get_runtime().get_wall_time();
+    history.damage_end = cluster_.get_runtime().get_wall_time();
   });
 }
 
 void FaultInjector::add_store_rule(FaultRule rule) {
-  rule.duration = std::min(rule.duration.value(), end_time_ - world_.get_time());
-  const TimePoint rule_end_time = world_.get_time() + *rule.duration;
+  rule.duration = std::min(rule.duration.value(), end_time_ - cluster_.get_time());
+  const TimePoint rule_end_time = cluster_.get_time() + *rule.duration;
   rule.delay = std::min(rule.delay, end_time_ + kMaxStallAfterFaults - rule_end_time);
   recorder_.record_event(
       "store fault: kind={} duration={:.3f} probability={} max_count={} access_key={} "
@@ -323,7 +323,7 @@ void FaultInjector::add_store_rule(FaultRule rule) {
       rule.max_count.value_or(0), rule.access_key, rule.key_prefix,
       rule.operations | std::views::transform(&std::to_underlying<FaultOperation>),
       to_seconds(rule.delay));
-  world_.get_bucket().add_fault(std::move(rule));
+  cluster_.get_bucket().add_fault(std::move(rule));
 }
 
 FaultRule FaultInjector::draw_store_rule(FaultKind kind) {
@@ -357,19 +357,19 @@ void FaultInjector::restart_later(Server& server) {
 }
 
 void FaultInjector::restart_member(Server& previous) {
-  const std::vector<Server*> running = world_.list_running_servers(previous.scenario.name);
+  const std::vector<Server*> running = cluster_.list_running_servers(previous.scenario.name);
   if (running.size() >= kMaxProcessesPerMember) return;
   std::string disk = draw_boolean(random_, 0.7) ? previous.disk : "";
-  if (const Server& other = draw_element(random_, world_.get_servers());
+  if (const Server& other = draw_element(random_, cluster_.get_servers());
       disk.empty() && &other.scenario == &previous.scenario) {
     disk = other.disk;
   }
   if (std::ranges::contains(running, disk, &Server::disk)) disk.clear();
-  world_.start_server(previous.scenario, disk);
+  cluster_.start_server(previous.scenario, disk);
 }
 
 void FaultInjector::schedule_action(Duration delay, std::function<void()> action) {
-  Runtime& runtime = world_.get_runtime();
+  Runtime& runtime = cluster_.get_runtime();
   runtime.spawn([&runtime, time = std::min(end_time_, runtime.get_time() + delay),
                  action = std::move(action)]() -> Task<> {
     co_await runtime.sleep_until(time);
@@ -378,13 +378,13 @@ void FaultInjector::schedule_action(Duration delay, std::function<void()> action
 }
 
 Duration FaultInjector::draw_fault_duration() {
-  const Duration lease_ttl = world_.get_scenario().lease_ttl;
+  const Duration lease_ttl = cluster_.get_scenario().lease_ttl;
   return draw_boolean(random_) ? draw_duration(random_, 20ms, lease_ttl)
                                : draw_duration(random_, lease_ttl / 2, lease_ttl + 12s);
 }
 
 Server* FaultInjector::draw_server() {
-  const std::vector<Server*> servers = world_.list_running_servers();
+  const std::vector<Server*> servers = cluster_.list_running_servers();
   return servers.empty() ? nullptr : draw_element(random_, servers);
 }
 

@@ -2,14 +2,14 @@
 
 #include <optional>
 
-#include "simulation/world.h"
+#include "simulation/simulated_cluster.h"
 
 namespace blobpool::simulation {
 
 /// Injects a random subset of the kinds of faults, at random times.
 class FaultInjector {
  public:
-  explicit FaultInjector(World& world);
+  explicit FaultInjector(SimulatedCluster& cluster);
 
   /// Injects faults for the scenario's `fault_duration`, and then ends them all. Afterwards every
   /// member has a running process, but requests that were stalled may still land.
@@ -62,7 +62,7 @@ class FaultInjector {
   Server* draw_server();
   void end_faults();
 
-  World& world_;
+  SimulatedCluster& cluster_;
   RandomGenerator& random_;
   Recorder& recorder_;
   std::vector<std::size_t> fault_mix_;

@@ -1,6 +1,6 @@
 #include "simulation/scenario.h"
 
-#include "refs/store_clock.h"
+#include "refs/head/store_clock.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {

@@ -8,12 +8,12 @@
 namespace blobpool::simulation {
 
 RunResult run_simulation(const Scenario& scenario) {
-  World world(scenario);
-  Workload workload(world);
-  FaultInjector faults(world);
-  LivenessChecker liveness(world);
-  return world.run_script([&]() -> Task<> {
-    for (MemberScenario& member : world.get_scenario().members) world.start_server(member);
+  SimulatedCluster cluster(scenario);
+  Workload workload(cluster);
+  FaultInjector faults(cluster);
+  LivenessChecker liveness(cluster);
+  return cluster.run_script([&]() -> Task<> {
+    for (MemberScenario& member : cluster.get_scenario().members) cluster.start_server(member);
     co_await faults.run();
     workload.stop();
     co_await liveness.check_recovery();
@@ -22,7 +22,7 @@ RunResult run_simulation(const Scenario& scenario) {
         "call_hangs", [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
     co_await faults.wait_for_faulted_requests();
     co_await liveness.check_convergence();
-    co_await liveness.check_cold_restart(draw_boolean(world.get_random(), 0.2));
+    co_await liveness.check_cold_restart(draw_boolean(cluster.get_random(), 0.2));
     co_await liveness.check_reclamation();
   });
 }

@@ -37,13 +37,13 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::check_pool, 1, false},
 };
 
-Workload::Workload(World& world)
-    : world_(world),
-      random_(world.get_random()),
+Workload::Workload(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      random_(cluster.get_random()),
       action_mix_(draw_action_mix(random_, kActions, 0.3)),
       mean_idle_time_(draw_duration(random_, 300ms, 2s)),
       repeated_content_probability_(draw_value(random_, {0.0, 0.3, 0.9})) {
-  world.set_start_observer([this](Server& server) {
+  cluster.set_start_observer([this](Server& server) {
     if (is_stopped_) return;
     client_counts_[server.get_name()] = kClientsPerProcess;
     for (std::size_t index = 0; index < kClientsPerProcess; ++index) {
@@ -53,7 +53,7 @@ Workload::Workload(World& world)
 }
 
 std::string Workload::find_busy_process() const {
-  for (const Server* server : world_.list_running_servers()) {
+  for (const Server* server : cluster_.list_running_servers()) {
     const auto entry = client_counts_.find(server->get_name());
     if (entry != client_counts_.end() && entry->second > 0) return entry->first;
   }
@@ -84,7 +84,7 @@ Task<> Workload::insert_part(Server& server) {
 
 Task<> Workload::insert_part_slowly(Server& server) {
   PartPlan plan = draw_plan();
-  plan.delay = draw_duration(random_, 500ms, 6 * world_.get_scenario().gc_grace);
+  plan.delay = draw_duration(random_, 500ms, 6 * cluster_.get_scenario().gc_grace);
   return submit_write(server, {make_insert(make_unique_name(draw_element(random_, kTables)))},
                       plan);
 }
@@ -121,7 +121,7 @@ Task<> Workload::mutate_part(Server& server) {
   PartPlan plan = draw_plan();
   plan.base = names.front();
   if (!plan.files.contains("file_1")) plan.removed_paths = {"file_1"};
-  if (draw_boolean(random_, 0.2)) plan.delay = 4 * world_.get_scenario().gc_grace;
+  if (draw_boolean(random_, 0.2)) plan.delay = 4 * cluster_.get_scenario().gc_grace;
   std::vector<Step> steps{make_insert(make_unique_name(draw_element(random_, kTables)))};
   if (draw_boolean(random_, 0.8)) steps.emplace_back(DropStep{names.front()});
   co_await submit_write(server, steps, plan);
@@ -150,8 +150,8 @@ Task<> Workload::rename_part(Server& server) {
 }
 
 Task<> Workload::relink_part(Server& server) {
-  const PoolHistory& history = world_.get_history();
-  const std::string& source = draw_element(random_, world_.get_scenario().members).name;
+  const PoolHistory& history = cluster_.get_history();
+  const std::string& source = draw_element(random_, cluster_.get_scenario().members).name;
   const NamespaceHistory* source_history = history.find_namespace(source);
   if (source == server.scenario.name || source_history == nullptr) co_return;
   // The newest part is the likeliest to be carried still, and any other may be dropped by now.
@@ -189,19 +189,19 @@ Task<> Workload::retry_write(Server& server) {
 }
 
 Task<> Workload::abandon_part(Server& server) {
-  std::ignore = co_await Client(world_, server).stage_part(draw_plan());
+  std::ignore = co_await Client(cluster_, server).stage_part(draw_plan());
 }
 
 Task<> Workload::read_changes(Server& server) {
   std::string& position = feed_positions_[server.scenario.name];
-  const Result<std::string> next = co_await Client(world_, server).read_changes(position);
+  const Result<std::string> next = co_await Client(cluster_, server).read_changes(position);
   if (next || !next.error().is_transient()) position = next.value_or("");
 }
 
 Task<> Workload::read_part(Server& server) {
   for (const RefName& name : co_await pick_parts(server, 1)) {
-    const Duration delay = draw_boolean(random_, 0.1) ? world_.get_scenario().gc_grace / 2 : 0s;
-    std::ignore = co_await Client(world_, server).read_part(name, draw_boolean(random_), delay);
+    const Duration delay = draw_boolean(random_, 0.1) ? cluster_.get_scenario().gc_grace / 2 : 0s;
+    std::ignore = co_await Client(cluster_, server).read_part(name, draw_boolean(random_), delay);
   }
 }
 
@@ -209,19 +209,19 @@ Task<> Workload::read_own_write(Server& server) {
   if (acknowledgements_.empty()) co_return;
   const auto [writer, acknowledgement] = draw_element(random_, acknowledgements_);
   const std::string& table = draw_element(random_, kTables);
-  const PoolHistory& history = world_.get_history();
+  const PoolHistory& history = cluster_.get_history();
   const bool is_applied_here =
       writer == server.scenario.name || is_followed(server.history.rule_sets.back(), writer, table);
   if (!is_applied_here || history.namespaces.at(acknowledgement.namespace_id).is_retired())
     co_return;
-  std::ignore = co_await Client(world_, server).list_parts(table, acknowledgement);
+  std::ignore = co_await Client(cluster_, server).list_parts(table, acknowledgement);
 }
 
 Task<> Workload::change_follow_rules(Server& server) {
   if (draw_boolean(random_, 0.6)) co_return;
   const std::vector<FollowRule> rules =
-      draw_follow_rules(random_, world_.get_scenario().members, server.scenario.name);
-  world_.get_recorder().record_event("{} follows {}", server.get_name(), describe_rules(rules));
+      draw_follow_rules(random_, cluster_.get_scenario().members, server.scenario.name);
+  cluster_.get_recorder().record_event("{} follows {}", server.get_name(), describe_rules(rules));
   server.history.add_rule_set(rules);
   const std::size_t rule_set_count = server.history.rule_sets.size();
   const Status status = co_await server.member->set_follow_rules(rules);
@@ -238,8 +238,8 @@ Task<> Workload::collect_garbage(Server& server) {
   if (!maintenance) co_return;
   const CollectionOptions options{draw_boolean(random_), draw_boolean(random_, 0.2)};
   const Result<CollectionResult> result = co_await (*maintenance)->collect_garbage(options);
-  world_.get_recorder().record_event("{} collects: {}", server.get_name(),
-                                     result ? "ok" : format_as(result.error()));
+  cluster_.get_recorder().record_event("{} collects: {}", server.get_name(),
+                                       result ? "ok" : format_as(result.error()));
 }
 
 Task<> Workload::configure_collector(Server& server) {
@@ -247,14 +247,14 @@ Task<> Workload::configure_collector(Server& server) {
   if (!maintenance) co_return;
   const CollectorSettings settings{draw_boolean(random_, 0.2),
                                    draw_value<std::uint64_t>(random_, {0, 0, 20})};
-  world_.get_recorder().record_event("{} configures the collector: is_paused={}", server.get_name(),
-                                     settings.is_paused == true);
+  cluster_.get_recorder().record_event("{} configures the collector: is_paused={}",
+                                       server.get_name(), settings.is_paused == true);
   std::ignore = co_await (*maintenance)->configure_collector(settings);
 }
 
 Task<> Workload::check_pool(Server& server) {
   if (draw_boolean(random_)) co_return;
-  std::ignore = co_await Client(world_, server).check_pool(draw_boolean(random_, 0.2));
+  std::ignore = co_await Client(cluster_, server).check_pool(draw_boolean(random_, 0.2));
 }
 
 Task<> Workload::submit_write(Server& server, std::vector<Step> steps, PartPlan plan) {
@@ -269,7 +269,8 @@ Task<> Workload::submit_write(Server& server, std::vector<Step> steps, PartPlan 
 Task<> Workload::attempt_write(Server& server, RetriableWrite& entry) {
   entry.server = &server;
   entry.is_pending = true;
-  const Result<Acknowledgement> result = co_await Client(world_, server).attempt_write(entry.write);
+  const Result<Acknowledgement> result =
+      co_await Client(cluster_, server).attempt_write(entry.write);
   entry.is_pending = entry.server != &server && entry.is_pending;
   if (result) acknowledgements_[server.scenario.name] = *result;
 }
@@ -277,7 +278,7 @@ Task<> Workload::attempt_write(Server& server, RetriableWrite& entry) {
 Task<std::vector<RefName>> Workload::pick_parts(Server& server, std::size_t max_count) {
   const std::string& table = draw_element(random_, kTables);
   std::vector<PartInfo> parts =
-      (co_await Client(world_, server).list_parts(table)).value_or(std::vector<PartInfo>());
+      (co_await Client(cluster_, server).list_parts(table)).value_or(std::vector<PartInfo>());
   std::vector<RefName> names;
   while (names.size() < max_count && !parts.empty()) {
     std::swap(draw_element(random_, parts), parts.back());
@@ -297,7 +298,7 @@ RefName Workload::make_unique_name(const std::string& table) {
 
 // Repeated content is inserted and dropped again and again, on every writer.
 PartPlan Workload::draw_plan() {
-  const std::uint32_t chunk_size = world_.get_scenario().tuning.chunk_size;
+  const std::uint32_t chunk_size = cluster_.get_scenario().tuning.chunk_size;
   const auto make_file = [&](std::uint64_t seed) -> FileContent {
     const std::size_t variant = seed % 8;
     if (variant < 3) return {seed, variant == 2 && seed > 2 ? 0 : 20 + (seed % 30)};
@@ -318,7 +319,7 @@ PartPlan Workload::draw_plan() {
 
 // Half of the model's capacity is left for the writes in progress.
 bool Workload::has_room_for_refs(std::size_t ref_count) const {
-  return world_.get_history().catalog.get_ref_count() + ref_count < kMaxRefCount / 2;
+  return cluster_.get_history().catalog.get_ref_count() + ref_count < kMaxRefCount / 2;
 }
 
 }  // namespace blobpool::simulation

@@ -12,7 +12,7 @@ namespace blobpool::simulation {
 class Workload {
  public:
   /// Clients start with each server that starts from now on.
-  explicit Workload(World& world);
+  explicit Workload(SimulatedCluster& cluster);
 
   /// Clients end after their current operation.
   void stop() { is_stopped_ = true; }
@@ -67,7 +67,7 @@ class Workload {
   PartPlan draw_plan();
   [[nodiscard]] bool has_room_for_refs(std::size_t ref_count) const;
 
-  World& world_;
+  SimulatedCluster& cluster_;
   RandomGenerator& random_;
   std::vector<std::size_t> action_mix_;
   Duration mean_idle_time_;

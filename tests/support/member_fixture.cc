@@ -2,7 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/log.h"
-#include "refs/pool.h"
+#include "pool/pool.h"
 
 namespace blobpool::testing {
 

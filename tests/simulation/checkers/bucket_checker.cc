@@ -4,7 +4,7 @@
 
 #include "format/manifest.h"
 #include "format/pool.h"
-#include "refs/store_clock.h"
+#include "refs/head/store_clock.h"
 
 namespace blobpool::simulation {
 namespace {

@@ -31,12 +31,12 @@ std::uint64_t count_transactions(const PoolHistory& history) {
 /// Virtual time, less the part of the background workers' delays that is due to a
 /// `max_offload_delay` above kReferenceOffloadDelay. It runs at full rate while they are idle, and
 /// never stops, so both a deadlock and a livelock reach a timeout.
-TimePoint get_scaled_time(World& world) {
+TimePoint get_scaled_time(SimulatedCluster& cluster) {
   const Duration max_delay =
-      std::max(world.get_scenario().max_offload_delay, kReferenceOffloadDelay);
+      std::max(cluster.get_scenario().max_offload_delay, kReferenceOffloadDelay);
   const double excess_fraction = 1 - (to_seconds(kReferenceOffloadDelay) / to_seconds(max_delay));
-  return world.get_time() -
-         from_seconds(excess_fraction * to_seconds(world.get_background_busy_duration()));
+  return cluster.get_time() -
+         from_seconds(excess_fraction * to_seconds(cluster.get_background_busy_duration()));
 }
 
 }  // namespace
@@ -44,21 +44,21 @@ TimePoint get_scaled_time(World& world) {
 Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
                                          std::function<Task<std::string>()> find_obstacle,
                                          TimeoutOptions options) {
-  Runtime& runtime = world_.get_runtime();
+  Runtime& runtime = cluster_.get_runtime();
   // A watchdog, because `find_obstacle` itself may hang.
   const Future<bool> is_clear(runtime);
   const auto obstacle = std::make_shared<std::string>("a call does not return");
-  runtime.spawn([=, &world = world_]() -> Task<> {
+  runtime.spawn([=, &cluster = cluster_]() -> Task<> {
     const auto get_time = [&] {
-      return options.scales_offload_delays ? get_scaled_time(world) : world.get_time();
+      return options.scales_offload_delays ? get_scaled_time(cluster) : cluster.get_time();
     };
     for (int count = 0;; ++count) {
       for (const TimePoint deadline = get_time() + timeout; get_time() < deadline;) {
-        if (co_await is_clear.wait(world.get_time() + (deadline - get_time()))) co_return;
+        if (co_await is_clear.wait(cluster.get_time() + (deadline - get_time()))) co_return;
       }
-      const bool is_deleting = world.get_delete_generation() + 1 >= world.get_generation();
+      const bool is_deleting = cluster.get_delete_generation() + 1 >= cluster.get_generation();
       if (is_deleting && count < options.max_extension_count) continue;
-      world.get_recorder().report_violation(check, "{}", *obstacle);
+      cluster.get_recorder().report_violation(check, "{}", *obstacle);
     }
   });
   while (!(*obstacle = co_await find_obstacle()).empty()) co_await runtime.sleep_for(kPollInterval);
@@ -73,16 +73,16 @@ Task<> LivenessChecker::wait_for_collector(std::string check,
 }
 
 Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
-  for (Server* server : world_.list_running_servers(member.name)) {
+  for (Server* server : cluster_.list_running_servers(member.name)) {
     const MemberStatus status = co_await server->member->get_status();
     if (status.state == MemberState::live) co_return server;
     const auto is_dropped = [&](const auto& entry) {
       return entry.second.member == member.name && entry.second.is_retired();
     };
     // A member that was dropped rejoins by a restart. No other failure may need one.
-    if (status.has_failed && std::ranges::any_of(world_.get_history().namespaces, is_dropped)) {
-      world_.kill_server(*server);
-      world_.start_server(member, server->disk);
+    if (status.has_failed && std::ranges::any_of(cluster_.get_history().namespaces, is_dropped)) {
+      cluster_.kill_server(*server);
+      cluster_.start_server(member, server->disk);
     }
   }
   co_return nullptr;
@@ -100,12 +100,13 @@ Task<> LivenessChecker::run_on_member(MemberScenario& member, std::string check,
 
 Task<> LivenessChecker::run_on_members(std::string check, Duration timeout,
                                        std::function<Task<Status>(Server&)> operation) {
-  std::vector<MemberScenario>& members = world_.get_scenario().members;
-  std::ignore = co_await run_in_parallel(
-      world_.get_runtime(), members.size(), members.size(), [&](std::size_t index) -> Task<Status> {
-        co_await run_on_member(members[index], check, timeout, operation);
-        co_return Status();
-      });
+  std::vector<MemberScenario>& members = cluster_.get_scenario().members;
+  std::ignore =
+      co_await run_in_parallel(cluster_.get_runtime(), members.size(), members.size(),
+                               [&](std::size_t index) -> Task<Status> {
+                                 co_await run_on_member(members[index], check, timeout, operation);
+                                 co_return Status();
+                               });
 }
 
 Task<> LivenessChecker::check_recovery_of(MemberScenario& member) {
@@ -122,16 +123,16 @@ Task<Status> LivenessChecker::write_and_read(Server& server) {
   constexpr std::uint64_t kFirstSeed = 1'000'000;
   const RefName name(kTables.front(), fmt::format("recovery_{}", ++write_count_));
   Write write{{InsertStep{name}}, {.files = {{"file", {kFirstSeed + write_count_, 100}}}}};
-  Client client(world_, server);
+  Client client(cluster_, server);
   CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
   co_return co_await client.read_part(name, /*is_whole=*/true);
 }
 
 Task<> LivenessChecker::wait_until_converged() {
-  const PoolHistory& history = world_.get_history();
+  const PoolHistory& history = cluster_.get_history();
   co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
     std::vector<std::pair<const Server*, std::vector<FollowRule>>> followers;
-    for (MemberScenario& member : world_.get_scenario().members) {
+    for (MemberScenario& member : cluster_.get_scenario().members) {
       const Server* server = co_await find_live_server(member);
       if (server == nullptr) co_return fmt::format("member={} is not live", member.name);
       followers.emplace_back(server, (co_await server->member->get_status()).follow_rules);
@@ -149,20 +150,21 @@ Task<> LivenessChecker::check_convergence() {
   co_await wait_until_converged();
   co_await run_on_members("unreadable_part", kConvergenceTimeout,
                           [this](Server& server) -> Task<Status> {
-                            co_return co_await Client(world_, server).read_all_parts();
+                            co_return co_await Client(cluster_, server).read_all_parts();
                           });
 }
 
 Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
-  for (MemberScenario& member : world_.get_scenario().members) {
+  for (MemberScenario& member : cluster_.get_scenario().members) {
     const Server* live_server = co_await find_live_server(member);
-    for (Server* server : world_.list_running_servers(member.name)) world_.kill_server(*server);
-    world_.start_server(member, has_empty_disks || live_server == nullptr ? "" : live_server->disk);
+    for (Server* server : cluster_.list_running_servers(member.name)) cluster_.kill_server(*server);
+    cluster_.start_server(member,
+                          has_empty_disks || live_server == nullptr ? "" : live_server->disk);
   }
   co_await check_convergence();
-  Server& server = *world_.list_running_servers().front();
+  Server& server = *cluster_.list_running_servers().front();
   const auto run_fsck = [&]() -> Task<std::string> {
-    Client client(world_, server);
+    Client client(cluster_, server);
     const Status status = co_await server.get_runtime().call(client.check_pool(/*is_deep=*/false));
     co_return status ? "" : format_as(status.error());
   };
@@ -171,11 +173,11 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
 }
 
 Task<> LivenessChecker::check_reclamation() {
-  const PoolHistory& history = world_.get_history();
+  const PoolHistory& history = cluster_.get_history();
   co_await run_on_members("drop_failed", kConvergenceTimeout,
                           std::bind_front(&LivenessChecker::drop_everything, this));
   co_await wait_until_converged();
-  Server& server = *world_.list_running_servers().front();
+  Server& server = *cluster_.list_running_servers().front();
   Maintenance& maintenance = *(co_await server.member->get_maintenance()).value();
   co_await wait_until_clear("collector_stuck", kConvergenceTimeout, [&]() -> Task<std::string> {
     const Status status =
@@ -184,19 +186,19 @@ Task<> LivenessChecker::check_reclamation() {
   });
 
   // Only a full round finds a PUT that has landed late, or a key that a listing has omitted.
-  const Generation first_generation = world_.get_generation();
+  const Generation first_generation = cluster_.get_generation();
   const auto is_making_progress = [&] {
-    const Generation generation = world_.get_generation();
-    return generation <= std::max(first_generation, world_.get_delete_generation()) +
+    const Generation generation = cluster_.get_generation();
+    return generation <= std::max(first_generation, cluster_.get_delete_generation()) +
                              kMaxIdleGenerationCount &&
            generation <= first_generation + kMaxReclamationGenerationCount;
   };
 
   const std::uint64_t transaction_count = count_transactions(history);
   while (!find_garbage().empty() && is_making_progress()) {
-    const Generation generation = world_.get_generation();
+    const Generation generation = cluster_.get_generation();
     co_await wait_for_collector("collector_stuck", [&]() -> Task<std::string> {
-      if (world_.get_generation() > generation || find_garbage().empty()) co_return "";
+      if (cluster_.get_generation() > generation || find_garbage().empty()) co_return "";
       if (generation == first_generation + (2 * kEvidenceWindow)) {
         const auto result = co_await maintenance.collect_garbage({.is_full = true});
         if (!result) co_return format_as(result.error());
@@ -205,19 +207,19 @@ Task<> LivenessChecker::check_reclamation() {
     });
   }
   if (const std::string key = find_garbage(); !key.empty()) {
-    world_.get_recorder().report_violation("garbage_remains", "key={} generation={}", key,
-                                           world_.get_generation());
+    cluster_.get_recorder().report_violation("garbage_remains", "key={} generation={}", key,
+                                             cluster_.get_generation());
   }
   // Each follower may still log one resynchronization per source.
-  const std::size_t member_count = world_.get_scenario().members.size();
+  const std::size_t member_count = cluster_.get_scenario().members.size();
   if (count_transactions(history) > transaction_count + (member_count * member_count)) {
-    world_.get_recorder().report_violation("idle_pool_writes", "transaction_count={}",
-                                           count_transactions(history) - transaction_count);
+    cluster_.get_recorder().report_violation("idle_pool_writes", "transaction_count={}",
+                                             count_transactions(history) - transaction_count);
   }
 }
 
 Task<Status> LivenessChecker::drop_everything(Server& server) {
-  Client client(world_, server);
+  Client client(cluster_, server);
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await server.member->list_snapshots());
   for (const SnapshotInfo& snapshot : snapshots) {
     Write write{{SnapshotStep{SnapshotStep::Kind::remove, snapshot.name}}};
@@ -238,13 +240,13 @@ Task<Status> LivenessChecker::drop_everything(Server& server) {
 // A namespace keeps its version vectors and idempotency keys, in its checkpoint's summary.
 std::string LivenessChecker::find_garbage() const {
   std::set<std::string> summary_keys;
-  for (const auto& [id, history] : world_.get_history().namespaces) {
+  for (const auto& [id, history] : cluster_.get_history().namespaces) {
     const std::optional<LogObject>& summary = history.head.checkpoint.summary;
     if (summary && summary->key && !history.is_retired())
       summary_keys.insert(make_log_key(id, *summary->key));
   }
   for (const std::string prefix : {"blobs/", "index/", "logs/"}) {
-    const s3::ListPage page = world_.get_bucket().get_objects().list_objects(
+    const s3::ListPage page = cluster_.get_bucket().get_objects().list_objects(
         {.prefix = prefix, .max_key_count = summary_keys.size() + 1});
     for (const s3::ListEntry& entry : page.objects) {
       if (!summary_keys.contains(entry.key)) return entry.key;

@@ -12,10 +12,10 @@ struct TimeoutOptions {
 };
 
 /// The checks of a pool without faults. Each reports a violation if it fails, and runs on the
-/// world's runtime.
+/// cluster's runtime.
 class LivenessChecker {
  public:
-  explicit LivenessChecker(World& world) : world_(world) {}
+  explicit LivenessChecker(SimulatedCluster& cluster) : cluster_(cluster) {}
 
   /// Within 30 s and without a restart, every member is live and serves a write and a read.
   Task<> check_recovery();
@@ -48,7 +48,7 @@ class LivenessChecker {
   Task<> wait_until_converged();
   [[nodiscard]] std::string find_garbage() const;
 
-  World& world_;
+  SimulatedCluster& cluster_;
   std::uint64_t write_count_ = 0;
 };
 

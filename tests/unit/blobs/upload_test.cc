@@ -2,7 +2,7 @@
 
 #include "base/hashing.h"
 #include "blob_fixture.h"
-#include "blobs/pack.h"
+#include "blobs/write/pack.h"
 
 namespace blobpool::testing {
 namespace {

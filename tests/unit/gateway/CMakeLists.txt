@@ -1,1 +1,1 @@
-blobpool_add_unit_test(gateway blobpool_server)
+blobpool_add_unit_test(gateway blobpool_gateway)

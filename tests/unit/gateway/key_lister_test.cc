@@ -1,8 +1,8 @@
-#include "server/gateway/key_lister.h"
+#include "gateway/key_lister.h"
 
 #include <gmock/gmock.h>
 
-#include "server/gateway/object_mapping.h"
+#include "gateway/object_mapping.h"
 #include "support/listing_model.h"
 #include "support/member_fixture.h"
 

@@ -1,9 +1,9 @@
-#include "gc/chunk_filter.h"
+#include "gc/index/chunk_filter.h"
 
 #include <gtest/gtest.h>
 
 #include "base/hashing.h"
-#include "gc/sorter.h"
+#include "gc/index/sorter.h"
 
 namespace blobpool::gc {
 namespace {

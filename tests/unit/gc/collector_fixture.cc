@@ -1,7 +1,7 @@
 #include "collector_fixture.h"
 
 #include "base/log.h"
-#include "store/request_scheduler.h"
+#include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
 

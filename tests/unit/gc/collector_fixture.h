@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/concurrency.h"
-#include "gc/collector.h"
+#include "maintenance/collector.h"
 #include "support/member_fixture.h"
 
 namespace blobpool {

@@ -47,21 +47,22 @@ TEST_P(InterruptedLeaderTest, AtEachRequestLosesNothingAndLeavesNothing) {
     CollectorFixture fixture;
     prepare_garbage(fixture);
     fixture.tuning.collector.verify_incremental_rounds = false;
-    const auto& victim = fixture.start_collector("victim");
+    const auto& interrupted_leader = fixture.start_collector("interrupted_leader");
     fixture.time.run_for(2s);
     // The requests that are in flight at the interruption land generations late.
     fixture.bucket.add_fault({.kind = FaultKind::stall,
                               .duration = 15s,
                               .skip_count = request_index,
-                              .access_key = "victim",
+                              .access_key = "interrupted_leader",
                               .delay = kPause});
-    const auto result = fixture.start_task(victim.collector->collect_garbage({.is_full = is_full}));
+    const auto result =
+        fixture.start_task(interrupted_leader.collector->collect_garbage({.is_full = is_full}));
     fixture.time.run_for(15s);
     if (fixture.bucket.get_report().total.fault_count == 0) {
       ASSERT_TRUE(result.is_ready() && result.get_value());
       break;
     }
-    if (interruption == Interruption::kill) victim.runtime->stop();
+    if (interruption == Interruption::kill) interrupted_leader.runtime->stop();
 
     fixture.insert(*fixture.other, "again", 2);
     fixture.collect_repeatedly(4);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/concurrency.h"
-#include "refs/head_store.h"
+#include "refs/head/head_store.h"
 #include "support/member_fixture.h"
 
 namespace blobpool {

@@ -5,7 +5,7 @@
 #include "base/hashing.h"
 #include "format/envelope.h"
 #include "format/log.h"
-#include "refs/head_store.h"
+#include "refs/head/head_store.h"
 #include "support/store_fixture.h"
 
 namespace blobpool {

@@ -4,9 +4,9 @@
 
 #include "base/hashing.h"
 #include "base/random.h"
-#include "refs/namespace_state.h"
-#include "refs/ref_changes.h"
-#include "refs/transaction_builder.h"
+#include "refs/commit/transaction_builder.h"
+#include "refs/log/ref_changes.h"
+#include "refs/state/namespace_state.h"
 
 // Compares the ref modules with a map from names to contents, under random operations.
 

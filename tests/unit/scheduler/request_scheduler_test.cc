@@ -1,4 +1,4 @@
-#include "store/request_scheduler.h"
+#include "store/scheduler/request_scheduler.h"
 
 #include <gmock/gmock.h>
 

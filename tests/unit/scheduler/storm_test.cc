@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/log.h"
-#include "store/request_scheduler.h"
+#include "store/scheduler/request_scheduler.h"
 #include "support/store_fixture.h"
 
 namespace blobpool {

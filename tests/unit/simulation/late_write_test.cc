@@ -23,16 +23,16 @@ struct LateWriteOutcome {
 LateWriteOutcome run_late_write(Duration delay, Sequel sequel, SafetyRule disabled_rule = {}) {
   Scenario scenario = make_pair_scenario();
   scenario.disabled_rule = disabled_rule;
-  World world(scenario);
-  LivenessChecker liveness(world);
+  SimulatedCluster cluster(scenario);
+  LivenessChecker liveness(cluster);
   LateWriteOutcome outcome;
   Write write = make_insert("late", 1);
 
   const auto watch_listings = [&]() -> Task<> {
     while (true) {
-      co_await world.get_runtime().sleep_for(50ms);
-      for (Server* server : world.list_running_servers()) {
-        Client client(world, *server);
+      co_await cluster.get_runtime().sleep_for(50ms);
+      for (Server* server : cluster.list_running_servers()) {
+        Client client(cluster, *server);
         const auto parts = co_await server->get_runtime().call(client.list_parts(kTables.front()));
         if (!parts) continue;
         ++outcome.listing_count;
@@ -40,26 +40,27 @@ LateWriteOutcome run_late_write(Duration delay, Sequel sequel, SafetyRule disabl
       }
     }
   };
-  outcome.run = world.run_script([&]() -> Task<> {
-    co_await start_members(world, liveness);
-    world.get_runtime().spawn(watch_listings());
-    Server& source = world.get_servers().front();
+  outcome.run = cluster.run_script([&]() -> Task<> {
+    co_await start_members(cluster, liveness);
+    cluster.get_runtime().spawn(watch_listings());
+    Server& source = cluster.get_servers().front();
     const std::string head_key = make_head_key(source.history.mounted_namespace->id);
     const emulator::FaultRule stall{.kind = FaultKind::stall,
                                     .duration = delay,
                                     .key_prefix = head_key,
                                     .operations = {FaultOperation::put},
                                     .delay = delay};
-    // Right after a confirmed write the lane is idle, so the next head write is the insert's.
+    // Right after a confirmed write the commit queue is idle, so the next head write is the
+    // insert's.
     Write earlier_write = make_insert("earlier", 2);
-    std::ignore = co_await attempt_write(world, source, earlier_write);
-    world.get_bucket().add_fault(stall);
-    const Result<Acknowledgement> result = co_await attempt_write(world, source, write);
+    std::ignore = co_await attempt_write(cluster, source, earlier_write);
+    cluster.get_bucket().add_fault(stall);
+    const Result<Acknowledgement> result = co_await attempt_write(cluster, source, write);
     if (!result) outcome.error = result.error().code;
 
-    if (sequel != Sequel::holder_remounts) world.kill_server(source);
-    if (sequel == Sequel::collector_fences) co_await world.get_runtime().sleep_for(30s);
-    if (sequel != Sequel::holder_remounts) world.start_server(source.scenario, source.disk);
+    if (sequel != Sequel::holder_remounts) cluster.kill_server(source);
+    if (sequel == Sequel::collector_fences) co_await cluster.get_runtime().sleep_for(30s);
+    if (sequel != Sequel::holder_remounts) cluster.start_server(source.scenario, source.disk);
     co_await liveness.check_recovery();
     co_await liveness.check_cold_restart(/*has_empty_disks=*/true);
     co_await liveness.check_reclamation();

@@ -22,29 +22,30 @@ const RefName kName(kTables.front(), "part");
 TEST(OldEvidenceTest, RelinkWhoseProofArrivesGenerationsLateIsUnproven) {
   Scenario scenario = make_trio_scenario(/*is_following=*/false);
   scenario.members.front().has_peer_endpoint = false;
-  World world(scenario);
-  LivenessChecker liveness(world);
+  SimulatedCluster cluster(scenario);
+  LivenessChecker liveness(cluster);
   Write insert = make_insert(kName.second, 1);
   Write drop{{DropStep{kName}}};
   Write relink{{RelinkStep{"a", kName}}};
   Result<Acknowledgement> result;
 
-  EXPECT_TRUE(has_no_violation(world.run_script([&]() -> Task<> {
-    co_await start_members(world, liveness);
-    Server& source = *world.list_running_servers("a").front();
-    Server& replica = *world.list_running_servers("b").front();
-    EXPECT_TRUE(co_await attempt_write(world, source, insert));
-    co_await world.get_runtime().sleep_for(1s);
-    world.get_bucket().add_fault({.kind = FaultKind::stall_reply,
-                                  .duration = 9s,
-                                  .access_key = replica.get_name(),
-                                  .key_prefix = make_head_key(source.history.mounted_namespace->id),
-                                  .delay = 9s});
-    world.get_runtime().spawn([&]() -> Task<> {
-      co_await world.get_runtime().sleep_for(100ms);
-      EXPECT_TRUE(co_await attempt_write(world, source, drop));
+  EXPECT_TRUE(has_no_violation(cluster.run_script([&]() -> Task<> {
+    co_await start_members(cluster, liveness);
+    Server& source = *cluster.list_running_servers("a").front();
+    Server& replica = *cluster.list_running_servers("b").front();
+    EXPECT_TRUE(co_await attempt_write(cluster, source, insert));
+    co_await cluster.get_runtime().sleep_for(1s);
+    cluster.get_bucket().add_fault(
+        {.kind = FaultKind::stall_reply,
+         .duration = 9s,
+         .access_key = replica.get_name(),
+         .key_prefix = make_head_key(source.history.mounted_namespace->id),
+         .delay = 9s});
+    cluster.get_runtime().spawn([&]() -> Task<> {
+      co_await cluster.get_runtime().sleep_for(100ms);
+      EXPECT_TRUE(co_await attempt_write(cluster, source, drop));
     });
-    result = co_await attempt_write(world, replica, relink);
+    result = co_await attempt_write(cluster, replica, relink);
     co_await liveness.check_reclamation();
   })));
   ASSERT_TRUE(has_error(result, ErrorCode::unproven));
@@ -52,29 +53,29 @@ TEST(OldEvidenceTest, RelinkWhoseProofArrivesGenerationsLateIsUnproven) {
 }
 
 TEST(OldEvidenceTest, FollowerWithAnUncommittedRelinkHoldsTheGenerationBack) {
-  World world(make_trio_scenario(/*is_following=*/true));
-  LivenessChecker liveness(world);
+  SimulatedCluster cluster(make_trio_scenario(/*is_following=*/true));
+  LivenessChecker liveness(cluster);
   Write insert = make_insert(kName.second, 1);
   Write drop{{DropStep{kName}}};
 
-  EXPECT_TRUE(has_no_violation(world.run_script([&]() -> Task<> {
-    co_await start_members(world, liveness);
-    Server& source = *world.list_running_servers("a").front();
-    Server& follower = *world.list_running_servers("b").front();
+  EXPECT_TRUE(has_no_violation(cluster.run_script([&]() -> Task<> {
+    co_await start_members(cluster, liveness);
+    Server& source = *cluster.list_running_servers("a").front();
+    Server& follower = *cluster.list_running_servers("b").front();
     // Neither can confirm the upload of the carried blob.
     for (const Server* server : {&source, &follower}) {
-      world.get_bucket().add_fault(
+      cluster.get_bucket().add_fault(
           {.kind = FaultKind::error, .access_key = server->get_name(), .key_prefix = "blobs/"});
     }
-    EXPECT_TRUE(co_await attempt_write(world, source, insert));
-    EXPECT_TRUE(co_await attempt_write(world, source, drop));
+    EXPECT_TRUE(co_await attempt_write(cluster, source, insert));
+    EXPECT_TRUE(co_await attempt_write(cluster, source, drop));
     const Generation evidence = source.history.mounted_namespace->head.generation;
-    co_await world.get_runtime().sleep_for(30s);
+    co_await cluster.get_runtime().sleep_for(30s);
     const NamespaceHistory& history = *follower.history.mounted_namespace;
     EXPECT_EQ(history.get_sequence(), 0);
     EXPECT_EQ(history.head.generation, evidence + kEvidenceWindow);
 
-    world.get_bucket().remove_all_faults();
+    cluster.get_bucket().remove_all_faults();
     co_await liveness.check_recovery();
     co_await liveness.check_reclamation();
   })));

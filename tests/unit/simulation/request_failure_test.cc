@@ -1,5 +1,6 @@
-// Fails each store request of an operation in turn. The world's checkers verify that the operation
-// is all or nothing; each run then shows that the process recovers and that a retry succeeds.
+// Fails each store request of an operation in turn. The cluster's checkers verify that the
+// operation is all or nothing; each run then shows that the process recovers and that a retry
+// succeeds.
 
 #include "script_support.h"
 
@@ -32,45 +33,45 @@ const std::vector<Failure> kFailures = {
 class FailureRun {
  public:
   FailureRun(const Scenario& scenario, Failure failure, std::uint64_t request_index)
-      : world_(scenario), failure_(std::move(failure)), request_index_(request_index) {}
+      : cluster_(scenario), failure_(std::move(failure)), request_index_(request_index) {}
 
   RunResult run_operation(Task<> (FailureRun::*operation)()) {
-    return world_.run_script([&]() -> Task<> {
+    return cluster_.run_script([&]() -> Task<> {
       co_await (this->*operation)();
       co_await liveness_.check_recovery();
       co_await liveness_.check_cold_restart(/*has_empty_disks=*/false);
-      co_await world_.get_runtime().sleep_until(stall_end_time_);
+      co_await cluster_.get_runtime().sleep_until(stall_end_time_);
       co_await liveness_.check_reclamation();
     });
   }
   [[nodiscard]] bool has_failed_request() const { return has_failed_request_; }
 
   Task<> start_first_time() {
-    world_.start_server(get_member(0));
+    cluster_.start_server(get_member(0));
     co_await liveness_.check_recovery_of(get_member(0));
     co_await start_follower();
   }
 
   Task<> start_with_checkpoint() {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await insert_parts(6);
     co_await wait_for_checkpoint();
     co_await insert_parts(2);
-    world_.kill_server(get_server(1));
-    co_await start_follower(world_.get_servers().back().disk);
+    cluster_.kill_server(get_server(1));
+    co_await start_follower(cluster_.get_servers().back().disk);
   }
 
   Task<> insert_small_part() { return insert_part(100); }
   Task<> insert_large_part() { return insert_part(1500); }
 
   Task<> relink_part() {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await insert_parts(1);
     co_await write_under_failure(1, {{RelinkStep{"a", {kTables.front(), "part_1"}}}, {}, "key"});
   }
 
   Task<> follow_insert() {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await run_under_failure(get_server(1), [&]() -> Task<> {
       co_await insert_parts(1);
       co_await liveness_.check_convergence();
@@ -78,84 +79,86 @@ class FailureRun {
   }
 
   Task<> write_checkpoint() {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await insert_parts(3);
     co_await run_under_failure(get_server(0), [&] { return wait_for_checkpoint(); });
   }
 
   Task<> shut_down() {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await insert_parts(1);
     Server& server = get_server(1);  // It has a relink to commit.
     co_await run_under_failure(
         server, [&]() -> Task<> { std::ignore = co_await server.member->release(5s); });
-    world_.kill_server(server);
-    if (world_.list_running_servers("b").empty()) world_.start_server(server.scenario);
+    cluster_.kill_server(server);
+    if (cluster_.list_running_servers("b").empty()) cluster_.start_server(server.scenario);
   }
 
   /// The other member takes over the collector's lease if the failure lasts long enough.
   Task<> collect_garbage() {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await insert_parts(2);
     Write drop{{DropStep{{kTables.front(), "part_1"}}}};
     co_await retry_write(0, drop);
-    co_await wait_for_generation(world_.get_generation() + kEvidenceWindow + 1);
+    co_await wait_for_generation(cluster_.get_generation() + kEvidenceWindow + 1);
     const bool is_first_leader = (co_await get_server(0).member->get_status()).is_gc_leader;
     co_await run_under_failure(get_server(is_first_leader ? 0 : 1),
-                               [&] { return wait_for_generation(world_.get_generation() + 1); });
+                               [&] { return wait_for_generation(cluster_.get_generation() + 1); });
   }
 
  private:
-  MemberScenario& get_member(std::size_t index) { return world_.get_scenario().members.at(index); }
+  MemberScenario& get_member(std::size_t index) {
+    return cluster_.get_scenario().members.at(index);
+  }
   Server& get_server(std::size_t index) {
-    return *world_.list_running_servers(get_member(index).name).at(0);
+    return *cluster_.list_running_servers(get_member(index).name).at(0);
   }
 
   Task<> run_under_failure(Server& server, std::function<Task<>()> operation) {
     FaultRule rule = failure_.rule;
     rule.access_key = server.get_name();
     rule.skip_count = request_index_;
-    world_.get_bucket().add_fault(rule);
+    cluster_.get_bucket().add_fault(rule);
     const auto has_fired = [this] {
-      return world_.get_bucket().get_report().total.fault_count > 0;
+      return cluster_.get_bucket().get_report().total.fault_count > 0;
     };
-    const Future<bool> is_finished(world_.get_runtime());
-    world_.get_runtime().spawn([=, this, &server]() -> Task<> {
-      while (failure_.is_fatal && !co_await is_finished.wait(world_.get_time() + 20ms)) {
+    const Future<bool> is_finished(cluster_.get_runtime());
+    cluster_.get_runtime().spawn([=, this, &server]() -> Task<> {
+      while (failure_.is_fatal && !co_await is_finished.wait(cluster_.get_time() + 20ms)) {
         if (!has_fired()) continue;
-        world_.kill_server(server);
-        world_.start_server(server.scenario, server.disk);
+        cluster_.kill_server(server);
+        cluster_.start_server(server.scenario, server.disk);
         break;
       }
     });
     co_await operation();
     is_finished.set_value(true);
     has_failed_request_ = has_fired();
-    stall_end_time_ = world_.get_time() + rule.delay;
-    world_.get_bucket().remove_all_faults();
+    stall_end_time_ = cluster_.get_time() + rule.delay;
+    cluster_.get_bucket().remove_all_faults();
   }
 
   Task<> start_follower(std::string disk = {}) {
-    co_await run_under_failure(world_.start_server(get_member(1), std::move(disk)),
+    co_await run_under_failure(cluster_.start_server(get_member(1), std::move(disk)),
                                [&] { return liveness_.check_recovery_of(get_member(1)); });
   }
 
   Task<> insert_part(std::size_t byte_count) {
-    co_await start_members(world_, liveness_);
+    co_await start_members(cluster_, liveness_);
     co_await write_under_failure(0, make_insert("part", 1, byte_count));
   }
 
   Task<> write_under_failure(std::size_t member_index, Write write) {
     Server& server = get_server(member_index);
     co_await run_under_failure(
-        server, [&]() -> Task<> { std::ignore = co_await attempt_write(world_, server, write); });
+        server, [&]() -> Task<> { std::ignore = co_await attempt_write(cluster_, server, write); });
     co_await retry_write(member_index, write);
   }
 
   Task<> retry_write(std::size_t member_index, Write& write) {
     return liveness_.wait_until_clear(
         "error_remembered", 10s, [=, this, &write]() -> Task<std::string> {
-          const auto result = co_await attempt_write(world_, get_server(member_index), write);
+          const auto result = co_await attempt_write(cluster_, get_server(member_index), write);
           co_return result ? "" : format_as(result.error());
         });
   }
@@ -178,12 +181,12 @@ class FailureRun {
 
   Task<> wait_for_generation(Generation generation) {
     return liveness_.wait_until_clear("collector_stuck", 60s, [=, this]() -> Task<std::string> {
-      co_return world_.get_generation() >= generation ? "" : "the generation does not advance";
+      co_return cluster_.get_generation() >= generation ? "" : "the generation does not advance";
     });
   }
 
-  World world_;
-  LivenessChecker liveness_{world_};
+  SimulatedCluster cluster_;
+  LivenessChecker liveness_{cluster_};
   Failure failure_;
   std::uint64_t request_index_;
   std::uint64_t part_count_ = 0;

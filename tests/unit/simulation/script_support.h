@@ -23,14 +23,15 @@ inline Write make_insert(const std::string& part, std::uint64_t seed,
 }
 
 /// Calls `Client::attempt_write()` on the server's runtime.
-inline Task<Result<Acknowledgement>> attempt_write(World& world, Server& server, Write& write) {
-  Client client(world, server);
+inline Task<Result<Acknowledgement>> attempt_write(SimulatedCluster& cluster, Server& server,
+                                                   Write& write) {
+  Client client(cluster, server);
   co_return co_await server.get_runtime().call(client.attempt_write(write));
 }
 
 /// Starts a process of each member, and returns once all are live.
-inline Task<> start_members(World& world, LivenessChecker& liveness) {
-  for (MemberScenario& member : world.get_scenario().members) world.start_server(member);
+inline Task<> start_members(SimulatedCluster& cluster, LivenessChecker& liveness) {
+  for (MemberScenario& member : cluster.get_scenario().members) cluster.start_server(member);
   co_await liveness.check_convergence();
 }
 

@@ -1,1 +1,0 @@
-blobpool_add_module(bench blobpool_api)

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "blobs/cache/lru_cache.h"
+#include "blobs/checksums.h"
+
+namespace blobpool {
+
+/// Verified blocks in memory. The key is the chunk's hash, so an entry never becomes stale.
+class BlockCache {
+ public:
+  explicit BlockCache(std::uint64_t capacity) : blocks_(capacity) {}
+
+  /// Returns nullopt unless every block of `run` is cached.
+  std::optional<ByteChain> find_blocks(const BlockRun& run);
+  /// Copies `content`, which the caller has verified.
+  void add_blocks(const BlockRun& run, const Bytes& content);
+
+ private:
+  LruCache<std::pair<Hash, std::uint32_t>, Bytes> blocks_;
+};
+
+}  // namespace blobpool

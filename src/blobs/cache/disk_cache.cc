@@ -1,0 +1,124 @@
+#include "blobs/cache/disk_cache.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace blobpool {
+namespace {
+
+// Bounds the index of a 10 GiB cache at 160,000 entries, however small the chunks are.
+constexpr std::uint64_t kMinFileCost = 64 * kKiB;
+// A slow disk must leave most worker threads to hashing and verification.
+constexpr std::uint64_t kMaxConcurrentWriteCount = 2;
+// A pending write also holds a coroutine frame and a copy of the chunk's description.
+constexpr std::uint64_t kPendingWriteOverhead = 2 * kKiB;
+// The fraction of the cache that is evicted when the disk is full.
+constexpr std::uint64_t kFullDiskEvictionDivisor = 16;
+
+}  // namespace
+
+DiskCache::DiskCache(BlobContext& context)
+    : context_(context),
+      files_(context.options.cache_directory),
+      is_enabled_(!context.options.cache_directory.empty() && context.options.cache_size > 0),
+      index_(context.options.cache_size),
+      is_index_loaded_(context.runtime),
+      write_memory_(context.runtime, context.budget.disk_writes),
+      write_slots_(context.runtime, kMaxConcurrentWriteCount) {
+  if (is_enabled_) context.runtime.spawn(load_index());
+}
+
+DiskCache::BlockMask DiskCache::get_mask(const BlockRun& run) {
+  return ((BlockMask{1} << run.block_count) - 1) << run.first_block;
+}
+
+Task<> DiskCache::load_index() {
+  std::vector<Hash> evicted;
+  for (const auto& usage : co_await context_.runtime.offload([&] { return files_.list_files(); })) {
+    index_file(usage, ~BlockMask{0}, evicted);  // A read clears the bits of absent blocks.
+  }
+  co_await remove_files(std::move(evicted));
+  is_index_loaded_.set_value({});
+}
+
+void DiskCache::index_file(const CacheFiles::FileUsage& usage, BlockMask mask,
+                           std::vector<Hash>& evicted) {
+  if (const BlockMask* previous_mask = index_.find_value(usage.hash)) mask |= *previous_mask;
+  index_.insert_value(usage.hash, mask, std::max(usage.allocated_bytes, kMinFileCost),
+                      [&](const Hash& hash) { evicted.push_back(hash); });
+}
+
+Task<> DiskCache::remove_files(std::vector<Hash> hashes) {
+  if (hashes.empty()) co_return;
+  co_await context_.runtime.offload([&] {
+    for (const Hash& hash : hashes) files_.remove_file(hash);
+  });
+}
+
+bool DiskCache::may_have_blocks(std::span<const BlockRun> runs) {
+  if (!is_index_loaded_.is_ready()) return is_enabled_;
+  return std::ranges::all_of(runs, [this](const BlockRun& run) {
+    const BlockMask* mask = index_.find_value(run.chunk->hash);
+    return mask != nullptr && (*mask & get_mask(run)) == get_mask(run);
+  });
+}
+
+Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs) {
+  if (!may_have_blocks(runs)) co_return std::nullopt;
+  const BlockRun* failed_run = nullptr;
+  std::optional<Bytes> content = co_await context_.runtime.offload([&]() -> std::optional<Bytes> {
+    std::size_t size = 0;
+    for (const BlockRun& run : runs) size += run.get_range().length;
+    const MutableBuffer buffer(size);
+    std::span<char> remainder(buffer.data(), size);
+    for (const BlockRun& run : runs) {
+      if (!files_.read_blocks(run, remainder.first(run.get_range().length))) {
+        failed_run = &run;
+        return std::nullopt;
+      }
+      remainder = remainder.subspan(run.get_range().length);
+    }
+    return buffer.share_range(0, size);
+  });
+  if (failed_run != nullptr) {
+    if (BlockMask* mask = index_.find_value(failed_run->chunk->hash)) {
+      *mask &= ~get_mask(*failed_run);
+    }
+  }
+  co_return content;
+}
+
+void DiskCache::add_blocks(const BlockRun& run, Bytes content) {
+  if (!is_enabled_) return;
+  if (auto memory = write_memory_.try_acquire(content.size() + kPendingWriteOverhead)) {
+    context_.runtime.spawn(write_blocks(*run.chunk, run, std::move(content), *std::move(memory)));
+  }
+}
+
+Task<> DiskCache::write_blocks(Chunk chunk, BlockRun run, Bytes content,
+                               [[maybe_unused]] Semaphore::Permit memory) {
+  run.chunk = &chunk;  // The manifest may be gone by now.
+  co_await is_index_loaded_.wait();
+  const auto slot = co_await write_slots_.acquire(1);
+  const auto allocated_bytes = co_await context_.runtime.offload(
+      [&] { return files_.write_blocks(run, content.get_view()); });
+  std::vector<Hash> evicted;
+  if (allocated_bytes) {
+    index_file({chunk.hash, *allocated_bytes}, get_mask(run), evicted);
+  } else {
+    const std::error_code error = allocated_bytes.error();
+    log_event(LogLevel::warning, "disk_cache_write_failed", "directory={} error={}",
+              context_.options.cache_directory.native(), error.message());
+    index_.erase_value(chunk.hash);
+    evicted.push_back(chunk.hash);
+    if (error == std::errc::no_space_on_device) {
+      const std::uint64_t size = index_.get_total_cost();
+      index_.shrink_to(size - size / kFullDiskEvictionDivisor,
+                       [&](const Hash& hash) { evicted.push_back(hash); });
+    }
+  }
+  co_await remove_files(std::move(evicted));
+}
+
+}  // namespace blobpool

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "blobs/blob_context.h"
+#include "blobs/cache/cache_files.h"
+
+namespace blobpool {
+
+/// Verified blocks on the local disk, evicted by chunk. It survives restarts, and a failure of the
+/// disk only causes misses.
+class DiskCache {
+ public:
+  /// Indexes the existing files in the background.
+  explicit DiskCache(BlobContext& context);
+
+  /// Consults only the index. False means that read_blocks() would miss.
+  bool may_have_blocks(std::span<const BlockRun> runs);
+  /// Returns the concatenated content of `runs`.
+  Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs);
+  /// Writes verified content in the background, or drops it if the disk is not keeping up.
+  void add_blocks(const BlockRun& run, Bytes content);
+
+ private:
+  /// One bit for each block of a chunk.
+  using BlockMask = std::uint32_t;
+
+  static BlockMask get_mask(const BlockRun& run);
+  Task<> load_index();
+  Task<> write_blocks(Chunk chunk, BlockRun run, Bytes content, Semaphore::Permit memory);
+  void index_file(const CacheFiles::FileUsage& usage, BlockMask mask, std::vector<Hash>& evicted);
+  Task<> remove_files(std::vector<Hash> hashes);
+
+  BlobContext& context_;
+  CacheFiles files_;
+  bool is_enabled_;
+  LruCache<Hash, BlockMask> index_;
+  Future<std::monostate> is_index_loaded_;
+  Semaphore write_memory_;
+  Semaphore write_slots_;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,73 @@
+#include "blobs/cache/manifest_cache.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace blobpool {
+namespace {
+
+// If at most this much precedes a manifest in its blob, the same GET fetches it. That takes 1.5 ms
+// longer, and saves a GET for each file of a small part.
+constexpr std::uint32_t kMaxPrefetchSize = 128 * kKiB;
+// The allocator's overhead for a vector or a string, or a cache entry's own size.
+constexpr std::uint64_t kAllocationOverhead = 32;
+constexpr std::uint64_t kEntryOverhead = 256;
+
+}  // namespace
+
+std::uint64_t estimate_manifest_size(const Manifest& manifest) {
+  std::uint64_t size = kEntryOverhead;
+  for (const ManifestFile& file : manifest.files) {
+    size += sizeof(file) + file.path.size() + kAllocationOverhead;
+    for (const Chunk& chunk : file.chunks) {
+      size += sizeof(chunk) + std::span(chunk.block_checksums).size_bytes() + kAllocationOverhead;
+    }
+  }
+  return size;
+}
+
+Task<ManifestCache::ManifestResult> ManifestCache::load_manifest(ManifestId id) {
+  if (const auto* manifest = manifests_.find_value(id)) co_return *manifest;
+  const auto [entry, is_first_caller] = pending_loads_.try_emplace(id, context_.runtime);
+  const Future<ManifestResult> load = entry->second;
+  if (is_first_caller) {
+    const absl::Cleanup end_load = [&] { pending_loads_.erase(id); };
+    load.set_value(co_await download_manifest(id));
+  }
+  co_await load.wait();
+  co_return load.get_value();
+}
+
+Task<ManifestCache::ManifestResult> ManifestCache::add_manifest(ManifestId id, Bytes encoded) {
+  CO_ASSIGN_OR_RETURN(Manifest decoded, co_await context_.run_computation(encoded.size(), [&] {
+    return decode_manifest(id, encoded);
+  }));
+  auto manifest = std::make_shared<const Manifest>(std::move(decoded));
+  manifests_.insert_value(id, manifest, estimate_manifest_size(*manifest));
+  co_return manifest;
+}
+
+Task<ManifestCache::ManifestResult> ManifestCache::download_manifest(ManifestId id) {
+  const std::uint32_t prefix_size = id.offset <= kMaxPrefetchSize ? id.offset : 0;
+  const ByteRange range{id.offset - prefix_size, std::uint64_t{prefix_size} + id.length};
+  co_return co_await context_.read_blob_range(
+      id.blob, range, [&](Bytes content) -> Task<ManifestResult> {
+        ManifestResult manifest = co_await add_manifest(id, content.get_slice(prefix_size));
+        if (manifest && prefix_size > 0) cache_local_chunks(**manifest, id.blob, content);
+        co_return manifest;
+      });
+}
+
+void ManifestCache::cache_local_chunks(const Manifest& manifest, const BlobKey& blob,
+                                       const Bytes& content) {
+  for (const ManifestFile& file : manifest.files) {
+    for (const Chunk& chunk : file.chunks) {
+      const ChunkLocation& location = chunk.location;
+      if (location.blob != blob || location.offset + chunk.size > content.size()) continue;
+      const BlockRun run = BlockRun::cover_range(chunk, {0, chunk.size});
+      const Bytes bytes = content.get_slice(location.offset, chunk.size);
+      if (run.verify_content(bytes.get_view())) blocks_.add_blocks(run, bytes);
+    }
+  }
+}
+
+}  // namespace blobpool

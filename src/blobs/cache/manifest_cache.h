@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "blobs/blob_context.h"
+#include "blobs/cache/block_cache.h"
+
+namespace blobpool {
+
+/// Approximates the bytes of memory that `manifest` occupies.
+std::uint64_t estimate_manifest_size(const Manifest& manifest);
+
+/// Loads manifests, with one GET for all concurrent callers, and keeps the recently used ones.
+class ManifestCache {
+ public:
+  using ManifestResult = Result<std::shared_ptr<const Manifest>>;
+
+  ManifestCache(BlobContext& context, BlockCache& blocks)
+      : context_(context), blocks_(blocks), manifests_(context.budget.manifest_cache) {}
+
+  Task<ManifestResult> load_manifest(ManifestId id);
+  /// Verifies, decodes and caches a manifest whose bytes the caller has.
+  Task<ManifestResult> add_manifest(ManifestId id, Bytes encoded);
+
+ private:
+  Task<ManifestResult> download_manifest(ManifestId id);
+  void cache_local_chunks(const Manifest& manifest, const BlobKey& blob, const Bytes& content);
+
+  BlobContext& context_;
+  BlockCache& blocks_;
+  LruCache<ManifestId, std::shared_ptr<const Manifest>> manifests_;
+  std::map<ManifestId, Future<ManifestResult>> pending_loads_;
+};
+
+}  // namespace blobpool

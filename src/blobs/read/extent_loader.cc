@@ -1,0 +1,68 @@
+#include "blobs/read/extent_loader.h"
+
+namespace blobpool {
+namespace {
+
+// Longer extents belong to scans, which would evict the blocks that short reads reuse.
+constexpr std::uint64_t kMaxMemoryCachedExtentSize = kMiB;
+// A checksum is this many times faster than the hashing for which run_computation() is tuned.
+constexpr std::uint64_t kChecksumSpeedFactor = 16;
+
+/// Pairs each run of `extent` with its part of `content`.
+std::vector<std::pair<BlockRun, Bytes>> split_content(const Extent& extent, Bytes content) {
+  std::vector<std::pair<BlockRun, Bytes>> pieces;
+  for (const BlockRun& run : extent.runs) {
+    pieces.emplace_back(run, content.get_slice(0, run.get_range().length));
+    content = content.get_slice(run.get_range().length);
+  }
+  return pieces;
+}
+
+Status verify_extent(const Extent& extent, const Bytes& content) {
+  for (const auto& [run, bytes] : split_content(extent, content)) {
+    RETURN_IF_ERROR(run.verify_content(bytes.get_view()));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<ByteChain> ExtentLoader::find_in_memory(const Extent& extent) {
+  ByteChain content;
+  for (const BlockRun& run : extent.runs) {
+    const std::optional<ByteChain> blocks = blocks_.find_blocks(run);
+    if (!blocks) return std::nullopt;
+    content.append(*blocks);
+  }
+  context_.statistics.cache_hit_bytes += extent.requested_range.length;
+  return content.get_slice(extent.requested_range.offset, extent.requested_range.length);
+}
+
+Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
+  if (std::optional<ByteChain> cached = find_in_memory(extent)) co_return *std::move(cached);
+  std::optional<Bytes> content = co_await disk_.read_blocks(extent.runs);
+  const bool is_disk_hit = content.has_value();
+  if (is_disk_hit) {
+    context_.statistics.cache_hit_bytes += extent.requested_range.length;
+  } else {
+    CO_ASSIGN_OR_RETURN(content, co_await download_extent(extent));
+  }
+  for (const auto& [run, bytes] : split_content(extent, *content)) {
+    if (!is_disk_hit) disk_.add_blocks(run, bytes);
+    if (content->size() <= kMaxMemoryCachedExtentSize) blocks_.add_blocks(run, bytes);
+  }
+  co_return content->get_slice(extent.requested_range.offset, extent.requested_range.length);
+}
+
+Task<Result<Bytes>> ExtentLoader::download_extent(const Extent& extent) {
+  const auto verify_content = [&](Bytes content) -> Task<Result<Bytes>> {
+    if (context_.runtime.is_enforced(SafetyRule::verify_reads)) {
+      CO_RETURN_IF_ERROR(co_await context_.run_computation(
+          content.size() / kChecksumSpeedFactor, [&] { return verify_extent(extent, content); }));
+    }
+    co_return content;
+  };
+  co_return co_await context_.read_blob_range(extent.blob, extent.blob_range, verify_content);
+}
+
+}  // namespace blobpool

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "blobs/blob_context.h"
+#include "blobs/cache/block_cache.h"
+#include "blobs/cache/disk_cache.h"
+#include "blobs/read/read_plan.h"
+
+namespace blobpool {
+
+/// Loads verified extents from the memory cache, the disk cache or the bucket, and fills the
+/// caches. Each function returns only the extent's requested bytes.
+class ExtentLoader {
+ public:
+  ExtentLoader(BlobContext& context, BlockCache& blocks)
+      : context_(context), blocks_(blocks), disk_(context) {}
+
+  std::optional<ByteChain> find_in_memory(const Extent& extent);
+  bool is_on_disk(const Extent& extent) { return disk_.may_have_blocks(extent.runs); }
+  /// The manifest of `extent` must outlive the call.
+  Task<Result<ByteChain>> load_extent(Extent extent);
+
+ private:
+  Task<Result<Bytes>> download_extent(const Extent& extent);
+
+  BlobContext& context_;
+  BlockCache& blocks_;
+  DiskCache disk_;
+};
+
+}  // namespace blobpool

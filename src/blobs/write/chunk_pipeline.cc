@@ -1,0 +1,207 @@
+#include "blobs/write/chunk_pipeline.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "blobs/checksums.h"
+
+namespace blobpool {
+namespace {
+
+// A long stream gains nothing from the latency of small packs, so its packs grow to a quarter of
+// its size so far, up to this multiple of the initial size.
+constexpr std::uint64_t kPackGrowthDivisor = 4;
+constexpr std::uint64_t kMaxPackGrowthFactor = 3;
+// Open packs are uploaded early if PUTs in progress hold less than this fraction of the budget.
+constexpr std::uint64_t kMinSendingDivisor = 2;
+// Between duplicates, a smaller chunk is copied: otherwise it would keep receive buffers allocated
+// whose other bytes the budget no longer counts.
+constexpr std::uint32_t kMaxCopiedChunkDivisor = 8;
+// Longer than hashing and looking up a batch, which may fill the open pack anyway.
+constexpr Duration kFlushCheckInterval = 50ms;
+
+/// Runs `task`, a member coroutine of `owner`, and keeps `owner` alive meanwhile.
+Task<> run_owned([[maybe_unused]] std::shared_ptr<ChunkPipeline> owner, Task<> task) {
+  co_await std::move(task);
+}
+
+}  // namespace
+
+ChunkPipeline::ChunkPipeline(BlobContext& context, Deduplicator& deduplicator,
+                             std::shared_ptr<WritePin> pin)
+    : context_(context),
+      deduplicator_(deduplicator),
+      pin_(std::move(pin)),
+      progress_(context.runtime) {}
+
+std::shared_ptr<const Chunk> ChunkPipeline::add_chunk(std::size_t file_index, ByteChain content,
+                                                      Semaphore::Permit memory) {
+  auto chunk = std::make_shared<Chunk>();
+  batch_bytes_ += content.size();
+  batch_.push_back({chunk, file_index, std::move(content), std::move(memory)});
+  // More than one chunk, because two are hashed at once.
+  if (batch_bytes_ >= context_.options.chunk_size * 3UL / 2) start_batch();
+  return chunk;
+}
+
+void ChunkPipeline::start_batch() {
+  if (batch_.empty()) return;
+  batch_bytes_ = 0;
+  context_.runtime.spawn(run_owned(
+      shared_from_this(), process_batch(std::exchange(batch_, {}), started_batch_count_++)));
+}
+
+Task<> ChunkPipeline::process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index) {
+  std::vector<const Chunk*> chunks;
+  std::vector<ByteChain> contents;
+  std::uint64_t byte_count = 0;
+  for (const PendingChunk& pending : batch) {
+    contents.push_back(pending.content);
+    chunks.push_back(pending.chunk.get());
+    byte_count += pending.content.size();
+  }
+  co_await context_.run_computation(byte_count, [&] {
+    std::vector<Chunk> digested = digest_chunks(std::exchange(contents, {}));
+    for (auto&& [pending, chunk] : std::views::zip(batch, digested)) {
+      *pending.chunk = std::move(chunk);
+    }
+  });
+  const auto stored_locations = co_await deduplicator_.reuse_chunks(std::move(chunks), *pin_);
+
+  co_await progress_.wait_until([&] { return finished_batch_count_ == batch_index; });
+  for (auto&& [pending, stored_location] : std::views::zip(batch, stored_locations)) {
+    assign_location(std::move(pending), stored_location);
+  }
+  ++finished_batch_count_;
+  progress_.notify_all();
+}
+
+void ChunkPipeline::assign_location(PendingChunk pending,
+                                    const std::optional<ChunkLocation>& stored_location) {
+  const Chunk& chunk = *pending.chunk;
+  const bool is_first_copy =
+      locations_.emplace(chunk.hash, stored_location.value_or(ChunkLocation())).second;
+  if (stored_location || !is_first_copy) {
+    context_.statistics.deduplicated_bytes += chunk.size;
+    has_duplicate_ = true;
+    return;
+  }
+  if (has_duplicate_ && chunk.size < context_.options.chunk_size / kMaxCopiedChunkDivisor) {
+    pending.content = pending.content.copy_bytes();
+  }
+  has_lookup_miss_ = has_lookup_miss_ || deduplicator_.is_candidate(chunk.size);
+  if (std::exchange(file_index_, pending.file_index) != file_index_) close_file_stream();
+  append_to_stream(file_stream_, std::move(pending));
+}
+
+std::uint64_t ChunkPipeline::get_target_size(const PackStream& stream) const {
+  const std::uint64_t initial_size = context_.options.pack_size;
+  return std::clamp(stream.sealed_bytes / kPackGrowthDivisor, initial_size,
+                    kMaxPackGrowthFactor * initial_size);
+}
+
+void ChunkPipeline::append_to_stream(PackStream& stream, PendingChunk pending) {
+  stream.open_bytes += pending.content.size();
+  stream.chunks.push_back(std::move(pending));
+  // The size is then within half a chunk of the target.
+  if (stream.open_bytes + context_.options.chunk_size / 2 > get_target_size(stream)) {
+    seal_pack(stream);
+  }
+}
+
+void ChunkPipeline::close_file_stream() {
+  if (file_stream_.sealed_bytes > 0 && file_stream_.open_bytes >= context_.options.pack_size / 2) {
+    seal_pack(file_stream_);
+  }
+  PackStream remainder = std::exchange(file_stream_, {});
+  for (PendingChunk& pending : remainder.chunks) {
+    append_to_stream(mixed_stream_, std::move(pending));
+  }
+}
+
+Pack ChunkPipeline::take_pack(PackStream& stream) {
+  Pack pack;
+  for (PendingChunk& pending : std::exchange(stream.chunks, {})) {
+    const Hash& hash = pending.chunk->hash;
+    locations_.at(hash).offset = pack.append_pack({std::move(pending.content),
+                                                   {hash},
+                                                   combine_block_checksums(*pending.chunk),
+                                                   std::move(pending.memory)});
+  }
+  stream.sealed_bytes += std::exchange(stream.open_bytes, 0);
+  return pack;
+}
+
+void ChunkPipeline::seal_pack(PackStream& stream) {
+  if (stream.chunks.empty()) return;
+  Pack pack = take_pack(stream);
+  const BlobKey key{pin_->get_generation(), pack.compute_key_hash()};
+  if (status_) record_status(pin_new_blob(*pin_, key));
+  if (!status_) return;
+  for (const Hash& hash : pack.entry_hashes) {
+    ChunkLocation& location = locations_.at(hash);
+    location.blob = key;
+    location.blob_size = pack.get_size();
+  }
+  has_sealed_pack_ = true;
+  ++pending_upload_count_;
+  context_.runtime.spawn(run_owned(shared_from_this(), send_pack(key, std::move(pack))));
+}
+
+Task<> ChunkPipeline::send_pack(BlobKey key, Pack pack) {
+  record_status(co_await upload_pack(context_, key, std::move(pack)));
+  --pending_upload_count_;
+  progress_.notify_all();
+}
+
+bool ChunkPipeline::has_unsealed_chunks() const {
+  return !batch_.empty() || finished_batch_count_ < started_batch_count_ ||
+         !file_stream_.chunks.empty() || !mixed_stream_.chunks.empty();
+}
+
+// Thousands of small uploads can be blocked before their first chunk, and must not poll.
+void ChunkPipeline::set_blocked(bool is_blocked) {
+  is_blocked_ = is_blocked;
+  if (is_blocked && has_unsealed_chunks() && !std::exchange(is_flush_scheduled_, true)) {
+    context_.runtime.spawn(run_owned(shared_from_this(), flush_packs_while_blocked()));
+  }
+}
+
+// A blocked writer eventually holds no memory that its PUTs will not release, so writers cannot
+// deadlock.
+Task<> ChunkPipeline::flush_packs_while_blocked() {
+  while (is_blocked_ && has_unsealed_chunks()) {
+    co_await context_.runtime.sleep_for(kFlushCheckInterval);
+    if (!is_blocked_ ||
+        context_.sending_bytes > context_.budget.bulk_uploads / kMinSendingDivisor) {
+      continue;
+    }
+    start_batch();
+    if (file_stream_.chunks.empty() && mixed_stream_.chunks.empty()) continue;
+    context_.runtime.record_probe("pack_flushed_for_memory");
+    seal_pack(file_stream_);
+    seal_pack(mixed_stream_);
+  }
+  is_flush_scheduled_ = false;
+}
+
+void ChunkPipeline::record_status(Status status) {
+  if (status_) status_ = std::move(status);
+}
+
+Task<Result<Pack>> ChunkPipeline::drain_chunks() {
+  start_batch();
+  co_await progress_.wait_until([this] { return finished_batch_count_ == started_batch_count_; });
+  // The last file's remainder joins the last pack, which has to be uploaded anyway.
+  file_stream_.sealed_bytes = 0;
+  close_file_stream();
+  CO_RETURN_IF_ERROR(status_);
+  co_return take_pack(mixed_stream_);
+}
+
+Task<Status> ChunkPipeline::wait_for_uploads() {
+  co_await progress_.wait_until([this] { return pending_upload_count_ == 0 || !status_; });
+  co_return status_;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,52 @@
+#include "blobs/write/pack.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/hashing.h"
+#include "blobs/checksums.h"
+
+namespace blobpool {
+
+std::uint32_t Pack::append_pack(Pack other) {
+  const std::uint32_t offset = get_size();
+  crc32c = concatenate_crc32c(crc32c, other.crc32c, other.get_size());
+  content.append(other.content);
+  entry_hashes.append_range(other.entry_hashes);
+  memory.merge(std::move(other.memory));
+  return offset;
+}
+
+Hash Pack::compute_key_hash() const {
+  if (content.size() <= kMaxSmallPackSize) return compute_hash(content);
+  Hasher hasher;
+  for (const Hash& entry_hash : entry_hashes) hasher.update(entry_hash.get_view());
+  Hash hash = hasher.finish();
+  // Without the inversion, a small pack whose bytes are this list of hashes would get the same key.
+  for (unsigned char& byte : hash.bytes) byte = ~byte;
+  return hash;
+}
+
+Status pin_new_blob(WritePin& pin, const BlobKey& key) {
+  RETURN_IF_ERROR(pin.check_lease());
+  if (pin.add_blob(key, key.generation)) return {};
+  return make_error(ErrorCode::unproven, "generation={} of a new blob is too old", key.generation);
+}
+
+Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack) {
+  const std::uint64_t size = pack.content.size();
+  context.sending_bytes += size;
+  const absl::Cleanup end_sending = [&] { context.sending_bytes -= size; };
+  PutRequest request{.key = make_blob_key(key), .body = std::move(pack.content)};
+  if (size <= kMaxSmallPackSize) {
+    request.body_hash = key.hash;
+  } else {
+    request.body_crc32c = pack.crc32c;
+  }
+  CO_RETURN_IF_ERROR(co_await context.store.put_object(
+      std::move(request), {RequestClass::upload, context.get_deadline(size)}));
+  ++context.statistics.uploaded_blob_count;
+  context.avoided_blobs.erase_value(key);
+  co_return Status();
+}
+
+}  // namespace blobpool

@@ -1,0 +1,286 @@
+#include "blobs/write/part_uploader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/hashing.h"
+#include "blobpool/part.h"
+#include "blobs/checksums.h"
+#include "blobs/write/chunk_buffer.h"
+#include "blobs/write/chunk_pipeline.h"
+
+namespace blobpool {
+namespace {
+
+// What an upload may buffer from the budget for small uploads, as a fraction of the chunk size.
+constexpr std::uint32_t kSmallAllowanceDivisor = 32;
+// 4 TiB in full chunks. The manifest of such a part takes about 200 MB of memory.
+constexpr std::size_t kMaxChunksPerPart = 1U << 20U;
+
+std::unexpected<Error> make_finished_error() {
+  return make_error(ErrorCode::invalid_argument, "the part is already finished");
+}
+
+std::unexpected<Error> make_directory_error(std::string_view path, std::string_view child_path) {
+  return make_error(ErrorCode::invalid_argument, "path={:?} is both a file and a directory of {:?}",
+                    path, child_path);
+}
+
+/// Splits files into chunks, reserves the memory for them, and builds the manifest.
+///
+/// Memory for a whole chunk is reserved before it is filled, so a writer never waits for memory
+/// with more than its small allowance in a partial chunk.
+class StreamingPartUploader final : public PartUploader {
+ public:
+  StreamingPartUploader(UploadServices services, std::shared_ptr<WritePin> pin)
+      : services_(services),
+        context_(services.context),
+        pin_(std::move(pin)),
+        pipeline_(std::make_shared<ChunkPipeline>(context_, services.deduplicator, pin_)) {
+    ++context_.upload_count;
+  }
+  StreamingPartUploader(const StreamingPartUploader&) = delete;
+  StreamingPartUploader& operator=(const StreamingPartUploader&) = delete;
+  ~StreamingPartUploader() override {
+    pipeline_->record_status(make_error(ErrorCode::internal, "the part was abandoned"));
+    --context_.upload_count;
+  }
+
+  Status begin_file(std::string path) override {
+    if (files_.size() == kMaxFilesPerPart) {
+      return make_error(ErrorCode::too_large, "the part exceeds max_file_count={}",
+                        kMaxFilesPerPart);
+    }
+    RETURN_IF_ERROR(check_path_is_free(path));
+    end_chunk();
+    current_file_ = &files_[std::move(path)];
+    return {};
+  }
+
+  Task<Status> append_bytes(ByteChain bytes) override {
+    CO_RETURN_IF_ERROR(check_writable());
+    const std::uint32_t chunk_size = context_.options.chunk_size;
+    for (Bytes remainder : bytes.get_segments()) {
+      while (!remainder.empty()) {
+        const Bytes piece = remainder.get_slice(0, chunk_size - buffer_.get_size());
+        remainder = remainder.get_slice(piece.size());
+        written_bytes_ += piece.size();
+        context_.statistics.written_bytes += piece.size();
+        if (!is_chunk_reserved_) pipeline_->record_status(co_await reserve_memory());
+        CO_RETURN_IF_ERROR(pipeline_->get_status());
+        buffer_.append_bytes(piece);
+        if (buffer_.get_size() == chunk_size) end_chunk();
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> append_stored_file(ManifestFile file, Generation evidence) override {
+    CO_RETURN_IF_ERROR(check_writable());
+    ChunkList chunks;
+    for (Chunk& chunk : file.chunks) {
+      if (!pin_->add_blob(chunk.location.blob, evidence)) {
+        co_return make_error(ErrorCode::unproven, "evidence={} for path={:?} is too old", evidence,
+                             file.path);
+      }
+      chunks.push_back(std::make_shared<const Chunk>(std::move(chunk)));
+    }
+    co_return append_chunks(std::move(chunks));
+  }
+
+  Task<Status> append_written_file(std::string path) override {
+    CO_RETURN_IF_ERROR(check_writable());
+    const auto file = files_.find(path);
+    if (file == files_.end() || &file->second == current_file_) {
+      co_return make_error(ErrorCode::not_found, "the part has no earlier file path={:?}", path);
+    }
+    co_return append_chunks(file->second);
+  }
+
+  void end_chunk() override {
+    is_chunk_reserved_ = false;
+    const std::size_t size = buffer_.get_size();
+    if (size == 0) return;
+    ++chunk_count_;
+    current_file_->push_back(
+        pipeline_->add_chunk(files_.size(), buffer_.take_content(), bulk_memory_.split(size)));
+  }
+
+  [[nodiscard]] bool has_file(std::string_view path) const override {
+    return files_.contains(path);
+  }
+
+  Task<Result<UploadedPart>> finish() override {
+    if (std::exchange(is_finished_, true)) co_return make_finished_error();
+    end_chunk();
+    bulk_memory_ = {};
+    const Semaphore::Permit small_memory = std::exchange(small_memory_, {}).split(written_bytes_);
+    CO_ASSIGN_OR_RETURN(Pack last_pack, co_await pipeline_->drain_chunks());
+
+    UploadedPart part{.pin = pin_};
+    Manifest manifest = build_manifest();
+    for (const ManifestFile& file : manifest.files) part.byte_count += file.size;
+    part.content_hash = co_await context_.run_computation(
+        estimate_manifest_size(manifest), [&] { return compute_content_hash(manifest); });
+    if (co_await reuse_identical_part(part)) {
+      context_.statistics.deduplicated_bytes += last_pack.get_size();
+    } else {
+      CO_RETURN_IF_ERROR(co_await store_manifest(std::move(manifest), std::move(last_pack), part));
+    }
+    CO_RETURN_IF_ERROR(co_await pipeline_->wait_for_uploads());
+    CO_RETURN_IF_ERROR(pin_->check_lease());
+    co_return part;
+  }
+
+ private:
+  using ChunkList = std::vector<std::shared_ptr<const Chunk>>;
+
+  [[nodiscard]] Status check_writable() const {
+    if (is_finished_) return make_finished_error();
+    if (current_file_ == nullptr) {
+      return make_error(ErrorCode::invalid_argument, "begin_file() must precede the file's bytes");
+    }
+    RETURN_IF_ERROR(pipeline_->get_status());
+    return pin_->check_lease();
+  }
+
+  /// A part must be exportable to a file system, so no path may be a directory of another.
+  [[nodiscard]] Status check_path_is_free(std::string_view path) const {
+    if (has_file(path)) return make_error(ErrorCode::invalid_argument, "duplicate path={:?}", path);
+    const std::string prefix = fmt::format("{}/", path);
+    const auto child = files_.lower_bound(prefix);
+    if (child != files_.end() && child->first.starts_with(prefix)) {
+      return make_directory_error(path, child->first);
+    }
+    for (auto end = path.find('/'); end != std::string_view::npos; end = path.find('/', end + 1)) {
+      if (has_file(path.substr(0, end))) return make_directory_error(path.substr(0, end), path);
+    }
+    return {};
+  }
+
+  [[nodiscard]] Status check_chunk_count(std::size_t added_count) const {
+    if (chunk_count_ + added_count <= kMaxChunksPerPart) return {};
+    return make_error(ErrorCode::too_large, "the part exceeds max_chunk_count={}",
+                      kMaxChunksPerPart);
+  }
+
+  Task<Status> reserve_memory() {
+    CO_RETURN_IF_ERROR(check_chunk_count(1));
+    const std::uint64_t chunk_size = context_.options.chunk_size;
+    const std::uint64_t allowance = chunk_size / kSmallAllowanceDivisor;
+    if (written_bytes_ <= allowance) {
+      if (small_memory_.get_units() > 0) co_return Status();
+      co_return co_await acquire_memory(context_.small_upload_memory, allowance, small_memory_);
+    }
+    if (bulk_memory_.get_units() < chunk_size) {
+      // The excess lets many small files share one wait.
+      CO_RETURN_IF_ERROR(co_await acquire_memory(context_.bulk_upload_memory,
+                                                 chunk_size + chunk_size / 4, bulk_memory_));
+    }
+    is_chunk_reserved_ = true;
+    co_return Status();
+  }
+
+  /// Replaces `permit` with one of `byte_count` units.
+  Task<Status> acquire_memory(Semaphore& semaphore, std::uint64_t byte_count,
+                              Semaphore::Permit& permit) {
+    permit = {};
+    std::optional<Semaphore::Permit> acquired = semaphore.try_acquire(byte_count);
+    if (!acquired) {
+      pipeline_->set_blocked(true);
+      acquired = co_await semaphore.acquire(byte_count, context_.get_deadline());
+      pipeline_->set_blocked(false);
+    }
+    if (!acquired) {
+      co_return make_error(ErrorCode::overloaded, "no upload memory within timeout={}s",
+                           to_seconds(context_.options.request_timeout));
+    }
+    permit = *std::move(acquired);
+    co_return Status();
+  }
+
+  Status append_chunks(ChunkList chunks) {
+    if (chunks.empty()) return {};
+    end_chunk();
+    RETURN_IF_ERROR(check_chunk_count(chunks.size()));
+    chunk_count_ += chunks.size();
+    current_file_->append_range(std::move(chunks));
+    return {};
+  }
+
+  Manifest build_manifest() {
+    Manifest manifest;
+    for (const auto& [path, chunks] : std::exchange(files_, {})) {
+      ManifestFile& file = manifest.files.emplace_back(path);
+      for (const std::shared_ptr<const Chunk>& source : chunks) {
+        Chunk& chunk = file.chunks.emplace_back(*source);
+        const bool is_carried_over = chunk.location.blob_size != 0;
+        if (!is_carried_over) chunk.location = pipeline_->get_location(chunk.hash);
+        file.size += chunk.size;
+      }
+    }
+    return manifest;
+  }
+
+  Task<bool> reuse_identical_part(UploadedPart& part) {
+    if (pipeline_->has_sealed_pack()) co_return false;
+    const bool is_pool_wide =
+        !pipeline_->has_lookup_miss() && services_.deduplicator.is_candidate(written_bytes_);
+    co_return co_await services_.deduplicator.reuse_part(part, is_pool_wide);
+  }
+
+  [[nodiscard]] PackSharing get_pack_sharing(const Pack& last_pack, std::size_t file_count) const {
+    if (pipeline_->has_sealed_pack()) return PackSharing::never;
+    if (file_count == 1 && last_pack.get_size() <= context_.options.chunk_size) {
+      return PackSharing::expect_burst;
+    }
+    // A larger part would gain little, and lose the key that it shares with an identical part.
+    return last_pack.get_size() <= kMaxSmallPackSize ? PackSharing::in_burst : PackSharing::never;
+  }
+
+  /// Stores `last_pack` with the manifest at its end, and sets the manifest of `part`.
+  Task<Status> store_manifest(Manifest manifest, Pack last_pack, UploadedPart& part) {
+    Bytes encoded;
+    Hash encoded_hash;
+    co_await context_.run_computation(estimate_manifest_size(manifest), [&] {
+      encoded = encode_manifest(manifest);
+      encoded_hash = compute_hash(encoded.get_view());
+    });
+    const std::uint32_t manifest_offset =
+        last_pack.append_pack({encoded, {encoded_hash}, compute_crc32c(encoded.get_view())});
+    const PackSharing sharing = get_pack_sharing(last_pack, manifest.files.size());
+    CO_ASSIGN_OR_RETURN(const ChunkLocation location, co_await services_.combiner.store_pack(
+                                                          std::move(last_pack), pin_, sharing));
+    part.manifest_id = {location.blob, location.offset + manifest_offset,
+                        static_cast<std::uint32_t>(encoded.size()), location.blob_size,
+                        compute_checksum(encoded.get_view())};
+    CO_ASSIGN_OR_RETURN(part.manifest,
+                        co_await services_.manifests.add_manifest(part.manifest_id, encoded));
+    co_return Status();
+  }
+
+  UploadServices services_;
+  BlobContext& context_;
+  std::shared_ptr<WritePin> pin_;
+  std::shared_ptr<ChunkPipeline> pipeline_;
+
+  std::map<std::string, ChunkList, std::less<>> files_;
+  ChunkList* current_file_ = nullptr;
+  ChunkBuffer buffer_;
+  std::uint64_t written_bytes_ = 0;
+  std::size_t chunk_count_ = 0;
+  Semaphore::Permit small_memory_;
+  /// Reserved, and not yet passed on with a chunk.
+  Semaphore::Permit bulk_memory_;
+  bool is_chunk_reserved_ = false;
+  bool is_finished_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<PartUploader> make_part_uploader(UploadServices services,
+                                                 std::shared_ptr<WritePin> pin) {
+  return std::make_unique<StreamingPartUploader>(services, std::move(pin));
+}
+
+}  // namespace blobpool

@@ -1,0 +1,133 @@
+// gc, fsck, du, inspect and member. Each works on the bucket with --pool, or through a member.
+
+#include <absl/strings/str_split.h>
+
+#include <memory>
+
+#include "base/log.h"
+#include "cli/commands/commands.h"
+#include "cli/options.h"
+#include "cli/output/maintenance_output.h"
+#include "cli/output/progress_bar.h"
+#include "server/maintenance_operations.h"
+
+namespace blobpool::cli {
+namespace {
+
+using server::MaintenanceArguments;
+using server::MaintenanceOperation;
+using Formatter = std::string (*)(const json::value&);
+
+struct SharedArguments {
+  StoreOptions store;
+  MaintenanceArguments operation;
+};
+
+Task<Result<json::value>> run_on_bucket(const MaintenanceOperation& operation,
+                                        SharedArguments arguments) {
+  set_log_level(LogLevel::off);
+  ProgressBar bar(operation.command);
+  arguments.operation.observe_progress = [&bar](const Progress& progress) {
+    bar.set_progress(progress.done_count, progress.total_count, progress.phase);
+  };
+  CO_ASSIGN_OR_RETURN(const auto maintenance, Maintenance::open(arguments.store));
+  co_return co_await operation.run(*maintenance, arguments.operation);
+}
+
+Task<Result<json::value>> run_on_member(const MaintenanceOperation& operation,
+                                        MaintenanceArguments arguments, const api::Client& client) {
+  const auto format_flag = [](bool value) { return value ? "true" : ""; };
+  const std::optional<std::uint64_t> limit = arguments.delete_rate_limit;
+  return client.fetch_document({.method = operation.method,
+                                .segments = absl::StrSplit(operation.path, '/', absl::SkipEmpty()),
+                                .query = {{"full", format_flag(arguments.is_full)},
+                                          {"dry_run", format_flag(arguments.is_dry_run)},
+                                          {"deep", format_flag(arguments.is_deep)},
+                                          {"keys_per_second", limit ? std::to_string(*limit) : ""},
+                                          {"name", arguments.name}}});
+}
+
+/// --pool selects the bucket, unless it only comes from the environment and a server is named.
+bool uses_bucket(const CLI::App& command, const StoreOptions& store) {
+  return !store.pool_url.empty() && (command.count("--server") == 0 ||
+                                     store.pool_url != get_environment_variable("BLOBPOOL_POOL"));
+}
+
+class MaintenanceCommands {
+ public:
+  explicit MaintenanceCommands(CommandLine& command_line) : command_line_(command_line) {}
+
+  [[nodiscard]] MaintenanceArguments& get_arguments() const { return arguments_->operation; }
+
+  CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                        Formatter format) const {
+    const std::string full_name =
+        parent.get_parent() == nullptr ? name : fmt::format("{} {}", parent.get_name(), name);
+    const MaintenanceOperation& operation = *std::ranges::find(
+        server::get_maintenance_operations(), full_name, &MaintenanceOperation::command);
+    const auto run = [&parent, name, &operation, format, arguments = arguments_](
+                         const CommandContext& context, const api::Client& client) -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(const json::value document,
+                          co_await (uses_bucket(*parent.get_subcommand(name), arguments->store)
+                                        ? run_on_bucket(operation, *arguments)
+                                        : run_on_member(operation, arguments->operation, client)));
+      context.print_result(document, context.is_json ? "" : format(document));
+      const json::value* problems = document.as_object().if_contains("problems");
+      if (problems == nullptr || problems->as_array().empty()) co_return Status();
+      co_return make_reported_error(ErrorCode::corrupt, "the pool is damaged");
+    };
+    CLI::App& command = add_client_command(command_line_, parent, name, description, run);
+    add_store_options(command, arguments_->store);
+    return command;
+  }
+
+ private:
+  CommandLine& command_line_;
+  std::shared_ptr<SharedArguments> arguments_ = std::make_shared<SharedArguments>();
+};
+
+void add_collector_commands(const MaintenanceCommands& commands, CLI::App& root) {
+  MaintenanceArguments& arguments = commands.get_arguments();
+  CLI::App& gc = commands.add_command(
+      root, "gc", "Wait for the next generation, and delete what no ref reaches",
+      format_collection);
+  gc.require_subcommand(0, 1);
+  gc.add_flag("--full", arguments.is_full, "Rebuild the index, and list every blob");
+  gc.add_flag("--dry-run", arguments.is_dry_run, "Report at once what the next round would delete");
+  commands.add_command(gc, "status", "Show the progress and the latest rounds",
+                       format_collector_status);
+  commands.add_command(gc, "pause", "Stop rounds and deletes in the whole pool",
+                       format_collector_status);
+  commands.add_command(gc, "resume", "End a pause", format_collector_status);
+  commands.add_command(gc, "limit", "Limit the rate of deletes", format_collector_status)
+      .add_option("keys_per_second", arguments.delete_rate_limit, "0 restores the default")
+      ->check(CLI::Range(0, 1'000'000'000))
+      ->required();
+}
+
+}  // namespace
+
+void add_maintenance_commands(CommandLine& command_line) {
+  const MaintenanceCommands commands(command_line);
+  MaintenanceArguments& arguments = commands.get_arguments();
+  CLI::App& root = command_line.get_root();
+  add_collector_commands(commands, root);
+  commands
+      .add_command(root, "fsck", "Check that everything a ref reaches is intact",
+                   format_check_report)
+      .add_flag("--deep", arguments.is_deep, "Download and rehash every chunk");
+  commands.add_command(root, "du", "Show logical, physical and reclaimable bytes", format_usage);
+  commands.add_command(root, "inspect", "Decode one object of the pool", format_document)
+      .add_option("key", arguments.name, "Such as pool/state or heads/ID")
+      ->required();
+
+  CLI::App& member = command_line.add_group("member", "List or drop the pool's members");
+  commands.add_command(member, "ls", "List the members and their leases", format_members)
+      .alias("list");
+  CLI::App& drop = commands.add_command(member, "drop", "Drop a stopped member and all its refs",
+                                        format_dropped_member);
+  drop.add_option("name", arguments.name)->required();
+  drop.add_flag("--dry-run", arguments.is_dry_run, "Only report what it would drop");
+}
+
+}  // namespace blobpool::cli

@@ -1,0 +1,184 @@
+#include "cli/output/maintenance_output.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/json/serialize.hpp>
+#include <ranges>
+
+#include "cli/output/output.h"
+#include "server/maintenance_operations.h"
+
+namespace blobpool::cli {
+namespace {
+
+using Row = std::vector<std::string>;
+
+constexpr std::size_t kShownRoundCount = 10;
+
+std::uint64_t get_number(const json::value& document, std::string_view key) {
+  return document.at(key).to_number<std::uint64_t>();
+}
+
+std::string get_text(const json::value& document, std::string_view key) {
+  const json::value& value = document.at(key);
+  return value.is_string() ? std::string(value.as_string()) : json::serialize(value);
+}
+
+std::string get_size(const json::value& document, std::string_view key) {
+  return format_size(get_number(document, key));
+}
+
+std::string get_seconds(const json::value& document, std::string_view key) {
+  return fmt::format("{:.1f}s", document.at(key).to_number<double>());
+}
+
+std::string format_progress(const json::value& progress) {
+  std::string phase = get_text(progress, "phase");
+  const std::uint64_t total_count = get_number(progress, "total_count");
+  if (total_count == 0) return phase;
+  return fmt::format("{}, {} of {}", phase, get_number(progress, "done_count"), total_count);
+}
+
+std::string format_rounds(const json::array& rounds) {
+  if (rounds.empty()) return "";
+  std::vector<Row> rows{{"GENERATION", "KIND", "STARTED", "DURATION", "MANIFESTS", "DEAD BLOBS",
+                         "DELETED", "FREED", "ERROR"}};
+  for (const json::value& round :
+       rounds | std::views::drop(std::max(rounds.size(), kShownRoundCount) - kShownRoundCount)) {
+    rows.push_back({get_text(round, "generation"),
+                    round.at("is_full").as_bool() ? "full" : "incremental",
+                    get_text(round, "started_at"), get_seconds(round, "duration_seconds"),
+                    get_text(round, "read_manifest_count"), get_text(round, "dead_blob_count"),
+                    get_text(round, "deleted_blob_count"), get_size(round, "deleted_bytes"),
+                    get_text(round, "error")});
+  }
+  return "\n" + format_table(rows);
+}
+
+Row make_usage_row(std::string member, std::string table, const json::value& usage) {
+  return {std::move(member),
+          std::move(table),
+          get_text(usage, "part_count"),
+          get_size(usage, "logical_bytes"),
+          get_size(usage, "physical_bytes"),
+          get_size(usage, "reclaimable_bytes")};
+}
+
+void append_indented(const json::value& value, const std::string& indent, std::string& output) {
+  const std::string inner_indent = indent + "  ";
+  std::string_view separator;
+  if (const json::object* object = value.if_object(); object != nullptr && !object->empty()) {
+    output += '{';
+    for (const auto& [key, element] : *object) {
+      output += fmt::format("{}\n{}{}: ", std::exchange(separator, ","), inner_indent,
+                            json::serialize(key));
+      append_indented(element, inner_indent, output);
+    }
+    output += fmt::format("\n{}}}", indent);
+  } else if (const json::array* array = value.if_array(); array != nullptr && !array->empty()) {
+    output += '[';
+    for (const json::value& element : *array) {
+      output += fmt::format("{}\n{}", std::exchange(separator, ","), inner_indent);
+      append_indented(element, inner_indent, output);
+    }
+    output += fmt::format("\n{}]", indent);
+  } else {
+    output += json::serialize(value);
+  }
+}
+
+}  // namespace
+
+std::string format_collection(const json::value& document) {
+  const auto result = json::value_to<CollectionResult>(document);
+  return fmt::format("generation {}: the {} round {} {}, {}\n", result.generation,
+                     result.is_full ? "full" : "incremental",
+                     document.at("is_dry_run").as_bool() ? "would delete" : "deleted",
+                     format_count(result.deleted_blob_count, "blob"),
+                     format_size(result.deleted_bytes));
+}
+
+std::string format_collector_status(const json::value& document) {
+  const std::string leader = get_text(document, "leader");
+  std::vector<Row> rows{
+      {"generation", get_text(document, "generation")},
+      {"leader", leader.empty() ? "none" : leader},
+      {"state",
+       document.at("is_paused").as_bool() ? "paused" : format_progress(document.at("progress"))},
+      {"delete limit", get_text(document, "delete_rate_limit") + " keys/s"},
+      {"backlog",
+       fmt::format("{}, {}", format_count(get_number(document, "backlog_key_count"), "key"),
+                   get_size(document, "backlog_bytes"))},
+      {"indexed",
+       fmt::format("{}, {}", format_count(get_number(document, "indexed_blob_count"), "blob"),
+                   get_size(document, "indexed_bytes"))}};
+  if (const auto lagging = json::value_to<Row>(document.at("lagging_members")); !lagging.empty()) {
+    rows.push_back({"waiting for", fmt::to_string(fmt::join(lagging, ", "))});
+  }
+  return format_table(rows) + format_rounds(document.at("rounds").as_array());
+}
+
+std::string format_check_report(const json::value& document) {
+  const auto report = json::value_to<CheckReport>(document);
+  std::string text;
+  for (const Problem& problem : report.problems) {
+    text += fmt::format("{}: {}\n", problem.key, escape_name(problem.message));
+    for (const std::string& ref : problem.refs) text += fmt::format("  {}\n", escape_name(ref));
+  }
+  return text + fmt::format(
+                    "checked {}, {}, {} and {} ({}): {}{}\n"
+                    "awaiting collection: {} ({})\n",
+                    format_count(report.member_count, "member"),
+                    format_count(report.ref_count, "ref"),
+                    format_count(report.manifest_count, "manifest"),
+                    format_count(report.blob_count, "blob"), format_size(report.blob_bytes),
+                    report.is_truncated ? "more than " : "",
+                    format_count(report.problems.size(), "problem"),
+                    format_count(report.unreferenced_blob_count, "unreferenced blob"),
+                    format_size(report.unreferenced_bytes));
+}
+
+std::string format_usage(const json::value& document) {
+  std::vector<Row> rows{{"MEMBER", "TABLE", "PARTS", "LOGICAL", "PHYSICAL", "RECLAIMABLE"}};
+  for (const json::value& member : document.at("members").as_array()) {
+    const std::string name = get_text(member, "name");
+    for (const json::value& table : member.at("tables").as_array()) {
+      const std::string snapshot = get_text(table, "snapshot");
+      rows.push_back(make_usage_row(snapshot.empty() ? name : fmt::format("{}@{}", name, snapshot),
+                                    get_text(table, "name"), table));
+    }
+    rows.push_back(make_usage_row(name, "(all)", member));
+  }
+  rows.push_back(make_usage_row("(pool)", "(all)", document));
+  return format_table(rows);
+}
+
+std::string format_members(const json::value& document) {
+  std::vector<Row> rows{
+      {"MEMBER", "STATE", "LEASE", "EPOCH", "GENERATION", "SEQUENCE", "NAMESPACE", "ADDRESS"}};
+  for (const json::value& member : document.at("members").as_array()) {
+    rows.push_back({get_text(member, "name"), get_text(member, "state"),
+                    get_seconds(member, "lease_remaining_seconds"), get_text(member, "epoch"),
+                    get_text(member, "generation"), get_text(member, "sequence"),
+                    get_text(member, "namespace_id"), get_text(member, "address")});
+  }
+  return format_table(rows);
+}
+
+std::string format_dropped_member(const json::value& document) {
+  const auto dropped = json::value_to<DroppedMember>(document);
+  return fmt::format("{} member {} with {}{} ({}) in {}; replicas keep their parts\n",
+                     document.at("is_dry_run").as_bool() ? "would drop" : "dropped",
+                     escape_name(dropped.name),
+                     dropped.was_damaged ? "a damaged namespace and at least " : "",
+                     format_count(dropped.part_count, "part"), format_size(dropped.logical_bytes),
+                     format_count(dropped.table_count, "table"));
+}
+
+std::string format_document(const json::value& document) {
+  std::string text;
+  append_indented(document, "", text);
+  return text + '\n';
+}
+
+}  // namespace blobpool::cli

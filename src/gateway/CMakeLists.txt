@@ -1,0 +1,1 @@
+blobpool_add_module(gateway blobpool_api blobpool_member)

@@ -1,0 +1,134 @@
+#include "gateway/object_writer.h"
+
+#include "base/clock.h"
+
+namespace blobpool::gateway {
+namespace {
+
+using s3::Reply;
+
+std::unexpected<Error> make_foreign_part_error(std::string_view part) {
+  return make_error(ErrorCode::unauthorized,
+                    "part={} was not written through S3, so it is read-only here", part);
+}
+
+/// A superseded write fails with `conflict`.
+Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
+                   const WriteOrder::Ticket& ticket) {
+  std::optional<s3::ObjectInfo> info;
+  if (current != nullptr) {
+    if (!is_object_part(*current)) return make_foreign_part_error(current->name);
+    ASSIGN_OR_RETURN(info, describe_object(*current));
+  }
+  RETURN_IF_ERROR(condition.evaluate(info ? &*info : nullptr));
+  if (ticket.try_apply()) return {};
+  return make_error(ErrorCode::conflict, "a later write to the key has overtaken this one");
+}
+
+}  // namespace
+
+Task<Reply<s3::ContentPointer>> ObjectWriter::stage_content(ByteSource& source) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartWriter> writer, co_await begin_object());
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
+    if (bytes.empty()) break;
+    CO_RETURN_IF_ERROR(co_await writer->append_bytes(std::move(bytes)));
+  }
+  CO_ASSIGN_OR_RETURN(auto part, co_await writer->finish());
+  co_return std::make_shared<StagedContent>(std::move(part), epoch_);
+}
+
+Task<Reply<WallTime>> ObjectWriter::put_object(const s3::ObjectWrite& write,
+                                               WriteOrder::Ticket ticket) {
+  InsertOperation insert{.table = write.name.bucket, .part = write.name.key, .is_overwrite = true};
+  CO_ASSIGN_OR_RETURN(insert.content, co_await join_pieces(write.pieces));
+  s3::ObjectInfo info = write.info;
+  info.last_modified = get_system_wall_time();
+  insert.attributes = encode_attributes(info);
+  if (insert.attributes.size() > kMaxAttributesSize) {
+    co_return s3::make_service_error(
+        400, "MetadataTooLarge", "the stored header fields exceed {} bytes", kMaxAttributesSize);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await commit_in_order(std::move(insert), write.condition, std::move(ticket)));
+  co_return info.last_modified;
+}
+
+Task<Reply<>> ObjectWriter::delete_object(s3::ObjectName name, s3::WriteCondition condition,
+                                          WriteOrder::Ticket ticket) {
+  return commit_in_order(DropOperation{std::move(name.bucket), std::move(name.key)},
+                         std::move(condition), std::move(ticket));
+}
+
+Task<Result<std::shared_ptr<PartWriter>>> ObjectWriter::begin_object() {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<PartWriter> writer, co_await member_.begin_part());
+  CO_RETURN_IF_ERROR(co_await writer->begin_file(std::string(kObjectPath)));
+  co_return writer;
+}
+
+Task<Reply<std::shared_ptr<const StagedPart>>> ObjectWriter::join_pieces(
+    const std::vector<s3::ContentPointer>& pieces) {
+  for (const s3::ContentPointer& piece : pieces) {
+    const auto* staged = dynamic_cast<const StagedContent*>(piece.get());
+    if (staged != nullptr && staged->epoch != epoch_) {
+      // A transient error would make the client repeat a request that can never succeed.
+      co_return s3::make_service_error(404, "NoSuchUpload",
+                                       "the member's lease lapsed during the upload");
+    }
+    if (staged != nullptr && pieces.size() == 1) co_return staged->part;
+  }
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartWriter> writer, co_await begin_object());
+  for (const s3::ContentPointer& piece : pieces) {
+    if (const auto* staged = dynamic_cast<const StagedContent*>(piece.get())) {
+      CO_RETURN_IF_ERROR(co_await writer->append_staged_part(staged->part));
+    } else {
+      CO_RETURN_IF_ERROR(
+          co_await append_stored_file(*writer, dynamic_cast<const StoredFile&>(*piece)));
+    }
+  }
+  CO_ASSIGN_OR_RETURN(auto part, co_await writer->finish());
+  co_return part;
+}
+
+// The member copies the part's current version, which must be the one whose ETag the copy gets.
+Task<Status> ObjectWriter::append_stored_file(PartWriter& writer, const StoredFile& file) {
+  CO_RETURN_IF_ERROR(co_await writer.append_stored_file(file.table, file.part.name, file.path));
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await find_part_if_present(member_, file.table, file.part.name));
+  if (current && current->content_hash == file.part.content_hash &&
+      current->attributes == file.part.attributes) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::overloaded, "source={} changed during the copy", file.part.name);
+}
+
+template <typename KeyOperation>
+Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCondition condition,
+                                            WriteOrder::Ticket ticket) {
+  CO_ASSIGN_OR_RETURN(
+      const auto file,
+      co_await resolve_key(member_, {operation.table, operation.part}, /*needs_reader=*/false));
+  if (file && !is_object_part(file->part)) co_return make_foreign_part_error(file->part.name);
+  // Requests that queued while the process was paused are read in any order, so the arrival number
+  // alone does not tell a timed-out request from its successor.
+  if (is_client_gone_())
+    co_return make_error(ErrorCode::overloaded, "the client has closed the connection");
+
+  operation.precondition = [condition, ticket](const PartInfo* current) {
+    return check_write(current, condition, ticket);
+  };
+  CommitRequest request{.is_in_burst = true};
+  request.operations.emplace_back(std::move(operation));
+  ticket.begin_commit();
+  const Result<CommitResult> result = co_await member_.commit(std::move(request));
+  ticket.end_commit(result && !condition.is_present());
+
+  if (has_error(result, ErrorCode::conflict) && !condition.is_present()) {
+    if (co_await ticket.wait_until_overwritten()) co_return Reply<>();
+    co_return make_error(ErrorCode::overloaded, "{}", result.error().message);
+  }
+  CO_RETURN_IF_ERROR(result);
+  co_return Reply<>();
+}
+
+}  // namespace blobpool::gateway

@@ -1,0 +1,143 @@
+#include "gc/index/index_locator.h"
+
+#include <algorithm>
+
+#include "format/proto_conversion.h"
+#include "gc/index/chunk_filter.h"
+#include "gc/index/sorter.h"
+
+namespace blobpool::gc {
+namespace {
+
+// The filters of this many blobs take about 2 MB.
+constexpr std::uint64_t kMaxPreloadedBlobCount = 1'000'000;
+constexpr std::size_t kPageConcurrency = 8;
+constexpr std::size_t kLookupConcurrency = 32;
+
+std::optional<GetRequest> find_in_run(const std::vector<const proto::ChunkFilter*>& run,
+                                      const Hash& hash) {
+  const auto filter = std::ranges::lower_bound(
+      run, hash.get_view(), {},
+      [](const proto::ChunkFilter* candidate) { return std::string_view(candidate->last_hash()); });
+  if (filter == run.end()) return std::nullopt;
+  return find_chunk_blocks(**filter, hash).transform([&](ByteRange range) {
+    return GetRequest{make_index_key(read_message((*filter)->object())), range};
+  });
+}
+
+}  // namespace
+
+IndexLocator::IndexLocator(SharedState& shared, const CollectorTuning& tuning)
+    : shared_(shared), tuning_(tuning) {
+  runtime_.spawn(follow_index());
+}
+
+Task<std::vector<std::optional<StoredChunk>>> IndexLocator::find_chunks(std::vector<Hash> hashes,
+                                                                        TimePoint deadline) {
+  if (!std::exchange(is_used_, true)) shared_.get_changed().notify_all();
+  std::vector<std::optional<StoredChunk>> chunks(hashes.size());
+  const Generation evidence = evidence_;
+  std::vector<std::pair<std::size_t, std::vector<GetRequest>>> matches;
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    std::vector<GetRequest> requests;
+    for (const auto& run : filters_.runs) {
+      if (auto request = find_in_run(run, hashes[index])) requests.push_back(*std::move(request));
+    }
+    if (!requests.empty()) matches.emplace_back(index, std::move(requests));
+  }
+  std::ignore = co_await run_in_parallel(
+      runtime_, matches.size(), kLookupConcurrency, [&](std::size_t match_index) -> Task<Status> {
+        const auto& [index, requests] = matches[match_index];
+        CO_ASSIGN_OR_RETURN(const std::optional<ChunkLocation> location,
+                            co_await read_location(requests, hashes[index], deadline));
+        if (!location) co_return Status();
+        runtime_.record_probe("gc_index_hit");
+        chunks[index] = {*location, evidence};
+        co_return Status();
+      });
+  co_return chunks;
+}
+
+// A run that is not read could hold the change that cancels a location, so all must succeed.
+Task<Result<std::optional<ChunkLocation>>> IndexLocator::read_location(
+    std::vector<GetRequest> requests, Hash hash, TimePoint deadline) {
+  std::vector<ChunkRecord> records;
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(
+      runtime_, requests.size(), requests.size(), [&](std::size_t index) -> Task<Status> {
+        const GetRequest& request = requests[index];
+        CO_ASSIGN_OR_RETURN(const GetReply reply,
+                            co_await shared_.get_pool().get_store().get_object(
+                                request, {RequestClass::read, deadline}));
+        if (reply.body.size() != request.range.value_or({}).length) {
+          co_return make_error(ErrorCode::corrupt, "key={} is truncated", request.key);
+        }
+        CO_ASSIGN_OR_RETURN(const auto block, decode_index_records<ChunkRecord>(reply.body));
+        std::ranges::copy_if(block, std::back_inserter(records),
+                             [&](const ChunkRecord& record) { return record.hash == hash; });
+        co_return Status();
+      }));
+  sort_and_combine(records);
+  std::erase_if(records, [](const ChunkRecord& record) { return record.count <= 0; });
+  if (records.empty()) co_return std::nullopt;
+  co_return ChunkLocation{records.back().blob, records.back().offset, records.back().blob_size};
+}
+
+bool IndexLocator::is_outdated() const {
+  const proto::PublishedIndex& index = shared_.get_cached().collector.index();
+  return index.generation() > examined_generation_ &&
+         (is_used_ || index.blob_count() <= kMaxPreloadedBlobCount);
+}
+
+Task<> IndexLocator::follow_index() {
+  Backoff backoff(runtime_, 1s, 10s);
+  while (true) {
+    co_await shared_.get_changed().wait_until([&] { return is_outdated(); });
+    const proto::PublishedIndex index = shared_.get_cached().collector.index();
+    const Status status = co_await load_filters(index);
+    if (!status && status.error().is_transient()) {
+      co_await backoff.wait();
+      continue;
+    }
+    backoff.reset();
+    examined_generation_ = index.generation();
+    if (status) evidence_ = index.generation();
+  }
+}
+
+Task<Status> IndexLocator::load_filters(proto::PublishedIndex index) {
+  if (read_message(index.root()) == root_key_) co_return Status();
+  Job job(shared_.get_pool(), tuning_, {});
+  CO_ASSIGN_OR_RETURN(const IndexRoot root, co_await job.read_index_root(index));
+  std::vector<ContentKey> keys;
+  for (const IndexRun& run : root.chunk_runs) keys.append_range(run.filter_pages);
+  // After a full round, keeping the old filters until the new ones are in would double the memory.
+  if (std::ranges::none_of(keys, [&](const auto& key) { return filters_.pages.contains(key); })) {
+    filters_ = {};
+    root_key_ = {};
+  }
+  Filters filters;
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(
+      runtime_, keys.size(), kPageConcurrency, [&](std::size_t key_index) -> Task<Status> {
+        const ContentKey& key = keys[key_index];
+        if (const auto loaded = filters_.pages.find(key); loaded != filters_.pages.end()) {
+          filters.pages.insert(*loaded);
+          co_return Status();
+        }
+        CO_ASSIGN_OR_RETURN(
+            auto page, co_await job.read_message<proto::FilterPage>(ObjectType::filter_page, key));
+        filters.pages[key] = std::make_shared<const proto::FilterPage>(std::move(page));
+        co_return Status();
+      }));
+  for (const IndexRun& run : root.chunk_runs) {
+    auto& run_filters = filters.runs.emplace_back();
+    for (const ContentKey& key : run.filter_pages) {
+      for (const auto& filter : filters.pages.at(key)->filters()) run_filters.push_back(&filter);
+    }
+  }
+  filters_ = std::move(filters);
+  root_key_ = read_message(index.root());
+  co_await job.release_memory();
+  co_return Status();
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "blobs/deduplication/chunk_locator.h"
+#include "gc/job.h"
+#include "gc/leader/shared_state.h"
+
+namespace blobpool::gc {
+
+/// Finds chunks in the published pool index. It keeps the filters of the chunk runs in memory, so
+/// that a miss costs no request, and a hit one round trip.
+///
+/// The filters load in the background, and until then every lookup misses. A process that has
+/// never looked a chunk up loads only those of a small pool.
+class IndexLocator final : public ChunkLocator {
+ public:
+  /// Starts the background task. `tuning` must outlive the locator.
+  IndexLocator(SharedState& shared, const CollectorTuning& tuning);
+
+  Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
+                                                            TimePoint deadline) override;
+
+ private:
+  /// The filters of one version of the index.
+  struct Filters {
+    std::map<ContentKey, std::shared_ptr<const proto::FilterPage>> pages;
+    /// They point into `pages`.
+    std::vector<std::vector<const proto::ChunkFilter*>> runs;
+  };
+
+  [[nodiscard]] bool is_outdated() const;
+  Task<> follow_index();
+  Task<Status> load_filters(proto::PublishedIndex index);
+  Task<Result<std::optional<ChunkLocation>>> read_location(std::vector<GetRequest> requests,
+                                                           Hash hash, TimePoint deadline);
+
+  SharedState& shared_;
+  const CollectorTuning& tuning_;
+  Runtime& runtime_ = shared_.get_pool().get_runtime();
+  bool is_used_ = false;
+  Filters filters_;
+  ContentKey root_key_;
+  /// The newest round that published `root_key_`, and the newest that has been examined.
+  Generation evidence_ = 0;
+  Generation examined_generation_ = 0;
+};
+
+}  // namespace blobpool::gc

@@ -1,0 +1,145 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <utility>
+#include <vector>
+
+#include "gc/index/shard_io.h"
+
+namespace blobpool::gc {
+
+/// Sorts `records`, and adds up those that have the same identity.
+template <IndexRecord Record>
+void sort_and_combine(std::vector<Record>& records) {
+  if (records.empty()) return;
+  // Two integers decide most comparisons, without a call to memcmp.
+  const auto get_prefix = [](const Record& record) {
+    const ContentKey& key = record.get_shard_key();
+    return __uint128_t{key.generation} << 64U | boost::endian::load_big_u64(key.hash.bytes.data());
+  };
+  boost::sort::pdqsort(records.begin(), records.end(), [&](const auto& left, const auto& right) {
+    if (get_prefix(left) != get_prefix(right)) return get_prefix(left) < get_prefix(right);
+    return left.get_identity() < right.get_identity();
+  });
+  auto last = records.begin();
+  for (auto next = last + 1; next != records.end(); ++next) {
+    if (next->get_identity() == last->get_identity()) {
+      last->add_change(*next);
+    } else {
+      *++last = *next;
+    }
+  }
+  records.erase(last + 1, records.end());
+}
+
+/// An external merge sort, whose runs are index objects of the job.
+template <IndexRecord Record>
+class Sorter {
+ public:
+  explicit Sorter(Job& job) : job_(job), spill_lock_(job.get_runtime(), 1) {}
+
+  /// May be called concurrently. Waits while one buffer is full and another is being written.
+  Task<Status> add_records(std::vector<Record> records) {
+    while (is_full()) {
+      const auto permit = co_await spill_lock_.acquire(1);
+      if (is_full()) CO_RETURN_IF_ERROR(co_await spill_buffer());
+    }
+    // A large buffer is allocated once, because growing it would block the runtime.
+    if (buffer_.size() + records.size() > kMaxGrownRecordCount && buffer_.capacity() < capacity_) {
+      buffer_.reserve(capacity_ + kMaxGrownRecordCount);
+    }
+    buffer_.append_range(records);
+    co_return Status();
+  }
+
+  void add_run(IndexRun run) { runs_.push_back(std::move(run)); }
+
+  /// Writes the buffer out, so that get_runs() covers every record.
+  Task<Status> spill_buffer() {
+    std::vector<Record> records = std::exchange(buffer_, {});
+    if (records.empty()) co_return Status();
+    job_.get_runtime().record_probe("gc_sorter_spill");
+    co_await job_.offload([&] { sort_and_combine(records); });
+    IndexRun run;
+    CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, records, run));
+    runs_.push_back(std::move(run));
+    co_await job_.free_buffer(std::move(records));
+    co_return Status();
+  }
+
+  [[nodiscard]] const std::vector<IndexRun>& get_runs() const { return runs_; }
+
+  /// An upper bound, because records may still combine.
+  [[nodiscard]] std::uint64_t get_record_count() const {
+    std::uint64_t record_count = buffer_.size();
+    for (const IndexRun& run : runs_) record_count += run.get_record_count();
+    return record_count;
+  }
+
+  /// Visits windows that cover all keys, and leaves the sorter empty.
+  Task<Status> merge_records(WindowVisitor<Record> visit) {
+    while (runs_.size() > job_.get_tuning().max_merge_run_count) {
+      CO_RETURN_IF_ERROR(co_await merge_oldest_runs());
+    }
+    co_return co_await merge_runs(std::exchange(runs_, {}), std::exchange(buffer_, {}), visit);
+  }
+
+ private:
+  static constexpr std::size_t kMaxGrownRecordCount = 65'536;
+
+  [[nodiscard]] bool is_full() const { return buffer_.size() >= capacity_; }
+
+  /// Replaces as many runs by one as a merge can take, or as make the rest fit into one merge.
+  Task<Status> merge_oldest_runs() {
+    job_.get_runtime().record_probe("gc_sorter_extra_pass");
+    const std::size_t max_count = job_.get_tuning().max_merge_run_count;
+    const auto count =
+        static_cast<std::ptrdiff_t>(std::min(max_count, runs_.size() - max_count + 1));
+    std::vector<IndexRun> oldest(runs_.begin(), runs_.begin() + count);
+    runs_.erase(runs_.begin(), runs_.begin() + count);
+    IndexRun& merged = runs_.emplace_back();
+    co_return co_await merge_runs(
+        std::move(oldest), {}, [&](KeyRange, std::vector<Record>& window) -> Task<Status> {
+          CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, window, merged));
+          co_return Status();
+        });
+  }
+
+  /// Shards are read in the order of their first keys, so every record before the first key of the
+  /// next unread shard is final. At most about one shard per run stays `pending`.
+  Task<Status> merge_runs(std::vector<IndexRun> runs, std::vector<Record> pending,
+                          WindowVisitor<Record> visit) {
+    const std::size_t window_size = std::max(job_.get_tuning().window_shard_count, runs.size());
+    std::vector<IndexShard> shards;
+    for (const IndexRun& run : runs) shards.append_range(run.shards);
+    std::ranges::stable_sort(shards, {}, &IndexShard::first_key);
+    std::span<const IndexShard> unread = shards;
+    for (KeyRange range;; range.first = *range.end) {
+      const std::size_t count = std::min(unread.size(), window_size);
+      CO_RETURN_IF_ERROR(co_await read_shards(job_, unread.first(count), pending));
+      unread = unread.subspan(count);
+      range.end = unread.empty() ? std::nullopt : std::optional(unread.front().first_key);
+      std::vector<Record> window = std::exchange(pending, {});
+      co_await job_.offload([&] {
+        sort_and_combine(window);
+        if (!range.end) return;
+        const std::size_t final_count = count_records_before(window, *range.end);
+        pending.assign_range(std::span(window).subspan(final_count));
+        window.resize(final_count);
+      });
+      CO_RETURN_IF_ERROR(co_await visit(range, window));
+      co_await job_.free_buffer(std::move(window));
+      if (!range.end) co_return Status();
+    }
+  }
+
+  Job& job_;
+  std::size_t capacity_ = job_.get_tuning().sort_buffer_size / sizeof(Record) + 1;
+  Semaphore spill_lock_;
+  std::vector<Record> buffer_;
+  std::vector<IndexRun> runs_;
+};
+
+}  // namespace blobpool::gc

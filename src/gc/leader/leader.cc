@@ -1,0 +1,240 @@
+#include "gc/leader/leader.h"
+
+#include <array>
+
+#include "base/log.h"
+#include "format/proto_conversion.h"
+#include "gc/round/deleter.h"
+
+namespace blobpool::gc {
+namespace {
+
+Backoff make_failure_backoff(Runtime& runtime) { return {runtime, 250ms, 4s}; }
+
+void log_round(const proto::RoundRecord& record) {
+  if (!record.error().empty()) {
+    log_event(LogLevel::error, "gc_damage", "generation={} frees nothing: {}", record.generation(),
+              record.error());
+    return;
+  }
+  log_event(record.dead_blob_count() > 0 ? LogLevel::info : LogLevel::debug, "gc_round",
+            "generation={} is_full={} duration_ms={} dead_blob_count={} dead_bytes={}",
+            record.generation(), record.is_full(), record.duration_ms(), record.dead_blob_count(),
+            record.dead_bytes());
+}
+
+}  // namespace
+
+Leader::Leader(SharedState& shared, const CollectorOptions& options)
+    : shared_(shared), options_(options) {
+  runtime_.spawn(run());
+}
+
+void Leader::add_request() {
+  ++request_count_;
+  shared_.get_changed().notify_all();
+}
+
+void Leader::remove_request() {
+  --request_count_;
+  shared_.get_changed().notify_all();
+}
+
+void Leader::resign() {
+  has_resigned_ = true;
+  shared_.get_changed().notify_all();
+}
+
+bool Leader::is_candidate() const {
+  return (options_.is_enabled || request_count_ > 0) && !has_resigned_ &&
+         !shared_.get_cached().collector.is_paused();
+}
+
+JobOptions Leader::make_job_options(Generation generation) {
+  return {.write_generation = generation, .check_active = [this]() -> Status {
+            if (is_active() || !runtime_.is_enforced(SafetyRule::publish_before_delete)) return {};
+            return make_error(ErrorCode::conflict, "the collector has been deposed or paused");
+          }};
+}
+
+Task<> Leader::run() {
+  Backoff backoff = make_failure_backoff(runtime_);
+  while (true) {
+    co_await shared_.get_changed().wait_until([&] { return is_candidate() || lease_.is_held(); });
+    if (lease_.is_held()) {
+      co_await run_leader_term();
+    } else {
+      co_await handle_result(co_await try_acquire_lease(), backoff);
+    }
+  }
+}
+
+Task<Status> Leader::try_acquire_lease() {
+  CO_RETURN_IF_ERROR(co_await shared_.synchronize_clock());
+  const TimePoint takeover_time = lease_.get_takeover_time();
+  if (runtime_.get_time() >= takeover_time) {
+    lease_.set_progress({.phase = "waiting for members"});
+    co_return co_await lease_.acquire();
+  }
+  co_await shared_.get_changed().wait(takeover_time);
+  co_return Status();
+}
+
+Task<> Leader::run_leader_term() {
+  is_leading_ = true;
+  is_term_over_ = false;
+  runtime_.record_probe("gc_leader_elected");
+  constexpr std::array kSteps{&Leader::renew_lease, &Leader::run_next_round,
+                              &Leader::run_next_deletes};
+  std::ignore =
+      co_await run_in_parallel(runtime_, kSteps.size(), kSteps.size(),
+                               [&](std::size_t index) { return repeat_step(kSteps.at(index)); });
+  const bool is_released = !lease_.is_held() || co_await lease_.release();
+  is_leading_ = false;
+  shared_.get_changed().notify_all();
+  if (!is_released) co_await runtime_.sleep_for(pool_.get_config().get_renewal_interval());
+}
+
+Task<Status> Leader::repeat_step(Task<Status> (Leader::*step)()) {
+  Backoff backoff = make_failure_backoff(runtime_);
+  // Once one step has ended, all must, even if this process becomes a candidate again.
+  while (is_active()) {
+    const Status status = co_await (this->*step)();
+    if (is_active()) co_await handle_result(status, backoff);
+  }
+  is_term_over_ = true;
+  shared_.get_changed().notify_all();
+  co_return Status();
+}
+
+Task<> Leader::handle_result(Status status, Backoff& backoff) {
+  if (status) {
+    backoff.reset();
+    co_return;
+  }
+  if (status.error().code != ErrorCode::conflict) {
+    log_event(LogLevel::warning, "gc_step_failed", "{}", status.error());
+    ++failure_count_;
+    last_failure_ = status.error();
+    shared_.get_changed().notify_all();
+  }
+  co_await backoff.wait();
+}
+
+Task<Status> Leader::renew_lease() {
+  CO_RETURN_IF_ERROR(co_await shared_.synchronize_clock());
+  if (const TimePoint time = lease_.get_renewal_time(); time > runtime_.get_time()) {
+    co_await wait_for_change(time);
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(co_await lease_.update_state([](State&) { return Status(); }));
+  co_return Status();
+}
+
+Task<> Leader::wait_for_change(TimePoint deadline) {
+  if (is_active()) co_await shared_.get_changed().wait(deadline);
+}
+
+Task<Status> Leader::run_next_round() {
+  if (shared_.get_cached().has_round_ended()) return advance_generation();
+  return run_round(shared_.get_cached());
+}
+
+Task<Status> Leader::advance_generation() {
+  const State& state = shared_.get_cached();
+  const Generation generation = state.pool.generation;
+  const Duration grace = pool_.get_config().gc_grace;
+  if (barrier_.generation != generation) {
+    const std::int64_t due_ms = state.collector.rounds().rbegin()->started_at_ms() +
+                                to_milliseconds(grace + SharedState::kClockError);
+    barrier_ = {generation, shared_.to_local_time(due_ms, grace) - grace};
+  }
+  const bool is_requested =
+      options_.is_enabled || state.collector.requested_generation() > generation;
+  if (!is_requested || runtime_.get_time() < barrier_.passed_at + grace) {
+    co_await wait_for_change(is_requested ? barrier_.passed_at + grace : kNoDeadline);
+    co_return Status();
+  }
+  lease_.set_progress({.phase = "waiting for members"});
+  CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& current) {
+    current.pool.generation = std::max(current.pool.generation, generation + 1);
+    return Status();
+  }));
+  co_await shared_.get_changed().wait_until(
+      [&] { return !is_active(); },
+      runtime_.get_time() + get_barrier_poll_interval(pool_.get_config()));
+  co_return Status();
+}
+
+Task<Status> Leader::run_round(State state) {
+  const Generation generation = state.pool.generation;
+  JobOptions job_options = make_job_options(generation);
+  job_options.observe_progress = [this](const Progress& progress) {
+    lease_.set_progress(progress);
+  };
+  Job job(pool_, options_.tuning, std::move(job_options));
+  RoundRequest request{generation, is_full_round_due(state, generation, options_.tuning)};
+
+  const Result<HeadSet> heads = co_await pass_barrier(job, state.pool);
+  if (!heads && !is_unreadable_error(heads.error())) co_return std::unexpected(heads.error());
+  if (barrier_.generation != generation) barrier_ = {generation, runtime_.get_time()};
+  const std::int64_t started_at_ms =
+      state.collector.progress().has_saved_round()
+          ? state.collector.progress().started_at_ms()
+          : shared_.get_store_time_ms() - to_milliseconds(runtime_.get_time() - barrier_.passed_at);
+  request.save_round = [&](ContentKey key) { return save_round(key, started_at_ms); };
+
+  Result<RoundOutcome> outcome =
+      heads ? co_await compute_round(job, state, *heads, request) : std::unexpected(heads.error());
+  if (!outcome) {
+    if (!is_unreadable_error(outcome.error())) co_return std::unexpected(outcome.error());
+    outcome = make_damage_outcome(request, outcome.error());
+  }
+  outcome->record.set_started_at_ms(started_at_ms);
+  outcome->record.set_duration_ms(
+      std::max<std::int64_t>(0, shared_.get_store_time_ms() - started_at_ms));
+  const HeadSet no_heads;
+  co_return co_await end_round(job, *std::move(outcome), heads ? *heads : no_heads);
+}
+
+Task<Status> Leader::save_round(ContentKey key, std::int64_t started_at_ms) {
+  CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& state) {
+    if (state.pool.generation != key.generation || state.has_round_ended()) return Status();
+    write_message(key, *state.collector.mutable_progress()->mutable_saved_round());
+    state.collector.mutable_progress()->set_started_at_ms(started_at_ms);
+    return Status();
+  }));
+  co_return Status();
+}
+
+Task<Status> Leader::end_round(Job& job, RoundOutcome outcome, const HeadSet& heads) {
+  if (!runtime_.is_enforced(SafetyRule::publish_before_delete)) {
+    for (const proto::PendingDeletes& deletes : outcome.deletes) {
+      CO_RETURN_IF_ERROR(co_await execute_deletes(job, shared_, deletes));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions) {
+    return lease_.update_state([&](State& state) { return publish_round(outcome, heads, state); });
+  }));
+  if (!outcome.record.error().empty()) runtime_.record_probe("gc_damage");
+  log_round(outcome.record);
+  co_return Status();
+}
+
+Task<Status> Leader::run_next_deletes() {
+  const proto::PendingDeletes* due_deletes = find_due_deletes(shared_.get_cached());
+  if (due_deletes == nullptr) {
+    co_await wait_for_change(kNoDeadline);
+    co_return Status();
+  }
+  const proto::PendingDeletes deletes = *due_deletes;
+  Job job(pool_, options_.tuning, make_job_options(deletes.generation()));
+  CO_ASSIGN_OR_RETURN(const DeleteOutcome outcome, co_await execute_deletes(job, shared_, deletes));
+  CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& state) {
+    finish_deletes(deletes, outcome, state);
+    return Status();
+  }));
+  co_return Status();
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,64 @@
+#include "gc/round/blob_listing.h"
+
+#include <algorithm>
+
+namespace blobpool::gc {
+namespace {
+
+constexpr std::size_t kPrefixCount = 16;
+// About 8 pages per prefix, so that the last, partly used page adds little.
+constexpr std::size_t kKeysPerRange = 124'000;
+// A page takes about 100 ms, so this lists a million keys a second.
+constexpr std::size_t kListConcurrency = 160;
+
+std::vector<KeyRange> split_range(KeyRange range, std::span<const BlobRecord> known) {
+  std::vector<KeyRange> ranges;
+  for (std::size_t index = kKeysPerRange; index < known.size(); index += kKeysPerRange) {
+    if (!range.contains(known[index].key)) continue;
+    ranges.push_back({range.first, known[index].key});
+    range.first = known[index].key;
+  }
+  ranges.push_back(range);
+  return ranges;
+}
+
+std::vector<ListedBlob> match_page(const std::vector<ListedObject>& page, const KeyRange& range,
+                                   std::span<const BlobRecord> known) {
+  std::vector<ListedBlob> blobs;
+  blobs.reserve(page.size());
+  for (const ListedObject& object : page) {
+    const std::optional<BlobKey> key = parse_content_key(object.key);
+    if (!key || !range.contains(*key) || make_blob_key(*key) != object.key) continue;
+    ListedBlob& blob = blobs.emplace_back(*key, object.size);
+    const std::size_t index = count_records_before(known, *key);
+    if (index < known.size() && known[index].key == *key) blob.known_index = index;
+  }
+  return blobs;
+}
+
+}  // namespace
+
+Task<Status> list_blobs(Job& job, KeyRange range, std::span<const BlobRecord> known, bool is_small,
+                        std::function<Task<Status>(std::vector<ListedBlob>)> visit) {
+  const auto visit_pages_of = [&](const KeyRange& listed_range) {
+    return [&](std::vector<ListedObject> page) -> Task<Status> {
+      co_return co_await visit(co_await job.offload(
+          [&] { return match_page(std::exchange(page, {}), listed_range, known); }));
+    };
+  };
+  if (is_small) co_return co_await job.list_objects("blobs/", "", "", visit_pages_of(range));
+
+  const std::vector<KeyRange> ranges = split_range(range, known);
+  co_return co_await run_in_parallel(
+      job.get_runtime(), ranges.size() * kPrefixCount, kListConcurrency, [&](std::size_t index) {
+        const KeyRange& listed_range = ranges[index / kPrefixCount];
+        const std::string prefix = fmt::format("blobs/{:x}/", index % kPrefixCount);
+        std::string start_after = prefix + format_content_key(listed_range.first);
+        start_after.pop_back();  // The first key itself is included.
+        const std::string end =
+            listed_range.end ? prefix + format_content_key(*listed_range.end) : "";
+        return job.list_objects(prefix, start_after, end, visit_pages_of(listed_range));
+      });
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "format/log.h"
+#include "gc/job.h"
+#include "refs/head/head_store.h"
+
+namespace blobpool::gc {
+
+/// Each scan reads up to 48 MiB ahead.
+inline constexpr std::size_t kNamespaceConcurrency = 4;
+inline constexpr std::size_t kHeadConcurrency = 32;
+
+/// One version of a registered namespace.
+struct MemberHead {
+  std::string name;
+  Head head;
+
+  [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
+  /// True if the head has replaced an unreadable one, so that its former refs are unknown.
+  [[nodiscard]] bool is_lost() const { return is_retired() && head.epoch == 0; }
+};
+
+/// The roots of a round.
+using HeadSet = std::vector<MemberHead>;
+
+/// Reads each head as it is. Errors name the member.
+Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration);
+Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state);
+
+/// How long the barrier waits between reads of a head that is behind.
+Duration get_barrier_poll_interval(const PoolConfig& config);
+
+/// Waits until every registered head has reached the state's generation, and fences the heads that
+/// have no live holder to do so. Every blob that the result names is in the bucket.
+Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state);
+
+/// Both prefix an error with the member's name.
+Task<Status> scan_member_refs(Job& job, const MemberHead& member,
+                              std::function<Task<Status>(std::vector<NamedRef>)> visit);
+Task<Status> scan_member_log(Job& job, const MemberHead& member, Sequence after_sequence,
+                             std::function<Task<Status>(Batch)> visit);
+
+/// The sequence after which the log holds every batch of `generation` or later.
+Sequence find_sequence_before(const Head& head, Generation generation);
+
+/// Returns nullptr if no head carries the blob.
+const CarriedBlob* find_carried_blob(const HeadSet& heads, const BlobKey& key);
+
+/// A table's name as users know it.
+struct TableName {
+  std::string table;
+  /// Empty unless the table belongs to a named snapshot.
+  std::string snapshot;
+
+  static TableName parse(std::string_view stored_name);
+};
+
+/// "member:table/part", or "member@snapshot:table/part".
+std::string format_ref_name(std::string_view member, const NamedRef& ref);
+
+}  // namespace blobpool::gc

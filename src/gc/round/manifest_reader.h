@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "gc/index/sorter.h"
+#include "gc/round/head_set.h"
+
+namespace blobpool::gc {
+
+/// 256 GETs in flight make about 8,000 a second.
+inline constexpr std::size_t kManifestConcurrency = 256;
+
+/// Reads a manifest from a head that carries it, or from the bucket.
+Task<Result<Manifest>> read_manifest(Job& job, const HeadSet& heads, ManifestId id);
+
+/// Returns a change for each distinct blob that the manifest names or lies in. `change.count` is 1
+/// if the manifest has appeared, -1 if it has died, and 0 if it has done both.
+std::vector<BlobRecord> list_manifest_blobs(const ManifestRecord& change, const Manifest& manifest);
+
+/// Reads the manifests of `changes`, and adds the changes of their blobs and chunks to the sorters.
+/// The error for a damaged manifest names its refs.
+Task<Status> expand_manifests(Job& job, const HeadSet& heads,
+                              std::span<const ManifestRecord> changes, Sorter<BlobRecord>& blobs,
+                              Sorter<ChunkRecord>& chunks);
+
+}  // namespace blobpool::gc

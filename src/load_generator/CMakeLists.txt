@@ -1,0 +1,1 @@
+blobpool_add_module(load_generator blobpool_api)

@@ -1,0 +1,1 @@
+blobpool_add_module(maintenance blobpool_gc)

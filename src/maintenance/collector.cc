@@ -1,0 +1,116 @@
+#include "maintenance/collector.h"
+
+#include "gc/index/index_locator.h"
+#include "gc/index/sparse_blobs.h"
+#include "maintenance/control.h"
+#include "maintenance/fsck.h"
+#include "maintenance/inspect.h"
+#include "maintenance/members.h"
+#include "maintenance/usage.h"
+
+namespace blobpool {
+namespace {
+
+class PoolCollector final : public Collector {
+ public:
+  PoolCollector(Pool& pool, CollectorOptions options) : pool_(pool), options_(std::move(options)) {}
+
+  Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) override {
+    return runtime_.call(options.is_dry_run
+                             ? preview_collection(std::move(options))
+                             : gc::request_collection(shared_, leader_, std::move(options)));
+  }
+
+  Task<Result<CollectorStatus>> get_collector_status() override {
+    return runtime_.call(gc::read_status(shared_, leader_));
+  }
+
+  Task<Result<CollectorStatus>> get_cached_collector_status() override {
+    const auto get_status = [this]() -> Task<Result<CollectorStatus>> {
+      co_return gc::get_cached_status(shared_, leader_);
+    };
+    co_return co_await runtime_.call(get_status());
+  }
+
+  Task<Status> configure_collector(CollectorSettings settings) override {
+    return runtime_.call(gc::change_settings(shared_, settings));
+  }
+
+  Task<Result<CheckReport>> check_pool(CheckOptions options) override {
+    return runtime_.call(run_scan<CheckReport>(std::move(options.observe_progress),
+                                               [this, is_deep = options.is_deep](gc::Job& job) {
+                                                 return gc::check_pool(job, shared_, is_deep);
+                                               }));
+  }
+
+  Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) override {
+    return runtime_.call(run_scan<PoolUsage>(std::move(observe_progress), gc::measure_usage));
+  }
+
+  Task<Result<std::vector<MemberInfo>>> list_members() override {
+    return runtime_.call(gc::list_members(pool_));
+  }
+
+  Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) override {
+    return runtime_.call(gc::drop_member(pool_, options_.tuning, std::move(name), is_dry_run));
+  }
+
+  Task<Result<std::string>> inspect_object(std::string key) override {
+    return runtime_.call(gc::inspect_object(pool_, std::move(key)));
+  }
+
+  [[nodiscard]] bool is_leader() const override { return leader_.is_leading(); }
+  ChunkLocator& get_chunk_locator() override { return locator_; }
+
+  Task<Generation> wait_for_dead_space(Generation generation) override {
+    const auto get_index = [this]() -> auto& { return shared_.get_cached().collector.index(); };
+    co_await shared_.get_changed().wait_until([&] {
+      return get_index().generation() > generation && gc::exceeds_dead_space_limit(get_index());
+    });
+    co_return get_index().generation();
+  }
+
+  Task<Result<std::vector<BlobKey>>> select_sparse_blobs() override {
+    gc::Job job(pool_, options_.tuning, {});
+    co_return co_await gc::select_sparse_blobs(job, shared_.get_cached().collector.index());
+  }
+
+  Task<> resign(TimePoint deadline) override {
+    leader_.resign();
+    co_await shared_.get_changed().wait_until([&] { return !leader_.is_stepping_down(); },
+                                              deadline);
+  }
+
+ private:
+  Task<Result<CollectionResult>> preview_collection(CollectionOptions options) {
+    const auto permit = co_await scan_lock_.acquire(1);
+    co_return co_await gc::preview_collection(shared_, options_.tuning, std::move(options));
+  }
+
+  template <typename Report>
+  Task<Result<Report>> run_scan(ProgressObserver observe_progress,
+                                std::function<Task<Result<Report>>(gc::Job&)> scan) {
+    const auto permit = co_await scan_lock_.acquire(1);
+    gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(observe_progress)});
+    Result<Report> report = co_await scan(job);
+    co_await job.release_memory();
+    co_return report;
+  }
+
+  Pool& pool_;
+  Runtime& runtime_ = pool_.get_runtime();
+  CollectorOptions options_;
+  /// Scans and dry runs run one at a time, which bounds their memory.
+  Semaphore scan_lock_{runtime_, 1};
+  gc::SharedState shared_{pool_};
+  gc::Leader leader_{shared_, options_};
+  gc::IndexLocator locator_{shared_, options_.tuning};
+};
+
+}  // namespace
+
+std::unique_ptr<Collector> Collector::create(Pool& pool, CollectorOptions options) {
+  return std::make_unique<PoolCollector>(pool, std::move(options));
+}
+
+}  // namespace blobpool

@@ -1,0 +1,1 @@
+blobpool_add_module(pool blobpool_format blobpool_store)

@@ -1,0 +1,84 @@
+#include "refs/commit/batch_builder.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/errors.h"
+
+namespace blobpool {
+
+Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
+                                            const IdempotencyRecord& committed) {
+  if (request.request_checksum != committed.request_checksum) {
+    return make_error(ErrorCode::conflict, "the idempotency key was used for a different request");
+  }
+  return CommitOutcome{.sequence = committed.sequence};
+}
+
+BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head)
+    : memory_(memory),
+      namespace_id_(head.namespace_id),
+      batch_{head.generation, head.get_chain_checksum()} {
+  BLOBPOOL_ASSERT(memory.get_state().is_at(head));
+  for (const PendingRelink& relink : memory.get_relinks().get_relinks()) {
+    if (!relink.is_uploaded()) break;
+    append_transaction(relink.transaction);
+    ++relink_count_;
+  }
+}
+
+std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedRequest& request) {
+  if (request.idempotency) {
+    if (const auto committed = find_committed_record(*request.idempotency)) {
+      return make_repeated_outcome(*request.idempotency, *committed);
+    }
+  }
+  const Sequence sequence = get_next_sequence();
+  TransactionBuilder builder(memory_.get_state().refs, overlay_, {namespace_id_, sequence},
+                             batch_.generation);
+  const Status status = request.build(builder);
+  if (must_wait(builder.get_accessed_names())) return std::nullopt;
+  if (!status) return std::unexpected(status.error());
+
+  Transaction transaction = builder.make_transaction();
+  if (request.idempotency) {
+    transaction.idempotency = request.idempotency;
+    transaction.idempotency->sequence = sequence;
+    batch_summary_.apply_transaction({.idempotency = transaction.idempotency});
+  }
+  if (transaction.has_effect()) {
+    for (const auto& [name, refs] : builder.get_accessed_names()) overlay_[name] = refs;
+    memory_.get_deferred_uploads().mark_named(sequence, [&](const BlobKey& key) {
+      return std::ranges::any_of(request.pins,
+                                 [&](const auto& pin) { return pin->contains_blob(key); });
+    });
+    append_transaction(std::move(transaction));
+  }
+  return CommitOutcome{get_next_sequence() - 1, batch_.generation};
+}
+
+void BatchBuilder::add_touched_blobs(std::vector<BlobKey> blobs) {
+  if (!blobs.empty()) append_transaction({.touched_blobs = std::move(blobs)});
+}
+
+void BatchBuilder::append_transaction(Transaction transaction) {
+  transaction.sequence = get_next_sequence();
+  batch_.transactions.push_back(std::move(transaction));
+}
+
+std::optional<IdempotencyRecord> BatchBuilder::find_committed_record(
+    const IdempotencyRecord& record) const {
+  return memory_.get_state().summary.find_idempotency_record(record).or_else(
+      [&] { return batch_summary_.find_idempotency_record(record); });
+}
+
+bool BatchBuilder::must_wait(const RefOverlay& accessed_names) {
+  const auto names = accessed_names | std::views::keys;
+  const bool is_blocked = std::ranges::any_of(names, [&](const RefName& name) {
+    return waiting_names_.contains(name) || memory_.get_relinks().changes_name(name, relink_count_);
+  });
+  if (is_blocked) waiting_names_.insert(names.begin(), names.end());
+  return is_blocked;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/concurrency.h"
+#include "refs/commit/pins.h"
+#include "refs/commit/transaction_builder.h"
+#include "refs/state/namespace_memory.h"
+
+namespace blobpool {
+
+/// A member's own write, before it is resolved against the refs.
+struct QueuedRequest {
+  /// Runs when a batch is formed, perhaps more than once, and perhaps after the caller has given
+  /// up, so it must own what it uses. An error rejects this request alone.
+  std::function<Status(TransactionBuilder&)> build;
+  /// Every new manifest that `build` puts is pinned by one of these.
+  std::vector<std::shared_ptr<const Pin>> pins;
+  std::optional<IdempotencyRecord> idempotency;
+  /// The table that the request counts against when the queue is full.
+  std::string table;
+  /// See CommitRequest::is_in_burst.
+  bool is_in_burst = false;
+};
+
+struct CommitOutcome {
+  /// The request's transaction, or the newest one if the request changed nothing.
+  Sequence sequence = 0;
+  /// Evidence for every ref that the request put or saw. Zero for a repeated idempotency key.
+  Generation generation = 0;
+};
+
+/// Returns the outcome of a request that repeats the key of the `committed` one.
+Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
+                                            const IdempotencyRecord& committed);
+
+/// Forms one batch: the pending relinks that can be committed, then the member's own requests.
+class BatchBuilder {
+ public:
+  BatchBuilder(NamespaceMemory& memory, const Head& head);
+
+  /// Returns the outcome that `request` has if the batch is confirmed, or nullopt if it must wait
+  /// for a later batch, because it depends on a relink that this one cannot commit.
+  std::optional<Result<CommitOutcome>> add_request(const QueuedRequest& request);
+  void add_touched_blobs(std::vector<BlobKey> blobs);
+
+  [[nodiscard]] std::size_t get_relink_count() const { return relink_count_; }
+  /// The names that the member's own requests have read or changed.
+  RefOverlay take_own_names() { return std::move(overlay_); }
+  /// May have no transactions.
+  Batch take_batch() { return std::move(batch_); }
+
+ private:
+  [[nodiscard]] Sequence get_next_sequence() const {
+    return memory_.get_state().sequence + batch_.transactions.size() + 1;
+  }
+  void append_transaction(Transaction transaction);
+  [[nodiscard]] std::optional<IdempotencyRecord> find_committed_record(
+      const IdempotencyRecord& record) const;
+  /// Also makes later requests for the same names wait, to keep their order.
+  bool must_wait(const RefOverlay& accessed_names);
+
+  NamespaceMemory& memory_;
+  NamespaceId namespace_id_;
+  Batch batch_;
+  std::size_t relink_count_ = 0;
+  RefOverlay overlay_;
+  NamespaceSummary batch_summary_;
+  absl::flat_hash_set<RefName> waiting_names_;
+};
+
+}  // namespace blobpool

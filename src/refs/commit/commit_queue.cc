@@ -1,0 +1,300 @@
+#include "refs/commit/commit_queue.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "refs/log/log_writer.h"
+
+namespace blobpool {
+namespace {
+
+// Over 5 s of a burst of 3,000 parts a second on one member.
+constexpr std::size_t kMaxQueueLength = 16384;
+// Long enough to outlast throttling, and shorter than the timeouts of most clients.
+constexpr Duration kCommitTimeout = 10s;
+// One head write per relink would cost a fleet of 20 readers $9,900 a month; this costs $260.
+constexpr Duration kRelinkCommitDelay = 1s;
+// About 50 MB. Beyond it a follower waits for its own commits.
+constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
+// An upper estimate of an encoded change with ordinary names, for batches not yet encoded.
+constexpr std::uint64_t kTypicalChangeSize = 160;
+// The files of a ClickHouse part arrive, and leave their shared pack, within a few milliseconds.
+// Both are measured in journal/gateway-bursts.md.
+constexpr Duration kBurstQuietInterval = 2ms;
+constexpr Duration kMaxBurstDelay = 20ms;
+
+}  // namespace
+
+CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Lease> lease,
+                         const LogLimits& limits, NamespaceStatistics& statistics)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      memory_(memory),
+      lease_(std::move(lease)),
+      limits_(limits),
+      statistics_(statistics),
+      pins_(std::make_shared<PinSet>(runtime_, lease_, memory.get_deferred_uploads(), limits)),
+      compactor_(std::make_shared<LogCompactor>(pool, lease_, limits)),
+      work_arrived_(runtime_) {}
+
+Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
+  CO_RETURN_IF_ERROR(check_admission(request));
+  const auto self = shared_from_this();
+  ++queued_counts_by_table_[request.table];
+  for (const auto& pin : request.pins) pin->mark_queued();
+  last_queued_at_ = runtime_.get_time();
+  const TimePoint deadline = last_queued_at_ + (request.is_in_burst ? kMaxBurstDelay : 0s);
+  queue_deadline_ = queue_.empty() ? deadline : std::min(queue_deadline_, deadline);
+  const auto commit =
+      std::make_shared<Commit>(std::move(request), Future<Result<CommitOutcome>>(runtime_));
+  const auto position = queue_.insert(queue_.end(), commit);
+  notify_work();
+
+  if (co_await commit->result.wait(runtime_.get_time() + kCommitTimeout)) {
+    co_return commit->result.get_value();
+  }
+  if (commit->outcome) {
+    co_return make_error(ErrorCode::outcome_unknown, "the commit is not confirmed after {} s",
+                         to_seconds(kCommitTimeout));
+  }
+  CommitList abandoned;
+  dequeue_commit(position, abandoned);
+  co_return make_error(ErrorCode::storage_unavailable, "the commit was not sent within {} s",
+                       to_seconds(kCommitTimeout));
+}
+
+Task<Result<CommittedRef>> CommitQueue::find_committed_ref(RefName name) {
+  CO_RETURN_IF_ERROR(lease_->check_validity());
+  if (!memory_.get_relinks().changes_name(name)) {
+    const RefList refs = memory_.get_state().refs.get_refs(name.first, name.second);
+    co_return CommittedRef{refs.empty() ? std::nullopt : std::optional(refs.front()),
+                           lease_->get_head().generation};
+  }
+  const auto found = std::make_shared<std::optional<Ref>>();
+  const auto read_ref = [name, found](TransactionBuilder& builder) {
+    const Ref* ref = builder.find_ref(name);
+    *found = ref != nullptr ? std::optional(*ref) : std::nullopt;
+    return Status();
+  };
+  const Result<CommitOutcome> outcome = co_await commit({.build = read_ref, .table = name.first});
+  if (outcome) co_return CommittedRef{*found, outcome->generation};
+  co_return make_error(ErrorCode::storage_unavailable, "the relink of part={} is not durable: {}",
+                       name.second, outcome.error().message);
+}
+
+// Half of the queue is reserved for the tables that have few requests in it.
+Status CommitQueue::check_admission(const QueuedRequest& request) const {
+  RETURN_IF_ERROR(lease_->check_validity());
+  for (const auto& pin : request.pins) RETURN_IF_ERROR(pin->check_lease());
+  if (drain_deadline_ != kNoDeadline) {
+    return make_error(ErrorCode::not_mounted, "the member is releasing its lease");
+  }
+  const auto table_entry = queued_counts_by_table_.find(request.table);
+  const std::size_t table_count =
+      table_entry == queued_counts_by_table_.end() ? 0 : table_entry->second;
+  if (queue_.size() + table_count < kMaxQueueLength) return {};
+  return make_error(ErrorCode::overloaded, "the commit queue holds {} requests, {} for table={}",
+                    queue_.size(), table_count, request.table);
+}
+
+CommitQueue::CommitList::iterator CommitQueue::dequeue_commit(CommitList::iterator commit,
+                                                              CommitList& destination) {
+  const auto table_entry = queued_counts_by_table_.find((*commit)->request.table);
+  if (--table_entry->second == 0) queued_counts_by_table_.erase(table_entry);
+  const auto next = std::next(commit);
+  destination.splice(destination.end(), queue_, commit);
+  return next;
+}
+
+bool CommitQueue::can_apply_relink(const Transaction& transaction) const {
+  bool can_apply = drain_deadline_ == kNoDeadline && !is_relink_queue_full();
+  if (open_batch_ && !open_batch_->own_names.empty()) {
+    transaction.visit_refs([&](const NamedRef& ref) {
+      can_apply = can_apply && !open_batch_->own_names.contains(ref.get_name());
+    });
+  }
+  return can_apply;
+}
+
+void CommitQueue::apply_relink(PendingRelink relink) {
+  BLOBPOOL_ASSERT(!relink.transaction.needs_evidence() || pins_->accepts_evidence(relink.evidence));
+  const bool is_first = memory_.get_relinks().is_empty();
+  memory_.apply_relink(std::move(relink));
+  if (is_first || is_relink_queue_full()) notify_work();
+}
+
+bool CommitQueue::is_relink_queue_full() const {
+  return memory_.get_relinks().get_change_count() >= kMaxPendingRelinkChangeCount;
+}
+
+void CommitQueue::begin_drain(TimePoint deadline) {
+  drain_deadline_ = deadline;
+  notify_work();
+}
+
+Task<Status> CommitQueue::run() {
+  Status status;
+  while (status && !is_drained()) {
+    const TimePoint now = runtime_.get_time();
+    const TimePoint queue_time = get_queue_commit_time();
+    if (!open_batch_ && lease_->is_valid() &&
+        (is_generation_behind() ||
+         now >= std::min({queue_time, get_relink_commit_time(), lease_->get_renewal_time()}))) {
+      open_batch();
+    }
+    const bool is_write_due =
+        now >= lease_->get_renewal_time() ||
+        (open_batch_ ? open_batch_->entry.has_value()
+                     : pins_->get_generation() > lease_->get_head().generation);
+    if (is_write_due) {
+      status = co_await write_head();
+      // Lets relinks that waited for this batch go before the next one.
+      co_await runtime_.sleep_for(0s);
+    } else if (!is_drained()) {
+      co_await work_arrived_.wait(
+          std::min({lease_->get_renewal_time(), queue_time > now ? queue_time : kNoDeadline,
+                    open_batch_ ? kNoDeadline : get_relink_commit_time(),
+                    open_batch_ ? kNoDeadline : drain_deadline_}));
+    }
+  }
+  fail_commits(status ? Error{ErrorCode::not_mounted, "the lease is released"} : status.error());
+  co_return status;
+}
+
+bool CommitQueue::is_generation_behind() const {
+  return pool_.get_cached_state()->generation > pins_->get_generation();
+}
+
+TimePoint CommitQueue::get_relink_commit_time() const {
+  const std::deque<PendingRelink>& relinks = memory_.get_relinks().get_relinks();
+  if (relinks.empty() || !relinks.front().is_uploaded()) return kNoDeadline;
+  const bool is_urgent = drain_deadline_ != kNoDeadline || is_relink_queue_full();
+  return is_urgent ? TimePoint::min() : relinks.front().applied_at + kRelinkCommitDelay;
+}
+
+TimePoint CommitQueue::get_queue_commit_time() const {
+  if (queue_.empty()) return kNoDeadline;
+  // The commits of parts that shared a pack arrive one by one, long after the parts were begun.
+  return std::min(queue_deadline_,
+                  std::max(last_queued_at_ + kBurstQuietInterval,
+                           pins_->get_burst_end(kBurstQuietInterval, kMaxBurstDelay)));
+}
+
+bool CommitQueue::is_drained() const {
+  if (drain_deadline_ == kNoDeadline || open_batch_) return false;
+  return runtime_.get_time() >= drain_deadline_ ||
+         (queue_.empty() && memory_.get_relinks().is_empty());
+}
+
+void CommitQueue::open_batch() {
+  const Head& head = lease_->get_head();
+  BatchBuilder builder(memory_, head);
+  CommitList commits;
+  for (auto commit = queue_.begin(); commit != queue_.end();) {
+    (*commit)->outcome = builder.add_request((*commit)->request);
+    if (!(*commit)->outcome) runtime_.record_probe("commit_waits_for_relink");
+    commit = (*commit)->outcome ? dequeue_commit(commit, commits) : std::next(commit);
+  }
+  if (is_generation_behind() &&
+      memory_.get_relinks().has_evidence_for(head.generation + 1, builder.get_relink_count())) {
+    builder.add_touched_blobs(pins_->advance_generation());
+  }
+  OpenBatch& open = open_batch_.emplace(builder.take_batch(), builder.get_relink_count(),
+                                        builder.take_own_names(), std::move(commits));
+  if (open.batch.transactions.empty()) {
+    close_batch();
+    return;
+  }
+
+  const std::uint64_t inline_size = get_inline_log_size(head);
+  std::uint64_t estimated_size = 0;
+  for (const Transaction& transaction : open.batch.transactions) {
+    estimated_size += kTypicalChangeSize * transaction.get_change_count();
+  }
+  if (inline_size + estimated_size <= limits_.max_inline_size) {
+    open.encoded = encode_batch(open.batch);
+    const Bytes segment = encode_segment({&open.encoded, 1});
+    if (inline_size + segment.size() <= limits_.max_inline_size) {
+      open.entry = make_log_entry({.inline_content = segment, .size = segment.size()});
+      return;
+    }
+  }
+  runtime_.spawn([self = shared_from_this()] { return self->store_batch(); });
+}
+
+// Renewals continue meanwhile. Only the end of the lease abandons the batch.
+Task<> CommitQueue::store_batch() {
+  runtime_.record_probe("batch_stored_as_segment");
+  OpenBatch& open = open_batch_.value();
+  const Bytes segment = co_await runtime_.offload([&] {
+    open.encoded = encode_batch(open.batch);
+    return encode_segment({&open.encoded, 1});
+  });
+  co_await retry_forever(runtime_, "segment_upload_failed", [&]() -> Task<Status> {
+    if (!lease_->is_valid()) co_return Status();
+    CO_ASSIGN_OR_RETURN(LogObject object,
+                        co_await store_log_object(pool_, *lease_, segment, RequestClass::metadata));
+    open.entry = make_log_entry(std::move(object));
+    co_return Status();
+  });
+  notify_work();
+}
+
+LogEntry CommitQueue::make_log_entry(LogObject segment) const {
+  const OpenBatch& open = open_batch_.value();
+  return {open.batch.get_first_sequence(), open.batch.get_last_sequence(), open.batch.generation,
+          get_chain_checksum(open.encoded), std::move(segment)};
+}
+
+Task<Status> CommitQueue::write_head() {
+  CO_RETURN_IF_ERROR(lease_->check_validity());
+  Head next = lease_->get_head();
+  const bool has_batch = open_batch_ && open_batch_->entry;
+  // The generation may advance only together with the batch that touches the pinned blobs.
+  if (has_batch || !open_batch_) next.generation = pins_->get_generation();
+  compactor_->edit_head(next);
+  if (has_batch) {
+    next.log.push_back(*open_batch_->entry);
+    memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
+  }
+  next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
+  // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
+  // replaces. But if the head carries nothing, an insert has already waited for its upload.
+  const auto needs_hedge = [&](const auto& commit) {
+    return !commit->request.is_in_burst ||
+           (!commit->request.pins.empty() && next.carried_blobs.empty());
+  };
+  const bool is_urgent = has_batch && std::ranges::any_of(open_batch_->commits, needs_hedge);
+  ++statistics_.head_write_count;
+  CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), is_urgent));
+
+  if (has_batch) {
+    statistics_.transaction_count += open_batch_->batch.transactions.size();
+    BLOBPOOL_ASSERT(memory_.apply_batch(open_batch_->batch, open_batch_->encoded));
+    // The write can reveal that the store's clock has passed the end of the lease.
+    CO_RETURN_IF_ERROR(lease_->check_validity());
+    close_batch();
+  }
+  compactor_->start_jobs();
+  co_return Status();
+}
+
+void CommitQueue::close_batch() {
+  for (const auto& commit : open_batch_->commits) commit->result.set_value(*commit->outcome);
+  open_batch_.reset();
+}
+
+// The open batch stays, because store_batch() may still be using it.
+void CommitQueue::fail_commits(const Error& cause) {
+  if (open_batch_) {
+    for (const auto& commit : std::exchange(open_batch_->commits, {})) {
+      commit->result.set_value(make_error(ErrorCode::outcome_unknown,
+                                          "the lease ended during the commit: {}", cause.message));
+    }
+  }
+  for (const auto& commit : std::exchange(queue_, {})) {
+    commit->result.set_value(make_error(ErrorCode::not_mounted, "{}", cause.message));
+  }
+}
+
+}  // namespace blobpool

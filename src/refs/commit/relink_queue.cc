@@ -1,0 +1,42 @@
+#include "refs/commit/relink_queue.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace blobpool {
+
+void RelinkQueue::push_relink(PendingRelink relink) {
+  relink.transaction.visit_refs([&](const NamedRef& ref) {
+    newest_indexes_[ref.get_name()] = popped_count_ + relinks_.size();
+  });
+  change_count_ += relink.transaction.get_change_count();
+  relinks_.push_back(std::move(relink));
+}
+
+void RelinkQueue::pop_relinks(std::size_t count) {
+  for (; count > 0; --count, ++popped_count_) {
+    const Transaction& transaction = relinks_.front().transaction;
+    transaction.visit_refs([&](const NamedRef& ref) {
+      const auto entry = newest_indexes_.find(ref.get_name());
+      if (entry != newest_indexes_.end() && entry->second == popped_count_) {
+        newest_indexes_.erase(entry);
+      }
+    });
+    change_count_ -= transaction.get_change_count();
+    relinks_.pop_front();
+  }
+  if (newest_indexes_.empty()) newest_indexes_.clear();  // Frees the table of a large transaction.
+}
+
+bool RelinkQueue::changes_name(const RefName& name, std::size_t first_index) const {
+  const auto entry = newest_indexes_.find(name);
+  return entry != newest_indexes_.end() && entry->second >= popped_count_ + first_index;
+}
+
+bool RelinkQueue::has_evidence_for(Generation generation, std::size_t first_index) const {
+  return std::ranges::all_of(relinks_ | std::views::drop(first_index), [&](const auto& relink) {
+    return !relink.transaction.needs_evidence() || is_in_window(relink.evidence, generation);
+  });
+}
+
+}  // namespace blobpool

@@ -1,0 +1,140 @@
+#include "refs/commit/transaction_builder.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/errors.h"
+
+namespace blobpool {
+namespace {
+
+auto get_table_entries(const RefOverlay& overlay, const std::string& table) {
+  return std::ranges::subrange(overlay.lower_bound({table, ""}),
+                               overlay.lower_bound({table + '\0', ""}));
+}
+
+}  // namespace
+
+const Ref* TransactionBuilder::find_ref(const RefName& name) {
+  const RefList& refs = access_refs(name);
+  return refs.empty() ? nullptr : &refs.front();
+}
+
+std::vector<std::string> TransactionBuilder::list_tables(const std::string& prefix) const {
+  std::set<std::string> names;
+  const RefTable::Tables& tables = refs_.get_tables();
+  for (auto table = tables.lower_bound(prefix);
+       table != tables.end() && table->first.starts_with(prefix); ++table) {
+    const auto is_present = [&](const PartEntry& part) {
+      return has_part({table->first, std::string(part.get_name())});
+    };
+    if (std::ranges::any_of(table->second.parts, is_present)) {
+      names.insert(table->first);
+    }
+  }
+  for (const RefOverlay* overlay : {&batch_overlay_, &overlay_}) {
+    for (auto entry = overlay->lower_bound({prefix, ""});
+         entry != overlay->end() && entry->first.first.starts_with(prefix); ++entry) {
+      if (has_part(entry->first)) names.insert(entry->first.first);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+std::vector<RefName> TransactionBuilder::list_parts(const std::string& table) {
+  for (const PartEntry& part : refs_.get_parts(table)) {
+    access_refs({table, std::string(part.get_name())});
+  }
+  for (const RefName& name : get_table_entries(batch_overlay_, table) | std::views::keys) {
+    access_refs(name);
+  }
+  std::vector<RefName> names;
+  for (const auto& [name, refs] : get_table_entries(overlay_, table)) {
+    if (!refs.empty()) names.push_back(name);
+  }
+  return names;
+}
+
+bool TransactionBuilder::has_part(const RefName& name) const {
+  const auto entry = overlay_.find(name);
+  return !(entry == overlay_.end() ? get_previous_refs(name) : entry->second).empty();
+}
+
+Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {
+  RefList& refs = access_refs(name);
+  const bool is_absent = refs.empty();
+  if (!is_absent && refs.front().content_hash != ref.content_hash) {
+    return make_error(ErrorCode::conflict, "table={} already has part={} with content_hash={}",
+                      name.first, name.second, refs.front().content_hash.to_hex());
+  }
+  const bool is_owned = std::ranges::any_of(refs, [&](const Ref& existing) {
+    return existing.version.origin == version_.origin && existing.content_hash == ref.content_hash;
+  });
+  assign_version(ref);
+  if (!is_owned) refs.push_back(std::move(ref));
+  return is_absent;
+}
+
+bool TransactionBuilder::has_put(const RefName& name, const ManifestId& manifest) {
+  const RefList& refs = access_refs(name);
+  return !refs.empty() && refs.back().version == version_ && refs.back().manifest == manifest;
+}
+
+void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref) {
+  assign_version(ref);
+  access_refs(name) = {std::move(ref)};
+}
+
+void TransactionBuilder::assign_version(Ref& ref) const {
+  const bool is_copy = ref.version != Version();
+  ref.is_borrowed = ref.is_borrowed || (is_copy && ref.version.origin != version_.origin);
+  ref.version = version_;
+}
+
+bool TransactionBuilder::relocate_ref(const Relocation& relocation) {
+  RefList& refs = access_refs(relocation.previous.get_name());
+  auto* const ref = std::ranges::find(refs, relocation.previous.ref);
+  if (ref == refs.end() || relocation.manifest <= ref->manifest) return false;
+  ref->manifest = relocation.manifest;
+  return true;
+}
+
+void TransactionBuilder::drop_part(const RefName& name) {
+  RefList& refs = access_refs(name);
+  if (refs.empty()) return;
+  const auto removed =
+      std::ranges::remove(refs, Hash(refs.front().content_hash), &Ref::content_hash);
+  refs.erase(removed.begin(), removed.end());
+}
+
+Transaction TransactionBuilder::make_transaction() const {
+  Transaction transaction{.sequence = version_.sequence};
+  for (const auto& [name, refs] : overlay_) {
+    for (const Ref& previous : get_previous_refs(name)) {
+      const auto* const ref = std::ranges::find(refs, previous.version, &Ref::version);
+      if (ref == refs.end()) {
+        transaction.drops.push_back({name.first, name.second, previous});
+      } else if (ref->manifest != previous.manifest) {
+        transaction.relocations.push_back({{name.first, name.second, previous}, ref->manifest});
+      }
+    }
+    if (!refs.empty() && refs.back().version == version_) {
+      transaction.puts.push_back({name.first, name.second, refs.back()});
+    }
+  }
+  return transaction;
+}
+
+RefList TransactionBuilder::get_previous_refs(const RefName& name) const {
+  const auto entry = batch_overlay_.find(name);
+  return entry == batch_overlay_.end() ? refs_.get_refs(name.first, name.second) : entry->second;
+}
+
+RefList& TransactionBuilder::access_refs(const RefName& name) {
+  const auto [entry, is_new] = overlay_.try_emplace(name);
+  if (is_new) entry->second = get_previous_refs(name);
+  return entry->second;
+}
+
+}  // namespace blobpool

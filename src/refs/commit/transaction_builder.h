@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+#include "blobpool/result.h"
+#include "refs/state/ref_table.h"
+
+namespace blobpool {
+
+/// The refs of the names that transactions have changed, but that are not confirmed yet.
+using RefOverlay = absl::btree_map<RefName, RefList>;
+
+/// Resolves a member's own operations into a Transaction, against the namespace's refs as the
+/// earlier transactions of the same batch leave them.
+class TransactionBuilder {
+ public:
+  /// `generation` is the batch's.
+  TransactionBuilder(const RefTable& refs, const RefOverlay& batch_overlay, Version version,
+                     Generation generation)
+      : refs_(refs), batch_overlay_(batch_overlay), version_(version), generation_(generation) {}
+
+  [[nodiscard]] Generation get_generation() const { return generation_; }
+
+  /// Returns the visible ref, or nullptr. It is valid until the next call.
+  const Ref* find_ref(const RefName& name);
+  /// Returns the tables that have a part and whose names start with `prefix`.
+  [[nodiscard]] std::vector<std::string> list_tables(const std::string& prefix) const;
+  std::vector<RefName> list_parts(const std::string& table);
+
+  /// Adds `ref` with this transaction's version, and returns true if the part was absent. Fails
+  /// with `conflict` if the part has other content. If it has the same content, but only as a
+  /// replica, the ref is added too, so that the part outlives a drop by the other origin.
+  Result<bool> insert_ref(const RefName& name, Ref ref);
+  /// Replaces every ref of the name by `ref`, with this transaction's version.
+  void overwrite_ref(const RefName& name, Ref ref);
+  /// True if this transaction's net effect puts a ref to `manifest` under the name.
+  bool has_put(const RefName& name, const ManifestId& manifest);
+  /// Drops the visible ref, and the hidden ones that have the same content.
+  void drop_part(const RefName& name);
+  /// Returns false, without a change, unless the ref is still `relocation.previous` and the new
+  /// manifest is the greater.
+  bool relocate_ref(const Relocation& relocation);
+
+  /// The refs, after this transaction, of every name that it has read or changed.
+  [[nodiscard]] const RefOverlay& get_accessed_names() const { return overlay_; }
+  /// The net changes.
+  [[nodiscard]] Transaction make_transaction() const;
+
+ private:
+  [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
+  [[nodiscard]] bool has_part(const RefName& name) const;
+  RefList& access_refs(const RefName& name);
+  /// `ref` is new, or a copy of another ref.
+  void assign_version(Ref& ref) const;
+
+  const RefTable& refs_;
+  const RefOverlay& batch_overlay_;
+  Version version_;
+  Generation generation_;
+  RefOverlay overlay_;
+};
+
+}  // namespace blobpool

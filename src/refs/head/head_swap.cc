@@ -1,0 +1,152 @@
+#include "refs/head/head_swap.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "base/errors.h"
+
+namespace blobpool {
+namespace {
+
+// Under 80% 503s, the about 80 attempts that fit in a default lease all fail once in 10^7 times.
+constexpr Duration kMaxResendDelay = 150ms;
+constexpr Duration kFirstResendDelay = 50ms;
+// After the first hedge: bounds the wait once a stall has ended.
+constexpr Duration kHedgeInterval = 1s;
+// More attempts would only lengthen the scheduler's queue.
+constexpr int kMaxPendingMetadataAttemptCount = 2;
+
+/// Shared with the attempts, which can outlive the swap.
+class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
+ public:
+  HeadSwap(Pool& pool, Head& head, std::string etag, SwapOptions options)
+      : pool_(pool),
+        runtime_(pool.get_runtime()),
+        request_(make_head_request(pool, head, etag)),
+        replaced_etag_(std::move(etag)),
+        namespace_id_(head.namespace_id),
+        write_id_(head.write_id),
+        commit_deadline_(head.commit_deadline),
+        options_(options),
+        changed_(runtime_) {}
+
+  Task<Result<SwapResult>> run() {
+    Duration hedge_delay = options_.hedge_delay;
+    while (!result_) {
+      const TimePoint now = runtime_.get_time();
+      if (now >= options_.deadline) {
+        set_result(make_error(ErrorCode::outcome_unknown, "the write of {} timed out: {}",
+                              request_.key, last_error_));
+        break;
+      }
+      if (now >= send_time_) {
+        send_time_ = now + std::exchange(hedge_delay, kHedgeInterval);
+        if (is_renewal() || pending_attempt_count_ < kMaxPendingMetadataAttemptCount) {
+          ++pending_attempt_count_;
+          runtime_.spawn([self = shared_from_this()] { return self->make_attempt(); });
+        }
+      }
+      co_await changed_.wait(std::min(send_time_, options_.deadline));
+    }
+    co_return *result_;
+  }
+
+ private:
+  [[nodiscard]] bool is_renewal() const { return runtime_.get_time() >= options_.renewal_time; }
+
+  [[nodiscard]] RequestOptions make_request_options() const {
+    return {is_renewal() ? RequestClass::renewal : RequestClass::metadata,
+            std::min(options_.deadline, runtime_.get_time() + pool_.get_config().lease_ttl / 2)};
+  }
+
+  Task<> make_attempt() {
+    const Status status = co_await send_write();
+    --pending_attempt_count_;
+    if (status) co_return;
+    last_error_ = status.error();
+    const Duration delay = runtime_.get_random().add_jitter(resend_delay_);
+    resend_delay_ = std::min(2 * resend_delay_, kMaxResendDelay);
+    send_time_ = std::min(send_time_, runtime_.get_time() + delay);
+    changed_.notify_all();
+  }
+
+  /// Succeeds if the swap is settled.
+  Task<Status> send_write() {
+    if (!has_etag_changed_) {
+      const Result<PutReply> reply =
+          co_await pool_.get_store().put_object(request_, make_request_options());
+      if (reply && is_early(reply->store_date)) {
+        set_result(SwapResult{reply->etag, reply->store_date, request_.body.size()});
+      } else if (reply || has_error(reply, ErrorCode::precondition_failed)) {
+        has_etag_changed_ = true;
+      } else if (!has_error(reply, ErrorCode::outcome_unknown)) {
+        co_return std::unexpected(reply.error());
+      }
+    }
+    if (result_) co_return Status();
+    co_return co_await read_outcome();
+  }
+
+  /// True if a reply's Date proves, even between skewed store nodes, that the write is not void.
+  [[nodiscard]] bool is_early(const StoreDate& reading) const {
+    return !commit_deadline_ ||
+           get_max_timestamp(reading.date, pool_.get_config().lease_ttl) + kStampResolution <=
+               *commit_deadline_;
+  }
+
+  Task<Status> read_outcome() {
+    runtime_.record_probe("head_read_back");
+    CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                        co_await read_head(pool_, namespace_id_, make_request_options()));
+    if (current.etag == replaced_etag_) {
+      has_etag_changed_ = false;
+      co_return make_error(ErrorCode::outcome_unknown, "the write has not landed");
+    }
+    if (current.head.write_id != write_id_) {
+      set_result(make_error(ErrorCode::outcome_unknown, "the head is now {} in epoch={}",
+                            get_head_state_name(current.head.state), current.head.epoch));
+    } else if (current.is_void) {
+      set_result(
+          make_error(ErrorCode::outcome_unknown, "the write landed after its commit deadline"));
+    } else {
+      set_result(SwapResult{current.etag, current.store_date, request_.body.size()});
+    }
+    co_return Status();
+  }
+
+  void set_result(Result<SwapResult> result) {
+    if (!result_) result_ = std::move(result);
+    changed_.notify_all();
+  }
+
+  Pool& pool_;
+  Runtime& runtime_;
+  PutRequest request_;
+  std::string replaced_etag_;
+  NamespaceId namespace_id_;
+  std::uint64_t write_id_;
+  std::optional<WallTime> commit_deadline_;
+  SwapOptions options_;
+  Condition changed_;
+  TimePoint send_time_ = TimePoint::min();
+  Duration resend_delay_ = kFirstResendDelay;
+  int pending_attempt_count_ = 0;
+  /// Another PUT would be refused, so only a read can decide the swap.
+  bool has_etag_changed_ = false;
+  Error last_error_{ErrorCode::storage_unavailable, "no reply"};
+  std::optional<Result<SwapResult>> result_;
+};
+
+}  // namespace
+
+WallTime get_max_timestamp(WallTime date, Duration lease_ttl) {
+  // Both times are truncated to seconds, so they can differ by the skew, rounded up.
+  return date + std::chrono::ceil<std::chrono::seconds>(lease_ttl / 4);
+}
+
+Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options) {
+  const auto swap = std::make_shared<HeadSwap>(pool, head, std::move(etag), options);
+  co_return co_await swap->run();
+}
+
+}  // namespace blobpool

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <string>
+
+#include "refs/head/head_store.h"
+
+namespace blobpool {
+
+struct SwapOptions {
+  /// The swap fails if it is not settled by then.
+  TimePoint deadline;
+  /// Requests from then on have class `renewal`, and earlier ones class `metadata`.
+  TimePoint renewal_time;
+  /// The same bytes are sent again if the swap is not settled after this long.
+  Duration hedge_delay{};
+};
+
+struct SwapResult {
+  std::string etag;
+  StoreDate store_date;
+  std::uint64_t head_size = 0;
+};
+
+/// Replaces the version of a head that has `etag` by `head`, and settles the outcome: it resends
+/// the same bytes and reads the head back until it has seen either this write or another.
+///
+/// Success means that the write landed, and in time. After an error it may have landed, or may
+/// land later, so the caller no longer knows the head.
+Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options);
+
+/// Returns the latest Last-Modified of a write whose reply has `date`, if the clocks of the store's
+/// nodes agree within a quarter of `lease_ttl`.
+WallTime get_max_timestamp(WallTime date, Duration lease_ttl);
+
+}  // namespace blobpool

@@ -1,0 +1,160 @@
+#include "refs/log/log_compactor.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "refs/log/log_writer.h"
+
+namespace blobpool {
+namespace {
+
+// A checkpoint is rewritten when the log after it has a quarter of its size. That bounds both the
+// write amplification and the memory in which the next checkpoint folds the log.
+constexpr std::uint64_t kCheckpointToLogRatio = 4;
+// Old log is worth a checkpoint earlier, so that it can be trimmed: always if the checkpoint is
+// small, and otherwise at this ratio.
+constexpr std::uint64_t kCheckpointToOldLogRatio = 16;
+constexpr std::uint64_t kSmallCheckpointSize = 16 * kMiB;
+constexpr Duration kRetryDelay = 1s;
+
+bool is_inline(const LogEntry& entry) { return !entry.segment.key; }
+
+std::uint64_t get_total_size(std::ranges::range auto&& entries) {
+  std::uint64_t size = 0;
+  for (const LogEntry& entry : entries) size += entry.segment.size;
+  return size;
+}
+
+/// The collector may free an object of an older generation that the previous head did not name.
+bool can_name(const Head& head, const LogObject& object) {
+  return !object.key || is_in_window(object.key->generation, head.generation);
+}
+
+void replace_entries(Head& head, const LogEntry& merged) {
+  const auto first = std::ranges::find(head.log, merged.first_sequence, &LogEntry::first_sequence);
+  const auto last = std::ranges::find(head.log, merged.last_sequence, &LogEntry::last_sequence);
+  if (first == head.log.end() || last == head.log.end() || !can_name(head, merged.segment)) return;
+  *head.log.erase(first, last) = merged;
+}
+
+}  // namespace
+
+std::uint64_t get_inline_log_size(const Head& head) {
+  return get_total_size(head.log | std::views::filter(is_inline));
+}
+
+void LogCompactor::edit_head(Head& next) {
+  for (Job* job : {&spill_job_, &merge_job_, &checkpoint_job_}) {
+    if (job->result) std::exchange(job->result, {})(next);
+  }
+  trim_log(next);
+}
+
+void LogCompactor::start_jobs() {
+  if (spill_job_.is_idle()) {
+    if (std::vector<LogEntry> entries = select_entries_to_spill(); !entries.empty()) {
+      start_job(spill_job_, merge_entries(std::move(entries), RequestClass::metadata));
+    }
+  }
+  if (merge_job_.is_idle()) {
+    if (std::vector<LogEntry> entries = select_entries_to_merge(); !entries.empty()) {
+      pool_.get_runtime().record_probe("segments_merged");
+      start_job(merge_job_, merge_entries(std::move(entries), RequestClass::background));
+    }
+  }
+  if (checkpoint_job_.is_idle() && needs_checkpoint())
+    start_job(checkpoint_job_, make_checkpoint());
+}
+
+void LogCompactor::start_job(Job& job, Task<Result<HeadEdit>> work) {
+  job.is_running = true;
+  pool_.get_runtime().spawn(
+      [](std::shared_ptr<LogCompactor> self, Job& job, Task<Result<HeadEdit>> work) -> Task<> {
+        if (Result<HeadEdit> edit = co_await std::move(work)) {
+          job.result = *std::move(edit);
+        } else {
+          log_event(edit.error().is_transient() ? LogLevel::debug : LogLevel::warning,
+                    "log_compaction_failed", "{}", edit.error());
+          co_await self->pool_.get_runtime().sleep_for(kRetryDelay);
+        }
+        job.is_running = false;
+      }(shared_from_this(), job, std::move(work)));
+}
+
+Task<Result<LogCompactor::HeadEdit>> LogCompactor::merge_entries(std::vector<LogEntry> entries,
+                                                                 RequestClass request_class) {
+  CO_ASSIGN_OR_RETURN(
+      const LogEntry merged,
+      co_await merge_log_entries(pool_, *lease_, std::move(entries), request_class));
+  co_return [merged](Head& head) { replace_entries(head, merged); };
+}
+
+Task<Result<LogCompactor::HeadEdit>> LogCompactor::make_checkpoint() {
+  CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                      co_await write_checkpoint(pool_, *lease_, limits_));
+  pool_.get_runtime().record_probe("checkpoint_written");
+  co_return [checkpoint](Head& head) {
+    const auto is_nameable = [&](const LogObject& object) { return can_name(head, object); };
+    if (std::ranges::all_of(checkpoint.get_objects(), is_nameable)) head.checkpoint = checkpoint;
+  };
+}
+
+// Starts at the first inline entry, and merges end before it, so the two never overlap.
+std::vector<LogEntry> LogCompactor::select_entries_to_spill() const {
+  const Head& head = lease_->get_head();
+  if (get_inline_log_size(head) <= limits_.spill_size) return {};
+  const auto first = std::ranges::find_if(head.log, is_inline);
+  auto end = first;
+  for (std::uint64_t size = 0; end != head.log.end(); ++end) {
+    size += end->segment.size;
+    if (end != first && !is_inline(*end) && size > limits_.max_inline_size) break;
+  }
+  return {first, end};
+}
+
+std::vector<LogEntry> LogCompactor::select_entries_to_merge() const {
+  const std::vector<LogEntry>& log = lease_->get_head().log;
+  const std::span stored(log.begin(), std::ranges::find_if(log, is_inline));
+  if (stored.size() <= limits_.max_segment_count) return {};
+  const auto smallest =
+      std::ranges::min(stored | std::views::slide(limits_.merge_width), {},
+                       [](const auto& entries) { return get_total_size(entries); });
+  if (get_total_size(smallest) > limits_.max_merged_size) return {};
+  return {smallest.begin(), smallest.end()};
+}
+
+bool LogCompactor::needs_checkpoint() const {
+  const Head& head = lease_->get_head();
+  const std::span tail(
+      std::ranges::upper_bound(head.log, head.checkpoint.sequence, {}, &LogEntry::last_sequence),
+      head.log.end());
+  if (tail.empty()) return false;
+  const std::uint64_t log_size = get_total_size(tail);
+  const std::uint64_t checkpoint_size = head.checkpoint.get_size();
+
+  if (is_in_window(tail.front().generation, head.generation)) {
+    return log_size >= limits_.min_checkpoint_log_size &&
+           log_size * kCheckpointToLogRatio >= checkpoint_size;
+  }
+  return checkpoint_size <= kSmallCheckpointSize ||
+         log_size * kCheckpointToOldLogRatio >= checkpoint_size;
+}
+
+// The retention rule: the collector needs every batch in the window, and all that it has not read.
+void LogCompactor::trim_log(Head& head) const {
+  const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
+  const Registration* registration = state->find_registration(head.namespace_id);
+  const Sequence collected_sequence =
+      registration != nullptr ? registration->collected_sequence : 0;
+  const bool is_enforced = pool_.get_runtime().is_enforced(SafetyRule::retain_recent_log);
+  const auto is_retained = [&](const LogEntry& entry) {
+    return entry.last_sequence > head.checkpoint.sequence ||
+           (is_enforced && (entry.last_sequence > collected_sequence ||
+                            is_in_window(entry.generation, head.generation)));
+  };
+  head.log.erase(head.log.begin(), std::ranges::find_if(head.log, is_retained));
+}
+
+}  // namespace blobpool

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "refs/head/lease.h"
+#include "refs/limits.h"
+
+namespace blobpool {
+
+/// Keeps a head small and its namespace quick to load. Three jobs run in the background: they spill
+/// inline batches to a segment, merge segments, and write checkpoints. Their results go into the
+/// next head write, so compaction costs no head write of its own.
+class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
+ public:
+  LogCompactor(Pool& pool, std::shared_ptr<const Lease> lease, const LogLimits& limits)
+      : pool_(pool), lease_(std::move(lease)), limits_(limits) {}
+
+  /// Installs finished results in the next version of the head, and trims its log.
+  void edit_head(Head& next);
+  /// Starts the jobs that the lease's head needs. Call it after each confirmed write.
+  void start_jobs();
+
+ private:
+  /// Changes a head, unless the result has become obsolete.
+  using HeadEdit = std::function<void(Head&)>;
+  struct Job {
+    bool is_running = false;
+    HeadEdit result;
+
+    [[nodiscard]] bool is_idle() const { return !is_running && !result; }
+  };
+
+  void start_job(Job& job, Task<Result<HeadEdit>> work);
+  Task<Result<HeadEdit>> merge_entries(std::vector<LogEntry> entries, RequestClass request_class);
+  Task<Result<HeadEdit>> make_checkpoint();
+
+  [[nodiscard]] std::vector<LogEntry> select_entries_to_spill() const;
+  [[nodiscard]] std::vector<LogEntry> select_entries_to_merge() const;
+  [[nodiscard]] bool needs_checkpoint() const;
+  void trim_log(Head& head) const;
+
+  Pool& pool_;
+  std::shared_ptr<const Lease> lease_;
+  LogLimits limits_;
+  Job spill_job_;
+  Job merge_job_;
+  Job checkpoint_job_;
+};
+
+/// The bytes of the batches that `head` holds inline.
+std::uint64_t get_inline_log_size(const Head& head);
+
+}  // namespace blobpool

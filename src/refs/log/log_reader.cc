@@ -1,0 +1,157 @@
+#include "refs/log/log_reader.h"
+
+#include "base/buffer_pool.h"
+#include "base/concurrency.h"
+#include "base/errors.h"
+#include "base/hashing.h"
+#include "refs/log/ref_changes.h"
+#include "refs/state/namespace_summary.h"
+#include "store/verified_read.h"
+
+namespace blobpool {
+namespace {
+
+// One connection moves 90 MB/s, so this outruns the thread that consumes the objects.
+constexpr std::size_t kMaxReadConcurrency = 32;
+// Stored bytes in flight.
+constexpr std::uint64_t kMaxReadAheadSize = 48 * kMiB;
+// A decoded object takes about eight times its stored size. Three keep the consumer busy.
+constexpr std::size_t kMaxDecodedObjectCount = 3;
+constexpr std::uint64_t kMinReleasedScanSize = 8 * kMiB;
+
+/// Reads and decodes `objects` in parallel, and visits the results in order.
+template <typename Decode, typename Visit>
+Task<Status> visit_objects(Pool& pool, NamespaceId id, std::vector<LogObject> objects,
+                           RequestOptions options, Decode decode, Visit visit) {
+  Runtime& runtime = pool.get_runtime();
+  Semaphore read_ahead(runtime, kMaxReadAheadSize);
+  Condition turn_changed(runtime);
+  std::size_t next_index = 0;
+  bool has_failed = false;
+  const auto process_object = [&](std::size_t index) -> Task<Status> {
+    const auto permit = co_await read_ahead.acquire(objects[index].size);
+    CO_ASSIGN_OR_RETURN(const Bytes content,
+                        co_await read_log_object(pool, id, objects[index], options));
+    co_await turn_changed.wait_until(
+        [&] { return has_failed || index < next_index + kMaxDecodedObjectCount; });
+    CO_ASSIGN_OR_RETURN(auto decoded, co_await runtime.offload([&] { return decode(content); },
+                                                               get_worker_pool(options)));
+    co_await turn_changed.wait_until([&] { return has_failed || next_index == index; });
+    if (has_failed) co_return Status();
+    CO_RETURN_IF_ERROR(co_await visit(std::move(decoded)));
+    ++next_index;
+    co_return Status();
+  };
+  co_return co_await run_in_parallel(runtime, objects.size(), kMaxReadConcurrency,
+                                     [&](std::size_t index) -> Task<Status> {
+                                       Status status = co_await process_object(index);
+                                       has_failed = has_failed || !status;
+                                       turn_changed.notify_all();
+                                       co_return status;
+                                     });
+}
+
+using DecodedSegment = std::vector<std::pair<Batch, Bytes>>;
+
+Result<DecodedSegment> decode_batches(const Bytes& segment) {
+  ASSIGN_OR_RETURN(const std::vector<Bytes> encoded_batches, decode_segment(segment));
+  DecodedSegment batches;
+  for (const Bytes& encoded : encoded_batches) {
+    ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
+    batches.emplace_back(std::move(batch), encoded);
+  }
+  return batches;
+}
+
+}  // namespace
+
+Task<Result<Bytes>> read_log_object(Pool& pool, NamespaceId id, LogObject object,
+                                    RequestOptions options) {
+  if (!object.key) co_return object.inline_content;
+  co_return co_await get_by_hash(pool.get_runtime(), pool.get_store(),
+                                 make_log_key(id, *object.key), object.key->hash, options);
+}
+
+Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
+                          RequestOptions options, BatchVisitor visit) {
+  if (!head.has_log_after(after_sequence)) {
+    co_return make_error(ErrorCode::unproven, "namespace_id={} has trimmed sequence={}",
+                         head.namespace_id, after_sequence + 1);
+  }
+  std::vector<LogObject> segments;
+  for (const LogEntry& entry : head.log) {
+    if (entry.last_sequence > after_sequence) segments.push_back(entry.segment);
+  }
+  const auto make_gap_error = [&] {
+    return make_error(ErrorCode::corrupt, "the log of namespace_id={} lacks sequence={}",
+                      head.namespace_id, after_sequence + 1);
+  };
+  CO_RETURN_IF_ERROR(co_await visit_objects(
+      pool, head.namespace_id, std::move(segments), options, decode_batches,
+      [&](DecodedSegment batches) -> Task<Status> {
+        for (auto& [batch, encoded] : batches) {
+          if (batch.get_last_sequence() <= after_sequence) continue;
+          if (batch.get_first_sequence() > after_sequence + 1) co_return make_gap_error();
+          after_sequence = batch.get_last_sequence();
+          CO_RETURN_IF_ERROR(co_await visit(std::move(batch), std::move(encoded)));
+        }
+        co_return Status();
+      }));
+  if (after_sequence < head.get_sequence()) co_return make_gap_error();
+  co_return Status();
+}
+
+std::uint64_t get_scan_size(const Head& head) {
+  std::uint64_t size = head.checkpoint.get_size();
+  for (const LogEntry& entry : head.log) {
+    if (entry.last_sequence > head.checkpoint.sequence) size += entry.segment.size;
+  }
+  return size;
+}
+
+Task<> release_scan_memory(Pool& pool, const Head& head) {
+  if (get_scan_size(head) > kMinReleasedScanSize) {
+    co_await pool.get_runtime().offload(release_free_memory);
+  }
+}
+
+Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
+                                       RefVisitor visit) {
+  const Checkpoint& checkpoint = head.checkpoint;
+  NamespaceSummary summary;
+  if (checkpoint.summary) {
+    CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, {*checkpoint.summary},
+                                              options, decode_summary,
+                                              [&](SummaryRecords records) -> Task<Status> {
+                                                summary = NamespaceSummary(records);
+                                                co_return Status();
+                                              }));
+  }
+
+  RefChanges changes;
+  CO_RETURN_IF_ERROR(co_await read_batches(
+      pool, head, checkpoint.sequence, options, [&](Batch batch, Bytes) -> Task<Status> {
+        for (const Transaction& transaction : batch.transactions) {
+          summary.apply_transaction(transaction);
+          changes.add_transaction(transaction);
+        }
+        co_return Status();
+      }));
+
+  std::vector<LogObject> shards;
+  shards.reserve(checkpoint.shards.size());
+  for (const CheckpointShard& shard : checkpoint.shards) shards.push_back(shard.content);
+  const auto visit_shard = [&](std::vector<NamedRef> shard) -> Task<Status> {
+    co_return co_await visit(co_await pool.get_runtime().offload(
+        [&] { return changes.merge_with_shard(std::move(shard)); }, get_worker_pool(options)));
+  };
+  CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, std::move(shards), options,
+                                            decode_ref_shard, visit_shard));
+  while (changes.has_puts()) {
+    CO_RETURN_IF_ERROR(co_await visit(changes.take_puts()));
+    co_await pool.get_runtime().sleep_for(0s);
+  }
+  co_return summary.to_records();
+}
+
+}  // namespace blobpool

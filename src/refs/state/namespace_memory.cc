@@ -1,0 +1,64 @@
+#include "refs/state/namespace_memory.h"
+
+#include "base/errors.h"
+
+namespace blobpool {
+
+NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits)
+    : pool_(pool),
+      changed_(pool.get_runtime()),
+      recent_log_(limits.recent_log_size),
+      deferred_uploads_(pool, changed_) {}
+
+void NamespaceMemory::apply_relink(PendingRelink relink) {
+  state_.apply_transaction(relink.transaction);
+  // Logging a mere cursor would make mutual followers answer each other forever.
+  if (relink.transaction.has_effect()) relinks_.push_relink(std::move(relink));
+  changed_.notify_all();
+}
+
+void NamespaceMemory::mark_batch_sent(const Bytes& encoded, std::size_t relink_count) {
+  sent_batch_ = {get_chain_checksum(encoded), relink_count};
+}
+
+bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
+  const bool is_own = sent_batch_ && sent_batch_->chain_checksum == get_chain_checksum(encoded);
+  if (!is_own && !relinks_.is_empty()) return false;
+  const std::size_t relink_count = is_own ? sent_batch_->relink_count : 0;
+  sent_batch_.reset();
+  relinks_.pop_relinks(relink_count);
+  state_.apply_batch(batch, encoded, relink_count);
+  recent_log_.append_batch(state_.sequence, encoded);
+  changed_.notify_all();
+  return true;
+}
+
+Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation generation) {
+  Runtime& runtime = pool_.get_runtime();
+  if (state_.sequence > 0 && !runtime.is_enforced(SafetyRule::reconcile_on_mount)) {
+    state_.sequence = head.get_sequence();
+    state_.chain_checksum = head.get_chain_checksum();
+  }
+  // The objects are many and large, so the scheduler's retry budget limits them, not a deadline.
+  const RequestOptions options{RequestClass::metadata};
+  CO_ASSIGN_OR_RETURN(const bool is_replayed,
+                      co_await replay_log(pool_, head, state_, options,
+                                          [&](const Batch& batch, const Bytes& encoded) {
+                                            return apply_batch(batch, encoded);
+                                          }));
+  if (is_replayed && relinks_.has_evidence_for(generation)) co_return Status();
+  runtime.record_probe("namespace_loaded_whole");
+  replace_state({});
+  CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(pool_, head, options));
+  replace_state(std::move(state));
+  co_return Status();
+}
+
+void NamespaceMemory::replace_state(NamespaceState state) {
+  state_ = std::move(state);
+  relinks_ = {};
+  sent_batch_.reset();
+  recent_log_.reset(state_.sequence);
+}
+
+}  // namespace blobpool

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "refs/commit/deferred_uploads.h"
+#include "refs/commit/relink_queue.h"
+#include "refs/limits.h"
+#include "refs/log/recent_log.h"
+#include "refs/state/namespace_state.h"
+
+namespace blobpool {
+
+/// What a member keeps of its namespace from one lease to the next.
+///
+/// Invariant: get_state() is the log up to its sequence, plus the pending relinks. A member's own
+/// transaction is applied only once it is confirmed, so a void batch never needs to be undone.
+class NamespaceMemory {
+ public:
+  NamespaceMemory(Pool& pool, const LogLimits& limits);
+
+  [[nodiscard]] const NamespaceState& get_state() const { return state_; }
+  [[nodiscard]] const RelinkQueue& get_relinks() const { return relinks_; }
+  [[nodiscard]] const RecentLog& get_recent_log() const { return recent_log_; }
+  DeferredUploads& get_deferred_uploads() { return deferred_uploads_; }
+  /// Every blob that the transactions up to this one name is in the bucket.
+  [[nodiscard]] Sequence get_uploaded_sequence() const {
+    return deferred_uploads_.get_uploaded_sequence(state_.sequence);
+  }
+  /// Notified after every change of the above, and by the users of this object.
+  Condition& get_changed() { return changed_; }
+
+  /// Makes a follower's transaction visible. One that changes nothing only moves its cursor.
+  void apply_relink(PendingRelink relink);
+
+  /// Records that a batch, which starts with the oldest `relink_count` relinks, may land.
+  void mark_batch_sent(const Bytes& encoded, std::size_t relink_count);
+  /// Applies the next batch of the log. Returns false, without a change, if it is a batch of
+  /// another process and relinks are pending.
+  bool apply_batch(const Batch& batch, const Bytes& encoded);
+
+  /// Brings the state to `head`, reading only what differs. Pending relinks stay if a head at
+  /// `generation` can still commit them. After an error the call can be repeated.
+  Task<Status> reconcile_with_head(const Head& head, Generation generation);
+
+ private:
+  struct SentBatch {
+    std::uint64_t chain_checksum = 0;
+    std::size_t relink_count = 0;
+  };
+
+  void replace_state(NamespaceState state);
+
+  Pool& pool_;
+  Condition changed_;
+  NamespaceState state_;
+  RelinkQueue relinks_;
+  std::optional<SentBatch> sent_batch_;
+  RecentLog recent_log_;
+  DeferredUploads deferred_uploads_;
+};
+
+}  // namespace blobpool

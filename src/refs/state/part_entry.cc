@@ -1,0 +1,75 @@
+#include "refs/state/part_entry.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace blobpool {
+namespace {
+
+// An entry is a header and the name, and for each ref a record and the attributes.
+struct Header {
+  std::uint32_t name_size = 0;
+  std::uint32_t ref_count = 0;
+};
+
+struct RefRecord {
+  ManifestId manifest;
+  Hash content_hash;
+  std::uint64_t byte_count = 0;
+  Version version;
+  std::uint32_t attributes_size = 0;
+  bool is_borrowed = false;
+};
+
+template <typename Value>
+Value load_value(const char* input) {
+  Value value;
+  std::memcpy(&value, input, sizeof(Value));
+  return value;
+}
+
+/// Writes `value` and `text`, and returns their end.
+char* store_value(char* output, const auto& value, std::string_view text) {
+  std::memcpy(output, &value, sizeof(value));
+  return std::ranges::copy(text, output + sizeof(value)).out;
+}
+
+}  // namespace
+
+PartEntry::PartEntry(std::string_view name, const RefList& refs) {
+  std::size_t size = sizeof(Header) + name.size();
+  for (const Ref& ref : refs) size += sizeof(RefRecord) + ref.attributes.size();
+  data_ = std::make_unique_for_overwrite<char[]>(size);  // NOLINT(modernize-avoid-c-arrays)
+  const Header header{static_cast<std::uint32_t>(name.size()),
+                      static_cast<std::uint32_t>(refs.size())};
+  char* output = store_value(data_.get(), header, name);
+  for (const Ref& ref : refs) {
+    const RefRecord record{ref.manifest,
+                           ref.content_hash,
+                           ref.byte_count,
+                           ref.version,
+                           static_cast<std::uint32_t>(ref.attributes.size()),
+                           ref.is_borrowed};
+    output = store_value(output, record, ref.attributes);
+  }
+}
+
+std::string_view PartEntry::get_name() const {
+  return {data_.get() + sizeof(Header), load_value<Header>(data_.get()).name_size};
+}
+
+RefList PartEntry::get_refs() const {
+  const auto header = load_value<Header>(data_.get());
+  const char* input = data_.get() + sizeof(Header) + header.name_size;
+  RefList refs;
+  while (refs.size() < header.ref_count) {
+    const auto record = load_value<RefRecord>(input);
+    const std::string_view attributes(input + sizeof(RefRecord), record.attributes_size);
+    refs.push_back({record.manifest, record.content_hash, record.byte_count, record.version,
+                    std::string(attributes), record.is_borrowed});
+    input += sizeof(RefRecord) + attributes.size();
+  }
+  return refs;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,182 @@
+#include "server/monitoring/metrics.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace blobpool::server {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+/// A name that ends in "_total" is a counter, and any other a gauge.
+class FamilyBuilder {
+ public:
+  template <typename Value>
+  void add_sample(std::string_view name, std::string_view help, Value value, Labels labels = {}) {
+    const std::string full_name = fmt::format("blobpool_{}", name);
+    if (families_.empty() || families_.back().name != full_name) {
+      families_.push_back({.name = full_name,
+                           .help = std::string(help),
+                           .type = name.ends_with("_total") ? prometheus::MetricType::Counter
+                                                            : prometheus::MetricType::Gauge});
+    }
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    if constexpr (std::is_same_v<Value, Duration>) {
+      metric.gauge.value = to_seconds(value);
+    } else {
+      metric.counter.value = metric.gauge.value = static_cast<double>(value);
+    }
+  }
+
+  /// Adds one sample for each of `items`, labelled with its `label_field`.
+  template <typename Item, typename Value>
+  void add_samples(std::string_view name, std::string_view help, const std::vector<Item>& items,
+                   Value Item::* field, const char* label_name, std::string Item::* label_field) {
+    for (const Item& item : items) {
+      add_sample(name, help, item.*field, {{label_name, item.*label_field}});
+    }
+  }
+
+  MetricFamilies take_families() { return std::move(families_); }
+
+ private:
+  MetricFamilies families_;
+};
+
+void add_namespace_metrics(FamilyBuilder& metrics, const MemberStatus& status) {
+  metrics.add_sample("member_info", "The member's name and version.", 1,
+                     {{"member", status.name}, {"version", BLOBPOOL_VERSION}});
+  for (const MemberState state :
+       {MemberState::mounting, MemberState::live, MemberState::lapsed, MemberState::standby}) {
+    metrics.add_sample("member_state", "1 for the member's current state.", status.state == state,
+                       {{"state", std::string(get_member_state_name(state))}});
+  }
+  const NamespaceStatistics& refs = status.statistics.refs;
+  metrics.add_sample("epoch", "The epoch of the member's head.", status.epoch);
+  metrics.add_sample("generation", "The generation of the member's head.", status.generation);
+  metrics.add_sample("lease_margin_seconds", "Time until the lease lapses.", refs.lease_margin);
+  metrics.add_sample("lease_lapses_total", "Leases that lapsed.", status.lease_lapse_count);
+  metrics.add_sample("lane_depth", "Transactions that wait for a head write.", refs.lane_depth);
+  metrics.add_sample("head_writes_total", "Confirmed head writes.", refs.head_write_count);
+  metrics.add_sample("head_size_bytes", "The size of the head.", refs.head_size);
+  metrics.add_sample("transactions_total", "Committed transactions.", refs.transaction_count);
+  metrics.add_sample("tables", "Tables in the namespace.", status.table_count);
+  metrics.add_sample("parts", "Parts in the namespace.", status.part_count);
+  metrics.add_sample("logical_bytes", "The size of the namespace's files.", status.byte_count);
+}
+
+void add_store_metrics(FamilyBuilder& metrics, const StoreStatistics& store) {
+  using Class = RequestClassStatistics;
+  const auto add_by_class = [&](const char* name, const char* help, std::uint64_t Class::* field) {
+    metrics.add_samples(name, help, store.classes, field, "class", &Class::name);
+  };
+  add_by_class("store_requests_total", "Requests sent to the store.", &Class::attempt_count);
+  add_by_class("store_throttled_requests_total", "Requests answered with 503 or 429.",
+               &Class::throttled_count);
+  add_by_class("store_failed_requests_total", "Requests that failed otherwise.",
+               &Class::failed_count);
+  add_by_class("store_hedged_requests_total", "Duplicates of slow requests.", &Class::hedge_count);
+  add_by_class("store_queued_requests", "Requests that wait in the scheduler.",
+               &Class::queued_count);
+  metrics.add_sample("store_sent_bytes_total", "Bytes sent to the store.", store.bytes_sent);
+  metrics.add_sample("store_received_bytes_total", "Bytes received from the store.",
+                     store.bytes_received);
+}
+
+void add_blob_metrics(FamilyBuilder& metrics, const BlobStatistics& blobs) {
+  metrics.add_sample("written_bytes_total", "File bytes that clients wrote.", blobs.written_bytes);
+  metrics.add_sample("deduplicated_bytes_total", "Written bytes that were already stored.",
+                     blobs.deduplicated_bytes);
+  metrics.add_sample("repacked_bytes_total", "File bytes that were copied out of sparse blobs.",
+                     blobs.repacked_bytes);
+  metrics.add_sample("uploaded_blobs_total", "Uploaded blobs.", blobs.uploaded_blob_count);
+  metrics.add_sample("read_bytes_total", "File bytes that clients read.", blobs.read_bytes);
+  metrics.add_sample("cache_hit_bytes_total", "Read bytes that came from the cache.",
+                     blobs.cache_hit_bytes);
+  metrics.add_sample("buffered_bytes", "Memory held by uploads and reads.", blobs.buffered_bytes);
+}
+
+void add_replication_metrics(FamilyBuilder& metrics, const ReplicationStatistics& replication) {
+  metrics.add_samples("replica_lag_seconds",
+                      "Time since the member last knew that it had all of the source's changes.",
+                      replication.sources, &FollowStatistics::lag, "source",
+                      &FollowStatistics::source);
+  metrics.add_samples("peer_connected", "1 if the source is followed over a peer connection.",
+                      replication.sources, &FollowStatistics::is_peer_connected, "source",
+                      &FollowStatistics::source);
+  metrics.add_sample("relink_proofs_total", "Relink proofs.", replication.proof_count);
+  metrics.add_sample("relink_unproven_total", "Relink proofs that came back unproven.",
+                     replication.unproven_count);
+  metrics.add_sample("relink_conflicts_total", "Relinked parts whose name had other content.",
+                     replication.conflict_count);
+  metrics.add_sample("resynchronizations_total", "Comparisons with a source's whole state.",
+                     replication.resynchronization_count);
+}
+
+void add_collector_metrics(FamilyBuilder& metrics, const CollectorStatus& collector) {
+  metrics.add_sample("gc_generation", "The pool's generation.", collector.generation);
+  metrics.add_sample("gc_paused", "1 while collection is paused.", collector.is_paused);
+  metrics.add_sample("gc_backlog_keys", "Dead objects not yet deleted.",
+                     collector.backlog_key_count);
+  metrics.add_sample("gc_backlog_bytes", "Dead bytes not yet deleted.", collector.backlog_bytes);
+  metrics.add_sample("pool_blobs", "Reachable blobs at the last round.",
+                     collector.indexed_blob_count);
+  metrics.add_sample("pool_physical_bytes", "Reachable bytes at the last round.",
+                     collector.indexed_bytes);
+  if (collector.rounds.empty()) return;
+  const RoundReport& round = collector.rounds.back();
+  metrics.add_sample("gc_last_round_failed", "1 if the last round met damage.",
+                     !round.error.empty());
+  metrics.add_sample("gc_last_round_duration_seconds", "The last round's duration.",
+                     round.duration);
+  metrics.add_sample("gc_last_round_timestamp_seconds", "When the last round started.",
+                     Duration(round.started_at.time_since_epoch()));
+}
+
+}  // namespace
+
+RequestMetrics::RequestMetrics()
+    : durations_("blobpool_http_request_duration_seconds",
+                 "Time from a request's header to its reply's header.", {}) {}
+
+void RequestMetrics::record_request(std::string_view method, std::string_view route, int status,
+                                    Duration duration) {
+  const std::scoped_lock lock(mutex_);
+  prometheus::Histogram*& series = series_[{method, route, status}];
+  if (series == nullptr) {
+    series = &durations_.Add({{"method", std::string(method)},
+                              {"route", std::string(route)},
+                              {"status", fmt::to_string(status)}},
+                             prometheus::Histogram::BucketBoundaries{
+                                 0.001, 0.005, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60});
+  }
+  series->Observe(to_seconds(duration));
+}
+
+MetricFamilies RequestMetrics::collect_families() const { return durations_.Collect(); }
+
+Task<MemberObservation> observe_member(Member& member) {
+  MemberObservation observation{.status = co_await member.get_status()};
+  if (const Result<Maintenance*> maintenance = co_await member.get_maintenance()) {
+    Result<CollectorStatus> collector = co_await (*maintenance)->get_cached_collector_status();
+    if (collector) observation.collector = *std::move(collector);
+  }
+  co_return observation;
+}
+
+MetricFamilies make_member_metrics(const MemberObservation& observation) {
+  const MemberStatus& status = observation.status;
+  FamilyBuilder metrics;
+  add_namespace_metrics(metrics, status);
+  add_store_metrics(metrics, status.statistics.store);
+  add_blob_metrics(metrics, status.statistics.blobs);
+  add_replication_metrics(metrics, status.statistics.replication);
+  metrics.add_sample("gc_leader", "1 if the member holds the collector's lease.",
+                     status.is_gc_leader);
+  if (observation.collector) add_collector_metrics(metrics, *observation.collector);
+  return metrics.take_families();
+}
+
+}  // namespace blobpool::server

@@ -1,0 +1,59 @@
+// The status page. Its files hold no data, so they need no token; the page then asks for one.
+
+#include "server/routes/routes.h"
+
+namespace blobpool::server {
+namespace {
+
+// #embed is part of C++26.
+#ifdef __clang__
+#pragma clang diagnostic ignored "-Wc23-extensions"
+#endif
+constexpr unsigned char kDocument[] = {
+#embed "status_page/index.html"
+};
+constexpr unsigned char kStyle[] = {
+#embed "status_page/page.css"
+};
+constexpr unsigned char kPageScript[] = {
+#embed "status_page/page.js"
+};
+constexpr unsigned char kChartScript[] = {
+#embed "status_page/chart.js"
+};
+
+Task<ApiResult> send_asset(const char* content_type, std::span<const unsigned char> content) {
+  const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
+  http::ServerResponse response = make_response(content_type, Bytes(nullptr, text));
+  response.headers.add("Content-Security-Policy",
+                       "default-src 'self'; img-src data:; frame-ancestors 'none'");
+  response.headers.add("Cache-Control", "no-cache");
+  co_return response;
+}
+
+Task<ApiResult> get_history(const ApiRequest& request, const History& history) {
+  CO_ASSIGN_OR_RETURN(const std::uint64_t after_time_ms, request.get_number("after", 0));
+  co_return make_json_response(history.describe_samples(after_time_ms));
+}
+
+}  // namespace
+
+void add_status_page_routes(Router& router, const History& history) {
+  const auto add_asset = [&](const char* path, const char* content_type,
+                             std::span<const unsigned char> content) {
+    router.add_route(
+        {.method = "GET",
+         .pattern = path,
+         .handler = [=](const ApiRequest&) { return send_asset(content_type, content); },
+         .is_public = true});
+  };
+  add_asset("/", "text/html; charset=utf-8", kDocument);
+  add_asset("/page.css", "text/css; charset=utf-8", kStyle);
+  add_asset("/page.js", "text/javascript; charset=utf-8", kPageScript);
+  add_asset("/chart.js", "text/javascript; charset=utf-8", kChartScript);
+  router.add_route({"GET", "/v1/history", [&history](const ApiRequest& request) {
+                      return get_history(request, history);
+                    }});
+}
+
+}  // namespace blobpool::server

@@ -1,0 +1,39 @@
+// The collector, fsck, usage, members and objects of the whole pool.
+
+#include "server/maintenance_operations.h"
+#include "server/routes/routes.h"
+
+namespace blobpool::server {
+namespace {
+
+Result<MaintenanceArguments> parse_arguments(const ApiRequest& request) {
+  MaintenanceArguments arguments{.name = request.get_parameter("name")};
+  ASSIGN_OR_RETURN(arguments.is_full, request.get_flag("full"));
+  ASSIGN_OR_RETURN(arguments.is_dry_run, request.get_flag("dry_run"));
+  ASSIGN_OR_RETURN(arguments.is_deep, request.get_flag("deep"));
+  if (!request.get_parameter("keys_per_second").empty()) {
+    ASSIGN_OR_RETURN(arguments.delete_rate_limit, request.get_number("keys_per_second", 0));
+  }
+  return arguments;
+}
+
+Task<ApiResult> run_operation(const MaintenanceOperation& operation, const ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(MaintenanceArguments arguments, parse_arguments(request));
+  CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await request.member.get_maintenance());
+  CO_ASSIGN_OR_RETURN(const json::value document,
+                      co_await operation.run(*maintenance, std::move(arguments)));
+  co_return make_json_response(document);
+}
+
+}  // namespace
+
+void add_maintenance_routes(Router& router) {
+  for (const MaintenanceOperation& operation : get_maintenance_operations()) {
+    router.add_route(
+        {operation.method, operation.path,
+         [&operation](const ApiRequest& request) { return run_operation(operation, request); },
+         operation.parameter_names});
+  }
+}
+
+}  // namespace blobpool::server

@@ -1,0 +1,71 @@
+// Follow rules, and the endpoint of the other members.
+
+#include <fmt/ranges.h>
+
+#include <atomic>
+#include <boost/scope/scope_exit.hpp>
+
+#include "base/log.h"
+#include "server/follow_rules.h"
+#include "server/routes/routes.h"
+
+namespace blobpool::server {
+namespace {
+
+// A message is read before it is authenticated. The largest is a deduplication lookup.
+constexpr std::uint64_t kMaxPeerMessageSize = 4 * kMiB;
+
+http::ServerResponse make_rules_response(const std::vector<FollowRule>& rules) {
+  return make_json_response(json::value_from(api::FollowListDocument{format_follow_rules(rules)}));
+}
+
+Task<ApiResult> list_follow_rules(const ApiRequest& request) {
+  co_return make_rules_response((co_await request.member.get_status()).follow_rules);
+}
+
+/// PUT replaces the rules, POST adds to them and DELETE removes from them.
+Task<ApiResult> change_follow_rules(const ApiRequest& request, std::atomic<bool>& is_changing) {
+  CO_ASSIGN_OR_RETURN(const auto body, co_await request.read_document<api::FollowListDocument>());
+  CO_ASSIGN_OR_RETURN(const std::vector<FollowRule> operands, parse_follow_rules(body.follows));
+  if (is_changing.exchange(true)) {
+    co_return make_error(ErrorCode::overloaded, "another change of the follow rules is pending");
+  }
+  const boost::scope::scope_exit end_change([&] { is_changing = false; });
+
+  std::vector<FollowRule> rules;
+  if (request.message.method != "PUT") rules = (co_await request.member.get_status()).follow_rules;
+  for (const FollowRule& operand : operands) {
+    const bool was_present = std::erase(rules, operand) > 0;
+    if (request.message.method != "DELETE") {
+      rules.push_back(operand);
+    } else if (!was_present) {
+      co_return make_error(ErrorCode::not_found, "the member has no rule {}; its rules are {}",
+                           format_follow_rules({operand}), format_follow_rules(rules));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await request.member.set_follow_rules(rules));
+  log_event(LogLevel::info, "follow_rules_changed", "rules={}", format_follow_rules(rules));
+  co_return make_rules_response(rules);
+}
+
+Task<ApiResult> answer_peer(const ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(Bytes message, co_await request.read_body(kMaxPeerMessageSize));
+  CO_ASSIGN_OR_RETURN(Bytes reply, co_await request.member.handle_peer_message(std::move(message)));
+  co_return make_response("application/octet-stream", std::move(reply));
+}
+
+}  // namespace
+
+void add_replication_routes(Router& router) {
+  router.add_route({"GET", "/v1/follows", list_follow_rules});
+  const auto is_changing = std::make_shared<std::atomic<bool>>(false);
+  for (const char* method : {"PUT", "POST", "DELETE"}) {
+    router.add_route({method, "/v1/follows", [is_changing](const ApiRequest& request) {
+                        return change_follow_rules(request, *is_changing);
+                      }});
+  }
+  router.add_route(
+      {.method = "POST", .pattern = "/_peer", .handler = answer_peer, .is_public = true});
+}
+
+}  // namespace blobpool::server

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "server/drain_gate.h"
+#include "server/monitoring/history.h"
+#include "server/monitoring/metrics.h"
+#include "server/router.h"
+
+// Each function adds one group of routes, and is defined in the file of that name. Its arguments
+// must outlive the router.
+
+namespace blobpool::server {
+
+void add_write_routes(Router& router);
+void add_maintenance_routes(Router& router);
+void add_list_routes(Router& router);
+void add_file_routes(Router& router);
+void add_snapshot_routes(Router& router);
+void add_replication_routes(Router& router);
+void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate);
+void add_status_page_routes(Router& router, const History& history);
+
+}  // namespace blobpool::server

@@ -1,0 +1,96 @@
+#include "store/s3/s3_bucket_settings.h"
+
+#include <pugixml.hpp>
+
+#include "base/errors.h"
+#include "store/s3/s3_replies.h"
+
+namespace blobpool {
+namespace {
+
+using Warnings = std::vector<std::string>;
+
+/// `document` has no such setting if the bucket lacks the setting, or the store does not reveal it.
+Task<Status> read_setting(s3::BucketClient& client, std::string name, const char* root_name,
+                          TimePoint deadline, pugi::xml_document& document, Warnings& warnings) {
+  const auto response = co_await client.send_request(
+      {.request = {.target = client.get_address().get_bucket_target({{name, ""}}),
+                   .deadline = deadline}});
+  const Result<pugi::xml_node> root = response.and_then([&](const http::ClientResponse& reply) {
+    return parse_document(document, reply.body.get_view(), root_name, s3::RequestKind::read);
+  });
+  // A store that does not know the subresource may list the bucket instead.
+  if (root || !document.child("ListBucketResult").empty()) co_return Status();
+  const Error& error = root.error();
+  if (error.is_transient()) co_return make_error(error.code, "GET ?{}: {}", name, error.message);
+  if (error.code != ErrorCode::not_found && error.code != ErrorCode::unsupported) {
+    warnings.push_back(fmt::format("the bucket's {} setting was not checked: {}", name, error));
+  }
+  co_return Status();
+}
+
+bool has_text(pugi::xml_node parent, const char* name, std::string_view expected) {
+  return parent.child_value(name) == expected;
+}
+
+bool can_match_pool(pugi::xml_node rule, std::string_view key_prefix) {
+  pugi::xml_node filter = rule.child("Filter").child("And");
+  if (filter.empty()) filter = rule.child("Filter");
+  // The pool's objects have no tags.
+  if (!has_text(rule, "Status", "Enabled") || !filter.child("Tag").empty()) return false;
+  const std::string_view prefix =
+      (filter.child("Prefix").empty() ? rule : filter).child_value("Prefix");
+  return prefix.starts_with(key_prefix) || key_prefix.starts_with(prefix);
+}
+
+Status check_lifecycle_rule(pugi::xml_node rule, Warnings& warnings) {
+  const std::string_view id = rule.child_value("ID");
+  const auto make_rule_error = [id](std::string_view effect) {
+    return make_error(ErrorCode::unsupported,
+                      "the bucket's lifecycle rule id={:?} would {} objects that are still in use; "
+                      "remove the rule, or restrict it to another prefix",
+                      id, effect);
+  };
+  const pugi::xml_node expiration = rule.child("Expiration");
+  if (!expiration.child("Days").empty() || !expiration.child("Date").empty()) {
+    return make_rule_error("expire");
+  }
+  for (const pugi::xml_node transition : rule.children("Transition")) {
+    const std::string_view storage_class = transition.child_value("StorageClass");
+    if (storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE") {
+      return make_rule_error("archive");
+    }
+    warnings.push_back(
+        fmt::format("the bucket's lifecycle rule id={:?} moves the pool's objects to "
+                    "storage_class={}, which has its own request and retrieval prices",
+                    id, storage_class));
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client, TimePoint deadline) {
+  Warnings warnings;
+  pugi::xml_document lifecycle;
+  CO_RETURN_IF_ERROR(co_await read_setting(client, "lifecycle", "LifecycleConfiguration", deadline,
+                                           lifecycle, warnings));
+  for (const pugi::xml_node rule : lifecycle.document_element().children("Rule")) {
+    if (can_match_pool(rule, client.get_address().key_prefix)) {
+      CO_RETURN_IF_ERROR(check_lifecycle_rule(rule, warnings));
+    }
+  }
+  pugi::xml_document versioning;
+  CO_RETURN_IF_ERROR(co_await read_setting(client, "versioning", "VersioningConfiguration",
+                                           deadline, versioning, warnings));
+  if (has_text(versioning.document_element(), "Status", "Enabled")) {
+    warnings.emplace_back(
+        "the bucket has versioning enabled: collected blobs remain billed as noncurrent versions, "
+        "and every commit and lease renewal adds a version of a head (at least 28,800 a day for "
+        "each member at the default lease), which can make the store throttle. Suspend versioning, "
+        "or add a NoncurrentVersionExpiration rule of 1 day");
+  }
+  co_return warnings;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,144 @@
+#include "simulation/simulated_cluster.h"
+
+#include <cstdlib>
+
+#include "pool/pool.h"
+#include "simulation/checkers/replication_checker.h"
+#include "simulation/random_choice.h"
+#include "store/scheduler/request_scheduler.h"
+
+namespace blobpool::simulation {
+namespace {
+
+constexpr std::string_view kLocation = "s3://bucket/pool";
+constexpr std::string_view kOperatorName = "operator";
+
+std::filesystem::path create_temporary_directory() {
+  std::string path = std::filesystem::temp_directory_path() / "blobpool-simulation-XXXXXX";
+  BLOBPOOL_ASSERT(mkdtemp(path.data()) != nullptr);
+  return path;
+}
+
+}  // namespace
+
+SimulatedCluster::SimulatedCluster(Scenario scenario)
+    : scenario_(std::move(scenario)),
+      loop_(scenario_.seed),
+      recorder_(loop_, scenario_.is_verbose),
+      history_{.store_clock_skew = scenario_.store_clock_skew,
+               .has_faulty_clocks = scenario_.has_faulty_clocks},
+      driver_(loop_.add_process()),
+      bucket_(
+          loop_.add_process({.wall_clock_jitter = scenario_.store_clock_skew / 2}).get_runtime(),
+          scenario_.bucket),
+      operator_store_(get_runtime(), bucket_, std::string(kOperatorName)),
+      network_(get_runtime()),
+      write_checker_(recorder_, history_),
+      bucket_checker_(loop_, recorder_, history_, bucket_, scenario_.gc_grace,
+                      std::bind_front(&SimulatedCluster::check_transaction, this)) {
+  if (scenario_.cache_size > 0) disk_directory_ = create_temporary_directory();
+  recorder_.record_event("{}", describe_scenario(scenario_));
+}
+
+SimulatedCluster::~SimulatedCluster() {
+  servers_.clear();
+  if (!disk_directory_.empty()) std::filesystem::remove_all(disk_directory_);
+}
+
+RunResult SimulatedCluster::run_script(const std::function<Task<>()>& script) {
+  bool is_finished = false;
+  get_runtime().spawn([&]() -> Task<> {
+    const Status status = co_await create_pool();
+    BLOBPOOL_ASSERT(status.has_value());
+    co_await script();
+    is_finished = true;
+  });
+  if (!loop_.run_until([&] { return is_finished || recorder_.has_violation(); })) {
+    recorder_.report_violation("livelock", "virtual time does not advance");
+  }
+  RunResult result = recorder_.finish();
+  if (!loop_.stop_processes() && !result.violation) {
+    result.violation = {"task_leak", "a task has not ended after its runtime has stopped"};
+  }
+  return result;
+}
+
+Task<Status> SimulatedCluster::create_pool() {
+  CO_RETURN_IF_ERROR(
+      co_await Pool::initialize(get_runtime(), operator_store_, std::string(kLocation),
+                                {scenario_.lease_ttl, scenario_.gc_grace}, kNoDeadline));
+  co_return Status();
+}
+
+Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk) {
+  RandomGenerator& random = get_random();
+  const std::string name = fmt::format("{}{}", member.name, servers_.size() + 1);
+  Process& process = loop_.add_process(
+      {.clock_drift = scenario_.max_clock_drift * draw_value(random, {-1, 0, 1}),
+       .max_offload_delay = scenario_.max_offload_delay,
+       .monotonic_offset = draw_duration(random, 1s, 1000h),
+       .wall_clock_offset = draw_value<Duration>(random, {0s, 0s, -48h, 7s, 48h})});
+  Runtime& runtime = process.get_runtime();
+  configure_runtime(runtime, name);
+  ProcessHistory& history = history_.processes[name] = {
+      .name = name, .member = member.name, .rule_sets = {member.follow_rules}};
+  const std::string address = network_.find_free_address();
+  Server& server = servers_.emplace_back(member, process, history, disk.empty() ? name : disk,
+                                         address, emulator::SimulatedStore(runtime, bucket_, name),
+                                         Network::Transport(network_, runtime, address));
+  recorder_.record_event("{} starts: disk={} address={} follow_rules={}", name, server.disk,
+                         member.has_peer_endpoint ? address : "",
+                         describe_rules(member.follow_rules));
+
+  server.member = create_member({runtime, server.store, server.transport, std::string(kLocation),
+                                 server.disk, scenario_.tuning},
+                                {.name = member.name,
+                                 .advertised_url = member.has_peer_endpoint ? address : "",
+                                 .state_directory =
+                                     disk_directory_.empty() ? "" : disk_directory_ / server.disk,
+                                 .follow_rules = member.follow_rules,
+                                 .cache_size = scenario_.cache_size,
+
+                                 .is_gc_enabled = member.is_gc_enabled})
+                      .value();
+  network_.add_listener(address, runtime, *server.member);
+  if (start_observer_) start_observer_(server);
+  return server;
+}
+
+void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& process_name) {
+  runtime.disable_rule(scenario_.disabled_rule);
+  runtime.set_probe_observer([this, process_name](std::string_view probe) {
+    recorder_.record_probe(process_name, probe);
+    if (probe == "gc_rounds_disagree") {
+      recorder_.report_violation("gc_rounds_disagree", "process={}", process_name);
+    }
+  });
+}
+
+void SimulatedCluster::kill_server(Server& server) {
+  recorder_.record_event("{} is killed", server.get_name());
+  server.process.stop();
+}
+
+std::vector<Server*> SimulatedCluster::list_running_servers(std::string_view member) {
+  std::vector<Server*> running;
+  for (Server& server : servers_) {
+    if (server.is_running() && (member.empty() || server.scenario.name == member)) {
+      running.push_back(&server);
+    }
+  }
+  return running;
+}
+
+void SimulatedCluster::check_transaction(const ProcessHistory& writer,
+                                         const Transaction& transaction) {
+  if (recorder_.has_violation()) return;
+  if (transaction.cursor) {
+    check_replicated_transaction(recorder_, history_, writer, transaction, *transaction.cursor);
+  } else {
+    write_checker_.check_transaction(writer);
+  }
+}
+
+}  // namespace blobpool::simulation

@@ -1,1 +1,0 @@
-blobpool_add_unit_test(bench blobpool_bench)

@@ -1,0 +1,1 @@
+blobpool_add_unit_test(load_generator blobpool_load_generator)

@@ -1,1 +1,0 @@
-blobpool_add_unit_test(peer_chunk_locator blobpool_replication)
