@@ -7,6 +7,7 @@
 
 #include "blobpool/bytes.h"
 #include "blobpool/hash.h"
+#include "blobpool/time.h"
 
 namespace blobpool {
 
@@ -15,6 +16,8 @@ namespace blobpool {
 inline constexpr std::size_t kMaxNameSize = 1024;
 inline constexpr std::size_t kMaxFilesPerPart = 100'000;
 inline constexpr std::size_t kMaxAttributesSize = 4096;
+/// The time of a part of format version 1. Some S3 clients take 1970 for a missing value.
+inline constexpr WallTime kUnknownTime = std::chrono::sys_days(std::chrono::January / 1 / 2000);
 
 struct TableInfo {
   std::string name;
@@ -29,6 +32,9 @@ struct PartInfo {
   Hash content_hash;
   /// What the part's InsertOperation gave.
   std::string attributes;
+  /// When the name got this content, on its writer's clock; equal on every member. A replacement
+  /// is always later than what it replaces.
+  WallTime modified_at = kUnknownTime;
 };
 
 struct FileInfo {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "blobpool/bytes.h"
+#include "blobpool/time.h"
 #include "format/manifest_id.h"
 
 namespace blobpool {
@@ -30,6 +31,8 @@ struct Ref {
   /// True if the origin took the manifest from another origin's ref, as an explicit relink does. It
   /// does not repack such a ref: every member that holds one would store a copy.
   bool is_borrowed = false;
+  /// See PartInfo::modified_at. Zero in a ref of format version 1.
+  WallTime modified_at;
 
   friend bool operator==(const Ref&, const Ref&) = default;
 };

@@ -48,6 +48,7 @@ void write_refs(std::span<const NamedRef> refs,
     message.set_origin_sequence(ref.version.sequence);
     if (!ref.attributes.empty()) message.set_attributes(ref.attributes);
     message.set_is_borrowed(ref.is_borrowed);
+    message.set_modified_at_ms(ref.modified_at.time_since_epoch().count());
   }
 }
 
@@ -70,7 +71,8 @@ std::vector<NamedRef> read_refs(
                      .byte_count = message.byte_count(),
                      .version = {NamespaceId{message.origin()}, message.origin_sequence()},
                      .attributes = message.attributes(),
-                     .is_borrowed = message.is_borrowed()}});
+                     .is_borrowed = message.is_borrowed(),
+                     .modified_at = WallTime(WallTime::duration(message.modified_at_ms()))}});
   }
   return refs;
 }

@@ -84,7 +84,7 @@ Result<s3::ObjectInfo> describe_object(const PartInfo& part) {
 // The suffix of a multipart ETag tells clients that it is not an MD5.
 s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file) {
   const Hash hash = compute_hash(std::string(part.content_hash.get_view()) + file.path);
-  return {file.size, fmt::format("\"{:.32}-1\"", hash.to_hex()), kUnknownTime};
+  return {file.size, fmt::format("\"{:.32}-1\"", hash.to_hex()), part.modified_at};
 }
 
 Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,

@@ -13,8 +13,6 @@
 namespace blobpool::gateway {
 
 inline constexpr std::string_view kObjectPath = "object";
-/// For tables and files, which have no time. Some clients take 1970 for a missing value.
-inline constexpr std::chrono::sys_days kUnknownTime = std::chrono::January / 1 / 2000;
 
 [[nodiscard]] bool is_object_part(const PartInfo& part);
 std::string encode_attributes(const s3::ObjectInfo& info);

@@ -28,7 +28,8 @@ std::vector<Info> list_entries(const Entries& entries, const ListOptions& option
 }  // namespace
 
 PartInfo make_part_info(std::string part, const Ref& ref) {
-  return {std::move(part), ref.byte_count, ref.content_hash, ref.attributes};
+  return {std::move(part), ref.byte_count, ref.content_hash, ref.attributes,
+          std::max(ref.modified_at, kUnknownTime)};
 }
 
 std::unexpected<Error> make_part_not_found(const RefName& name) {

@@ -15,9 +15,10 @@ Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
   return CommitOutcome{.sequence = committed.sequence};
 }
 
-BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head)
+BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime time)
     : memory_(memory),
       namespace_id_(head.namespace_id),
+      time_(time),
       batch_{head.generation, head.get_chain_checksum()} {
   BLOBPOOL_ASSERT(memory.get_state().is_at(head));
   for (const PendingRelink& relink : memory.get_relinks().get_relinks()) {
@@ -35,7 +36,7 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   }
   const Sequence sequence = get_next_sequence();
   TransactionBuilder builder(memory_.get_state().refs, overlay_, {namespace_id_, sequence},
-                             batch_.generation);
+                             batch_.generation, time_);
   const Status status = request.build(builder);
   if (must_wait(builder.get_accessed_names())) return std::nullopt;
   if (!status) return std::unexpected(status.error());

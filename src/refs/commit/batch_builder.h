@@ -42,7 +42,7 @@ Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
 /// Forms one batch: the pending relinks that can be committed, then the member's own requests.
 class BatchBuilder {
  public:
-  BatchBuilder(NamespaceMemory& memory, const Head& head);
+  BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime time);
 
   /// Returns the outcome that `request` has if the batch is confirmed, or nullopt if it must wait
   /// for a later batch, because it depends on a relink that this one cannot commit.
@@ -67,6 +67,7 @@ class BatchBuilder {
 
   NamespaceMemory& memory_;
   NamespaceId namespace_id_;
+  WallTime time_;
   Batch batch_;
   std::size_t relink_count_ = 0;
   RefOverlay overlay_;

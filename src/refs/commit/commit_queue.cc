@@ -188,7 +188,7 @@ bool CommitQueue::is_drained() const {
 
 void CommitQueue::open_batch() {
   const Head& head = lease_->get_head();
-  BatchBuilder builder(memory_, head);
+  BatchBuilder builder(memory_, head, runtime_.get_wall_time());
   CommitList commits;
   for (auto commit = queue_.begin(); commit != queue_.end();) {
     (*commit)->outcome = builder.add_request((*commit)->request);

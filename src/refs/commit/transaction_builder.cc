@@ -71,7 +71,7 @@ Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {
   const bool is_owned = std::ranges::any_of(refs, [&](const Ref& existing) {
     return existing.version.origin == version_.origin && existing.content_hash == ref.content_hash;
   });
-  assign_version(ref);
+  assign_version(name, ref);
   if (!is_owned) refs.push_back(std::move(ref));
   return is_absent;
 }
@@ -82,14 +82,18 @@ bool TransactionBuilder::has_put(const RefName& name, const ManifestId& manifest
 }
 
 void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref) {
-  assign_version(ref);
+  assign_version(name, ref);
   access_refs(name) = {std::move(ref)};
 }
 
-void TransactionBuilder::assign_version(Ref& ref) const {
+void TransactionBuilder::assign_version(const RefName& name, Ref& ref) const {
   const bool is_copy = ref.version != Version();
   ref.is_borrowed = ref.is_borrowed || (is_copy && ref.version.origin != version_.origin);
   ref.version = version_;
+  ref.modified_at = time_;
+  for (const Ref& previous : get_previous_refs(name)) {
+    ref.modified_at = std::max(ref.modified_at, previous.modified_at + 1ms);
+  }
 }
 
 bool TransactionBuilder::relocate_ref(const Relocation& relocation) {

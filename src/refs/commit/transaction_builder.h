@@ -17,10 +17,14 @@ using RefOverlay = absl::btree_map<RefName, RefList>;
 /// earlier transactions of the same batch leave them.
 class TransactionBuilder {
  public:
-  /// `generation` is the batch's.
+  /// `generation` and `time` are the batch's.
   TransactionBuilder(const RefTable& refs, const RefOverlay& batch_overlay, Version version,
-                     Generation generation)
-      : refs_(refs), batch_overlay_(batch_overlay), version_(version), generation_(generation) {}
+                     Generation generation, WallTime time)
+      : refs_(refs),
+        batch_overlay_(batch_overlay),
+        version_(version),
+        generation_(generation),
+        time_(time) {}
 
   [[nodiscard]] Generation get_generation() const { return generation_; }
 
@@ -54,12 +58,13 @@ class TransactionBuilder {
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
   /// `ref` is new, or a copy of another ref.
-  void assign_version(Ref& ref) const;
+  void assign_version(const RefName& name, Ref& ref) const;
 
   const RefTable& refs_;
   const RefOverlay& batch_overlay_;
   Version version_;
   Generation generation_;
+  WallTime time_;
   RefOverlay overlay_;
 };
 

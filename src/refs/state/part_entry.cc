@@ -19,6 +19,7 @@ struct RefRecord {
   Version version;
   std::uint32_t attributes_size = 0;
   bool is_borrowed = false;
+  WallTime modified_at;
 };
 
 template <typename Value>
@@ -49,7 +50,8 @@ PartEntry::PartEntry(std::string_view name, const RefList& refs) {
                            ref.byte_count,
                            ref.version,
                            static_cast<std::uint32_t>(ref.attributes.size()),
-                           ref.is_borrowed};
+                           ref.is_borrowed,
+                           ref.modified_at};
     output = store_value(output, record, ref.attributes);
   }
 }
@@ -66,7 +68,7 @@ RefList PartEntry::get_refs() const {
     const auto record = load_value<RefRecord>(input);
     const std::string_view attributes(input + sizeof(RefRecord), record.attributes_size);
     refs.push_back({record.manifest, record.content_hash, record.byte_count, record.version,
-                    std::string(attributes), record.is_borrowed});
+                    std::string(attributes), record.is_borrowed, record.modified_at});
     input += sizeof(RefRecord) + attributes.size();
   }
   return refs;

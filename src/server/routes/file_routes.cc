@@ -40,6 +40,7 @@ Task<ApiResult> read_file(const ApiRequest& request) {
 
   http::ServerResponse response = make_response("application/octet-stream", {});
   response.headers.add("ETag", etag);
+  response.headers.add("Last-Modified", http::format_date(reader->get_info().modified_at));
   response.headers.add("Accept-Ranges", "bytes");
   if (matches_etag(headers.find("If-None-Match").value_or(""), etag)) {
     response.status = 304;

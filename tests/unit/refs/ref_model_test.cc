@@ -69,7 +69,7 @@ class RefModelTest : public ::testing::TestWithParam<int> {
     RefOverlay overlay;
     std::vector<Transaction> transactions(1 + random_.generate_below(4));
     for (Transaction& transaction : transactions) {
-      TransactionBuilder builder(state_.refs, overlay, {kOrigin, ++state_.sequence}, 0);
+      TransactionBuilder builder(state_.refs, overlay, {kOrigin, ++state_.sequence}, 0, {});
       for (auto count = random_.generate_below(5); count > 0; --count) {
         add_random_operation(builder);
       }
