@@ -13,7 +13,7 @@ class MessageLite;
 namespace blobpool {
 
 /// The version that this build writes, and the newest that it reads.
-inline constexpr std::uint8_t kFormatVersion = 1;
+inline constexpr std::uint8_t kFormatVersion = 2;
 
 enum class ObjectType : std::uint8_t {
   pool_config = 1,

@@ -23,15 +23,24 @@ TEST(EnvelopeTest, EveryFlippedBitAndTruncationIsCorrupt) {
   }
 }
 
-TEST(EnvelopeTest, NewerFormatVersionIsRefusedByName) {
+Bytes make_object_of_version(char version) {
   std::string object(seal_envelope(ObjectType::head, "payload").get_view());
-  object[4] = kFormatVersion + 1;
+  object[4] = version;
   const std::size_t checked_size = object.size() - 8;
   boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(&object[checked_size]),
                                   compute_checksum(object.substr(0, checked_size)));
-  const Result<Bytes> result = open_envelope(ObjectType::head, Bytes(object));
+  return Bytes(object);
+}
+
+TEST(EnvelopeTest, WritesVersion2AndReadsVersion1) {
+  EXPECT_EQ(seal_envelope(ObjectType::head, "payload"), make_object_of_version(2));
+  EXPECT_EQ(open_envelope(ObjectType::head, make_object_of_version(1)), Bytes("payload"));
+}
+
+TEST(EnvelopeTest, NewerFormatVersionIsRefusedByName) {
+  const Result<Bytes> result = open_envelope(ObjectType::head, make_object_of_version(3));
   ASSERT_TRUE(has_error(result, ErrorCode::unsupported));
-  EXPECT_THAT(result.error().message, ::testing::HasSubstr("format_version=2"));
+  EXPECT_THAT(result.error().message, ::testing::HasSubstr("format_version=3"));
 }
 
 TEST(KeysTest, ContentKeyParsesOnlyInItsCanonicalForm) {
