@@ -17,14 +17,18 @@ BucketUsage sum_usage(const PlaceholderSet::SizeByHash& batch) {
 
 }  // namespace
 
-Result<std::shared_ptr<const StoredObject>> Bucket::put_object(
-    const std::string& key, StoredObject object, const s3::WriteCondition& condition) {
+Result<std::shared_ptr<const StoredObject>> Bucket::put_object(const std::string& key,
+                                                               StoredObject object,
+                                                               const s3::WriteCondition& condition,
+                                                               Duration request_age) {
   auto stored = std::make_shared<StoredObject>(std::move(object));
   WallTime& stamp = stored->info.last_modified;
   std::shared_ptr<const StoredObject> replaced;
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(evaluate_condition(key, condition));
-  stamp = std::chrono::floor<std::chrono::seconds>(stamp == WallTime() ? clock_() : stamp);
+  if (!options_.has_arrival_stamps) request_age = {};
+  stamp = std::chrono::floor<std::chrono::seconds>(stamp == WallTime() ? clock_() - request_age
+                                                                       : stamp);
   erase_key(key, replaced);
   objects_.emplace(key, stored);
   usage_by_directory_[get_key_directory(key)] += {1, stored->info.size};

@@ -37,6 +37,8 @@ struct BucketUsage {
 struct BucketOptions {
   /// Applies every write, as some S3-compatible stores do.
   bool is_ignoring_conditions = false;
+  /// Last-Modified is the time at which a PUT's request began, not the time of its application.
+  bool has_arrival_stamps = false;
 };
 
 /// The objects of one bucket, with the conditional writes of Amazon S3. Thread-safe.
@@ -53,9 +55,11 @@ class Bucket {
   void set_change_observer(ChangeObserver observer) { observer_ = std::move(observer); }
 
   /// Evaluates `condition`, stamps the object unless it has a time, and stores it, atomically.
+  /// `request_age` is the time since the request began.
   Result<std::shared_ptr<const StoredObject>> put_object(const std::string& key,
                                                          StoredObject object,
-                                                         const s3::WriteCondition& condition = {});
+                                                         const s3::WriteCondition& condition = {},
+                                                         Duration request_age = {});
   /// Returns whether the key existed.
   Result<bool> delete_object(const std::string& key, const s3::WriteCondition& condition = {});
   /// Adds objects without content, and skips keys that exist. Large batches take the least memory.

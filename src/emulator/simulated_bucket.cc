@@ -114,9 +114,10 @@ Task<Result<GetReply>> SimulatedBucket::serve_get(Caller caller, GetRequest requ
 Task<Result<PutReply>> SimulatedBucket::serve_put(Caller caller, PutRequest request) {
   const RequestInfo info{
       RequestKind::put, caller.access_key, {request.key}, request.is_conditional()};
+  const TimePoint arrival_time = get_time();
   co_return co_await execute_request<PutReply>(
       caller, info, request.body.size(),
-      [&](const RequestPlan&) { return apply_put(caller.access_key, request); });
+      [&](const RequestPlan&) { return apply_put(caller.access_key, request, arrival_time); });
 }
 
 Task<Result<ListReply>> SimulatedBucket::serve_list(Caller caller, ListRequest request) {
@@ -175,8 +176,8 @@ Result<GetReply> SimulatedBucket::apply_get(const GetRequest& request,
   return GetReply{plan.corrupt_body(body).flatten(), info.size, info.etag, info.last_modified};
 }
 
-Result<PutReply> SimulatedBucket::apply_put(std::string_view access_key,
-                                            const PutRequest& request) {
+Result<PutReply> SimulatedBucket::apply_put(std::string_view access_key, const PutRequest& request,
+                                            TimePoint arrival_time) {
   const Hash body_hash = compute_hash(request.body);
   if (request.body_hash && *request.body_hash != body_hash) {
     return make_error(ErrorCode::invalid_argument, "body_hash does not match the body of key={}",
@@ -186,8 +187,9 @@ Result<PutReply> SimulatedBucket::apply_put(std::string_view access_key,
     return make_error(ErrorCode::invalid_argument, "body_crc32c does not match the body of key={}",
                       request.key);
   }
-  const auto object = bucket_.put_object(request.key, make_object(request.body, body_hash),
-                                         {request.if_match, request.if_absent});
+  const auto object =
+      bucket_.put_object(request.key, make_object(request.body, body_hash),
+                         {request.if_match, request.if_absent}, get_time() - arrival_time);
   if (!object) {
     return make_error(ErrorCode::precondition_failed, "key={}: {}", request.key,
                       object.error().message);

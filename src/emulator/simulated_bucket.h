@@ -86,7 +86,8 @@ class SimulatedBucket final : private Timer {
   Task<bool> transfer_bytes(const Caller& caller, const RequestPlan& plan,
                             std::uint64_t byte_count);
   Result<GetReply> apply_get(const GetRequest& request, const RequestPlan& plan) const;
-  Result<PutReply> apply_put(std::string_view access_key, const PutRequest& request);
+  Result<PutReply> apply_put(std::string_view access_key, const PutRequest& request,
+                             TimePoint arrival_time);
   StoredObject make_object(const ByteChain& body, const Hash& body_hash);
 
   Runtime& runtime_;

@@ -20,6 +20,11 @@ void add_storage_options(CLI::App& app, EmulatorOptions& options) {
          },
          "How ETags are made (default: md5)")
       ->check(CLI::IsMember({"md5", "random"}));
+  app.add_option_function<std::string>(
+         "--last-modified",
+         [&](const std::string& mode) { options.bucket.has_arrival_stamps = mode == "arrival"; },
+         "Stamp a PUT when it is applied, or when its request began (default: applied)")
+      ->check(CLI::IsMember({"applied", "arrival"}));
   app.add_flag("--ignore-conditions", options.bucket.is_ignoring_conditions,
                "Apply writes whatever If-Match and If-None-Match say");
   CLI::Option* prefix =

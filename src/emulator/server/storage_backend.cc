@@ -123,7 +123,8 @@ Task<Reply<WallTime>> StorageBackend::commit_object(const s3::ObjectWrite& write
     std::ranges::copy(piece.files, std::back_inserter(object.files));
   }
   CO_ASSIGN_OR_RETURN(const auto stored,
-                      objects->put_object(write.name.key, std::move(object), write.condition));
+                      objects->put_object(write.name.key, std::move(object), write.condition,
+                                          get_boot_time() - arrival_time_));
   co_return stored->info.last_modified;
 }
 

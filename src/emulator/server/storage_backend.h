@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/clock.h"
 #include "emulator/request_plan.h"
 #include "emulator/server/storage.h"
 
@@ -41,6 +42,7 @@ class StorageBackend final : public s3::Backend {
   Storage& storage_;
   const RequestPlan& plan_;
   UploadOptions upload_options_;
+  TimePoint arrival_time_ = get_boot_time();
 };
 
 }  // namespace blobpool::emulator

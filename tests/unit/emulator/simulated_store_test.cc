@@ -60,6 +60,16 @@ TEST_F(SimulatedStoreTest, StampsStalledWriteWhenItIsAppliedAfterTimeout) {
   EXPECT_EQ(get_object({"key"}).value().last_modified, start + 30s);
 }
 
+TEST(ArrivalStampTest, StampsStalledWriteWithItsArrivalTime) {
+  testing::StoreFixture fixture(1, {.bucket = {.has_arrival_stamps = true}});
+  const WallTime start = fixture.runtime.get_wall_time();
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .max_count = 1, .delay = 30s});
+  ASSERT_TRUE(fixture.time.run(fixture.store.put_object({.key = "key"}, {})));
+  const GetReply reply = fixture.time.run(fixture.store.get_object({"key"}, {})).value();
+  EXPECT_EQ(reply.last_modified, start);
+  EXPECT_EQ(reply.store_date.date, start + 30s);
+}
+
 TEST_F(SimulatedStoreTest, AppliesWriteAfterClientRuntimeStops) {
   Runtime& client = time.add_runtime();
   SimulatedStore& client_store = add_store(client, "client");
