@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "blobpool/part.h"
+#include "blobpool/time.h"
+
+namespace blobpool {
+
+/// One version of a part. While the handle, or a reader from it, lives, the part stays readable
+/// through its drop, rename and repacking, unless a lapse outlasts a grace window. Thread-safe.
+class PartHandle {
+ public:
+  virtual ~PartHandle() = default;
+
+  [[nodiscard]] virtual const std::string& get_table() const = 0;
+  [[nodiscard]] virtual const PartInfo& get_info() const = 0;
+
+  virtual Task<Result<std::shared_ptr<const PartReader>>> open_part() = 0;
+  /// Returns the content for an InsertOperation, without uploading anything.
+  virtual Task<Result<std::shared_ptr<const StagedPart>>> stage_part() = 0;
+};
+
+struct VisibleChange {
+  /// What the name now has, or, if `is_dropped`, what it had.
+  std::shared_ptr<PartHandle> part;
+  bool is_dropped = false;
+  /// This member is the part's current writer. A handover repeats the part with the other value.
+  bool is_own = false;
+};
+
+/// An atomic change, sorted by table and part. No name occurs twice.
+using VisibleTransaction = std::vector<VisibleChange>;
+
+/// A member's changes as they become visible, which on a follower is before they are durable. The
+/// first transaction has every part. Usable from any executor, one call at a time.
+class PartFeed {
+ public:
+  virtual ~PartFeed() = default;
+
+  /// Waits up to `timeout` for the first transaction. Fails with `conflict`, for good, once another
+  /// process has committed to the member's namespace.
+  virtual Task<Result<std::vector<VisibleTransaction>>> read_transactions(Duration timeout) = 0;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "blobpool/part_feed.h"
+
+namespace blobpool::filesystem {
+
+/// A read-only directory in the mount's root, which exists only in memory.
+inline constexpr std::string_view kViewDirectory = ".views";
+
+struct ViewEntry {
+  /// Relative to kViewDirectory. Missing parent directories are created.
+  std::string path;
+  /// Null removes the entry, with everything under it.
+  std::shared_ptr<PartHandle> part;
+  /// An entry that is not listed can still be opened by its path.
+  bool is_listed = true;
+};
+
+/// Lets an agent decide which versions of parts an engine sees. Thread-safe. Calls fail once the
+/// mount has stopped.
+class ViewHost {
+ public:
+  virtual ~ViewHost() = default;
+
+  /// Applies the entries atomically.
+  virtual Task<Status> set_view_entries(std::vector<ViewEntry> entries) = 0;
+};
+
+/// Returns the content of a ref that is a single file. It needs no request if the ref carries it.
+Task<Result<Bytes>> read_file_ref(std::shared_ptr<PartHandle> part);
+
+}  // namespace blobpool::filesystem
