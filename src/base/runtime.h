@@ -98,8 +98,13 @@ class Runtime {
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] std::size_t get_task_count() const { return task_count_; }
 
-  [[nodiscard]] bool is_enforced(SafetyRule rule) const { return rule != disabled_rule_; }
-  void disable_rule(SafetyRule rule) { disabled_rule_ = rule; }
+  /// The constant true, except in the simulator's own build of the calling source file. Do not call
+  /// it in a header.
+  template <bool kIsSwitchable = kHasSafetySwitches>
+  [[nodiscard]] bool is_enforced(SafetyRule rule) const {
+    if constexpr (kIsSwitchable) return rule != simulation::get_disabled_rule();
+    return true;
+  }
 
   /// Marks a rarely taken branch, so that the simulator can report which ones it has covered.
   void record_probe(std::string_view name) const {
@@ -151,7 +156,6 @@ class Runtime {
   TimePoint alarm_time_ = kNoDeadline;
   std::size_t task_count_ = 0;
   bool is_stopped_ = false;
-  SafetyRule disabled_rule_ = SafetyRule::none;
   std::function<void(std::string_view)> probe_observer_;
 };
 

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <boost/describe/enum.hpp>
 #include <cstdint>
 
 namespace blobpool {
 
 /// The protocol rules that the simulator switches off, one at a time, to show that its checks
-/// detect the consequence. No configuration of the product can disable a rule.
-enum class SafetyRule : std::uint8_t {
+/// detect the consequence.
+// clang-format off
+BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   none,
   // Leases.
   conditional_head_write,
@@ -29,6 +31,20 @@ enum class SafetyRule : std::uint8_t {
   skip_seen_versions,
   catch_up_before_live,
   relink_needs_uploaded_blobs,
-};
+)
+// clang-format on
+
+/// Only the simulator compiles the source files that name a rule with BLOBPOOL_SAFETY_SWITCHES. The
+/// programs and libraries contain neither a switch nor the code behind it.
+#ifdef BLOBPOOL_SAFETY_SWITCHES
+constexpr bool kHasSafetySwitches = true;
+#else
+constexpr bool kHasSafetySwitches = false;
+#endif
+
+namespace simulation {
+/// Defined by the simulator.
+SafetyRule get_disabled_rule();
+}  // namespace simulation
 
 }  // namespace blobpool

@@ -6,6 +6,7 @@
 #include "base/runtime.h"
 #include "blobpool/member.h"
 #include "gc/tuning.h"
+#include "refs/limits.h"
 #include "replication/peer_transport.h"
 #include "store/object_store.h"
 
@@ -16,8 +17,7 @@ struct MemberTuning {
   /// Zero selects the default.
   std::uint32_t chunk_size = 0;
   std::uint32_t pack_size = 0;
-  /// Divides the size limits of heads, segments, checkpoint shards and the log kept for followers.
-  std::uint32_t log_size_divisor = 1;
+  LogLimits log_limits;
   /// Divides the memory limit of the BlobStore.
   std::uint32_t memory_divisor = 1;
   CollectorTuning collector;

@@ -13,7 +13,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       own_namespace(
           *pool, options.name,
           {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
-          LogLimits().divide_by(environment.tuning.log_size_divisor)),
+          environment.tuning.log_limits),
       follower(*pool, channel, own_namespace, options.follow_rules, replication_statistics),
       prover(*pool, channel, replication_statistics),
       collector(Collector::create(

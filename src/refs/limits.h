@@ -34,20 +34,6 @@ struct LogLimits {
   /// A larger difference from a source is relinked in steps of whole tables, because a transaction
   /// takes about 1 KB of memory per change until it is durable.
   std::size_t max_atomic_change_count = 100'000;
-
-  /// Smaller limits, with which short simulations reach every path.
-  [[nodiscard]] LogLimits divide_by(std::uint32_t divisor) const {
-    if (divisor <= 1) return *this;
-    return {.spill_size = spill_size / divisor,
-            .max_inline_size = max_inline_size / divisor,
-            .max_inline_object_size = max_inline_object_size / divisor,
-            .max_segment_count = 4,
-            .merge_width = 3,
-            .min_checkpoint_log_size = min_checkpoint_log_size / divisor / 4,
-            .shard_ref_count = 1 + (shard_ref_count / divisor / 16),
-            .recent_log_size = recent_log_size / divisor / 16,
-            .max_atomic_change_count = 1 + (max_atomic_change_count / divisor / 256)};
-  }
 };
 
 }  // namespace blobpool

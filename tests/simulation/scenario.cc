@@ -2,6 +2,7 @@
 
 #include "refs/head/store_clock.h"
 #include "simulation/random_choice.h"
+#include "support/log_limits.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -53,7 +54,8 @@ MemberTuning draw_tuning(RandomGenerator& random) {
   if (tuning.chunk_size != 0 && draw_boolean(random, 0.2)) {
     tuning.memory_divisor = MemberOptions().memory_limit / (std::uint64_t{64} * tuning.pack_size);
   }
-  tuning.log_size_divisor = draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096});
+  tuning.log_limits =
+      make_small_log_limits(draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096}));
   if (draw_boolean(random)) {
     tuning.collector = CollectorTuning::make_minimal();
     tuning.collector.verify_incremental_rounds = draw_boolean(random);
@@ -120,12 +122,12 @@ std::string describe_scenario(const Scenario& scenario) {
   const MemberTuning& tuning = scenario.tuning;
   return fmt::format(
       "seed={} lease_ttl={} gc_grace={} write_latency={} chunk_size={} pack_size={} "
-      "log_size_divisor={} shard_record_count={} memory_divisor={} cache_size={} "
+      "spill_size={} shard_record_count={} memory_divisor={} cache_size={} "
       "max_clock_drift={} "
       "has_faulty_clocks={} store_clock_skew={} max_offload_delay={} fault_duration={:.1f}",
       scenario.seed, to_seconds(scenario.lease_ttl), to_seconds(scenario.gc_grace),
       to_seconds(scenario.bucket.latency.write.p50), tuning.chunk_size, tuning.pack_size,
-      tuning.log_size_divisor, tuning.collector.shard_record_count, tuning.memory_divisor,
+      tuning.log_limits.spill_size, tuning.collector.shard_record_count, tuning.memory_divisor,
       scenario.cache_size, scenario.max_clock_drift, scenario.has_faulty_clocks,
       to_seconds(scenario.store_clock_skew), to_seconds(scenario.max_offload_delay),
       to_seconds(scenario.fault_duration));

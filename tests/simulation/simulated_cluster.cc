@@ -5,6 +5,7 @@
 #include "pool/pool.h"
 #include "simulation/checkers/replication_checker.h"
 #include "simulation/random_choice.h"
+#include "simulation/safety_rules.h"
 #include "store/scheduler/request_scheduler.h"
 
 namespace blobpool::simulation {
@@ -36,6 +37,7 @@ SimulatedCluster::SimulatedCluster(Scenario scenario)
       write_checker_(recorder_, history_),
       bucket_checker_(loop_, recorder_, history_, bucket_, scenario_.gc_grace,
                       std::bind_front(&SimulatedCluster::check_transaction, this)) {
+  set_disabled_rule(scenario_.disabled_rule);
   if (scenario_.cache_size > 0) disk_directory_ = create_temporary_directory();
   recorder_.record_event("{}", describe_scenario(scenario_));
 }
@@ -107,7 +109,6 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
 }
 
 void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& process_name) {
-  runtime.disable_rule(scenario_.disabled_rule);
   runtime.set_probe_observer([this, process_name](std::string_view probe) {
     recorder_.record_probe(process_name, probe);
     if (probe == "gc_rounds_disagree") {

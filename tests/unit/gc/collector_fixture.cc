@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "store/scheduler/request_scheduler.h"
+#include "support/log_limits.h"
 
 namespace blobpool {
 
@@ -10,7 +11,7 @@ CollectorFixture::CollectorFixture(std::uint64_t seed, Duration grace)
   set_log_level(LogLevel::off);
   tuning = {.chunk_size = 64 * kKiB,
             .pack_size = 128 * kKiB,
-            .log_size_divisor = 64,
+            .log_limits = make_small_log_limits(64),
             .collector = CollectorTuning::make_minimal()};
   tuning.collector.full_round_interval = 1000;
   writer = &start_live_member("writer");

@@ -1,11 +1,12 @@
 #include "member_test_support.h"
+#include "support/log_limits.h"
 
 namespace blobpool {
 namespace {
 
 TEST(CompactionTest, HeadStaysSmallAndRestartLoadsEveryRef) {
   MemberFixture fixture;
-  fixture.tuning.log_size_divisor = 64;
+  fixture.tuning.log_limits = make_small_log_limits(64);
   auto& writer = fixture.start_live_member("writer");
   const auto staged = stage_content(fixture, writer, "a");
   std::set<std::string> expected_names;

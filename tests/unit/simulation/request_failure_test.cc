@@ -3,6 +3,7 @@
 // succeeds.
 
 #include "script_support.h"
+#include "support/log_limits.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -208,7 +209,7 @@ class RequestFailureTest : public ::testing::TestWithParam<Failure> {
     RecordProperty("request_count", std::to_string(request_count));
   }
 
-  void shrink_log() { scenario_.tuning.log_size_divisor = 512; }
+  void shrink_log() { scenario_.tuning.log_limits = make_small_log_limits(512); }
 
   Scenario scenario_ = make_pair_scenario();
 };
