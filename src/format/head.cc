@@ -87,6 +87,11 @@ std::uint64_t Head::get_chain_checksum() const {
   return log.empty() ? checkpoint.chain_checksum : log.back().chain_checksum;
 }
 
+const FollowCursor* Head::find_cursor(NamespaceId source) const {
+  const auto cursor = std::ranges::find(cursors, source, &FollowCursor::source);
+  return cursor == cursors.end() ? nullptr : &*cursor;
+}
+
 Sequence Head::get_uploaded_sequence() const {
   Sequence sequence = get_sequence();
   for (const CarriedBlob& blob : carried_blobs) sequence = std::min(sequence, blob.sequence - 1);
@@ -127,6 +132,8 @@ Bytes encode_head(const Head& head) {
   write_message(head.checkpoint, *message.mutable_checkpoint());
   write_messages(head.log, *message.mutable_log());
   write_messages(head.carried_blobs, *message.mutable_carried_blobs());
+  message.set_reserved_sequence(head.reserved_sequence);
+  write_messages(head.cursors, *message.mutable_cursors());
   return seal_envelope(ObjectType::head, message);
 }
 
@@ -149,7 +156,9 @@ Result<Head> decode_head(const Bytes& object) {
             .confirmed_sequence = message.confirmed_sequence(),
             .checkpoint = read_message(message.checkpoint()),
             .log = read_messages<LogEntry>(message.log(), read_message),
-            .carried_blobs = read_messages<CarriedBlob>(message.carried_blobs(), read_message)};
+            .carried_blobs = read_messages<CarriedBlob>(message.carried_blobs(), read_message),
+            .reserved_sequence = message.reserved_sequence(),
+            .cursors = read_messages<FollowCursor>(message.cursors(), read_message)};
   if (message.has_commit_deadline_ms()) {
     head.commit_deadline = WallTime(WallTime::duration(message.commit_deadline_ms()));
   }

@@ -7,7 +7,7 @@
 
 #include "blobpool/bytes.h"
 #include "blobpool/time.h"
-#include "format/keys.h"
+#include "format/log.h"
 
 namespace blobpool {
 
@@ -22,6 +22,7 @@ struct LogObject {
 
 /// Consecutive batches, as a segment.
 struct LogEntry {
+  /// Follows the previous entry's last sequence, even if it is unused.
   Sequence first_sequence = 0;
   Sequence last_sequence = 0;
   /// Of the newest batch.
@@ -90,9 +91,16 @@ struct Head {
   /// Consecutive. Holds every transaction after the checkpoint, and may start before it.
   std::vector<LogEntry> log;
   std::vector<CarriedBlob> carried_blobs;
+  /// No further transaction gets a sequence up to this one.
+  Sequence reserved_sequence = 0;
+  /// For each followed source, how much of its log this namespace's log reflects.
+  std::vector<FollowCursor> cursors;
 
   [[nodiscard]] Sequence get_sequence() const;
   [[nodiscard]] std::uint64_t get_chain_checksum() const;
+  [[nodiscard]] LogCursor get_cursor() const { return {get_sequence(), get_chain_checksum()}; }
+  /// Returns nullptr if the namespace does not follow `source`.
+  [[nodiscard]] const FollowCursor* find_cursor(NamespaceId source) const;
   /// Every blob that the transactions up to this one name is in the bucket.
   [[nodiscard]] Sequence get_uploaded_sequence() const;
   /// True if `log` holds every transaction after `sequence`.

@@ -21,7 +21,7 @@ constexpr bool is_in_window(Generation evidence, Generation generation) {
   return evidence + kEvidenceWindow >= generation;
 }
 
-/// Numbers the transactions of one namespace, from 1.
+/// Orders the transactions of one namespace. Numbers between two batches may be unused.
 using Sequence = std::uint64_t;
 
 /// Random, and never reused.

@@ -26,18 +26,6 @@ static TableVersion read_message(const proto::TableVersion& message) {
   return {message.table(), {NamespaceId{message.origin()}, message.sequence()}};
 }
 
-static void write_message(const FollowCursor& cursor, proto::FollowCursor& message) {
-  message.set_source(std::to_underlying(cursor.source));
-  message.set_sequence(cursor.sequence);
-  message.set_filter_checksum(cursor.filter_checksum);
-  message.set_is_partial(cursor.is_partial);
-}
-
-static FollowCursor read_message(const proto::FollowCursor& message) {
-  return {NamespaceId{message.source()}, message.sequence(), message.filter_checksum(),
-          message.is_partial()};
-}
-
 static void write_message(const IdempotencyRecord& record, proto::IdempotencyRecord& message) {
   message.set_key_high(record.key_high);
   message.set_key_low(record.key_low);
@@ -58,6 +46,7 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   }
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
+  message.set_reissued_sequence(transaction.reissued_sequence);
   for (const Relocation& relocation : transaction.relocations) {
     write_refs(std::array{relocation.previous, relocation.get_result()},
                *message.mutable_relocations());
@@ -72,6 +61,7 @@ static Transaction read_message(const proto::Transaction& message) {
       .skipped_versions = read_messages<TableVersion>(message.skipped_versions(), read_message)};
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
+  transaction.reissued_sequence = message.reissued_sequence();
   std::vector<NamedRef> relocated = read_refs(message.relocations());
   for (std::size_t index = 1; index < relocated.size(); index += 2) {
     transaction.relocations.push_back(
@@ -84,6 +74,7 @@ Bytes encode_batch(const Batch& batch) {
   Arena arena;
   auto& message = *Arena::Create<proto::Batch>(&arena);
   message.set_first_sequence(batch.get_first_sequence());
+  message.set_gap_length(batch.gap_length);
   message.set_generation(batch.generation);
   message.set_previous_checksum(batch.previous_checksum);
   write_messages(batch.transactions, *message.mutable_transactions());
@@ -97,7 +88,8 @@ Result<Batch> decode_batch(const Bytes& encoded_batch) {
     return make_error(ErrorCode::corrupt, "invalid batch of {} bytes", encoded_batch.size());
   }
   Batch batch{message.generation(), message.previous_checksum(),
-              read_messages<Transaction>(message.transactions(), read_message)};
+              read_messages<Transaction>(message.transactions(), read_message),
+              message.gap_length()};
   Sequence sequence = message.first_sequence();
   for (Transaction& transaction : batch.transactions) transaction.sequence = sequence++;
   return batch;
@@ -105,6 +97,15 @@ Result<Batch> decode_batch(const Bytes& encoded_batch) {
 
 std::uint64_t get_chain_checksum(const Bytes& encoded_batch) {
   return compute_checksum(encoded_batch.get_view());
+}
+
+bool continues_cursor(const Batch& batch, const Bytes& encoded_batch, const LogCursor& cursor) {
+  if (cursor.sequence == batch.get_previous_sequence()) {
+    return cursor.matches_checksum(batch.previous_checksum);
+  }
+  return cursor.sequence >= batch.get_first_sequence() &&
+         cursor.sequence <= batch.get_last_sequence() &&
+         cursor.matches_checksum(get_chain_checksum(encoded_batch));
 }
 
 Bytes encode_segment(std::span<const Bytes> encoded_batches) {

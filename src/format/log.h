@@ -77,6 +77,19 @@ struct TableVersion {
   Version version;
 };
 
+/// A transaction of one history. A head that is restored or copied starts another history, which
+/// lacks the transactions after it.
+struct LogCursor {
+  Sequence sequence = 0;
+  /// Of the batch that holds the transaction. Zero matches every history.
+  std::uint64_t chain_checksum = 0;
+
+  [[nodiscard]] bool matches_checksum(std::uint64_t checksum) const {
+    return chain_checksum == 0 || chain_checksum == checksum;
+  }
+  friend bool operator==(const LogCursor&, const LogCursor&) = default;
+};
+
 /// How far a follower has applied a source's log.
 struct FollowCursor {
   NamespaceId source{};
@@ -86,6 +99,12 @@ struct FollowCursor {
   /// Only the tables that the transaction changes have reached `sequence`, so the namespace keeps
   /// its previous cursor.
   bool is_partial = false;
+  /// See LogCursor.
+  std::uint64_t chain_checksum = 0;
+  /// The newest transaction that the follower has applied and that the source has since lost.
+  Sequence lost_sequence = 0;
+
+  [[nodiscard]] LogCursor get_log_cursor() const { return {sequence, chain_checksum}; }
 };
 
 struct IdempotencyRecord {
@@ -110,6 +129,8 @@ struct Transaction {
   /// refs that the log never puts or drops.
   std::vector<TableVersion> skipped_versions;
   std::vector<Relocation> relocations;
+  /// Set after a rollback: no ref of this origin has a version up to this one any longer.
+  Sequence reissued_sequence = 0;
 
   [[nodiscard]] std::size_t get_change_count() const {
     return drops.size() + puts.size() + relocations.size();
@@ -119,7 +140,7 @@ struct Transaction {
   /// False if it does no more than move a cursor.
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
-           idempotency.has_value();
+           idempotency.has_value() || reissued_sequence > 0;
   }
   /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
@@ -136,7 +157,13 @@ struct Batch {
   /// The chain checksum of the previous batch: see get_chain_checksum().
   std::uint64_t previous_checksum = 0;
   std::vector<Transaction> transactions;
+  /// The unused sequences between the previous batch and this one.
+  std::uint64_t gap_length = 0;
 
+  /// The last sequence of the previous batch.
+  [[nodiscard]] Sequence get_previous_sequence() const {
+    return get_first_sequence() - 1 - gap_length;
+  }
   [[nodiscard]] Sequence get_first_sequence() const { return transactions.front().sequence; }
   [[nodiscard]] Sequence get_last_sequence() const { return transactions.back().sequence; }
 };
@@ -145,6 +172,9 @@ Bytes encode_batch(const Batch& batch);
 Result<Batch> decode_batch(const Bytes& encoded_batch);
 /// Covers the batch and, through `previous_checksum`, the whole log before it.
 std::uint64_t get_chain_checksum(const Bytes& encoded_batch);
+
+/// True if `batch` holds the transaction of `cursor`, or directly follows it, in the same history.
+bool continues_cursor(const Batch& batch, const Bytes& encoded_batch, const LogCursor& cursor);
 
 /// A segment is a sequence of encoded batches.
 Bytes encode_segment(std::span<const Bytes> encoded_batches);
@@ -160,6 +190,7 @@ struct SummaryRecords {
   std::vector<TableVersion> table_versions;
   std::vector<FollowCursor> cursors;
   std::vector<IdempotencyRecord> idempotency_records;  ///< Oldest first.
+  Sequence reissued_sequence = 0;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

@@ -28,6 +28,20 @@ CarriedBlob read_message(const proto::CarriedBlob& message) {
   return {message.sequence(), read_message(message.key()), Bytes(message.content())};
 }
 
+void write_message(const FollowCursor& cursor, proto::FollowCursor& message) {
+  message.set_source(std::to_underlying(cursor.source));
+  message.set_sequence(cursor.sequence);
+  message.set_filter_checksum(cursor.filter_checksum);
+  message.set_is_partial(cursor.is_partial);
+  message.set_chain_checksum(cursor.chain_checksum);
+  message.set_lost_sequence(cursor.lost_sequence);
+}
+
+FollowCursor read_message(const proto::FollowCursor& message) {
+  return {NamespaceId{message.source()}, message.sequence(),       message.filter_checksum(),
+          message.is_partial(),          message.chain_checksum(), message.lost_sequence()};
+}
+
 void write_refs(std::span<const NamedRef> refs,
                 google::protobuf::RepeatedPtrField<proto::NamedRef>& messages) {
   std::string_view previous_table;

@@ -21,6 +21,9 @@ ContentKey read_message(const proto::ContentKey& message);
 void write_message(const CarriedBlob& blob, proto::CarriedBlob& message);
 CarriedBlob read_message(const proto::CarriedBlob& message);
 
+void write_message(const FollowCursor& cursor, proto::FollowCursor& message);
+FollowCursor read_message(const proto::FollowCursor& message);
+
 void write_refs(std::span<const NamedRef> refs,
                 google::protobuf::RepeatedPtrField<proto::NamedRef>& messages);
 std::vector<NamedRef> read_refs(

@@ -134,6 +134,8 @@ bool Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
     runtime_.spawn([source] { return source->run(); });
   }
   for (const auto& source : previous_sources | std::views::values) source->stop();
+  context_.memory.set_followed_sources(sources_ | std::views::keys | std::ranges::to<std::set>());
+  commit_queue->notify_work();
   return std::ranges::all_of(filters | std::views::keys, [&](const std::string& member) {
     return state->find_registration(member) != nullptr;
   });

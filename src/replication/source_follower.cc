@@ -85,9 +85,10 @@ Task<Status> SourceFollower::poll_peer() {
   }
   uploaded_sequence_ = std::max(uploaded_sequence_, reply.uploaded_sequence());
   context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
-  for (std::string& encoded : *reply.mutable_batches()) {
-    CO_ASSIGN_OR_RETURN(Batch batch, decode_batch(Bytes(std::move(encoded))));
-    CO_RETURN_IF_ERROR(co_await apply_batch(std::move(batch)));
+  for (std::string& content : *reply.mutable_batches()) {
+    const Bytes encoded(std::move(content));
+    CO_ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
+    CO_RETURN_IF_ERROR(co_await apply_batch(std::move(batch), encoded));
   }
   synchronized_at_ = received_at;
   bucket_poll_interval_ = {};
@@ -135,9 +136,10 @@ Task<Status> SourceFollower::follow_head() {
   if (is_retired && !commit_queue_->get_pins().accepts_evidence(head.generation)) {
     status = {};  // The collector may have freed all that it names.
   } else if (cursor && is_replayable(head, *cursor)) {
-    status = co_await read_batches(
-        pool, head, *cursor, {RequestClass::metadata},
-        [&](Batch batch, const Bytes&) { return apply_batch(std::move(batch)); });
+    status = co_await read_batches(pool, head, *cursor, {RequestClass::metadata},
+                                   [&](Batch batch, Bytes encoded) {
+                                     return apply_batch(std::move(batch), std::move(encoded));
+                                   });
   }
   if (has_error(status, ErrorCode::unproven)) status = co_await resynchronize(head);
   CO_RETURN_IF_ERROR(status);
@@ -164,7 +166,7 @@ Task<Status> SourceFollower::resynchronize(const Head& head) {
       if (!filter_.matches_table(end_table->first)) continue;
       resolve_table(end_table->first, source_state, context_.memory.get_state(), transaction);
     }
-    transaction.cursor = make_cursor(head.get_sequence());
+    transaction.cursor = make_cursor(head.get_cursor());
     transaction.cursor->is_partial = end_table != tables.end();
     if (transaction.cursor->is_partial) runtime_.record_probe("resynchronized_in_steps");
     return transaction;
@@ -176,11 +178,15 @@ Task<Status> SourceFollower::resynchronize(const Head& head) {
   co_return Status();
 }
 
-FollowCursor SourceFollower::make_cursor(Sequence sequence) const {
-  return {source_.namespace_id, sequence, filter_checksum_};
+FollowCursor SourceFollower::make_cursor(const LogCursor& position) const {
+  return {.source = source_.namespace_id,
+          .sequence = position.sequence,
+          .filter_checksum = filter_checksum_,
+          .chain_checksum = position.chain_checksum};
 }
 
-Task<Status> SourceFollower::apply_batch(Batch batch) {
+Task<Status> SourceFollower::apply_batch(Batch batch, Bytes encoded) {
+  const std::uint64_t chain_checksum = get_chain_checksum(encoded);
   for (const Transaction& transaction : batch.transactions) {
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor()) continue;
@@ -195,7 +201,7 @@ Task<Status> SourceFollower::apply_batch(Batch batch) {
     const auto resolve = [&] {
       Transaction resolved =
           resolve_transaction(transaction, filter_, context_.memory.get_state(), runtime_);
-      resolved.cursor = make_cursor(transaction.sequence);
+      resolved.cursor = make_cursor({transaction.sequence, chain_checksum});
       return resolved;
     };
     CO_RETURN_IF_ERROR(co_await apply_relink(transaction.sequence, batch.generation, resolve));

@@ -45,14 +45,14 @@ class SourceFollower {
 
  private:
   [[nodiscard]] Status check_active() const;
-  [[nodiscard]] FollowCursor make_cursor(Sequence sequence) const;
+  [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
 
   Task<Status> poll_peer();
   Task<> poll_bucket();
   Task<Status> follow_head();
   Task<Status> resynchronize(const Head& head);
   /// Fails with `unproven` if only a resynchronization can get past the batch.
-  Task<Status> apply_batch(Batch batch);
+  Task<Status> apply_batch(Batch batch, Bytes encoded);
   /// Waits until the commit queue accepts what `resolve` returns, and applies it.
   Task<Status> apply_relink(Sequence sequence, Generation evidence,
                             std::function<Transaction()> resolve);

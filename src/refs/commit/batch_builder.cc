@@ -21,6 +21,7 @@ BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime t
       time_(time),
       batch_{head.generation, head.get_chain_checksum()} {
   BLOBPOOL_ASSERT(memory.get_state().is_at(head));
+  batch_.gap_length = std::max(head.reserved_sequence, head.get_sequence()) - head.get_sequence();
   for (const PendingRelink& relink : memory.get_relinks().get_relinks()) {
     if (!relink.is_uploaded()) break;
     append_transaction(relink.transaction);
@@ -55,7 +56,9 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
     });
     append_transaction(std::move(transaction));
   }
-  return CommitOutcome{get_next_sequence() - 1, batch_.generation};
+  return CommitOutcome{
+      batch_.transactions.empty() ? memory_.get_state().sequence : batch_.get_last_sequence(),
+      batch_.generation};
 }
 
 void BatchBuilder::add_touched_blobs(std::vector<BlobKey> blobs) {

@@ -57,7 +57,7 @@ class BatchBuilder {
 
  private:
   [[nodiscard]] Sequence get_next_sequence() const {
-    return memory_.get_state().sequence + batch_.transactions.size() + 1;
+    return memory_.get_state().sequence + batch_.gap_length + batch_.transactions.size() + 1;
   }
   void append_transaction(Transaction transaction);
   [[nodiscard]] std::optional<IdempotencyRecord> find_committed_record(

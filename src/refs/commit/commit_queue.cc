@@ -143,7 +143,7 @@ Task<Status> CommitQueue::run() {
       open_batch();
     }
     const bool is_write_due =
-        now >= lease_->get_renewal_time() ||
+        now >= lease_->get_renewal_time() || memory_.has_other_sources(lease_->get_head()) ||
         (open_batch_ ? open_batch_->entry.has_value()
                      : pins_->get_generation() > lease_->get_head().generation);
     if (is_write_due) {
@@ -242,8 +242,8 @@ Task<> CommitQueue::store_batch() {
 
 LogEntry CommitQueue::make_log_entry(LogObject segment) const {
   const OpenBatch& open = open_batch_.value();
-  return {open.batch.get_first_sequence(), open.batch.get_last_sequence(), open.batch.generation,
-          get_chain_checksum(open.encoded), std::move(segment)};
+  return {open.batch.get_previous_sequence() + 1, open.batch.get_last_sequence(),
+          open.batch.generation, get_chain_checksum(open.encoded), std::move(segment)};
 }
 
 Task<Status> CommitQueue::write_head() {
@@ -257,6 +257,7 @@ Task<Status> CommitQueue::write_head() {
     next.log.push_back(*open_batch_->entry);
     memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
   }
+  next.cursors = memory_.get_durable_cursors(next);
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
   // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
   // replaces. But if the head carries nothing, an insert has already waited for its upload.

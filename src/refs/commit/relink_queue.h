@@ -19,6 +19,8 @@ struct PendingRelink {
   /// True once every blob that it names is in the bucket. It may not be committed earlier.
   std::function<bool()> is_uploaded;
   TimePoint applied_at;
+  /// The source's cursor before the transaction. Set when it is applied.
+  FollowCursor previous_cursor;
 };
 
 /// Pending relinks, in the order in which they were applied and must be committed.

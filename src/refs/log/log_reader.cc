@@ -91,7 +91,7 @@ Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
       [&](DecodedSegment batches) -> Task<Status> {
         for (auto& [batch, encoded] : batches) {
           if (batch.get_last_sequence() <= after_sequence) continue;
-          if (batch.get_first_sequence() > after_sequence + 1) co_return make_gap_error();
+          if (batch.get_previous_sequence() > after_sequence) co_return make_gap_error();
           after_sequence = batch.get_last_sequence();
           CO_RETURN_IF_ERROR(co_await visit(std::move(batch), std::move(encoded)));
         }
@@ -99,6 +99,43 @@ Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
       }));
   if (after_sequence < head.get_sequence()) co_return make_gap_error();
   co_return Status();
+}
+
+Task<Status> read_batches(Pool& pool, const Head& head, LogCursor cursor, RequestOptions options,
+                          BatchVisitor visit) {
+  const auto make_history_error = [&] {
+    return make_error(ErrorCode::conflict, "the history of namespace_id={} lacks sequence={}",
+                      head.namespace_id, cursor.sequence);
+  };
+  bool is_verified =
+      cursor.sequence == head.get_sequence() && cursor.matches_checksum(head.get_chain_checksum());
+  CO_RETURN_IF_ERROR(co_await read_batches(
+      pool, head, cursor.sequence, options, [&](Batch batch, Bytes encoded) -> Task<Status> {
+        is_verified = is_verified || continues_cursor(batch, encoded, cursor);
+        if (!is_verified) co_return make_history_error();
+        co_return co_await visit(std::move(batch), std::move(encoded));
+      }));
+  if (!is_verified) co_return make_history_error();
+  co_return Status();
+}
+
+Task<Result<bool>> is_in_history(Pool& pool, const Head& head, LogCursor cursor,
+                                 RequestOptions options) {
+  if (!head.has_log_after(cursor.sequence)) co_return false;
+  if (cursor.sequence == head.checkpoint.sequence) {
+    co_return cursor.matches_checksum(head.checkpoint.chain_checksum);
+  }
+  const auto entry =
+      std::ranges::lower_bound(head.log, cursor.sequence, {}, &LogEntry::last_sequence);
+  if (entry == head.log.end()) co_return false;
+  if (entry->last_sequence == cursor.sequence) {
+    co_return cursor.matches_checksum(entry->chain_checksum);
+  }
+  const Head excerpt{.namespace_id = head.namespace_id, .log = {*entry}};
+  const Status status = co_await read_batches(
+      pool, excerpt, cursor, options, [](Batch, Bytes) -> Task<Status> { co_return Status(); });
+  if (has_error(status, ErrorCode::conflict)) co_return false;
+  co_return status.transform([] { return true; });
 }
 
 std::uint64_t get_scan_size(const Head& head) {

@@ -24,6 +24,15 @@ using BatchVisitor = std::function<Task<Status>(Batch batch, Bytes encoded)>;
 Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
                           RequestOptions options, BatchVisitor visit);
 
+/// The same, but fails with `conflict`, before any visit, if the head's history lacks `cursor`.
+Task<Status> read_batches(Pool& pool, const Head& head, LogCursor cursor, RequestOptions options,
+                          BatchVisitor visit);
+
+/// True if the head's log continues from `cursor`. False if it is trimmed past the cursor, or has
+/// another history, as after a restore of an earlier head. Reads at most one segment.
+Task<Result<bool>> is_in_history(Pool& pool, const Head& head, LogCursor cursor,
+                                 RequestOptions options);
+
 /// The stored bytes that scan_refs() reads.
 std::uint64_t get_scan_size(const Head& head);
 

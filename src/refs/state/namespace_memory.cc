@@ -1,5 +1,8 @@
 #include "refs/state/namespace_memory.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/errors.h"
 
 namespace blobpool {
@@ -11,10 +14,34 @@ NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits)
       deferred_uploads_(pool, changed_) {}
 
 void NamespaceMemory::apply_relink(PendingRelink relink) {
+  const NamespaceId source = relink.transaction.cursor.value().source;
+  relink.previous_cursor = state_.summary.find_cursor(source).value_or(FollowCursor{source});
   state_.apply_transaction(relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
   if (relink.transaction.has_effect()) relinks_.push_relink(std::move(relink));
   changed_.notify_all();
+}
+
+bool NamespaceMemory::has_other_sources(const Head& head) const {
+  if (!followed_sources_) return false;
+  const auto is_recorded = [&](NamespaceId source) { return head.find_cursor(source) != nullptr; };
+  // The write that commits the pending relinks removes a cursor anyway.
+  return !std::ranges::all_of(*followed_sources_, is_recorded) ||
+         (relinks_.is_empty() && head.cursors.size() > followed_sources_->size());
+}
+
+std::vector<FollowCursor> NamespaceMemory::get_durable_cursors(const Head& head) const {
+  // Without a pending relink, the rest of the cursor's progress has changed nothing.
+  std::map<NamespaceId, FollowCursor> cursors;
+  for (const NamespaceId source :
+       followed_sources_.value_or(head.cursors | std::views::transform(&FollowCursor::source) |
+                                  std::ranges::to<std::set>())) {
+    cursors[source] = state_.summary.find_cursor(source).value_or(FollowCursor{source});
+  }
+  for (const PendingRelink& relink : relinks_.get_relinks() | std::views::reverse) {
+    cursors[relink.previous_cursor.source] = relink.previous_cursor;
+  }
+  return cursors | std::views::values | std::ranges::to<std::vector>();
 }
 
 void NamespaceMemory::mark_batch_sent(const Bytes& encoded, std::size_t relink_count) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "refs/commit/deferred_uploads.h"
 #include "refs/commit/relink_queue.h"
@@ -32,6 +33,15 @@ class NamespaceMemory {
   /// Makes a follower's transaction visible. One that changes nothing only moves its cursor.
   void apply_relink(PendingRelink relink);
 
+  /// Sets the sources for which heads record a cursor. Until the first call they keep theirs.
+  void set_followed_sources(std::set<NamespaceId> sources) {
+    followed_sources_ = std::move(sources);
+  }
+  /// True if the next version of `head` must add or remove a cursor.
+  [[nodiscard]] bool has_other_sources(const Head& head) const;
+  /// The cursors for the next version of `head`. They cover only confirmed batches.
+  [[nodiscard]] std::vector<FollowCursor> get_durable_cursors(const Head& head) const;
+
   /// Records that a batch, which starts with the oldest `relink_count` relinks, may land.
   void mark_batch_sent(const Bytes& encoded, std::size_t relink_count);
   /// Applies the next batch of the log. Returns false, without a change, if it is a batch of
@@ -54,6 +64,7 @@ class NamespaceMemory {
   Condition changed_;
   NamespaceState state_;
   RelinkQueue relinks_;
+  std::optional<std::set<NamespaceId>> followed_sources_;
   std::optional<SentBatch> sent_batch_;
   RecentLog recent_log_;
   DeferredUploads deferred_uploads_;

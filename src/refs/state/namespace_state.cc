@@ -16,7 +16,7 @@ void NamespaceState::apply_transaction(const Transaction& transaction) {
 
 void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,
                                  std::size_t first_index) {
-  BLOBPOOL_ASSERT(batch.get_first_sequence() == sequence + 1);
+  BLOBPOOL_ASSERT(batch.get_previous_sequence() == sequence);
   sequence = batch.get_last_sequence();
   chain_checksum = get_chain_checksum(encoded);
   for (const Transaction& transaction : batch.transactions | std::views::drop(first_index)) {

@@ -7,7 +7,8 @@
 
 namespace blobpool {
 
-NamespaceSummary::NamespaceSummary(const SummaryRecords& records) {
+NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
+    : reissued_sequence_(records.reissued_sequence) {
   for (const auto& [table, version] : records.table_versions) add_version(table, version);
   for (const FollowCursor& cursor : records.cursors) set_cursor(cursor);
   for (const IdempotencyRecord& record : records.idempotency_records) {
@@ -17,7 +18,8 @@ NamespaceSummary::NamespaceSummary(const SummaryRecords& records) {
 
 SummaryRecords NamespaceSummary::to_records() const {
   SummaryRecords records{.cursors = std::ranges::to<std::vector>(cursors_ | std::views::values),
-                         .idempotency_records = std::ranges::to<std::vector>(idempotency_records_)};
+                         .idempotency_records = std::ranges::to<std::vector>(idempotency_records_),
+                         .reissued_sequence = reissued_sequence_};
   for (const auto& [table, vector] : version_vectors_) {
     for (const auto& [origin, sequence] : vector) {
       records.table_versions.push_back({table, {origin, sequence}});
@@ -30,6 +32,7 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   for (const NamedRef& put : transaction.puts) add_version(put.table, put.ref.version);
   for (const auto& [table, version] : transaction.skipped_versions) add_version(table, version);
   if (transaction.cursor && !transaction.cursor->is_partial) set_cursor(*transaction.cursor);
+  reissued_sequence_ = std::max(reissued_sequence_, transaction.reissued_sequence);
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
 }
 

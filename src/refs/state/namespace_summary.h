@@ -31,6 +31,9 @@ class NamespaceSummary {
   /// Records progress over transactions that changed nothing, which need not be durable.
   void set_cursor(const FollowCursor& cursor) { cursors_[cursor.source] = cursor; }
 
+  /// See Transaction::reissued_sequence.
+  [[nodiscard]] Sequence get_reissued_sequence() const { return reissued_sequence_; }
+
   /// Returns the record with the same key as `record`.
   [[nodiscard]] std::optional<IdempotencyRecord> find_idempotency_record(
       const IdempotencyRecord& record) const;
@@ -41,6 +44,7 @@ class NamespaceSummary {
 
   absl::btree_map<std::string, VersionVector> version_vectors_;
   std::map<NamespaceId, FollowCursor> cursors_;
+  Sequence reissued_sequence_ = 0;
   std::deque<IdempotencyRecord> idempotency_records_;
   std::uint64_t expired_record_count_ = 0;
   /// Maps a key to its index in `idempotency_records_`, plus `expired_record_count_`.
