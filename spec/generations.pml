@@ -7,6 +7,8 @@
  * because a pin can be added in between. Any other head write is a compare-and-swap that either
  * fails or equals an atomic step. Everything else is delayed without bound: uploads, the use of
  * evidence, the collector's read of each head, and deletes. The collector holds no lease.
+ * The touches of an adoption are unconfirmed until the next head write, and the collector does not
+ * read them until then, so such a head does not pass the barrier.
  * Evidence is a fact about the past, from a proof, the pool index or a member's own refs. The
  * newest evidence permits the most and causes the fewest touches, so the model uses only that.
  *
@@ -37,12 +39,14 @@
 /* The barrier: a generation advance and a round both wait for every registered head. */
 #ifdef MUTANT_NO_BARRIER
 #define HAS_REACHED(m, is_registered, target) true
-#else
+#elif defined(MUTANT_BARRIER_IGNORES_UNCONFIRMED_BATCH)
 #define HAS_REACHED(m, is_registered, target) (!is_registered || head[m].generation >= target)
+#else
+#define HAS_REACHED(m, is_registered, target) (!is_registered || head[m].generation - head[m].has_unconfirmed_touch >= target)
 #endif
 
 /* `last_named` is the newest generation of a ref or a touch that the head still retains. */
-typedef Head { short generation; bool has_ref; short last_named = NONE }
+typedef Head { short generation; bool has_ref; short last_named = NONE; bool has_unconfirmed_touch }
 
 Head head[MEMBER_COUNT];
 bool registered[MEMBER_COUNT];
@@ -101,7 +105,10 @@ proctype member(byte id) {
        head[id].last_named = NONE;
 #endif
        head[id].has_ref = false }
-  :: d_step { head[id].generation < pool_generation && !is_adopting ->         /* send adoption */
+  :: d_step { head[id].has_unconfirmed_touch ->                                /* the next head write */
+       head[id].has_unconfirmed_touch = false;
+       head[id].last_named = (head[id].last_named < head[id].generation - 1 -> head[id].generation - 1 : head[id].last_named) }
+  :: d_step { head[id].generation < pool_generation && !is_adopting && !head[id].has_unconfirmed_touch ->         /* send adoption */
        is_adopting = true;
 #ifndef MUTANT_NO_TOUCH
        has_touch = (pin_evidence[id] != NONE && pin_evidence[id] < PIN_GENERATION - WINDOW);
@@ -109,7 +116,7 @@ proctype member(byte id) {
 #endif
      }
   :: d_step { is_adopting ->                                                   /* apply adoption */
-       head[id].last_named = (has_touch -> head[id].generation : head[id].last_named);
+       head[id].has_unconfirmed_touch = has_touch;
 #ifdef MUTANT_TOUCH_IS_EVIDENCE
        add_evidence(head[id].last_named);
 #endif
@@ -119,7 +126,7 @@ proctype member(byte id) {
 #ifndef MUTANT_PIN_OUTLIVES_LEASE
        release_pin();
 #endif
-       advance_head(pool_generation);
+       advance_head(pool_generation); head[id].has_unconfirmed_touch = false;
        is_adopting = false; has_touch = false }
   od
 }

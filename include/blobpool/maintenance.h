@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -112,6 +113,8 @@ struct CheckReport {
   std::vector<Problem> problems;
   /// There are more problems than the report holds.
   bool is_truncated = false;
+  /// Each as "member@snapshot". See MemberStatus::void_snapshots.
+  std::set<std::string> void_snapshots;
 };
 
 struct Usage {

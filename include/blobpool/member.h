@@ -4,6 +4,7 @@
 #include <limits>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ struct MemberStatus {
   /// too new, or the member was dropped.
   bool has_failed = false;
   MemberStatistics statistics;
+  /// Snapshots with the changes of a write that appears to have landed after its lease. An operator
+  /// restores or deletes them (docs/operations.md).
+  std::set<std::string> void_snapshots;
 };
 
 struct ReadOptions {

@@ -27,8 +27,8 @@ Result<std::shared_ptr<const StoredObject>> Bucket::put_object(const std::string
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(evaluate_condition(key, condition));
   if (!options_.has_arrival_stamps) request_age = {};
-  stamp = std::chrono::floor<std::chrono::seconds>(stamp == WallTime() ? clock_() - request_age
-                                                                       : stamp);
+  stamp = std::chrono::floor<std::chrono::seconds>(
+      stamp == WallTime() ? clock_() - request_age + options_.stamp_offset : stamp);
   erase_key(key, replaced);
   objects_.emplace(key, stored);
   usage_by_directory_[get_key_directory(key)] += {1, stored->info.size};

@@ -39,6 +39,8 @@ struct BucketOptions {
   bool is_ignoring_conditions = false;
   /// Last-Modified is the time at which a PUT's request began, not the time of its application.
   bool has_arrival_stamps = false;
+  /// By how much Last-Modified is ahead of Date.
+  Duration stamp_offset{};
 };
 
 /// The objects of one bucket, with the conditional writes of Amazon S3. Thread-safe.

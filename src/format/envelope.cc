@@ -69,6 +69,10 @@ Bytes seal_envelope(ObjectType type, const google::protobuf::MessageLite& messag
   return seal_envelope(type, message.SerializeAsString(), compression);
 }
 
+std::uint8_t get_format_version(const Bytes& object) {
+  return static_cast<std::uint8_t>(object.get_view().at(kVersionOffset));
+}
+
 std::optional<ObjectType> get_object_type(std::string_view object) {
   if (object.size() < kHeaderSize + kChecksumSize || !object.starts_with(kMagic)) {
     return std::nullopt;
@@ -88,8 +92,7 @@ Result<Bytes> open_envelope(ObjectType type, const Bytes& object) {
     return make_error(ErrorCode::corrupt, "checksum mismatch in an object of {} bytes",
                       view.size());
   }
-  if (const auto version = static_cast<std::uint8_t>(view[kVersionOffset]);
-      version > kFormatVersion) {
+  if (const auto version = get_format_version(object); version > kFormatVersion) {
     return make_error(ErrorCode::unsupported,
                       "format_version={} is newer than format_version={} of this program; "
                       "upgrade blobpool",

@@ -42,6 +42,9 @@ Bytes seal_envelope(ObjectType type, const google::protobuf::MessageLite& messag
 Result<Bytes> open_envelope(ObjectType type, const Bytes& object);
 Status open_envelope(ObjectType type, const Bytes& object, google::protobuf::MessageLite& message);
 
+/// `object` must have passed open_envelope().
+std::uint8_t get_format_version(const Bytes& object);
+
 /// Returns nullopt if `object` does not start with an envelope header.
 std::optional<ObjectType> get_object_type(std::string_view object);
 

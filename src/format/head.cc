@@ -79,6 +79,27 @@ std::string_view get_head_state_name(HeadState state) {
   return kNames.at(std::to_underlying(state));
 }
 
+std::string_view get_verdict_name(VerdictKind kind) {
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"kept", "abandoned", "absent", "late_stamp", "incomplete"});
+  return kNames.at(std::to_underlying(kind));
+}
+
+void Head::confirm_log() {
+  commit_deadline.reset();
+  required_blobs.clear();
+  confirmed_sequence = get_sequence();
+}
+
+void Head::begin_epoch(HeadState new_state) {
+  BLOBPOOL_ASSERT(!commit_deadline && state != HeadState::retired);
+  ++epoch;
+  state = new_state;
+  successor_instance_id = 0;
+}
+
+Sequence Head::get_next_sequence() const { return std::max(get_sequence(), reserved_sequence) + 1; }
+
 Sequence Head::get_sequence() const {
   return log.empty() ? checkpoint.sequence : log.back().last_sequence;
 }
@@ -134,6 +155,15 @@ Bytes encode_head(const Head& head) {
   write_messages(head.carried_blobs, *message.mutable_carried_blobs());
   message.set_reserved_sequence(head.reserved_sequence);
   write_messages(head.cursors, *message.mutable_cursors());
+  if (head.verdict) {
+    proto::Verdict& verdict = *message.mutable_verdict();
+    verdict.set_kind(static_cast<proto::Verdict::Kind>(head.verdict->kind));
+    verdict.set_first_sequence(head.verdict->first_sequence);
+    verdict.set_last_sequence(head.verdict->last_sequence);
+  }
+  message.set_has_unreliable_stamps(head.has_unreliable_stamps);
+  write_messages(head.required_blobs, *message.mutable_required_blobs());
+  message.set_successor_instance_id(head.successor_instance_id);
   return seal_envelope(ObjectType::head, message);
 }
 
@@ -162,6 +192,14 @@ Result<Head> decode_head(const Bytes& object) {
   if (message.has_commit_deadline_ms()) {
     head.commit_deadline = WallTime(WallTime::duration(message.commit_deadline_ms()));
   }
+  if (message.has_verdict()) {
+    const proto::Verdict& verdict = message.verdict();
+    head.verdict = {static_cast<VerdictKind>(verdict.kind()), verdict.first_sequence(),
+                    verdict.last_sequence()};
+  }
+  head.has_unreliable_stamps = message.has_unreliable_stamps();
+  head.required_blobs = read_messages<BlobKey>(message.required_blobs(), read_message);
+  head.successor_instance_id = message.successor_instance_id();
   return head;
 }
 

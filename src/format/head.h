@@ -72,8 +72,27 @@ struct Holder {
   std::string lock_identity;
 };
 
+/// Whether an unconfirmed batch was kept, or else the evidence on which it is void.
+enum class VerdictKind : std::uint8_t {
+  kept,
+  abandoned,   ///< Its holder knew that it had not confirmed the batch.
+  absent,      ///< It had not landed at its commit deadline.
+  late_stamp,  ///< Its Last-Modified was late. A snapshot has its changes.
+  incomplete,  ///< One of its required blobs was missing.
+};
+
+std::string_view get_verdict_name(VerdictKind kind);
+
+struct Verdict {
+  VerdictKind kind = VerdictKind::kept;
+  /// Of the batch's log entry.
+  Sequence first_sequence = 0;
+  Sequence last_sequence = 0;
+};
+
 /// A namespace's one mutable object: its lease, fence and commit point.
 struct Head {
+  /// Random in each write of a holder. A fence, or a reader's confirmation, keeps it.
   std::uint64_t write_id = 0;
   NamespaceId namespace_id{};
   /// The bucket and prefix at which this version was written.
@@ -83,8 +102,8 @@ struct Head {
   Holder holder;
   Generation generation = 0;
   WallTime lease_expires_at;
-  /// When the previous lease lapses. If this version landed later, its renewal and the
-  /// transactions after `confirmed_sequence` are void. Absent from a mount, release or fence.
+  /// Present if the last log entry, which follows `confirmed_sequence`, is an unconfirmed batch:
+  /// the end of the lease under which it was sent.
   std::optional<WallTime> commit_deadline;
   Sequence confirmed_sequence = 0;
   Checkpoint checkpoint;
@@ -95,8 +114,24 @@ struct Head {
   Sequence reserved_sequence = 0;
   /// For each followed source, how much of its log this namespace's log reflects.
   std::vector<FollowCursor> cursors;
+  /// The newest verdict on a batch of this namespace.
+  std::optional<Verdict> verdict;
+  /// The holder has not found the store's Last-Modified to agree with its Date.
+  bool has_unreliable_stamps = false;
+  /// The blobs that the unconfirmed batch names, and whose PUTs were in flight beside this write.
+  std::vector<BlobKey> required_blobs;
+  /// The standby that may take over once its promises to the holder have ended. Zero if there is
+  /// none.
+  std::uint64_t successor_instance_id = 0;
+
+  /// Marks the whole log as confirmed.
+  void confirm_log();
+  /// Increments the epoch, which clears the successor.
+  void begin_epoch(HeadState new_state);
 
   [[nodiscard]] Sequence get_sequence() const;
+  /// The sequence that the next transaction gets.
+  [[nodiscard]] Sequence get_next_sequence() const;
   [[nodiscard]] std::uint64_t get_chain_checksum() const;
   [[nodiscard]] LogCursor get_cursor() const { return {get_sequence(), get_chain_checksum()}; }
   /// Returns nullptr if the namespace does not follow `source`.

@@ -7,6 +7,7 @@
 #include "gc/index/index_digest.h"
 #include "gc/round/manifest_reader.h"
 #include "maintenance/reachability.h"
+#include "refs/head/void_snapshot.h"
 
 namespace blobpool::gc {
 namespace {
@@ -133,7 +134,12 @@ Task<Result<CheckReport>> check_pool(Job& job, SharedState& shared, bool is_deep
       .unreferenced_bytes = reachability.unreferenced_bytes,
       .problems = reachability.namespace_problems,
       .is_truncated = reachability.is_truncated};
-  for (const Owner& owner : reachability.owners) report.ref_count += owner.part_count;
+  for (const Owner& owner : reachability.owners) {
+    report.ref_count += owner.part_count;
+    if (const auto snapshot = find_void_snapshot(owner.table)) {
+      report.void_snapshots.insert(reachability.members[owner.member_index].name + '@' + *snapshot);
+    }
+  }
   for (const OwnerSet& owners : reachability.owner_sets) {
     report.blob_count += owners.blob_count;
     report.blob_bytes += owners.byte_count;

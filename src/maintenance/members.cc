@@ -1,6 +1,7 @@
 #include "maintenance/members.h"
 
 #include "gc/round/head_set.h"
+#include "refs/head/fence.h"
 
 namespace blobpool::gc {
 namespace {
@@ -15,7 +16,7 @@ Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration)
     if (is_unreadable_error(current.error())) co_return info;
     co_return std::unexpected(current.error());
   }
-  const Head& head = current->head;
+  const Head& head = current->get_presumed_head();
   info.state = head.state == HeadState::mounted ? "expired" : get_head_state_name(head.state);
   if (current->has_live_lease()) {
     info.state = "live";
@@ -88,7 +89,8 @@ Task<Status> retire_member(Job& job, Registration registration, bool is_dry_run,
                          to_seconds(current->head.lease_expires_at - current->store_date.date));
   }
   if (!dropped) {
-    CO_ASSIGN_OR_RETURN(dropped, co_await count_refs(job, {registration.name, current->head}));
+    CO_ASSIGN_OR_RETURN(
+        dropped, co_await count_refs(job, {registration.name, current->get_presumed_head()}));
   }
   if (is_dry_run) co_return Status();
   co_return co_await fence_head(pool, *current, HeadState::retired, generation,

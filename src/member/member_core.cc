@@ -10,6 +10,7 @@
 #include "member/part_reader.h"
 #include "member/part_writer.h"
 #include "member/snapshots.h"
+#include "refs/head/migration.h"
 
 namespace blobpool {
 namespace {
@@ -58,6 +59,7 @@ Task<> MemberCore::open_pool() {
     CO_ASSIGN_OR_RETURN(
         auto pool, co_await Pool::open(runtime_, *scheduler_, environment_.location, deadline));
     CO_RETURN_IF_ERROR(co_await pool->probe_store(deadline));
+    CO_RETURN_IF_ERROR(co_await migrate_pool(*pool, {.deadline = deadline}));
     co_return pool;
   };
   Backoff backoff = make_recovery_backoff(runtime_);

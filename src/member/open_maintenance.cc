@@ -1,6 +1,8 @@
 #include "blobpool/maintenance.h"
 #include "maintenance/collector.h"
 #include "member/host.h"
+#include "member/http_peer_transport.h"
+#include "replication/batch_status.h"
 #include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
@@ -18,6 +20,8 @@ struct HostedCollector {
   std::unique_ptr<Host> host;
   std::unique_ptr<RequestScheduler> scheduler;
   std::unique_ptr<Pool> pool;
+  std::unique_ptr<HttpPeerTransport> peer_transport;
+  std::unique_ptr<PeerChannel> channel;
   std::unique_ptr<Collector> collector;
 };
 
@@ -33,6 +37,11 @@ Result<std::shared_ptr<Maintenance>> Maintenance::open(const StoreOptions& store
     CO_ASSIGN_OR_RETURN(hosted->pool,
                         co_await Pool::open(runtime, *hosted->scheduler, store.get_location(),
                                             runtime.get_time() + kOpenTimeout));
+    hosted->peer_transport =
+        std::make_unique<HttpPeerTransport>(hosted->host->get_io_threads(), "");
+    hosted->channel = std::make_unique<PeerChannel>(*hosted->pool, *hosted->peer_transport);
+    hosted->pool->set_batch_status_client(
+        make_batch_status_client(runtime, *hosted->channel, nullptr));
     hosted->collector = Collector::create(*hosted->pool, {.is_enabled = false});
     co_return Status();
   }));

@@ -1,6 +1,7 @@
 #include "member/services.h"
 
 #include "member/repacker.h"
+#include "replication/batch_status.h"
 #include "replication/proof_server.h"
 
 namespace blobpool {
@@ -19,6 +20,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       collector(Collector::create(
           *pool, {options.name, options.is_gc_enabled, environment.tuning.collector})),
       peer_chunk_locator(*pool, channel, options.name, options.advertised_url) {
+  pool->set_batch_status_client(make_batch_status_client(runtime, channel, &own_namespace));
   const auto find_carried_blob = [this](const BlobKey& key) {
     return own_namespace.get_memory().get_deferred_uploads().find_blob(key).or_else(
         [&] { return follower.get_source_blobs().find_blob(key); });

@@ -3,6 +3,7 @@
 #include "member/idempotency.h"
 #include "member/names.h"
 #include "member/position.h"
+#include "refs/head/void_snapshot.h"
 
 namespace blobpool {
 namespace {
@@ -50,6 +51,10 @@ void copy_table(TransactionBuilder& builder, const std::string& from_table,
 
 Task<Result<CommitResult>> create_snapshot(Services& services, std::string name, std::string table,
                                            std::string idempotency_key) {
+  if (name.starts_with(kVoidSnapshotPrefix)) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "snapshot names that start with {} are reserved", kVoidSnapshotPrefix);
+  }
   if (!table.empty()) CO_RETURN_IF_ERROR(check_name("table", table));
   co_return co_await commit_snapshot_change(
       services, name,
@@ -78,7 +83,11 @@ Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name
         if (tables.empty())
           return make_error(ErrorCode::not_found, "there is no snapshot={}", name);
         for (const std::string& table : tables) {
-          copy_table(builder, table, table.substr(prefix.size()));
+          if (name.starts_with(kVoidSnapshotPrefix)) {
+            RETURN_IF_ERROR(restore_void_changes(builder, table, table.substr(prefix.size())));
+          } else {
+            copy_table(builder, table, table.substr(prefix.size()));
+          }
         }
         return {};
       });

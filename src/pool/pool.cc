@@ -2,6 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/errors.h"
+#include "format/envelope.h"
 #include "store/store_probe.h"
 #include "store/verified_read.h"
 
@@ -112,6 +113,20 @@ Pool::Pool(Runtime& runtime, ObjectStore& store, std::string location, PoolConfi
       state_(std::make_shared<PoolState>()),
       state_changed_(runtime) {}
 
+std::uint8_t Pool::get_format_version() const {
+  return blobpool::get_format_version(config_reply_.body);
+}
+
+// Every process writes the same bytes, so the PUT needs no condition.
+Task<Status> Pool::rewrite_config(RequestOptions options) {
+  const Bytes body = encode_pool_config(config_);
+  CO_ASSIGN_OR_RETURN(
+      const PutReply reply,
+      co_await store_.put_object({.key = std::string(kPoolConfigKey), .body = body}, options));
+  config_reply_ = {.body = body, .etag = reply.etag};
+  co_return Status();
+}
+
 Task<Status> Pool::probe_store(TimePoint deadline) {
   return probe_conditions(runtime_, store_, std::string(kPoolConfigKey), config_reply_,
                           {.deadline = deadline});
@@ -161,6 +176,11 @@ Task<Result<std::pair<PoolState, std::string>>> Pool::read_state_and_etag(Reques
   }
   if (result) cache_state(result->first);
   co_return result;
+}
+
+Task<BatchStatus> Pool::query_batch_status(Holder process, BatchId batch) {
+  if (!batch_status_client_) co_return BatchStatus::unknown;
+  co_return co_await batch_status_client_->query_status(std::move(process), batch);
 }
 
 // Replies can arrive out of order.

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
 #include "base/runtime.h"
 #include "blobpool/options.h"
 #include "format/pool.h"
+#include "pool/head_evidence.h"
 #include "store/object_store.h"
 
 namespace blobpool {
@@ -38,6 +40,16 @@ class Pool {
   [[nodiscard]] const std::string& get_location() const { return location_; }
   [[nodiscard]] const PoolConfig& get_config() const { return config_; }
 
+  /// The version of the configuration object, which a migration rewrites last.
+  [[nodiscard]] std::uint8_t get_format_version() const;
+  Task<Status> rewrite_config(RequestOptions options);
+
+  /// For metadata requests that begin now. Their timeout leaves half of a lease for a second
+  /// attempt.
+  [[nodiscard]] RequestOptions make_request_options() const {
+    return {.deadline = runtime_.get_time() + config_.lease_ttl / 2};
+  }
+
   /// Fails with `unsupported` if the store ignores conditions.
   Task<Status> probe_store(TimePoint deadline);
 
@@ -57,6 +69,15 @@ class Pool {
   /// change. After a transient error the change may still land.
   Task<Result<PoolState>> update_state(StateMutation mutate, RequestOptions options);
 
+  /// The reference stays valid.
+  HeadObservation& get_head_observation(NamespaceId id) { return head_observations_[id]; }
+
+  /// Without a client, the status of every batch is `unknown`.
+  void set_batch_status_client(std::unique_ptr<BatchStatusClient> client) {
+    batch_status_client_ = std::move(client);
+  }
+  Task<BatchStatus> query_batch_status(Holder process, BatchId batch);
+
  private:
   Task<Result<std::pair<PoolState, std::string>>> read_state_and_etag(RequestOptions options);
   void cache_state(const PoolState& state);
@@ -68,6 +89,8 @@ class Pool {
   GetReply config_reply_;
   std::shared_ptr<const PoolState> state_;
   Condition state_changed_;
+  std::map<NamespaceId, HeadObservation> head_observations_;
+  std::unique_ptr<BatchStatusClient> batch_status_client_;
 };
 
 }  // namespace blobpool

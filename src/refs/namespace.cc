@@ -5,6 +5,8 @@
 #include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/log.h"
+#include "refs/head/verdict.h"
+#include "refs/head/void_snapshot.h"
 
 namespace blobpool {
 namespace {
@@ -30,6 +32,15 @@ std::shared_ptr<CommitQueue> Namespace::get_commit_queue() const {
   return commit_queue_ && commit_queue_->get_lease().is_valid() ? commit_queue_ : nullptr;
 }
 
+BatchStatus Namespace::get_batch_status(const BatchId& batch) const {
+  if (batch.holder_instance_id == holder_.instance_id && newest_lease_ &&
+      newest_lease_->get_head().epoch == batch.epoch) {
+    return newest_lease_->get_write_status(batch.write_id);
+  }
+  const auto cursor = memory_.get_state().summary.find_cursor(batch.namespace_id);
+  return cursor && batch.is_covered_by(*cursor) ? BatchStatus::confirmed : BatchStatus::unknown;
+}
+
 void Namespace::describe_status(MemberStatus& status) const {
   const bool has_lapsed_just_now = commit_queue_ && !get_commit_queue() && !release_deadline_;
   status.lease_lapse_count = lapse_count_ + (has_lapsed_just_now ? 1 : 0);
@@ -47,6 +58,7 @@ void Namespace::describe_status(MemberStatus& status) const {
   status.mount_error = mount_error_;
   status.has_failed = has_failed_;
   for (const auto& [name, table] : memory_.get_state().refs.get_tables()) {
+    if (const auto snapshot = find_void_snapshot(name)) status.void_snapshots.insert(*snapshot);
     if (is_hidden_table(name)) continue;
     ++status.table_count;
     status.part_count += table.parts.size();
@@ -101,8 +113,8 @@ Task<> Namespace::poll_pool_state() {
   while (true) {
     if (!co_await pool_.get_state_changed().wait(runtime_.get_time() + interval) &&
         get_commit_queue()) {
-      const RequestOptions options{.deadline = runtime_.get_time() + config.lease_ttl / 2};
-      if (const Result<PoolState> state = co_await pool_.read_state(options); !state) {
+      if (const Result<PoolState> state = co_await pool_.read_state(pool_.make_request_options());
+          !state) {
         log_event(LogLevel::debug, "pool_state_poll_failed", "{}", state.error());
       }
     }
@@ -112,20 +124,33 @@ Task<> Namespace::poll_pool_state() {
 }
 
 Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
-  const RequestOptions options{.deadline = runtime_.get_time() + pool_.get_config().lease_ttl / 2};
+  const RequestOptions options = pool_.make_request_options();
   CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_own_head(options));
   const StoreClock clock(current.store_date, runtime_.get_time());
   if (current.head.state == HeadState::retired) {
     has_failed_ = true;
     co_return make_error(ErrorCode::conflict, "member={} was dropped from the pool", name_);
   }
-  is_standby_ = !can_take_over(current);
+  current.may_be_served = current.may_be_served && !has_holder_stopped(current.head);
+  is_standby_ = current.may_be_served;
   epoch_ = current.head.epoch;
-  // The cached state is no older than the registration.
-  generation_ = std::max(current.head.generation, pool_.get_cached_state()->generation);
-  CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(current.head, generation_));
+  Head head = current.head;
+  if (!is_standby_) {
+    // The collector's barrier does not wait for a head while it is unreadable.
+    if (head.holder.instance_id != holder_.instance_id ||
+        (mount_error_ && !mount_error_->is_transient())) {
+      CO_RETURN_IF_ERROR(co_await pool_.read_state(options));
+    }
+    CO_ASSIGN_OR_RETURN(head, co_await judge_head(pool_, current, options));
+  }
+  generation_ = std::max(head.generation, pool_.get_cached_state()->generation);
+  CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(head, generation_));
   if (is_standby_ || release_deadline_) co_return nullptr;
-  co_return co_await Lease::acquire(pool_, std::move(current), clock, holder_, generation_);
+  auto lease = std::make_shared<Lease>(
+      pool_, std::move(head), current.etag, clock,
+      newest_lease_ ? newest_lease_->get_stamp_agreement() : StampAgreement::inconclusive);
+  CO_RETURN_IF_ERROR(co_await lease->acquire(holder_, generation_));
+  co_return lease;
 }
 
 Task<Result<EffectiveHead>> Namespace::read_own_head(RequestOptions options) {
@@ -163,21 +188,15 @@ Task<Result<NamespaceId>> Namespace::register_namespace(RequestOptions options) 
   co_return state.find_registration(name_)->namespace_id;
 }
 
-bool Namespace::can_take_over(const EffectiveHead& current) {
-  if (current.etag != observed_version_.etag) {
-    observed_version_ = {current.etag, runtime_.get_time()};
-  }
-  const Holder& holder = current.head.holder;
-  const bool is_holder_gone =
-      holder.instance_id == holder_.instance_id ||
-      (!holder.lock_identity.empty() && holder.lock_identity == holder_.lock_identity);
-  const bool is_unchanged_for_ttl =
-      current.store_date.sent_at - observed_version_.first_seen_at >= pool_.get_config().lease_ttl;
-  return !current.has_live_lease() || is_holder_gone || is_unchanged_for_ttl ||
+bool Namespace::has_holder_stopped(const Head& head) const {
+  const Holder& holder = head.holder;
+  return holder.instance_id == holder_.instance_id ||
+         (!holder.lock_identity.empty() && holder.lock_identity == holder_.lock_identity) ||
          !runtime_.is_enforced(SafetyRule::takeover_needs_expiry);
 }
 
 Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
+  newest_lease_ = lease;
   epoch_ = lease->get_head().epoch;
   log_event(LogLevel::info, "mounted", "member={} epoch={} sequence={}", name_, epoch_,
             lease->get_head().get_sequence());

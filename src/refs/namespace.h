@@ -21,6 +21,9 @@ class Namespace {
 
   /// Absent until the member is registered.
   [[nodiscard]] std::optional<NamespaceId> get_id() const { return id_; }
+  [[nodiscard]] std::uint64_t get_instance_id() const { return holder_.instance_id; }
+  /// What this process knows of a batch, as its holder or as a follower.
+  [[nodiscard]] BatchStatus get_batch_status(const BatchId& batch) const;
   /// Its Condition is also notified when a lease begins or ends, after a mount error, and when the
   /// pool's cached state changes.
   NamespaceMemory& get_memory() { return memory_; }
@@ -36,19 +39,14 @@ class Namespace {
   Task<Status> release(TimePoint deadline);
 
  private:
-  /// A version of the head, and since when this process has seen no other.
-  struct ObservedVersion {
-    std::string etag;
-    TimePoint first_seen_at;
-  };
-
   Task<> run_mount_loop();
   Task<> poll_pool_state();
   /// Returns nullptr if another process holds the lease.
   Task<Result<std::shared_ptr<Lease>>> try_mount();
   Task<Result<EffectiveHead>> read_own_head(RequestOptions options);
   Task<Result<NamespaceId>> register_namespace(RequestOptions options);
-  [[nodiscard]] bool can_take_over(const EffectiveHead& current);
+  /// True if this process knows, whatever the lease says, that the head's holder has stopped.
+  [[nodiscard]] bool has_holder_stopped(const Head& head) const;
   Task<> hold_lease(std::shared_ptr<Lease> lease);
 
   Pool& pool_;
@@ -61,7 +59,8 @@ class Namespace {
   std::optional<NamespaceId> id_;
   /// The id under which this process would register, kept so that retries create one head.
   NamespaceId unregistered_id_;
-  ObservedVersion observed_version_;
+  /// Of the newest epoch that this process has mounted.
+  std::shared_ptr<const Lease> newest_lease_;
   std::shared_ptr<CommitQueue> commit_queue_;
   std::uint64_t epoch_ = 0;
   Generation generation_ = 0;

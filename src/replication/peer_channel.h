@@ -8,7 +8,14 @@
 
 namespace blobpool {
 
-enum class PeerMethod : std::uint8_t { read_log = 1, prove_refs = 2, find_chunks = 3 };
+enum class PeerMethod : std::uint8_t {
+  read_log = 1,
+  prove_refs = 2,
+  find_chunks = 3,
+  get_batch_status = 16,
+  offer_succession = 17,
+  request_promise = 18,
+};
 
 /// Remote procedure calls between members. Each request and reply is authenticated with the pool's
 /// peer secret, and a reply is bound to its request. Use it from the runtime's executor.

@@ -1,7 +1,7 @@
 #include "replication/relink_prover.h"
 
 #include "format/proto_conversion.h"
-#include "refs/head/head_store.h"
+#include "refs/head/fence.h"
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
 
@@ -121,7 +121,9 @@ Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_
     if (const Registration* registration = state->find_registration(source_name)) {
       CO_ASSIGN_OR_RETURN(EffectiveHead current,
                           co_await read_head(pool_, registration->namespace_id, options));
-      if (current.head.state != HeadState::retired) co_return current;
+      if (current.head.state != HeadState::retired) {
+        co_return co_await resolve_last_batch(pool_, std::move(current), options);
+      }
     }
     co_return make_error(ErrorCode::not_found, "the pool has no member={}", source_name);
   };

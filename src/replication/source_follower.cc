@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "format/proto_conversion.h"
+#include "refs/head/fence.h"
 #include "refs/log/log_reader.h"
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
@@ -44,7 +45,7 @@ FollowStatistics SourceFollower::get_statistics() const {
 Task<> SourceFollower::run() {
   while (check_active()) {
     if (!is_peer_connected_ && runtime_.get_time() >= bucket_poll_time_) co_await poll_bucket();
-    if (has_caught_up_ && !address_.empty() && check_active()) {
+    if (has_read_head_ && !address_.empty() && check_active()) {
       const Status status = co_await poll_peer();
       is_peer_connected_ = status.has_value();
       if (is_peer_connected_) continue;
@@ -90,6 +91,8 @@ Task<Status> SourceFollower::poll_peer() {
     CO_ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
     CO_RETURN_IF_ERROR(co_await apply_batch(std::move(batch), encoded));
   }
+  // A holder has resolved every batch of an earlier write, and sends those that are confirmed.
+  if (std::exchange(awaited_write_id_, std::nullopt)) context_.memory.get_changed().notify_all();
   synchronized_at_ = received_at;
   bucket_poll_interval_ = {};
   bucket_poll_time_ = received_at + kFirstBucketPollDelay;
@@ -100,26 +103,42 @@ Task<> SourceFollower::poll_bucket() {
   const std::optional<Sequence> previous_cursor = get_cursor();
   const Status status = co_await follow_head();
   error_ = status ? std::nullopt : std::optional(status.error());
-  has_caught_up_ = has_caught_up_ || status.has_value();
+  has_read_head_ = has_read_head_ || status.has_value();
   context_.memory.get_changed().notify_all();
   if (!status && check_active()) {
     log_event(LogLevel::warning, "follow_failed", "source={}: {}", source_.name, status.error());
   }
   // A member is not live until it has caught up, so it must not wait long after an outage.
-  if (get_cursor() != previous_cursor || !has_caught_up_) bucket_poll_interval_ = {};
+  if (get_cursor() != previous_cursor || !has_read_head_ || is_head_unresolved_)
+    bucket_poll_interval_ = {};
   bucket_poll_interval_ =
       std::clamp(2 * bucket_poll_interval_, kMinBucketPollInterval, kMaxBucketPollInterval);
   bucket_poll_time_ = runtime_.get_time() + bucket_poll_interval_;
+}
+
+void SourceFollower::resolve_head(EffectiveHead& current) {
+  start_head_resolution(context_.pool, current, /*is_awaited=*/!has_caught_up());
+  is_head_unresolved_ = current.unconfirmed || (current.head.state == HeadState::mounted &&
+                                                current.store_date.date + kMaxBucketPollInterval >=
+                                                    current.head.lease_expires_at);
+  const auto cursor = context_.memory.get_state().summary.find_cursor(source_.namespace_id);
+  if (current.unconfirmed && cursor && current.unconfirmed->get_id().is_covered_by(*cursor)) {
+    current.accept_batch();
+  }
+  const bool is_awaited = !has_read_head_ || awaited_write_id_ == current.head.write_id;
+  awaited_write_id_ =
+      current.unconfirmed && is_awaited ? std::optional(current.head.write_id) : std::nullopt;
 }
 
 Task<Status> SourceFollower::follow_head() {
   Pool& pool = context_.pool;
   const TimePoint start_time = runtime_.get_time();
   CO_ASSIGN_OR_RETURN(
-      const EffectiveHead current,
+      EffectiveHead current,
       co_await read_head(pool, source_.namespace_id,
                          {.deadline = start_time + pool.get_config().lease_ttl / 2}));
   CO_RETURN_IF_ERROR(check_active());
+  resolve_head(current);
   const Head& head = current.head;
   // An expired holder will probably remount at the same address.
   address_ = head.state == HeadState::released ? "" : head.holder.address;

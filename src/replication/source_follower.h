@@ -36,7 +36,7 @@ class SourceFollower {
   void stop() { is_stopped_ = true; }
 
   [[nodiscard]] const TableFilter& get_filter() const { return filter_; }
-  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+  [[nodiscard]] bool has_caught_up() const { return has_read_head_ && !awaited_write_id_; }
   /// Absent if the cursor was made with another filter.
   [[nodiscard]] std::optional<Sequence> get_cursor() const;
   /// Why it has not caught up.
@@ -49,6 +49,8 @@ class SourceFollower {
 
   Task<Status> poll_peer();
   Task<> poll_bucket();
+  /// Accepts an unconfirmed batch that came from its holder, and starts a fence if one is due.
+  void resolve_head(EffectiveHead& current);
   Task<Status> follow_head();
   Task<Status> resynchronize(const Head& head);
   /// Fails with `unproven` if only a resynchronization can get past the batch.
@@ -71,7 +73,11 @@ class SourceFollower {
   Duration bucket_poll_interval_{};
   std::optional<Error> error_;
   bool is_stopped_ = false;
-  bool has_caught_up_ = false;
+  bool has_read_head_ = false;
+  /// The first head that was read has an unconfirmed batch, which an earlier epoch may have shown.
+  std::optional<std::uint64_t> awaited_write_id_;
+  /// The head has an unconfirmed batch, or may soon need a fence.
+  bool is_head_unresolved_ = false;
   bool is_peer_connected_ = false;
 };
 

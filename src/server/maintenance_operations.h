@@ -20,7 +20,8 @@ BOOST_DESCRIBE_STRUCT(CollectionResult, (),
 BOOST_DESCRIBE_STRUCT(Problem, (), (key, message, refs))
 BOOST_DESCRIBE_STRUCT(CheckReport, (),
                       (member_count, ref_count, manifest_count, blob_count, blob_bytes,
-                       unreferenced_blob_count, unreferenced_bytes, problems, is_truncated))
+                       unreferenced_blob_count, unreferenced_bytes, problems, is_truncated,
+                       void_snapshots))
 BOOST_DESCRIBE_STRUCT(DroppedMember, (),
                       (name, table_count, part_count, logical_bytes, was_damaged))
 

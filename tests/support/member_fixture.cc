@@ -25,8 +25,9 @@ Task<Result<Bytes>> MemberFixture::Process::exchange_message(std::string address
   co_return make_error(ErrorCode::storage_unavailable, "no reply from peer={}", address);
 }
 
-MemberFixture::MemberFixture(const PoolSettings& settings, std::uint64_t seed)
-    : StoreFixture(seed) {
+MemberFixture::MemberFixture(const PoolSettings& settings, std::uint64_t seed,
+                             const emulator::SimulatedBucketOptions& bucket_options)
+    : StoreFixture(seed, bucket_options) {
   set_log_level(LogLevel::off);
   time.run(Pool::initialize(runtime, store, std::string(kLocation), settings, kNoDeadline)).value();
 }

@@ -38,7 +38,8 @@ class MemberFixture : public StoreFixture {
 
   static constexpr std::string_view kLocation = "s3://bucket/pool";
 
-  explicit MemberFixture(const PoolSettings& settings = {}, std::uint64_t seed = 1);
+  explicit MemberFixture(const PoolSettings& settings = {}, std::uint64_t seed = 1,
+                         const emulator::SimulatedBucketOptions& bucket_options = {});
   ~MemberFixture() { time.stop(); }
 
   /// Processes with the same non-empty `disk` have the same lock identity.

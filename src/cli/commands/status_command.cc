@@ -38,7 +38,8 @@ std::string get_text(const json::value& document, std::string_view pointer) {
 
 json::array get_status_array(const json::value& member, std::string_view key) {
   const json::value* status = member.as_object().if_contains("status");
-  return status != nullptr ? status->at(key).as_array() : json::array();
+  return status != nullptr && status->as_object().contains(key) ? status->at(key).as_array()
+                                                                : json::array();
 }
 
 std::string format_max_lag(const json::value& member) {
@@ -100,6 +101,16 @@ std::string format_unknown_sources(const json::array& members) {
   return text;
 }
 
+std::string format_void_snapshots(const json::array& members) {
+  std::string text;
+  for (const json::value& member : members) {
+    for (const json::value& snapshot : get_status_array(member, "void_snapshots")) {
+      text += format_void_snapshot(get_text(member, "/name") + '@' + get_text(snapshot, ""));
+    }
+  }
+  return text;
+}
+
 std::string format_collector(const json::value& collector) {
   std::string text = fmt::format(
       "collector: leader {}, generation {}, {}; {} reachable at the last round, {} to delete\n",
@@ -123,8 +134,9 @@ std::string format_report(const json::object& report) {
                        escape_name(get_text(*error, "/message")));
   }
   const json::array& members = report.at("members").as_array();
-  return fmt::format("{}{}{}\n{}", own_status, format_members(members),
-                     format_unknown_sources(members), format_collector(report.at("collector")));
+  return fmt::format("{}{}{}{}\n{}", own_status, format_members(members),
+                     format_void_snapshots(members), format_unknown_sources(members),
+                     format_collector(report.at("collector")));
 }
 
 Task<Result<json::object>> fetch_document(IoThreads& threads, api::ClientOptions options,

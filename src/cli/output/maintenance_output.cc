@@ -125,6 +125,7 @@ std::string format_check_report(const json::value& document) {
     text += fmt::format("{}: {}\n", problem.key, escape_name(problem.message));
     for (const std::string& ref : problem.refs) text += fmt::format("  {}\n", escape_name(ref));
   }
+  for (const std::string& snapshot : report.void_snapshots) text += format_void_snapshot(snapshot);
   return text + fmt::format(
                     "checked {}, {}, {} and {} ({}): {}{}\n"
                     "awaiting collection: {} ({})\n",

@@ -63,4 +63,10 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows) {
   return text;
 }
 
+std::string format_void_snapshot(std::string_view name) {
+  return fmt::format(
+      "warning: snapshot {} has a write that is stamped after its lease; restore or delete it\n",
+      escape_name(name));
+}
+
 }  // namespace blobpool::cli

@@ -28,4 +28,7 @@ std::string escape_name(std::string_view name);
 /// Aligns the columns of `rows`, the first of which is the header. Cells are escaped.
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 
+/// The line that reports a void snapshot, whose name is given as "member@snapshot".
+std::string format_void_snapshot(std::string_view name);
+
 }  // namespace blobpool::cli

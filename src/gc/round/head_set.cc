@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "refs/head/fence.h"
 #include "refs/log/log_reader.h"
 
 namespace blobpool::gc {
@@ -46,8 +47,9 @@ Task<Result<Head>> wait_for_generation(Job& job, const Registration& registratio
 }  // namespace
 
 Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration) {
-  CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_registered_head(job, registration));
-  co_return MemberHead{registration.name, std::move(current.head)};
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                      co_await read_registered_head(job, registration));
+  co_return MemberHead{registration.name, current.get_presumed_head()};
 }
 
 Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state) {

@@ -143,7 +143,8 @@ Task<Status> CommitQueue::run() {
       open_batch();
     }
     const bool is_write_due =
-        now >= lease_->get_renewal_time() || memory_.has_other_sources(lease_->get_head()) ||
+        is_blocking_barrier_ || now >= lease_->get_renewal_time() ||
+        memory_.has_other_sources(lease_->get_head()) ||
         (open_batch_ ? open_batch_->entry.has_value()
                      : pins_->get_generation() > lease_->get_head().generation);
     if (is_write_due) {
@@ -266,6 +267,7 @@ Task<Status> CommitQueue::write_head() {
            (!commit->request.pins.empty() && next.carried_blobs.empty());
   };
   const bool is_urgent = has_batch && std::ranges::any_of(open_batch_->commits, needs_hedge);
+  is_blocking_barrier_ = has_batch && open_batch_->batch.generation < next.generation;
   ++statistics_.head_write_count;
   CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), is_urgent));
 

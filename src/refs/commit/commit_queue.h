@@ -104,6 +104,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   TimePoint last_queued_at_;
   absl::flat_hash_map<std::string, std::size_t> queued_counts_by_table_;
   std::optional<OpenBatch> open_batch_;
+  /// The head's last batch has an older generation, so the collector waits for the next write.
+  bool is_blocking_barrier_ = false;
   TimePoint drain_deadline_ = kNoDeadline;
 };
 

@@ -2,7 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/errors.h"
-#include "base/hashing.h"
+#include "format/envelope.h"
 #include "store/verified_read.h"
 
 namespace blobpool {
@@ -13,31 +13,119 @@ namespace {
 constexpr auto kMaxWriteDelay = 1h;
 constexpr std::size_t kUploadConcurrency = 16;
 
-/// The late-write rule.
-EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& reply) {
-  EffectiveHead effective{std::move(written), reply.etag, reply.store_date};
-  Head& head = effective.head;
-  const std::optional<WallTime> deadline = std::exchange(head.commit_deadline, std::nullopt);
-  effective.is_void = deadline && reply.last_modified + kStampResolution > *deadline &&
-                      reply.last_modified <= *deadline + kMaxWriteDelay &&
-                      head.location == pool.get_location() &&
-                      pool.get_runtime().is_enforced(SafetyRule::void_late_write);
-  if (deadline && effective.is_void) {
-    pool.get_runtime().record_probe("void_head");
-    head.lease_expires_at = *deadline;
-    std::erase_if(head.log, [&](const LogEntry& entry) {
-      return entry.first_sequence > head.confirmed_sequence;
-    });
-    std::erase_if(head.carried_blobs,
-                  [&](const CarriedBlob& blob) { return blob.sequence > head.confirmed_sequence; });
+// After an outage, a lapsed holder remounts within a second. The range spreads the followers'
+// fences.
+constexpr Duration kMaxFenceDelay = 4s;
+
+bool has_late_stamp(const Pool& pool, const Head& head, const GetReply& reply) {
+  const WallTime deadline = head.commit_deadline.value();
+  const WallTime stamp = reply.last_modified;
+  const bool is_copy = head.location != pool.get_location() || stamp > deadline + kMaxWriteDelay;
+  const bool is_unreliable =
+      head.has_unreliable_stamps ||
+      stamp > reply.store_date.date + get_max_store_skew(pool.get_config().lease_ttl);
+  return !is_stamp_before(stamp, deadline) && !is_copy && !is_unreliable;
+}
+
+/// `earlier_date` is a Date that this process had seen before it sent the GET.
+void record_read(HeadObservation& observation, const Head& head, const GetReply& reply,
+                 WallTime earlier_date, TimePoint now) {
+  if (observation.write.write_id != head.write_id) observation.write = {head.write_id};
+  observation.write.first_seen_at = std::min(observation.write.first_seen_at, now);
+  if (observation.log_end.epoch != head.epoch ||
+      observation.log_end.sequence != head.get_sequence()) {
+    observation.previous_log_end = observation.log_end;
   }
-  head.confirmed_sequence = head.get_sequence();
-  return effective;
+  observation.log_end = {earlier_date, head.epoch, head.get_sequence()};
+  observation.date = reply.store_date.date;
+}
+
+/// Moves the last batch out of `head`.
+UnconfirmedBatch extract_batch(const Pool& pool, HeadObservation& observation, Head& head,
+                               const GetReply& reply) {
+  const WallTime deadline = head.commit_deadline.value();
+  UnconfirmedBatch batch{.head = head, .has_late_stamp = has_late_stamp(pool, head, reply)};
+  if (is_stamp_before(reply.store_date.date, deadline) && !batch.has_late_stamp) {
+    observation.write.was_seen_in_time = true;
+  }
+  batch.was_seen_in_time = observation.write.was_seen_in_time;
+  const HeadObservation::LogEnd& previous = observation.previous_log_end;
+  batch.was_absent = previous.epoch == head.epoch && previous.sequence <= head.confirmed_sequence &&
+                     previous.date >= deadline + get_max_store_skew(pool.get_config().lease_ttl);
+
+  head.generation = std::min(head.generation, batch.get_entry().generation);
+  head.log.pop_back();
+  head.required_blobs.clear();
+  std::erase_if(head.carried_blobs,
+                [&](const CarriedBlob& blob) { return blob.sequence > head.confirmed_sequence; });
+  return batch;
+}
+
+void evaluate_lease(const Pool& pool, HeadObservation::Write& write, EffectiveHead& current) {
+  const Duration lease_ttl = pool.get_config().lease_ttl;
+  const Head& head = current.head;
+  const auto& [date, sent_at] = current.store_date;
+  // The holder sent the write before this process saw it, and stops within one TTL of that.
+  current.unchanged_duration = std::max(sent_at, write.first_seen_at) - write.first_seen_at;
+  // A fence of format version 1 keeps the lease of a released head.
+  const bool has_lease = head.state == HeadState::mounted ||
+                         (head.state == HeadState::fenced && current.format_version > 1);
+  current.may_be_served = has_lease && current.unchanged_duration < lease_ttl &&
+                          date < head.lease_expires_at + get_max_store_skew(lease_ttl);
+  if (head.state != HeadState::mounted || (current.has_live_lease() && current.may_be_served))
+    return;
+  Runtime& runtime = pool.get_runtime();
+  if (write.fence_time == kNoDeadline) {
+    write.fence_time = runtime.get_time() + runtime.get_random().add_jitter(kMaxFenceDelay);
+  }
+  current.is_fence_due = sent_at >= write.fence_time;
+}
+
+EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& reply,
+                                  WallTime earlier_date) {
+  HeadObservation& observation = pool.get_head_observation(written.namespace_id);
+  record_read(observation, written, reply, earlier_date, pool.get_runtime().get_time());
+  // The holder of a copied head is a member of the original pool.
+  if (written.location != pool.get_location()) written.holder.address.clear();
+  EffectiveHead current{.head = std::move(written),
+                        .etag = reply.etag,
+                        .store_date = reply.store_date,
+                        .last_modified = reply.last_modified,
+                        .format_version = get_format_version(reply.body)};
+  Head& head = current.head;
+  if (head.commit_deadline && !head.log.empty() && head.get_sequence() > head.confirmed_sequence) {
+    current.unconfirmed = extract_batch(pool, observation, head, reply);
+  }
+  head.confirm_log();
+  evaluate_lease(pool, observation.write, current);
+  return current;
 }
 
 }  // namespace
 
+BatchId UnconfirmedBatch::get_id() const {
+  return {head.namespace_id,
+          head.holder.instance_id,
+          head.epoch,
+          head.write_id,
+          {get_entry().first_sequence, get_entry().chain_checksum}};
+}
+
+void EffectiveHead::accept_batch() {
+  if (!unconfirmed) return;
+  head = std::move(unconfirmed->head);
+  head.confirm_log();
+  unconfirmed.reset();
+}
+
+const Head& EffectiveHead::get_presumed_head() const {
+  return unconfirmed && !unconfirmed->was_absent && !unconfirmed->has_late_stamp ? unconfirmed->head
+                                                                                 : head;
+}
+
 Task<Result<EffectiveHead>> read_head(Pool& pool, NamespaceId id, RequestOptions options) {
+  HeadObservation& observation = pool.get_head_observation(id);
+  const WallTime earlier_date = observation.date;
   Result<EffectiveHead> result = co_await get_verified(
       pool.get_store(), {.key = make_head_key(id)}, options,
       [&](const GetReply& reply) -> Task<Result<EffectiveHead>> {
@@ -46,8 +134,9 @@ Task<Result<EffectiveHead>> read_head(Pool& pool, NamespaceId id, RequestOptions
           co_return make_error(ErrorCode::corrupt, "the head has namespace_id={}",
                                head.namespace_id);
         }
-        co_return make_effective_head(pool, std::move(head), reply);
+        co_return make_effective_head(pool, std::move(head), reply, earlier_date);
       });
+  if (!result) observation.write.fence_time = kNoDeadline;
   if (has_error(result, ErrorCode::not_found)) {
     co_return make_error(ErrorCode::corrupt, "key={} is missing", make_head_key(id));
   }
@@ -55,30 +144,12 @@ Task<Result<EffectiveHead>> read_head(Pool& pool, NamespaceId id, RequestOptions
 }
 
 PutRequest make_head_request(Pool& pool, Head& head, std::string etag) {
-  head.write_id = pool.get_runtime().get_random().generate_bits();
   head.location = pool.get_location();
   PutRequest request{.key = make_head_key(head.namespace_id), .body = encode_head(head)};
   if (pool.get_runtime().is_enforced(SafetyRule::conditional_head_write)) {
     request.if_match = std::move(etag);
   }
   return request;
-}
-
-Task<Status> fence_head(Pool& pool, EffectiveHead current, HeadState state, Generation generation,
-                        RequestOptions options) {
-  Head& head = current.head;
-  if (current.has_live_lease() || head.state == HeadState::retired) {
-    co_return make_error(ErrorCode::conflict, "namespace_id={} is {}", head.namespace_id,
-                         get_head_state_name(head.state));
-  }
-  CO_RETURN_IF_ERROR(
-      co_await upload_carried_blobs(pool, std::exchange(head.carried_blobs, {}), options));
-  ++head.epoch;
-  head.state = state;
-  head.generation = std::max(head.generation, generation);
-  CO_RETURN_IF_ERROR(
-      co_await pool.get_store().put_object(make_head_request(pool, head, current.etag), options));
-  co_return Status();
 }
 
 Task<Status> upload_carried_blobs(Pool& pool, std::vector<CarriedBlob> blobs,

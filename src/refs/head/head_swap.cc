@@ -26,7 +26,8 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
         replaced_etag_(std::move(etag)),
         namespace_id_(head.namespace_id),
         write_id_(head.write_id),
-        commit_deadline_(head.commit_deadline),
+        epoch_(head.epoch),
+        stamp_deadline_(head.has_unreliable_stamps ? std::nullopt : head.commit_deadline),
         options_(options),
         changed_(runtime_) {}
 
@@ -56,7 +57,7 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
 
   [[nodiscard]] RequestOptions make_request_options() const {
     return {is_renewal() ? RequestClass::renewal : RequestClass::metadata,
-            std::min(options_.deadline, runtime_.get_time() + pool_.get_config().lease_ttl / 2)};
+            std::min(options_.deadline, pool_.make_request_options().deadline)};
   }
 
   Task<> make_attempt() {
@@ -87,25 +88,31 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     co_return co_await read_outcome();
   }
 
-  /// True if a reply's Date proves, even between skewed store nodes, that the write is not void.
+  /// True if a reply's Date proves, even between skewed store nodes, that the stamp is not late.
   [[nodiscard]] bool is_early(const StoreDate& reading) const {
-    return !commit_deadline_ ||
-           get_max_timestamp(reading.date, pool_.get_config().lease_ttl) + kStampResolution <=
-               *commit_deadline_;
+    return !is_late(reading.date + get_max_store_skew(pool_.get_config().lease_ttl));
+  }
+
+  [[nodiscard]] bool is_late(WallTime stamp) const {
+    return stamp_deadline_ && !is_stamp_before(stamp, *stamp_deadline_);
   }
 
   Task<Status> read_outcome() {
     runtime_.record_probe("head_read_back");
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                         co_await read_head(pool_, namespace_id_, make_request_options()));
+    const bool is_same_epoch = current.head.epoch == epoch_;
+    if (is_same_epoch && current.head.write_id == options_.replaced_write_id && request_.if_match) {
+      request_.if_match = replaced_etag_ = current.etag;
+    }
     if (current.etag == replaced_etag_) {
       has_etag_changed_ = false;
       co_return make_error(ErrorCode::outcome_unknown, "the write has not landed");
     }
-    if (current.head.write_id != write_id_) {
+    if (!is_same_epoch || current.head.write_id != write_id_) {
       set_result(make_error(ErrorCode::outcome_unknown, "the head is now {} in epoch={}",
                             get_head_state_name(current.head.state), current.head.epoch));
-    } else if (current.is_void) {
+    } else if (current.unconfirmed && is_late(current.last_modified)) {
       set_result(
           make_error(ErrorCode::outcome_unknown, "the write landed after its commit deadline"));
     } else {
@@ -125,7 +132,9 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
   std::string replaced_etag_;
   NamespaceId namespace_id_;
   std::uint64_t write_id_;
-  std::optional<WallTime> commit_deadline_;
+  std::uint64_t epoch_;
+  /// Absent if no Last-Modified can make the write void.
+  std::optional<WallTime> stamp_deadline_;
   SwapOptions options_;
   Condition changed_;
   TimePoint send_time_ = TimePoint::min();

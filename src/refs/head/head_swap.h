@@ -13,6 +13,9 @@ struct SwapOptions {
   TimePoint renewal_time;
   /// The same bytes are sent again if the swap is not settled after this long.
   Duration hedge_delay{};
+  /// If set, a version of the same epoch with this write id may be replaced whatever its ETag. A
+  /// reader's confirmation of its batch, or a copy in place, changes nothing else that matters.
+  std::optional<std::uint64_t> replaced_write_id;
 };
 
 struct SwapResult {
@@ -21,15 +24,12 @@ struct SwapResult {
   std::uint64_t head_size = 0;
 };
 
-/// Replaces the version of a head that has `etag` by `head`, and settles the outcome: it resends
-/// the same bytes and reads the head back until it has seen either this write or another.
+/// Replaces the version of a head that has `etag` by `head`, which has a new write id, and settles
+/// the outcome: it resends the same bytes and reads the head back until it has seen either this
+/// write or another.
 ///
 /// Success means that the write landed, and in time. After an error it may have landed, or may
 /// land later, so the caller no longer knows the head.
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options);
-
-/// Returns the latest Last-Modified of a write whose reply has `date`, if the clocks of the store's
-/// nodes agree within a quarter of `lease_ttl`.
-WallTime get_max_timestamp(WallTime date, Duration lease_ttl);
 
 }  // namespace blobpool

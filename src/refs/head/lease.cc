@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/log.h"
 #include "refs/head/head_swap.h"
 
 namespace blobpool {
@@ -12,32 +13,29 @@ namespace {
 constexpr Duration kLateHedgeDelay = 500ms;
 // Timer and scheduling noise must not cause hedges on a store with sub-millisecond latency.
 constexpr Duration kMinHedgeDelay = 20ms;
+constexpr Duration kStampProbeTimeout = 500ms;
 constexpr double kLatencyEstimateStep = 1.05;
 
 }  // namespace
 
-Task<Result<std::shared_ptr<Lease>>> Lease::acquire(Pool& pool, EffectiveHead current,
-                                                    StoreClock clock, Holder holder,
-                                                    Generation generation) {
-  auto lease = std::make_shared<Lease>(pool, std::move(current), clock);
-  Head next = lease->head_;
-  ++next.epoch;
-  next.state = HeadState::mounted;
+Lease::Lease(Pool& pool, Head judged, std::string etag, StoreClock clock,
+             StampAgreement stamp_agreement)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      head_(std::move(judged)),
+      etag_(std::move(etag)),
+      clock_(clock),
+      stamp_agreement_(stamp_agreement) {}
+
+Task<Status> Lease::acquire(Holder holder, Generation generation) {
+  Head next = head_;
+  next.begin_epoch(HeadState::mounted);
   next.holder = std::move(holder);
   next.generation = generation;
   next.lease_expires_at = {};
   // A mount that takes longer would leave too little of its lease.
-  const TimePoint deadline = pool.get_runtime().get_time() + pool.get_config().lease_ttl / 2;
-  CO_RETURN_IF_ERROR(co_await lease->renew(std::move(next), deadline, kLateHedgeDelay));
-  co_return lease;
+  return renew(std::move(next), pool_.make_request_options().deadline, kLateHedgeDelay);
 }
-
-Lease::Lease(Pool& pool, EffectiveHead current, StoreClock clock)
-    : pool_(pool),
-      runtime_(pool.get_runtime()),
-      head_(std::move(current.head)),
-      etag_(std::move(current.etag)),
-      clock_(clock) {}
 
 bool Lease::is_valid() const { return runtime_.get_time() < expiry_time_; }
 
@@ -51,10 +49,14 @@ Duration Lease::get_margin() const {
   return std::max(expiry_time_, now) - now;
 }
 
+BatchStatus Lease::get_write_status(std::uint64_t write_id) const {
+  if (write_id != unconfirmed_write_id_) return BatchStatus::confirmed;
+  return is_valid() ? BatchStatus::pending : BatchStatus::abandoned;
+}
+
 Task<Status> Lease::write_head(Head next, bool is_urgent) {
   CO_RETURN_IF_ERROR(check_validity());
-  next.commit_deadline = head_.lease_expires_at;
-  next.confirmed_sequence = head_.get_sequence();
+  if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
   // For a part whose blob is carried, this write is the whole latency, so it is hedged sooner.
   const Duration urgent_delay = next.carried_blobs.empty() ? write_latency_ : write_latency_ / 3;
   const Duration hedge_delay =
@@ -65,11 +67,15 @@ Task<Status> Lease::write_head(Head next, bool is_urgent) {
 Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   const PoolConfig& config = pool_.get_config();
   const TimePoint start_time = runtime_.get_time();
-  next.lease_expires_at =
-      std::max(next.lease_expires_at, clock_.get_lower_bound(start_time) +
-                                          std::chrono::floor<WallTime::duration>(config.lease_ttl));
-  Result<SwapResult> result =
-      co_await swap_head(pool_, next, etag_, {deadline, renewal_time_, hedge_delay});
+  BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
+  BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
+  const WallTime send_date = clock_.get_lower_bound(start_time);
+  next.lease_expires_at = std::max(
+      next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
+  next.has_unreliable_stamps = stamp_agreement_ != StampAgreement::agrees;
+  unconfirmed_write_id_ = next.write_id = runtime_.get_random().generate_bits();
+  Result<SwapResult> result = co_await swap_head(
+      pool_, next, etag_, {deadline, renewal_time_, hedge_delay, head_.write_id});
   const TimePoint now = runtime_.get_time();
   if (result && now >= deadline) {
     result = make_error(ErrorCode::outcome_unknown, "the head write was confirmed too late");
@@ -79,7 +85,9 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
     co_return std::unexpected(result.error());
   }
 
+  unconfirmed_write_id_.reset();
   head_ = std::move(next);
+  head_.confirm_log();
   etag_ = std::move(result->etag);
   head_size_ = result->head_size;
   clock_.add_reading(result->store_date, now);
@@ -95,7 +103,26 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   write_latency_ = std::max<Duration>(
       1ms, from_seconds(to_seconds(write_latency_) *
                         (is_slower ? kLatencyEstimateStep : 1 / kLatencyEstimateStep)));
+  // After a slow write, even a stamp that equals the reply's Date would be inconclusive.
+  const WallTime date = result->store_date.date;
+  if (stamp_agreement_ == StampAgreement::inconclusive &&
+      compare_stamp(date, send_date, date, config.lease_ttl) == StampAgreement::agrees) {
+    co_await probe_stamp(send_date);
+  }
   co_return Status();
+}
+
+Task<> Lease::probe_stamp(WallTime send_date) {
+  const Result<GetReply> reply =
+      co_await pool_.get_store().get_object({make_head_key(head_.namespace_id), ByteRange{0, 1}},
+                                            {.deadline = runtime_.get_time() + kStampProbeTimeout});
+  if (!reply || reply->etag != etag_) co_return;
+  stamp_agreement_ = compare_stamp(reply->last_modified, send_date, reply->store_date.date,
+                                   pool_.get_config().lease_ttl);
+  if (stamp_agreement_ != StampAgreement::ahead) co_return;
+  log_event(LogLevel::warning, "stamps_unreliable",
+            "Last-Modified is {} s ahead of Date, so no verdict will use it",
+            to_seconds(reply->last_modified - reply->store_date.date));
 }
 
 Task<Status> Lease::release(TimePoint deadline) {
@@ -103,10 +130,9 @@ Task<Status> Lease::release(TimePoint deadline) {
   expiry_time_ = TimePoint::min();
   Head next = head_;
   next.state = HeadState::released;
-  next.commit_deadline.reset();
-  next.confirmed_sequence = next.get_sequence();
-  CO_RETURN_IF_ERROR(
-      co_await swap_head(pool_, next, etag_, {deadline, TimePoint::min(), kLateHedgeDelay}));
+  next.write_id = runtime_.get_random().generate_bits();
+  CO_RETURN_IF_ERROR(co_await swap_head(
+      pool_, next, etag_, {deadline, TimePoint::min(), kLateHedgeDelay, head_.write_id}));
   co_return Status();
 }
 

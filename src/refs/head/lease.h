@@ -13,13 +13,13 @@ namespace blobpool {
 /// is invalid it never becomes valid again.
 class Lease {
  public:
-  /// Mounts by replacing `current` with a head of the next epoch. The caller has checked that a
-  /// takeover is allowed. `clock` has a reading no older than `current`.
-  static Task<Result<std::shared_ptr<Lease>>> acquire(Pool& pool, EffectiveHead current,
-                                                      StoreClock clock, Holder holder,
-                                                      Generation generation);
+  /// `judged` is the result of judge_head() for the version with `etag`, and `clock` has a reading
+  /// no older than that. `stamp_agreement` is that of the process's previous lease.
+  Lease(Pool& pool, Head judged, std::string etag, StoreClock clock,
+        StampAgreement stamp_agreement);
 
-  Lease(Pool& pool, EffectiveHead current, StoreClock clock);
+  /// Mounts by writing a head of the next epoch. The caller has checked that a takeover is allowed.
+  Task<Status> acquire(Holder holder, Generation generation);
 
   [[nodiscard]] bool is_valid() const;
   /// `not_mounted` unless the lease is valid.
@@ -34,6 +34,11 @@ class Lease {
   /// A running estimate of the median duration of a head write.
   [[nodiscard]] Duration get_write_latency() const { return write_latency_; }
 
+  /// The result of the stamp probe, which follows each quick head write until it is conclusive.
+  [[nodiscard]] StampAgreement get_stamp_agreement() const { return stamp_agreement_; }
+  /// The status of a head write that this process has sent.
+  [[nodiscard]] BatchStatus get_write_status(std::uint64_t write_id) const;
+
   /// Writes a successor of get_head(), which renews the lease. One write may be pending. An urgent
   /// write is hedged early. An error ends the lease, and leaves the write's outcome unknown.
   Task<Status> write_head(Head next, bool is_urgent);
@@ -44,6 +49,8 @@ class Lease {
  private:
   /// Writes `next` with a new lease.
   Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
+  /// The store's clock showed `send_date` or later when the newest write was sent.
+  Task<> probe_stamp(WallTime send_date);
 
   Pool& pool_;
   Runtime& runtime_;
@@ -51,6 +58,9 @@ class Lease {
   std::string etag_;
   std::uint64_t head_size_ = 0;
   StoreClock clock_;
+  StampAgreement stamp_agreement_;
+  /// Of the write in flight, or of the one that ended the lease.
+  std::optional<std::uint64_t> unconfirmed_write_id_;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();
   Duration write_latency_ = 70ms;

@@ -1,6 +1,6 @@
 #include "refs/head/store_clock.h"
 
-#include "refs/head/head_store.h"
+#include "refs/head/stamps.h"
 
 namespace blobpool {
 

@@ -28,6 +28,7 @@ json::value describe_status(const MemberStatus& status) {
           {"lease_margin_seconds", to_seconds(status.statistics.refs.lease_margin)},
           {"follows", json::value_from(format_follow_rules(status.follow_rules))},
           {"sources", std::move(sources)},
+          {"void_snapshots", json::value_from(status.void_snapshots)},
           {"mount_error",
            status.mount_error ? api::encode_error(*status.mount_error).at("error") : json::value()},
           {"version", BLOBPOOL_VERSION}};

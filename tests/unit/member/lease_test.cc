@@ -70,24 +70,6 @@ TEST_F(LeaseTest, LapsesInLongOutageAndFailsWritesOfThatEpoch) {
                         ErrorCode::not_mounted));
 }
 
-TEST_F(LeaseTest, WriteThatLandsLateIsVoid) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  const auto staged = stage_content(fixture, writer, "a");
-  const auto fault = fixture.bucket.add_fault({.kind = FaultKind::stall,
-                                               .access_key = "writer",
-                                               .operations = {FaultOperation::conditional_put},
-                                               .delay = 25s});
-  EXPECT_TRUE(has_error(fixture.commit(writer, {InsertOperation{"t", "p", staged}}),
-                        ErrorCode::outcome_unknown));
-  fixture.time.run_for(17s);
-  EXPECT_TRUE(read_member_head(fixture, "writer").is_void);
-  fixture.bucket.remove_fault(fault);
-  measure_mount(writer);
-  fixture.time.run_for(30s);
-  EXPECT_THAT(fixture.list_part_names(writer, "t"), IsEmpty());
-  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
-}
-
 TEST_F(LeaseTest, LostRepliesFailNoCommit) {
   fixture.bucket.add_fault({.kind = FaultKind::lost_reply,
                             .probability = 0.5,

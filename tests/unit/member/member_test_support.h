@@ -32,10 +32,13 @@ inline std::unique_ptr<Pool> open_pool(MemberFixture& fixture) {
       .value();
 }
 
+/// Its `head` includes a timely unconfirmed batch.
 inline EffectiveHead read_member_head(MemberFixture& fixture, std::string_view name) {
   const std::unique_ptr<Pool> pool = open_pool(fixture);
   const NamespaceId id = pool->get_cached_state()->find_registration(name)->namespace_id;
-  return fixture.time.run(read_head(*pool, id, {})).value();
+  EffectiveHead current = fixture.time.run(read_head(*pool, id, {})).value();
+  current.head = current.get_presumed_head();
+  return current;
 }
 
 /// Runs `count` generations of garbage collection on `process`.

@@ -51,7 +51,7 @@ TEST(KeysTest, ContentKeyParsesOnlyInItsCanonicalForm) {
 }
 
 struct LateWriteTest : ::testing::Test {
-  /// Stores a head with one unconfirmed batch, and returns its effective sequence.
+  /// Stores a head with one unconfirmed batch, and returns its presumed sequence.
   Sequence write_head(Duration lateness, std::string location) {
     const WallTime now = fixture.bucket.get_runtime().get_wall_time();
     const Head head{.location = std::move(location),
@@ -59,7 +59,7 @@ struct LateWriteTest : ::testing::Test {
                     .confirmed_sequence = 1,
                     .log = {{1, 1}, {2, 2}}};
     fixture.bucket.put_body(make_head_key({}), encode_head(head));
-    return fixture.time.run(read_head(pool, {}, {}))->head.get_sequence();
+    return fixture.time.run(read_head(pool, {}, {}))->get_presumed_head().get_sequence();
   }
 
   testing::StoreFixture fixture;

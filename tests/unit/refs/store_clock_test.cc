@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "refs/head/head_swap.h"
+#include "refs/head/stamps.h"
 
 namespace blobpool {
 namespace {
@@ -42,7 +42,7 @@ TEST(StoreClockTest, NoSkewedNodeStampsAWriteAfterItsLatestStamp) {
   for (std::chrono::milliseconds lease_ttl = 5s; lease_ttl <= 30s; lease_ttl += 500ms) {
     for (WallTime reply_time(100s); reply_time < WallTime(101s); reply_time += 10ms) {
       const WallTime stamp = floor<std::chrono::seconds>(reply_time + lease_ttl / 4);
-      ASSERT_LE(stamp, get_max_timestamp(floor<std::chrono::seconds>(reply_time), lease_ttl));
+      ASSERT_LE(stamp, floor<std::chrono::seconds>(reply_time) + get_max_store_skew(lease_ttl));
     }
   }
 }

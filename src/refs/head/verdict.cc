@@ -1,0 +1,165 @@
+#include "refs/head/verdict.h"
+
+#include <algorithm>
+
+#include "base/concurrency.h"
+#include "base/hashing.h"
+#include "base/log.h"
+#include "refs/head/void_snapshot.h"
+#include "refs/limits.h"
+#include "refs/log/log_reader.h"
+
+namespace blobpool {
+namespace {
+
+constexpr std::size_t kRequestConcurrency = 32;
+
+Task<Result<bool>> has_logged_cursor(Pool& pool, Head follower, BatchId batch,
+                                     RequestOptions options) {
+  follower.checkpoint.shards.clear();
+  CO_ASSIGN_OR_RETURN(
+      const SummaryRecords summary,
+      co_await scan_refs(pool, follower, options,
+                         [](std::vector<NamedRef>) -> Task<Status> { co_return Status(); }));
+  co_return std::ranges::any_of(summary.cursors, std::bind_front(&BatchId::is_covered_by, batch));
+}
+
+/// True if `member` got the batch from its holder, which sends only confirmed ones.
+Task<Result<bool>> has_received_batch(Pool& pool, NamespaceId member, BatchId batch,
+                                      RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_head(pool, member, options));
+  // Even a void batch proves what its writer had received.
+  const bool has_newer_cursors = current.unconfirmed.has_value();
+  current.accept_batch();
+  const FollowCursor* cursor = current.head.find_cursor(batch.namespace_id);
+  if (cursor != nullptr && batch.is_covered_by(*cursor)) co_return true;
+  if (current.head.state != HeadState::released &&
+      co_await pool.query_batch_status(current.head.holder, batch) == BatchStatus::confirmed) {
+    co_return true;
+  }
+  // A head of format version 1 records no cursors.
+  if (current.format_version > 1 && (cursor == nullptr || !has_newer_cursors)) co_return false;
+  co_return co_await has_logged_cursor(pool, std::move(current.head), batch, options);
+}
+
+Task<Result<bool>> has_any_member_received_batch(Pool& pool, BatchId batch,
+                                                 RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(options));
+  bool is_received = false;
+  const Status status = co_await run_in_parallel(
+      pool.get_runtime(), state.registrations.size(), kRequestConcurrency,
+      [&](std::size_t index) -> Task<Status> {
+        const NamespaceId member = state.registrations[index].namespace_id;
+        if (member == batch.namespace_id) co_return Status();
+        const Result<bool> result = co_await has_received_batch(pool, member, batch, options);
+        // A damaged namespace is no evidence, and must not block this one.
+        if (!result && result.error().is_transient()) co_return std::unexpected(result.error());
+        is_received = is_received || result.value_or(false);
+        co_return Status();
+      });
+  if (!is_received) CO_RETURN_IF_ERROR(status);
+  co_return is_received;
+}
+
+Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& batch,
+                                         bool may_be_served, RequestOptions options) {
+  using enum VerdictKind;
+  if ((batch.was_seen_in_time && batch.head.required_blobs.empty()) ||
+      !pool.get_runtime().is_enforced(SafetyRule::void_late_write)) {
+    co_return kept;
+  }
+  const BatchId id = batch.get_id();
+  const BatchStatus status = co_await pool.query_batch_status(batch.head.holder, id);
+  if (status == BatchStatus::confirmed) co_return kept;
+  if (status == BatchStatus::abandoned) co_return abandoned;
+
+  CO_ASSIGN_OR_RETURN(const bool is_complete,
+                      co_await has_required_blobs(pool, batch.head, options));
+  if (status == BatchStatus::pending || (!is_complete && may_be_served)) {
+    co_return make_error(ErrorCode::not_mounted,
+                         "the holder of namespace_id={} may still confirm sequence={}",
+                         id.namespace_id, batch.get_entry().last_sequence);
+  }
+  if (is_complete && (batch.was_seen_in_time || (!batch.was_absent && !batch.has_late_stamp))) {
+    co_return kept;
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_received,
+                      co_await has_any_member_received_batch(pool, id, options));
+  if (is_received) co_return kept;
+  if (!is_complete) co_return incomplete;
+  co_return batch.was_absent ? absent : late_stamp;
+}
+
+Task<Result<Transaction>> read_void_snapshot(Pool& pool, const Head& written,
+                                             RequestOptions options) {
+  Transaction snapshot;
+  CO_RETURN_IF_ERROR(co_await read_batches(
+      pool, written, written.confirmed_sequence, options, [&](Batch batch, Bytes) -> Task<Status> {
+        snapshot = make_void_snapshot(batch, {written.namespace_id, written.get_next_sequence()});
+        co_return Status();
+      }));
+  co_return snapshot;
+}
+
+}  // namespace
+
+Task<Result<Head>> judge_head(Pool& pool, EffectiveHead current, RequestOptions options) {
+  if (!current.unconfirmed) co_return std::move(current.head);
+  const UnconfirmedBatch batch = *current.unconfirmed;
+  const LogEntry& entry = batch.get_entry();
+  CO_ASSIGN_OR_RETURN(const VerdictKind kind,
+                      co_await decide_verdict(pool, batch, current.may_be_served, options));
+  pool.get_runtime().record_probe(fmt::format("verdict_{}", get_verdict_name(kind)));
+  if (kind == VerdictKind::kept) current.accept_batch();
+  Head head = std::move(current.head);
+  head.verdict = {kind, entry.first_sequence, entry.last_sequence};
+  if (kind == VerdictKind::kept) co_return head;
+
+  log_event(LogLevel::warning, "voiding_batch", "namespace_id={} epoch={} sequence={} verdict={}",
+            head.namespace_id, head.epoch, entry.last_sequence, get_verdict_name(kind));
+  head.generation = batch.head.generation;
+  head.reserved_sequence = std::max(head.reserved_sequence, entry.last_sequence);
+  if (kind != VerdictKind::late_stamp) co_return head;
+  // The stamp may be that of a copy in place, and the batch acknowledged.
+  CO_ASSIGN_OR_RETURN(Transaction snapshot, co_await read_void_snapshot(pool, batch.head, options));
+  if (!snapshot.has_effect()) co_return head;
+  head.carried_blobs = batch.head.carried_blobs;
+  CO_RETURN_IF_ERROR(
+      co_await append_transaction(pool, head, std::move(snapshot), entry.generation, options));
+  co_return head;
+}
+
+Task<Result<bool>> has_required_blobs(Pool& pool, const Head& head, RequestOptions options) {
+  const Status status = co_await run_in_parallel(
+      pool.get_runtime(), head.required_blobs.size(), kRequestConcurrency,
+      [&](std::size_t index) -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await pool.get_store().get_object(
+            {make_blob_key(head.required_blobs[index]), ByteRange{0, 1}}, options));
+        co_return Status();
+      });
+  if (has_error(status, ErrorCode::not_found)) co_return false;
+  co_return status.transform([] { return true; });
+}
+
+Task<Status> append_transaction(Pool& pool, Head& head, Transaction transaction,
+                                Generation generation, RequestOptions options) {
+  const Sequence sequence = transaction.sequence = head.get_next_sequence();
+  const Bytes encoded = encode_batch({.generation = generation,
+                                      .previous_checksum = head.get_chain_checksum(),
+                                      .transactions = {std::move(transaction)},
+                                      .gap_length = sequence - head.get_sequence() - 1});
+  const Bytes content = encode_segment({&encoded, 1});
+  LogObject segment{.inline_content = content, .size = content.size()};
+  if (content.size() > LogLimits().spill_size) {
+    const ContentKey key{head.generation, compute_hash(content.get_view())};
+    CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
+        {.key = make_log_key(head.namespace_id, key), .body = content}, options));
+    segment = {.key = key, .size = content.size()};
+  }
+  head.log.push_back({head.get_sequence() + 1, sequence, generation, get_chain_checksum(encoded),
+                      std::move(segment)});
+  head.confirm_log();
+  co_return Status();
+}
+
+}  // namespace blobpool

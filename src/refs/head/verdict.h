@@ -1,0 +1,21 @@
+#pragma once
+
+#include "refs/head/head_store.h"
+
+namespace blobpool {
+
+/// Returns the head on which the write that ends `current`'s epoch must build: the unconfirmed
+/// batch is kept or void, and `verdict` records which. Nothing is decided until that write lands.
+///
+/// A batch is void only on evidence that its holder did not confirm it (spec/verdict.pml). Fails
+/// with a transient error while the holder may still do so.
+Task<Result<Head>> judge_head(Pool& pool, EffectiveHead current, RequestOptions options);
+
+/// True if every blob that was uploaded beside the head's last batch is in the bucket.
+Task<Result<bool>> has_required_blobs(Pool& pool, const Head& head, RequestOptions options);
+
+/// Appends a confirmed batch of `generation` with one transaction to a head that ends an epoch.
+Task<Status> append_transaction(Pool& pool, Head& head, Transaction transaction,
+                                Generation generation, RequestOptions options);
+
+}  // namespace blobpool

@@ -1,0 +1,201 @@
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+struct VerdictFixture {
+  explicit VerdictFixture(emulator::BucketOptions options = {})
+      : fixture({}, 1, {.bucket = options}) {}
+
+  /// Commits part "late" with a head write that the store applies after `delay`. Until the returned
+  /// fault is removed, it refuses all further head writes of the writer.
+  emulator::FaultId send_late_write(Duration delay) {
+    const auto staged = stage_content(fixture, *writer, "late");
+    emulator::FaultRule rule{.kind = FaultKind::stall,
+                             .max_count = 1,
+                             .access_key = "writer",
+                             .operations = {FaultOperation::conditional_put},
+                             .delay = delay};
+    fixture.bucket.add_fault(rule);
+    rule.kind = FaultKind::throttle;
+    rule.skip_count = std::exchange(rule.max_count, std::nullopt).value();
+    const emulator::FaultId fault = fixture.bucket.add_fault(rule);
+    EXPECT_TRUE(has_error(fixture.commit(*writer, {InsertOperation{"t", "late", staged}}),
+                          ErrorCode::outcome_unknown));
+    return fault;
+  }
+
+  void copy_head_in_place() {
+    const std::string key = make_head_key(read_writer_head().head.namespace_id);
+    fixture.bucket.put_body(key, fixture.bucket.find_body(key).value());
+  }
+
+  void restart_writer() { writer = &fixture.start_live_member("writer", {}, "disk"); }
+  MemberFixture::Process& start_follower() {
+    return fixture.start_live_member("follower", {{"writer"}}, "follower disk");
+  }
+  emulator::FaultId refuse_fences() {
+    return fixture.bucket.add_fault(
+        {.kind = FaultKind::throttle,
+         .access_key = "follower",
+         .key_prefix = make_head_key(read_writer_head().head.namespace_id),
+         .operations = {FaultOperation::put}});
+  }
+
+  EffectiveHead read_writer_head() { return read_member_head(fixture, "writer"); }
+  std::optional<VerdictKind> read_verdict() {
+    return read_writer_head().head.verdict.transform([](Verdict verdict) { return verdict.kind; });
+  }
+
+  MemberFixture fixture;
+  MemberFixture::Process* writer = &fixture.start_live_member("writer", {}, "disk");
+};
+
+/// The parameter selects arrival stamps.
+struct LateWriteVerdictTest : ::testing::TestWithParam<bool>, VerdictFixture {
+  LateWriteVerdictTest() : VerdictFixture({.has_arrival_stamps = GetParam()}) {}
+};
+INSTANTIATE_TEST_SUITE_P(Stamps, LateWriteVerdictTest, ::testing::Bool());
+
+TEST_P(LateWriteVerdictTest, HolderVoidsTheBatchAndNeverReusesItsSequence) {
+  const auto fault = send_late_write(25s);
+  fixture.time.run_for(17s);
+  const Sequence void_sequence = read_writer_head().unconfirmed.value().get_entry().last_sequence;
+  fixture.bucket.remove_fault(fault);
+  ASSERT_TRUE(fixture.time.run(writer->member->wait_until_live(5s)));
+  EXPECT_EQ(read_verdict(), VerdictKind::abandoned);
+  EXPECT_GT(read_writer_head().head.get_next_sequence(), void_sequence);
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), IsEmpty());
+  EXPECT_THAT(fixture.get_status(*writer).void_snapshots, IsEmpty());
+}
+
+TEST_P(LateWriteVerdictTest, FollowerAsksTheLapsedHolder) {
+  const auto& follower = start_follower();
+  send_late_write(20500ms);
+  fixture.time.run_for(20s);
+  EXPECT_EQ(read_writer_head().head.state, HeadState::fenced);
+  EXPECT_EQ(read_verdict(), VerdictKind::abandoned);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+}
+
+TEST_P(LateWriteVerdictTest, FenceByFollowerInvalidatesTheWriteOfADeadHolder) {
+  const auto& follower = start_follower();
+  const auto fault = send_late_write(26s);
+  writer->kill();
+  fixture.bucket.remove_fault(fault);
+  fixture.time.run_for(60s);
+  EXPECT_EQ(read_writer_head().head.epoch, 2);
+  EXPECT_EQ(read_verdict(), std::nullopt);
+  restart_writer();
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), IsEmpty());
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+}
+
+TEST_P(LateWriteVerdictTest, BatchThatWasAbsentAfterItsDeadlineIsVoid) {
+  const auto& follower = start_follower();
+  const auto fault = refuse_fences();
+  send_late_write(35s);
+  writer->kill();
+  fixture.time.run_for(30s);
+  fixture.bucket.remove_fault(fault);
+  fixture.time.run_for(15s);
+  EXPECT_EQ(read_verdict(), VerdictKind::absent);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+}
+
+struct VerdictTest : ::testing::Test, VerdictFixture {};
+
+TEST_F(VerdictTest, RestampedBatchIsKeptIfAStoppedFollowerHasCommittedIt) {
+  auto& follower = start_follower();
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
+  fixture.time.run_for(200ms);
+  writer->kill();
+  fixture.time.run_for(1500ms);
+  follower.kill();
+  fixture.time.run_for(21s);
+  copy_head_in_place();
+  ASSERT_TRUE(read_writer_head().unconfirmed.value().has_late_stamp);
+  restart_writer();
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "second", make_files("b")));
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first", "second"));
+  EXPECT_THAT(fixture.list_part_names(start_follower(), "t"), ElementsAre("first", "second"));
+}
+
+TEST_F(VerdictTest, RestampedBatchIsKeptIfAFollowerHasItOnlyInMemory) {
+  start_follower();
+  fixture.bucket.add_fault({.kind = FaultKind::throttle, .access_key = "follower"});
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
+  fixture.time.run_for(200ms);
+  writer->kill();
+  fixture.time.run_for(21s);
+  copy_head_in_place();
+  ASSERT_TRUE(read_writer_head().unconfirmed.value().has_late_stamp);
+  restart_writer();
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
+}
+
+TEST_F(VerdictTest, RestampedBatchOfUnfollowedWriterCanBeRestoredBesideNewerParts) {
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "input", make_files("a")));
+  const auto fault =
+      fixture.bucket.add_fault({.kind = FaultKind::throttle, .key_prefix = "blobs/"});
+  ASSERT_TRUE(
+      fixture.commit(*writer, {InsertOperation{"t", "merged", stage_content(fixture, *writer, "b")},
+                               DropOperation{"t", "input"}}));
+  writer->kill();
+  fixture.time.run_for(21s);
+  fixture.bucket.remove_fault(fault);
+  copy_head_in_place();
+  restart_writer();
+  EXPECT_EQ(read_verdict(), VerdictKind::late_stamp);
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "newer", make_files("c")));
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("input", "newer"));
+  collect_garbage(fixture, *writer, 5);
+
+  const std::set<std::string> snapshots = fixture.get_status(*writer).void_snapshots;
+  ASSERT_EQ(snapshots.size(), 1);
+  Maintenance* maintenance = fixture.time.run(writer->member->get_maintenance()).value();
+  EXPECT_THAT(fixture.time.run(maintenance->check_pool({})).value().void_snapshots,
+              ElementsAre("writer@" + *snapshots.begin()));
+  ASSERT_TRUE(fixture.time.run(writer->member->restore_snapshot(*snapshots.begin(), {})));
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("merged", "newer"));
+  EXPECT_EQ(fixture.read_part(*writer, "t", "merged"), make_files("b"));
+}
+
+TEST_F(VerdictTest, NewFollowerOfDeadHolderConfirmsTheLastBatchWithinTheLease) {
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
+  writer->kill();
+  EXPECT_THAT(fixture.list_part_names(start_follower(), "t"), ElementsAre("first"));
+  EXPECT_TRUE(read_writer_head().has_live_lease());
+  EXPECT_FALSE(read_writer_head().unconfirmed);
+}
+
+TEST_F(VerdictTest, HolderKeepsItsLeaseAfterAConfirmationByAFollower) {
+  writer->is_unreachable = true;
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
+  const std::uint64_t write_id = read_writer_head().head.write_id;
+  EXPECT_THAT(fixture.list_part_names(start_follower(), "t"), ElementsAre("first"));
+  ASSERT_EQ(read_writer_head().head.write_id, write_id);
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "second", make_files("b")));
+  EXPECT_EQ(fixture.get_status(*writer).lease_lapse_count, 0);
+}
+
+TEST(StampProbeTest, StampsThatAreAheadOfDateVoidNothing) {
+  VerdictFixture test({.stamp_offset = 30s});
+  ASSERT_TRUE(test.fixture.insert_part(*test.writer, "t", "first", make_files("a")));
+  test.writer->kill();
+  test.fixture.time.run_for(60s);
+  test.restart_writer();
+  EXPECT_THAT(test.fixture.list_part_names(*test.writer, "t"), ElementsAre("first"));
+}
+
+TEST_F(VerdictTest, TakeoverByNewProcessWaitsOutTheSkew) {
+  const WallTime lease_end = read_writer_head().head.lease_expires_at;
+  writer->kill();
+  fixture.time.run_for(20s);
+  fixture.start_live_member("writer", {}, "other disk");
+  EXPECT_GE(fixture.bucket.get_runtime().get_wall_time(), lease_end + 5s);
+  EXPECT_LT(fixture.bucket.get_runtime().get_wall_time(), lease_end + 7s);
+}
+
+}  // namespace
+}  // namespace blobpool
