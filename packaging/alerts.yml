@@ -53,6 +53,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} s behind {{ $labels.source }}."
 
+      - alert: BlobpoolNameConflicts
+        expr: blobpool_conflicted_parts > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads of {{ $value }} parts. Run `blobpool status`."
+
+      - alert: BlobpoolUnknownSource
+        expr: blobpool_unknown_sources > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} follows a member that is not in the pool."
+
       - alert: BlobpoolUnprovenRelinks
         expr: >
           rate(blobpool_relink_unproven_total[10m]) / rate(blobpool_relink_proofs_total[10m]) > 0.01

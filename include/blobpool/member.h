@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "blobpool/handover.h"
 #include "blobpool/maintenance.h"
 #include "blobpool/options.h"
 #include "blobpool/part.h"
@@ -36,6 +37,12 @@ struct MemberStatus {
   std::uint64_t byte_count = 0;
   bool is_gc_leader = false;
   std::vector<FollowRule> follow_rules;
+  /// Followed members that are not in the pool, and have handed no table over.
+  std::vector<std::string> unknown_sources;
+  /// Parts to which several origins have given different content.
+  std::uint64_t conflicted_part_count = 0;
+  /// The tables that have such parts.
+  std::vector<std::string> conflicted_tables;
   /// Why the member is not live, if an error is the reason.
   std::optional<Error> mount_error;
   /// The member has given up: the prefix holds no pool, the store ignores conditions, a format is
@@ -52,6 +59,9 @@ struct ReadOptions {
   /// applied here, or fails with a transient error. The position of an insert also works for
   /// reads of its table on a member that follows the writer through others.
   std::string min_position;
+  /// Selects the content that this member gave the part. Without it, a read of a part that
+  /// `is_conflicted` fails with `conflict`.
+  std::string origin;
 };
 
 struct ListOptions {
@@ -124,8 +134,19 @@ class Member {
                                                      std::string idempotency_key) = 0;
   virtual Task<Result<std::vector<SnapshotInfo>>> list_snapshots() = 0;
 
-  /// Replaces the rules until the process ends. Parts that were relinked stay.
+  /// Replaces the rules durably. Parts that were relinked stay. A later start applies only the
+  /// difference between its MemberOptions::follow_rules and those of the start before it.
   virtual Task<Status> set_follow_rules(std::vector<FollowRule> rules) = 0;
+
+  /// Makes this member the writer of the tables that `old_writer` writes, or would create, and that
+  /// match `table_pattern`, a shell glob. Afterwards `old_writer` refuses to write them, and it and
+  /// its followers follow this member. Idempotent, so repeat it after any transient error, which
+  /// includes a dead `old_writer` whose lease still runs. Fails with `conflict` if other members
+  /// write all matching tables, and with `not_found` for an unknown member or table.
+  virtual Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) = 0;
+  virtual Task<Result<TableAccess>> get_table_access(std::string table) = 0;
+  /// Replaces the listener; nullptr removes it. Works in any state once the pool has been opened.
+  virtual Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) = 0;
 
   /// The pool-wide operations. They work in any state once the pool has been opened.
   virtual Task<Result<Maintenance*>> get_maintenance() = 0;

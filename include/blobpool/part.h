@@ -35,6 +35,11 @@ struct PartInfo {
   /// When the name got this content, on its writer's clock; equal on every member. A replacement
   /// is always later than what it replaces.
   WallTime modified_at = kUnknownTime;
+  /// Several origins have given the name different content: see ReadOptions::origin. The other
+  /// fields describe one of the contents, the same on every member.
+  bool is_conflicted = false;
+  /// Of a conflicted part, sorted.
+  std::vector<std::string> origins;
 };
 
 struct FileInfo {
@@ -73,6 +78,10 @@ class StagedPart {
 /// Streams the files of a new part to the pool. Usable from any executor, one call at a time.
 /// Small writes are buffered, so an error can come from a later call. After an error, or to abandon
 /// the part, destroy the writer.
+///
+/// A part that append_stored_file() or keep_files() reads by name is a *base*. The commit fails
+/// with `conflict` if a base has other content by then, and with `not_found` if it has been
+/// dropped.
 class PartWriter {
  public:
   virtual ~PartWriter() = default;
@@ -88,7 +97,8 @@ class PartWriter {
   virtual Task<Status> append_stored_file(std::string table, std::string part,
                                           std::string path) = 0;
   /// Adds, without copying bytes, each file of a committed part that has not been written and is
-  /// not in `removed_paths`. Call it last. Fails with `not_found` if the part is absent.
+  /// not in `removed_paths`. Call it last. Fails with `not_found` if the part is absent. The writer
+  /// can then keep another part's files instead, or finish and repeat a committed request.
   virtual Task<Status> keep_files(std::string table, std::string part,
                                   std::vector<std::string> removed_paths) = 0;
 

@@ -26,7 +26,8 @@ struct InsertOperation {
   Precondition precondition;
 };
 
-/// An absent part is no error.
+/// An absent part is no error. Of a part that `is_conflicted`, one of its origins drops only its
+/// own content, and any other member all contents.
 struct DropOperation {
   std::string table;
   std::string part;

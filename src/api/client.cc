@@ -143,16 +143,15 @@ Task<Result<PartListDocument>> Client::list_parts(std::string table,
                                            .query = {{"min_position", std::move(min_position)}}});
 }
 
-Task<Result<PartDetailDocument>> Client::get_part(std::string table, std::string part,
-                                                  std::string min_position) const {
+Task<Result<PartDetailDocument>> Client::get_part(const FileRequest& file) const {
   return fetch_document<PartDetailDocument>(
-      {.segments = {"v1", "tables", std::move(table), "parts", std::move(part)},
-       .query = {{"min_position", std::move(min_position)}}});
+      {.segments = {"v1", "tables", file.table, "parts", file.part},
+       .query = {{"min_position", file.min_position}, {"origin", file.origin}}});
 }
 
 Task<Result<FileContent>> Client::read_file(FileRequest file) const {
   Request request{.segments = {"v1", "tables", file.table, "parts", file.part, "files", file.path},
-                  .query = {{"min_position", file.min_position}},
+                  .query = {{"min_position", file.min_position}, {"origin", file.origin}},
                   .is_streaming = true};
   if (file.range) request.headers.add("Range", http::format_range(*file.range));
   if (!file.content_hash.empty()) request.headers.add("If-Match", '"' + file.content_hash + '"');

@@ -70,6 +70,8 @@ struct FileRequest {
   /// If set, the read fails with `precondition_failed` unless the part has this content hash.
   std::string content_hash;
   std::string min_position;
+  /// Selects among the contents of a conflicted part.
+  std::string origin;
 };
 
 struct FileContent {
@@ -94,8 +96,8 @@ class Client {
 
   Task<Result<TableListDocument>> list_tables(std::string min_position = {}) const;
   Task<Result<PartListDocument>> list_parts(std::string table, std::string min_position = {}) const;
-  Task<Result<PartDetailDocument>> get_part(std::string table, std::string part,
-                                            std::string min_position = {}) const;
+  /// Describes the part that holds `file`.
+  Task<Result<PartDetailDocument>> get_part(const FileRequest& file) const;
   Task<Result<FileContent>> read_file(FileRequest file) const;
   Task<Result<ChangeListDocument>> read_changes(std::string after_position, Duration timeout) const;
   Task<Result<json::object>> get_status() const;

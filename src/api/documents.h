@@ -5,6 +5,7 @@
 #include <boost/json/value_from.hpp>
 #include <boost/json/value_to.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,8 +42,19 @@ struct PartDocument {
 };
 BOOST_DESCRIBE_STRUCT(PartDocument, (), (name, bytes, content_hash))
 
+struct ListedPartDocument : PartDocument {
+  /// Absent unless it is true.
+  std::optional<bool> is_conflicted;
+};
+BOOST_DESCRIBE_STRUCT(ListedPartDocument, (PartDocument), (is_conflicted))
+
+inline void tag_invoke(json::value_from_tag, json::value& value, const ListedPartDocument& part) {
+  value = json::value_from(static_cast<const PartDocument&>(part));
+  if (part.is_conflicted == true) value.as_object()["is_conflicted"] = true;
+}
+
 struct PartListDocument {
-  std::vector<PartDocument> parts;
+  std::vector<ListedPartDocument> parts;
 };
 BOOST_DESCRIBE_STRUCT(PartListDocument, (), (parts))
 
@@ -96,6 +108,21 @@ struct FollowListDocument {
   std::vector<std::string> follows;
 };
 BOOST_DESCRIBE_STRUCT(FollowListDocument, (), (follows))
+
+struct PromotionRequestDocument {
+  std::string from;
+  /// A shell glob. Absent for all tables.
+  std::optional<std::string> table;
+};
+BOOST_DESCRIBE_STRUCT(PromotionRequestDocument, (), (from, table))
+
+struct PromotionDocument {
+  std::string from;
+  std::string to;
+  std::uint64_t term = 0;
+  std::vector<std::string> tables;
+};
+BOOST_DESCRIBE_STRUCT(PromotionDocument, (), (from, to, term, tables))
 
 /// Fails with `invalid_argument` if `text` is not JSON of the type's shape.
 template <typename Document>

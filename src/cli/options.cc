@@ -14,7 +14,6 @@ namespace blobpool::cli {
 namespace {
 
 // Covers a restart and a remount, and still lets a script see an outage soon.
-constexpr Duration kDefaultRetryTimeout = 10s;
 // Far above any real value, and far below an overflow when added to a time.
 constexpr absl::Duration kMaxDuration = absl::Hours(24 * 365 * 10);
 
@@ -139,9 +138,10 @@ void add_client_options(CLI::App& command, api::ClientOptions& options) {
 }
 
 CLI::App& add_client_command(CommandLine& command_line, CLI::App& parent, const std::string& name,
-                             const std::string& description, ClientFunction function) {
+                             const std::string& description, ClientFunction function,
+                             Duration retry_timeout) {
   const auto options = std::make_shared<api::ClientOptions>();
-  options->retry_timeout = kDefaultRetryTimeout;
+  options->retry_timeout = retry_timeout;
   options->retry_observer = [is_reported = false](const Error& error) mutable {
     if (!std::exchange(is_reported, true)) {
       write_output(stderr, fmt::format("blobpool: retrying after {}\n", error));

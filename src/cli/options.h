@@ -15,6 +15,7 @@
 namespace blobpool::cli {
 
 inline constexpr const char* kDefaultListenAddress = "127.0.0.1:7070";
+inline constexpr Duration kDefaultRetryTimeout = 10s;
 
 /// Accepts values such as 500ms, 20s, 5m and 1h30m.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& target,
@@ -42,6 +43,7 @@ using ClientFunction = std::function<Task<Status>(const CommandContext&, const a
 
 /// Adds a command that talks to one member, with the options of add_client_options().
 CLI::App& add_client_command(CommandLine& command_line, CLI::App& parent, const std::string& name,
-                             const std::string& description, ClientFunction function);
+                             const std::string& description, ClientFunction function,
+                             Duration retry_timeout = kDefaultRetryTimeout);
 
 }  // namespace blobpool::cli

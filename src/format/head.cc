@@ -95,6 +95,7 @@ void Head::begin_epoch(HeadState new_state) {
   BLOBPOOL_ASSERT(!commit_deadline && state != HeadState::retired);
   ++epoch;
   state = new_state;
+  is_drained = is_drained && state != HeadState::mounted;
   successor_instance_id = 0;
 }
 
@@ -139,6 +140,7 @@ Bytes encode_head(const Head& head) {
   message.set_write_id(head.write_id);
   message.set_namespace_id(std::to_underlying(head.namespace_id));
   message.set_location(head.location);
+  message.set_is_drained(head.is_drained);
   message.set_epoch(head.epoch);
   message.set_state(static_cast<proto::Head::State>(head.state));
   message.set_holder_instance_id(head.holder.instance_id);
@@ -197,6 +199,7 @@ Result<Head> decode_head(const Bytes& object) {
     head.verdict = {static_cast<VerdictKind>(verdict.kind()), verdict.first_sequence(),
                     verdict.last_sequence()};
   }
+  head.is_drained = message.is_drained();
   head.has_unreliable_stamps = message.has_unreliable_stamps();
   head.required_blobs = read_messages<BlobKey>(message.required_blobs(), read_message);
   head.successor_instance_id = message.successor_instance_id();

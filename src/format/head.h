@@ -99,6 +99,8 @@ struct Head {
   std::string location;
   std::uint64_t epoch = 0;
   HeadState state = HeadState::released;
+  /// The last holder had committed every relink that it showed when it released the lease.
+  bool is_drained = false;
   Holder holder;
   Generation generation = 0;
   WallTime lease_expires_at;

@@ -47,6 +47,10 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
   message.set_reissued_sequence(transaction.reissued_sequence);
+  write_messages(transaction.handovers, *message.mutable_handovers());
+  if (transaction.follow_rules) {
+    write_message(*transaction.follow_rules, *message.mutable_follow_rules());
+  }
   for (const Relocation& relocation : transaction.relocations) {
     write_refs(std::array{relocation.previous, relocation.get_result()},
                *message.mutable_relocations());
@@ -62,6 +66,8 @@ static Transaction read_message(const proto::Transaction& message) {
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
   transaction.reissued_sequence = message.reissued_sequence();
+  transaction.handovers = read_messages<Handover>(message.handovers(), read_message);
+  if (message.has_follow_rules()) transaction.follow_rules = read_message(message.follow_rules());
   std::vector<NamedRef> relocated = read_refs(message.relocations());
   for (std::size_t index = 1; index < relocated.size(); index += 2) {
     transaction.relocations.push_back(
@@ -145,6 +151,10 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_messages(records.table_versions, *message.mutable_table_versions());
   write_messages(records.cursors, *message.mutable_cursors());
   write_messages(records.idempotency_records, *message.mutable_idempotency_records());
+  message.set_reissued_sequence(records.reissued_sequence);
+  write_messages(records.handovers, *message.mutable_handovers());
+  write_message(records.follow_rules, *message.mutable_follow_rules());
+  write_messages(records.table_relays, *message.mutable_table_relays());
   return seal_envelope(ObjectType::namespace_summary, message, Compression::zstd);
 }
 
@@ -154,7 +164,11 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
   return SummaryRecords{
       read_messages<TableVersion>(message.table_versions(), read_message),
       read_messages<FollowCursor>(message.cursors(), read_message),
-      read_messages<IdempotencyRecord>(message.idempotency_records(), read_message)};
+      read_messages<IdempotencyRecord>(message.idempotency_records(), read_message),
+      message.reissued_sequence(),
+      read_messages<Handover>(message.handovers(), read_message),
+      read_message(message.follow_rules()),
+      read_messages<TableVersion>(message.table_relays(), read_message)};
 }
 
 }  // namespace blobpool

@@ -9,6 +9,7 @@
 
 #include "blobpool/bytes.h"
 #include "blobpool/time.h"
+#include "format/handover.h"
 #include "format/manifest_id.h"
 
 namespace blobpool {
@@ -131,6 +132,10 @@ struct Transaction {
   std::vector<Relocation> relocations;
   /// Set after a rollback: no ref of this origin has a version up to this one any longer.
   Sequence reissued_sequence = 0;
+  /// Handovers that the namespace makes, accepts or learns of.
+  std::vector<Handover> handovers;
+  /// Replaces the namespace's follow rules.
+  std::optional<StoredFollowRules> follow_rules;
 
   [[nodiscard]] std::size_t get_change_count() const {
     return drops.size() + puts.size() + relocations.size();
@@ -140,7 +145,8 @@ struct Transaction {
   /// False if it does no more than move a cursor.
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
-           idempotency.has_value() || reissued_sequence > 0;
+           idempotency.has_value() || reissued_sequence > 0 || !handovers.empty() ||
+           follow_rules.has_value();
   }
   /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
@@ -191,6 +197,10 @@ struct SummaryRecords {
   std::vector<FollowCursor> cursors;
   std::vector<IdempotencyRecord> idempotency_records;  ///< Oldest first.
   Sequence reissued_sequence = 0;
+  std::vector<Handover> handovers;
+  StoredFollowRules follow_rules;
+  /// Each `version.origin` is a source that has passed on another origin's ref to the table.
+  std::vector<TableVersion> table_relays;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "format/envelope.h"
 #include "format/pool.pb.h"
+#include "format/proto_conversion.h"
 
 namespace blobpool {
 
@@ -46,9 +47,11 @@ Bytes encode_pool_state(const PoolState& state) {
     entry.set_namespace_id(std::to_underlying(registration.namespace_id));
     entry.set_generation(registration.generation);
     entry.set_collected_sequence(registration.collected_sequence);
+    entry.set_is_dropped(registration.is_dropped);
   }
   message.set_collector_state(state.collector_state.get_view());
   message.set_revision(state.revision);
+  write_messages(state.handovers, *message.mutable_handovers());
   return seal_envelope(ObjectType::pool_state, message);
 }
 
@@ -58,10 +61,12 @@ Result<PoolState> decode_pool_state(const Bytes& object) {
   PoolState state{.write_id = message.write_id(),
                   .generation = message.generation(),
                   .collector_state = Bytes(message.collector_state()),
-                  .revision = message.revision()};
+                  .revision = message.revision(),
+                  .handovers = read_messages<Handover>(message.handovers(), read_message)};
   for (const proto::Registration& entry : message.registrations()) {
     state.registrations.push_back({entry.name(), NamespaceId{entry.namespace_id()},
-                                   entry.generation(), entry.collected_sequence()});
+                                   entry.generation(), entry.collected_sequence(),
+                                   entry.is_dropped()});
   }
   return state;
 }

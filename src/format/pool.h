@@ -6,6 +6,7 @@
 
 #include "blobpool/bytes.h"
 #include "blobpool/time.h"
+#include "format/handover.h"
 #include "format/keys.h"
 
 namespace blobpool {
@@ -28,6 +29,8 @@ struct Registration {
   Generation generation = 0;
   /// The published round has read the log up to here. The head retains everything after it.
   Sequence collected_sequence = 0;
+  /// Set after the head has been retired.
+  bool is_dropped = false;
 };
 
 /// pool/state, which changes only by compare-and-swap.
@@ -40,6 +43,8 @@ struct PoolState {
   Bytes collector_state;
   /// Counts the updates.
   std::uint64_t revision = 0;
+  /// Those that dropped members knew, whose logs can no longer be read.
+  std::vector<Handover> handovers;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

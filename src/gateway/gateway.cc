@@ -1,7 +1,6 @@
 #include "gateway/gateway.h"
 
 #include "base/log.h"
-#include "replication/table_filter.h"
 
 namespace blobpool::gateway {
 
@@ -24,8 +23,10 @@ Task<Reply<http::ServerResponse>> Gateway::execute_request(
   s3::Request& request = ordered.request;
   CO_ASSIGN_OR_RETURN(const std::uint64_t epoch, co_await admit_request(request));
   MemberBackend backend(member_, empty_buckets_,
-                        {request.action, ObjectWriter(member_, epoch, http_request.is_client_gone),
-                         std::move(ordered.tickets)});
+                        {request.action,
+                         ObjectWriter(member_, epoch, http_request.is_client_gone),
+                         std::move(ordered.tickets),
+                         {.origin = request.get_parameter("origin")}});
   co_return co_await service_.execute_request(request, backend);
 }
 
@@ -59,13 +60,14 @@ Task<Result<std::uint64_t>> Gateway::admit_request(const s3::Request& request) {
   if (find_key(request.access_key)->is_read_only) {
     co_return make_error(ErrorCode::unauthorized, "access_key={} is read-only", request.access_key);
   }
-  for (const FollowRule& rule : status.follow_rules) {
-    if (!TableFilter{{rule.table_pattern}}.matches_table(request.name.bucket)) continue;
-    co_return make_error(ErrorCode::unauthorized,
-                         "table={} follows member={}, so it is read-only here", request.name.bucket,
-                         rule.member);
+  const std::string& table = request.name.bucket;
+  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
+  if (access.is_writable) co_return status.epoch;
+  if (access.writer.empty() || access.writer == status.name) {
+    co_return make_error(ErrorCode::not_mounted, "table={} is being handed over", table);
   }
-  co_return status.epoch;
+  co_return make_error(ErrorCode::unauthorized,
+                       "table={} follows member={}, so it is read-only here", table, access.writer);
 }
 
 const server::GatewayKey* Gateway::find_key(std::string_view access_key) const {

@@ -70,8 +70,12 @@ class KeyLister {
         CO_ASSIGN_OR_RETURN(pending_[part.name], describe_object(part));
       } else if (is_inside_common_prefix(part.name + '/')) {
         pending_.try_emplace(part.name + '/');
+      } else if (part.is_conflicted) {
+        for (const std::string& origin : part.origins) {
+          CO_RETURN_IF_ERROR(co_await add_files(part.name, {.origin = origin}));
+        }
       } else {
-        manifest_reads.push_back(add_files(part.name));
+        manifest_reads.push_back(add_files(part.name, {}));
       }
     }
     for (const Status& status : co_await await_all(std::move(manifest_reads)))
@@ -84,8 +88,8 @@ class KeyLister {
            directory.find(query_.delimiter, query_.prefix.size()) != std::string::npos;
   }
 
-  Task<Status> add_files(std::string part) {
-    CO_ASSIGN_OR_RETURN(const auto reader, co_await member_.open_part(table_, part, {}));
+  Task<Status> add_files(std::string part, ReadOptions options) {
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await member_.open_part(table_, part, options));
     std::size_t added_count = 0;
     for (const FileInfo& file : reader->list_files()) {
       std::string key = fmt::format("{}/{}", part, file.path);

@@ -64,7 +64,7 @@ Task<Reply<s3::OpenObject>> MemberBackend::open_object(const s3::ObjectName& nam
   const bool needs_reader =
       request_.action == Action::get_object || request_.action == Action::copy_part;
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<StoredFile> file,
-                      co_await resolve_key(member_, name, needs_reader));
+                      co_await resolve_key(member_, name, needs_reader, request_.read_options));
   if (!file) co_return make_error(ErrorCode::not_found, "key={} does not exist", name.key);
   co_return s3::OpenObject{file->info, file};
 }

@@ -14,6 +14,7 @@ class MemberBackend final : public s3::Backend {
     ObjectWriter writer;
     /// One for each key that the request writes or deletes.
     std::vector<WriteOrder::Ticket> tickets;
+    ReadOptions read_options;
   };
 
   MemberBackend(Member& member, EmptyBuckets& empty_buckets, RequestState request)

@@ -15,13 +15,17 @@ constexpr std::string_view kCurrentVersion = "s3v1";
 constexpr std::size_t kFixedLineCount = 3;
 
 Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3::ObjectName name,
-                                                             bool needs_reader) {
+                                                             bool needs_reader,
+                                                             ReadOptions options) {
   CO_ASSIGN_OR_RETURN(std::optional<PartInfo> part,
                       co_await find_part_if_present(member, name.bucket, name.key));
+  if (part && (part->is_conflicted || !options.origin.empty())) {
+    CO_ASSIGN_OR_RETURN(part, co_await member.find_part(name.bucket, name.key, options));
+  }
   if (!part || !is_object_part(*part)) co_return nullptr;
   const auto file = std::make_shared<StoredFile>();
   if (needs_reader) {
-    CO_ASSIGN_OR_RETURN(file->reader, co_await member.open_part(name.bucket, name.key, {}));
+    CO_ASSIGN_OR_RETURN(file->reader, co_await member.open_part(name.bucket, name.key, options));
   }
   file->table = name.bucket;
   file->part = needs_reader ? file->reader->get_info() : *part;
@@ -31,14 +35,15 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3:
   co_return file;
 }
 
-Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::ObjectName name) {
+Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::ObjectName name,
+                                                           ReadOptions options) {
   const std::string& key = name.key;
   for (std::size_t slash = key.find('/'); slash != std::string::npos;
        slash = key.find('/', slash + 1)) {
     CO_ASSIGN_OR_RETURN(const auto part,
                         co_await find_part_if_present(member, name.bucket, key.substr(0, slash)));
     if (!part || is_object_part(*part)) continue;
-    const auto reader = co_await member.open_part(name.bucket, part->name, {});
+    const auto reader = co_await member.open_part(name.bucket, part->name, options);
     if (has_error(reader, ErrorCode::not_found)) continue;
     CO_RETURN_IF_ERROR(reader);
     const Result<FileInfo> found = (*reader)->find_file(key.substr(slash + 1));
@@ -89,17 +94,19 @@ s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file) {
 
 Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,
                                                            std::string part) {
-  Result<PartInfo> info = co_await member.find_part(std::move(table), std::move(part), {});
-  if (has_error(info, ErrorCode::not_found) || has_error(info, ErrorCode::invalid_argument))
-    co_return std::nullopt;
-  co_return info;
+  auto parts = co_await member.list_parts(std::move(table), {.prefix = part, .limit = 1});
+  if (has_error(parts, ErrorCode::invalid_argument)) co_return std::nullopt;
+  if (!parts) co_return std::unexpected(parts.error());
+  if (parts->empty() || parts->front().name != part) co_return std::nullopt;
+  co_return std::move(parts->front());
 }
 
 Task<Result<std::shared_ptr<StoredFile>>> resolve_key(Member& member, s3::ObjectName name,
-                                                      bool needs_reader) {
-  CO_ASSIGN_OR_RETURN(auto object, co_await resolve_object_key(member, name, needs_reader));
+                                                      bool needs_reader, ReadOptions options) {
+  CO_ASSIGN_OR_RETURN(auto object,
+                      co_await resolve_object_key(member, name, needs_reader, options));
   if (object) co_return object;
-  co_return co_await resolve_file_key(member, std::move(name));
+  co_return co_await resolve_file_key(member, std::move(name), std::move(options));
 }
 
 }  // namespace blobpool::gateway

@@ -30,12 +30,13 @@ struct StoredFile final : s3::Content {
   std::shared_ptr<const PartReader> reader;
 };
 
-/// Returns nullopt if `part` is absent, or is not a valid name.
+/// Returns the part's entry in a listing, or nullopt if `part` is absent, or is not a valid name.
 Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,
                                                            std::string part);
 
-/// Returns null if nothing has the key. An object part hides a file with the same key.
+/// Returns null if nothing has the key. An object part hides a file with the same key. For a
+/// conflicted part, see ReadOptions::origin.
 Task<Result<std::shared_ptr<StoredFile>>> resolve_key(Member& member, s3::ObjectName name,
-                                                      bool needs_reader);
+                                                      bool needs_reader, ReadOptions options = {});
 
 }  // namespace blobpool::gateway

@@ -18,6 +18,10 @@ Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
   std::optional<s3::ObjectInfo> info;
   if (current != nullptr) {
     if (!is_object_part(*current)) return make_foreign_part_error(current->name);
+    if (current->is_conflicted && condition.is_present()) {
+      return make_error(ErrorCode::conflict, "key={} is conflicted, so it has no ETag",
+                        current->name);
+    }
     ASSIGN_OR_RETURN(info, describe_object(*current));
   }
   RETURN_IF_ERROR(condition.evaluate(info ? &*info : nullptr));
@@ -105,10 +109,15 @@ Task<Status> ObjectWriter::append_stored_file(PartWriter& writer, const StoredFi
 template <typename KeyOperation>
 Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCondition condition,
                                             WriteOrder::Ticket ticket) {
-  CO_ASSIGN_OR_RETURN(
-      const auto file,
-      co_await resolve_key(member_, {operation.table, operation.part}, /*needs_reader=*/false));
-  if (file && !is_object_part(file->part)) co_return make_foreign_part_error(file->part.name);
+  // The precondition checks a part with the key's own name, which may be conflicted.
+  CO_ASSIGN_OR_RETURN(const auto part,
+                      co_await find_part_if_present(member_, operation.table, operation.part));
+  if (!part) {
+    CO_ASSIGN_OR_RETURN(
+        const auto file,
+        co_await resolve_key(member_, {operation.table, operation.part}, /*needs_reader=*/false));
+    if (file && !is_object_part(file->part)) co_return make_foreign_part_error(file->part.name);
+  }
   // Requests that queued while the process was paused are read in any order, so the arrival number
   // alone does not tell a timed-out request from its successor.
   if (is_client_gone_())

@@ -1,6 +1,7 @@
 #include "maintenance/members.h"
 
 #include "gc/round/head_set.h"
+#include "maintenance/dropped_member_records.h"
 #include "refs/head/fence.h"
 
 namespace blobpool::gc {
@@ -93,8 +94,13 @@ Task<Status> retire_member(Job& job, Registration registration, bool is_dry_run,
         dropped, co_await count_refs(job, {registration.name, current->get_presumed_head()}));
   }
   if (is_dry_run) co_return Status();
+  const auto prepare_retirement =
+      [&](const Head& judged) -> Task<Result<std::optional<Transaction>>> {
+    CO_RETURN_IF_ERROR(co_await preserve_handovers(pool, judged, make_request_options(pool)));
+    co_return std::nullopt;
+  };
   co_return co_await fence_head(pool, *current, HeadState::retired, generation,
-                                make_request_options(pool));
+                                make_request_options(pool), prepare_retirement);
 }
 
 }  // namespace
@@ -125,6 +131,11 @@ Task<Result<DroppedMember>> drop_member(Pool& pool, const CollectorTuning& tunin
     if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
     co_return make_error(ErrorCode::overloaded, "the head of member={} keeps changing", name);
   }));
+  if (!is_dry_run) {
+    CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions options) {
+      return mark_registration_dropped(pool, registration->namespace_id, options);
+    }));
+  }
   co_return dropped.value_or({.name = name});
 }
 

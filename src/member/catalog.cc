@@ -1,5 +1,6 @@
 #include "member/catalog.h"
 
+#include "member/conflicts.h"
 #include "member/names.h"
 #include "member/position.h"
 
@@ -52,9 +53,10 @@ Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string t
   CO_RETURN_IF_ERROR(check_name("table", table));
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position, table));
+  const TableWriters writers = services.follower.get_table_writers();
   co_return list_entries<PartInfo>(
-      state->refs.get_parts(table), options, "", [](const PartEntry& part) {
-        return make_part_info(std::string(part.get_name()), part.get_refs().front());
+      state->refs.get_parts(table), options, "", [&](const PartEntry& part) {
+        return describe_part(writers, table, std::string(part.get_name()), part.get_refs());
       });
 }
 
@@ -63,9 +65,8 @@ Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options
   CO_ASSIGN_OR_RETURN(
       const NamespaceState* state,
       co_await wait_for_position(services, std::move(options.min_position), name.first));
-  const RefList refs = state->refs.get_refs(name.first, name.second);
-  if (refs.empty()) co_return make_part_not_found(name);
-  co_return refs.front();
+  co_return select_ref(services.follower.get_table_writers(), name,
+                       state->refs.get_refs(name.first, name.second), options.origin);
 }
 
 }  // namespace blobpool

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "member/catalog.h"
+#include "member/conflicts.h"
 #include "member/idempotency.h"
 #include "member/names.h"
 #include "member/part_writer.h"
@@ -10,15 +11,6 @@
 
 namespace blobpool {
 namespace {
-
-Status check_precondition(TransactionBuilder& builder, const RefName& name,
-                          const Precondition& precondition) {
-  if (!precondition) return {};
-  const Ref* current = builder.find_ref(name);
-  if (current == nullptr) return precondition(nullptr);
-  const PartInfo info = make_part_info(name.second, *current);
-  return precondition(&info);
-}
 
 /// A CommitRequest on its way through the commit queue. The commit queue shares it, because a
 /// request can stay in a batch after its caller has timed out.
@@ -59,6 +51,13 @@ class PendingCommit {
 
   Status build_transaction(TransactionBuilder& builder) {
     has_created_part_ = false;
+    committed_parts_.clear();
+    // Before any operation, because a mutation usually drops its base.
+    for (const Operation& operation : operations_) {
+      if (const auto* insert = std::get_if<InsertOperation>(&operation)) {
+        RETURN_IF_ERROR(get_part_bases(*insert->content).check_unchanged(builder, get_writers()));
+      }
+    }
     for (const Operation& operation : operations_) {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
@@ -66,7 +65,6 @@ class PendingCommit {
           },
           operation));
     }
-    committed_parts_.clear();
     for (const Operation& operation : operations_) {
       const auto* insert = std::get_if<InsertOperation>(&operation);
       if (insert == nullptr) continue;
@@ -82,6 +80,17 @@ class PendingCommit {
   std::vector<UploadedPart> take_committed_parts() { return std::move(committed_parts_); }
 
  private:
+  [[nodiscard]] TableWriters get_writers() const { return services_.follower.get_table_writers(); }
+
+  Status check_precondition(TransactionBuilder& builder, const RefName& name,
+                            const Precondition& precondition) const {
+    if (!precondition) return {};
+    const RefList refs = builder.get_refs(name);
+    if (refs.empty()) return precondition(nullptr);
+    const PartInfo info = describe_part(get_writers(), name.first, name.second, refs);
+    return precondition(&info);
+  }
+
   void add_to_checksum(std::initializer_list<std::string_view> fields) {
     request_checksum_ = compute_request_checksum(fields, request_checksum_);
   }
@@ -97,7 +106,11 @@ class PendingCommit {
                         insert.attributes.size(), kMaxAttributesSize);
     }
     request.pins.push_back(std::static_pointer_cast<const Pin>(part->pin));
-    add_to_checksum({part->content_hash.get_view()});
+    if (const PartBases& bases = get_part_bases(*insert.content); bases.is_empty()) {
+      add_to_checksum({part->content_hash.get_view()});
+    } else {
+      add_to_checksum({std::to_string(bases.compute_call_checksum(*part->manifest))});
+    }
     return {};
   }
 
@@ -131,20 +144,25 @@ class PendingCommit {
     return {};
   }
 
-  static Status apply_operation(const DropOperation& drop, const RefName& name,
-                                TransactionBuilder& builder) {
+  Status apply_operation(const DropOperation& drop, const RefName& name,
+                         TransactionBuilder& builder) {
     RETURN_IF_ERROR(check_precondition(builder, name, drop.precondition));
-    builder.drop_part(name);
+    const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
+    const auto* const own_ref = std::ranges::find(
+        refs, builder.get_version().origin, [](const Ref& ref) { return ref.version.origin; });
+    if (is_divergent(refs) && own_ref != refs.end()) {
+      builder.drop_content(name, own_ref->content_hash);
+    } else {
+      builder.drop_part(name);
+    }
     return {};
   }
 
   Status apply_operation(const RenameOperation& rename, const RefName& name,
                          TransactionBuilder& builder) {
     const RefName target(rename.to_table, rename.to_part);
-    const Ref* current = builder.find_ref(name);
-    if (current == nullptr) return make_part_not_found(name);
+    ASSIGN_OR_RETURN(Ref ref, select_ref(get_writers(), name, builder.get_refs(name)));
     if (target == name) return {};
-    Ref ref = *current;
     builder.drop_part(name);
     return insert_ref(builder, target, std::move(ref));
   }
@@ -163,7 +181,8 @@ class PendingCommit {
       return make_error(ErrorCode::unproven, "the proof of generation={} from source={} is too old",
                         proof.evidence, relink.source);
     }
-    return insert_ref(builder, name, proven->second);
+    ASSIGN_OR_RETURN(Ref ref, select_ref(get_writers(), name, proven->second));
+    return insert_ref(builder, name, std::move(ref));
   }
 
   Services& services_;
@@ -206,6 +225,8 @@ Task<Result<CommitResult>> commit_request(Services& services, CommitRequest requ
   queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
   CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
                       co_await commit_queue->commit(std::move(queued_request)));
+  // A request that has waited for a later batch can turn out to be a repetition after it was built.
+  if (outcome.is_repeated) co_return CommitResult{format_position(services, outcome.sequence)};
   if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {
     services.runtime.spawn(publish_parts(services, std::move(parts), outcome));
   }

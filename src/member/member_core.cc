@@ -6,6 +6,7 @@
 #include "member/catalog.h"
 #include "member/changes.h"
 #include "member/commit.h"
+#include "member/conflicts.h"
 #include "member/names.h"
 #include "member/part_reader.h"
 #include "member/part_writer.h"
@@ -90,6 +91,8 @@ MemberStatus MemberCore::describe_status() const {
   }
   services_->own_namespace.describe_status(status);
   services_->follower.describe_status(status);
+  describe_conflicts(services_->follower.get_table_writers(),
+                     services_->own_namespace.get_memory().get_state().refs, status);
   status.is_gc_leader = services_->collector->is_leader();
   status.statistics.blobs = services_->blobs->get_statistics();
   return status;
@@ -201,6 +204,30 @@ Task<Status> MemberCore::set_follow_rules(std::vector<FollowRule> rules) {
   CO_RETURN_IF_ERROR(check_follow_rules(rules, options_.name));
   co_return co_await call_services<void>(
       [&](Services& services) { return services.follower.set_rules(std::move(rules)); });
+}
+
+Task<Result<Promotion>> MemberCore::promote(std::string old_writer, std::string table_pattern) {
+  CO_RETURN_IF_ERROR(check_member_name(old_writer));
+  CO_RETURN_IF_ERROR(check_name("table", table_pattern));
+  if (old_writer == options_.name) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "member={} cannot take over from itself; call the new writer", old_writer);
+  }
+  co_return co_await call_services<Promotion, ErrorCode::outcome_unknown>(
+      [&](Services& services) { return services.promoter.promote(old_writer, table_pattern); });
+}
+
+Task<Result<TableAccess>> MemberCore::get_table_access(std::string table) {
+  return call_services<TableAccess>([table = std::move(table)](Services& services) {
+    return services.promoter.get_table_access(table);
+  });
+}
+
+Task<Status> MemberCore::set_handover_listener(std::shared_ptr<HandoverListener> listener) {
+  return call_services<void>([listener = std::move(listener)](Services& services) {
+    services.promoter.set_listener(listener);
+    return Status();
+  });
 }
 
 Task<Result<Maintenance*>> MemberCore::get_maintenance() {

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "member/catalog.h"
+#include "member/conflicts.h"
 #include "member/names.h"
 #include "member/part_reader.h"
 #include "member/runtime_pointer.h"
@@ -17,14 +18,15 @@ constexpr std::size_t kMaxBufferedSize = kMiB;
 constexpr std::size_t kMaxBufferedCallCount = 256;
 
 struct UploadedStagedPart final : StagedPart {
-  UploadedStagedPart(const Services& owner, UploadedPart part)
-      : services(owner), uploaded(std::move(part)) {}
+  UploadedStagedPart(const Services& owner, UploadedPart part, PartBases part_bases)
+      : services(owner), uploaded(std::move(part)), bases(std::move(part_bases)) {}
 
   [[nodiscard]] const Hash& get_content_hash() const override { return uploaded.content_hash; }
   [[nodiscard]] std::uint64_t get_byte_count() const override { return uploaded.byte_count; }
 
   const Services& services;
   UploadedPart uploaded;
+  PartBases bases;
 };
 
 /// Buffers calls on the caller's thread, and passes them to a PartUploader on the member's.
@@ -38,6 +40,7 @@ class BufferedPartWriter final : public PartWriter {
 
   Task<Status> begin_file(std::string path) override {
     CO_RETURN_IF_ERROR(check_file_path(path));
+    current_path_ = path;
     buffered_calls_.emplace_back(std::move(path));
     co_return co_await flush_if_full();
   }
@@ -69,7 +72,9 @@ class BufferedPartWriter final : public PartWriter {
 
   Task<Status> append_stored_file(std::string table, std::string part, std::string path) override {
     co_return co_await flush_and_run([&]() -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(const auto base, co_await load_base({table, part}));
+      CO_ASSIGN_OR_RETURN(const auto base,
+                          co_await load_base({table, part}, {path, current_path_}));
+      bases_.add_derived_file(current_path_);
       const auto& [manifest, evidence] = base;
       CO_ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest, {table, part}, path));
       co_return co_await uploader_->append_stored_file(manifest->files[index], evidence);
@@ -80,10 +85,12 @@ class BufferedPartWriter final : public PartWriter {
                           std::vector<std::string> removed_paths) override {
     const std::set<std::string> removed(removed_paths.begin(), removed_paths.end());
     co_return co_await flush_and_run([&]() -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(const auto base, co_await load_base({table, part}));
+      CO_ASSIGN_OR_RETURN(const auto base,
+                          co_await load_base({table, part}, {removed.begin(), removed.end()}));
       const auto& [manifest, evidence] = base;
       for (const ManifestFile& file : manifest->files) {
         if (removed.contains(file.path) || uploader_->has_file(file.path)) continue;
+        bases_.add_derived_file(file.path);
         CO_RETURN_IF_ERROR(uploader_->begin_file(file.path));
         CO_RETURN_IF_ERROR(co_await uploader_->append_stored_file(file, evidence));
       }
@@ -95,8 +102,8 @@ class BufferedPartWriter final : public PartWriter {
     std::shared_ptr<const StagedPart> staged;
     CO_RETURN_IF_ERROR(co_await flush_and_run([&]() -> Task<Status> {
       CO_ASSIGN_OR_RETURN(UploadedPart uploaded, co_await uploader_->finish());
-      staged =
-          make_shared_on<UploadedStagedPart>(services_.runtime, services_, std::move(uploaded));
+      staged = make_shared_on<UploadedStagedPart>(services_.runtime, services_, std::move(uploaded),
+                                                  std::move(bases_));
       uploader_.reset();
       co_return Status();
     }));
@@ -140,12 +147,17 @@ class BufferedPartWriter final : public PartWriter {
     co_return Status();
   }
 
-  /// Returns the manifest of a committed part, and the evidence for its blobs.
-  Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(RefName name) {
+  /// Returns the manifest of a committed part, and the evidence for its blobs. For `arguments`, see
+  /// PartBases::add_base().
+  Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(
+      RefName name, std::vector<std::string> arguments) {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
     CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await commit_queue_->find_committed_ref(name));
-    if (!found.ref) co_return make_part_not_found(name);
-    CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services_, name, *found.ref));
+    bases_.add_base(name, std::nullopt, arguments);
+    CO_ASSIGN_OR_RETURN(const Ref ref,
+                        select_ref(services_.follower.get_table_writers(), name, found.refs));
+    CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services_, name, ref));
+    bases_.add_base(name, ref.content_hash, std::move(arguments));
     co_return std::pair(std::move(manifest), found.evidence);
   }
 
@@ -155,6 +167,8 @@ class BufferedPartWriter final : public PartWriter {
   /// A path begins a file.
   std::vector<std::variant<std::string, ByteChain>> buffered_calls_;
   std::size_t buffered_size_ = 0;
+  std::string current_path_;
+  PartBases bases_;
 };
 
 }  // namespace
@@ -166,6 +180,10 @@ Result<std::shared_ptr<PartWriter>> begin_part(Services& services) {
                    services.blobs->begin_upload(commit_queue->get_pins().create_pin()));
   return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(commit_queue),
                                             std::move(uploader));
+}
+
+const PartBases& get_part_bases(const StagedPart& part) {
+  return dynamic_cast<const UploadedStagedPart&>(part).bases;
 }
 
 Result<const UploadedPart*> get_uploaded_part(const Services& services, const StagedPart* part) {

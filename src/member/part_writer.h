@@ -1,5 +1,6 @@
 #pragma once
 
+#include "member/part_bases.h"
 #include "member/services.h"
 
 namespace blobpool {
@@ -8,5 +9,7 @@ Result<std::shared_ptr<PartWriter>> begin_part(Services& services);
 
 /// Fails with `invalid_argument` unless a writer of this member has returned `part`.
 Result<const UploadedPart*> get_uploaded_part(const Services& services, const StagedPart* part);
+/// Requires that get_uploaded_part() accepts `part`.
+const PartBases& get_part_bases(const StagedPart& part);
 
 }  // namespace blobpool

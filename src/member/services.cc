@@ -15,7 +15,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           *pool, options.name,
           {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
           environment.tuning.log_limits),
-      follower(*pool, channel, own_namespace, options.follow_rules, replication_statistics),
+      follower(*pool, channel, own_namespace, options, replication_statistics),
+      promoter(*pool, channel, own_namespace.get_memory(), follower),
       prover(*pool, channel, replication_statistics),
       collector(Collector::create(
           *pool, {options.name, options.is_gc_enabled, environment.tuning.collector})),

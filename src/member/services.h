@@ -8,6 +8,7 @@
 #include "refs/namespace.h"
 #include "replication/follower.h"
 #include "replication/peer_chunk_locator.h"
+#include "replication/promoter.h"
 #include "replication/relink_prover.h"
 
 namespace blobpool {
@@ -26,6 +27,7 @@ struct Services {
   PeerChannel channel;
   Namespace own_namespace;
   Follower follower;
+  Promoter promoter;
   RelinkProver prover;
   std::unique_ptr<Collector> collector;
   PeerChunkLocator peer_chunk_locator;

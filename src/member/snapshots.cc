@@ -1,5 +1,6 @@
 #include "member/snapshots.h"
 
+#include "member/conflicts.h"
 #include "member/idempotency.h"
 #include "member/names.h"
 #include "member/position.h"
@@ -30,21 +31,23 @@ Task<Result<CommitResult>> commit_snapshot_change(Services& services, std::strin
   co_return CommitResult{format_position(services, outcome.sequence)};
 }
 
-/// Makes the visible parts of `to_table` equal to those of `from_table`.
-void copy_table(TransactionBuilder& builder, const std::string& from_table,
-                const std::string& to_table) {
+/// Makes the parts of `to_table` equal to those of `from_table`, which must not be conflicted.
+Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
+                  const std::string& from_table, const std::string& to_table) {
   for (const RefName& name : builder.list_parts(to_table)) {
-    if (builder.find_ref({from_table, name.second}) != nullptr) continue;
-    while (builder.find_ref(name) != nullptr) builder.drop_part(name);
+    if (builder.find_ref({from_table, name.second}) == nullptr) builder.drop_part(name);
   }
   for (const RefName& name : builder.list_parts(from_table)) {
-    Ref ref = *builder.find_ref(name);
-    const Ref* current = builder.find_ref({to_table, name.second});
-    if (current == nullptr || current->content_hash != ref.content_hash ||
-        current->attributes != ref.attributes) {
-      builder.overwrite_ref({to_table, name.second}, std::move(ref));
+    ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, builder.get_refs(name)));
+    const RefName target(to_table, name.second);
+    const RefList current = select_live_refs(writers, to_table, builder.get_refs(target));
+    if (current.empty() || is_divergent(current) ||
+        current.front().content_hash != ref.content_hash ||
+        current.front().attributes != ref.attributes) {
+      builder.overwrite_ref(target, std::move(ref));
     }
   }
+  return {};
 }
 
 }  // namespace
@@ -59,13 +62,15 @@ Task<Result<CommitResult>> create_snapshot(Services& services, std::string name,
   co_return co_await commit_snapshot_change(
       services, name,
       make_idempotency_record(idempotency_key, compute_request_checksum({"create", name, table})),
-      [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
+      [=, &follower = services.follower](TransactionBuilder& builder,
+                                         const std::string& prefix) -> Status {
         if (!builder.list_tables(prefix).empty()) {
           return make_error(ErrorCode::conflict, "snapshot={} exists", name);
         }
         for (const std::string& candidate : builder.list_tables(table)) {
           if (table.empty() ? !is_hidden_table(candidate) : candidate == table) {
-            copy_table(builder, candidate, prefix + candidate);
+            RETURN_IF_ERROR(
+                copy_table(builder, follower.get_table_writers(), candidate, prefix + candidate));
           }
         }
         if (!builder.list_tables(prefix).empty()) return {};
@@ -78,7 +83,8 @@ Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name
   co_return co_await commit_snapshot_change(
       services, name,
       make_idempotency_record(idempotency_key, compute_request_checksum({"restore", name})),
-      [=](TransactionBuilder& builder, const std::string& prefix) -> Status {
+      [=, &follower = services.follower](TransactionBuilder& builder,
+                                         const std::string& prefix) -> Status {
         const std::vector<std::string> tables = builder.list_tables(prefix);
         if (tables.empty())
           return make_error(ErrorCode::not_found, "there is no snapshot={}", name);
@@ -86,7 +92,8 @@ Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name
           if (name.starts_with(kVoidSnapshotPrefix)) {
             RETURN_IF_ERROR(restore_void_changes(builder, table, table.substr(prefix.size())));
           } else {
-            copy_table(builder, table, table.substr(prefix.size()));
+            RETURN_IF_ERROR(copy_table(builder, follower.get_table_writers(), table,
+                                       table.substr(prefix.size())));
           }
         }
         return {};

@@ -134,6 +134,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   current.may_be_served = current.may_be_served && !has_holder_stopped(current.head);
   is_standby_ = current.may_be_served;
   epoch_ = current.head.epoch;
+  was_drained_ = current.head.is_drained;
   Head head = current.head;
   if (!is_standby_) {
     // The collector's barrier does not wait for a head while it is unreadable.
@@ -209,7 +210,8 @@ Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
   generation_ = lease->get_head().generation;
   memory_.get_changed().notify_all();
   if (status) {
-    release_status_ = co_await lease->release(release_deadline_.value());
+    release_status_ =
+        co_await lease->release(release_deadline_.value(), memory_.get_relinks().is_empty());
     co_return;
   }
   ++lapse_count_;

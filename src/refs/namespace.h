@@ -27,6 +27,9 @@ class Namespace {
   /// Its Condition is also notified when a lease begins or ends, after a mount error, and when the
   /// pool's cached state changes.
   NamespaceMemory& get_memory() { return memory_; }
+  [[nodiscard]] const NamespaceMemory& get_memory() const { return memory_; }
+  /// Head::is_drained before the current mount.
+  [[nodiscard]] bool was_drained() const { return was_drained_; }
 
   /// Returns the commit queue of the current epoch, or nullptr if there is no valid lease. The
   /// memory may be read only while there is one.
@@ -66,6 +69,7 @@ class Namespace {
   Generation generation_ = 0;
   std::uint64_t lapse_count_ = 0;
   bool is_standby_ = false;
+  bool was_drained_ = false;
   bool has_failed_ = false;
   std::optional<Error> mount_error_;
   std::optional<TimePoint> release_deadline_;

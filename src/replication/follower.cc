@@ -18,11 +18,13 @@ constexpr std::uint64_t kMaxSourceCopySize = 64 * kMiB;
 }  // namespace
 
 Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
-                   std::vector<FollowRule> rules, ReplicationStatistics& statistics)
+                   const MemberOptions& options, ReplicationStatistics& statistics)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       own_namespace_(own_namespace),
-      rules_(std::move(rules)),
+      own_name_(options.name),
+      configured_rules_(options.follow_rules),
+      rule_store_(runtime_, own_namespace.get_memory()),
       source_blobs_(pool, own_namespace),
       source_copies_(runtime_, kMaxSourceCopySize),
       context_{pool,          channel,        own_namespace.get_memory(),
@@ -44,11 +46,24 @@ Sequence Follower::get_applied_sequence(NamespaceId source) const {
   return context_.memory.get_state().summary.find_cursor(source).value_or(FollowCursor()).sequence;
 }
 
+bool Follower::is_replica(const std::string& table) const {
+  const std::set<std::string> writers = get_table_writers().get_writers(table);
+  return std::ranges::any_of(sources_, [&](const auto& entry) {
+    const auto& [id, source] = entry;
+    const Registration& registration = *applied_pool_state_->find_registration(id);
+    return !registration.is_dropped && source->get_filter().matches_table(table) &&
+           (writers.contains(registration.name) || get_summary().has_table_from(table, id));
+  });
+}
+
 void Follower::describe_status(MemberStatus& status) const {
   if (status.state == MemberState::live && !get_live_commit_queue()) {
     status.state = status.lease_lapse_count > 0 ? MemberState::lapsed : MemberState::mounting;
   }
-  status.follow_rules = rules_;
+  const StoredFollowRules& stored = rule_store_.get_stored_rules();
+  status.follow_rules =
+      configured_rules_ ? apply_configuration(stored, *configured_rules_).current : stored.current;
+  status.unknown_sources = unknown_sources_;
   status.statistics.replication = context_.statistics;
   for (const auto& source : sources_ | std::views::values) {
     status.statistics.replication.sources.push_back(source->get_statistics());
@@ -57,21 +72,45 @@ void Follower::describe_status(MemberStatus& status) const {
 }
 
 Task<Status> Follower::set_rules(std::vector<FollowRule> rules) {
-  rules_ = std::move(rules);
-  NamespaceMemory& memory = context_.memory;
-  memory.get_changed().notify_all();
-  const std::shared_ptr<CommitQueue> commit_queue = own_namespace_.get_commit_queue();
-  if (commit_queue) update_sources(commit_queue);
-  const TimePoint change_time = runtime_.get_time();
-  const auto is_durable = [&] {
-    const auto& relinks = memory.get_relinks().get_relinks();
-    return relinks.empty() || relinks.front().applied_at > change_time;
+  // The change outlives a caller that times out.
+  const Future<Status> result(runtime_);
+  const auto try_change = [this, rules = std::move(rules)]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, get_live_commit_queue());
+    if (rule_store_.is_changing()) {
+      co_return make_error(ErrorCode::overloaded, "another change of the follow rules is pending");
+    }
+    StoredFollowRules next_rules{rules, rule_store_.get_stored_rules().configured};
+    co_return co_await change_rules(commit_queue, std::move(next_rules));
   };
-  if (co_await memory.get_changed().wait_until(is_durable, change_time + kRuleChangeTimeout)) {
-    co_return Status();
-  }
-  co_return make_error(ErrorCode::outcome_unknown,
-                       "the rules have changed, but earlier relinks are not durable yet");
+  runtime_.spawn([result, try_change]() -> Task<> { result.set_value(co_await try_change()); });
+  if (co_await result.wait(runtime_.get_time() + kRuleChangeTimeout)) co_return result.get_value();
+  co_return make_error(ErrorCode::outcome_unknown, "the follow rules are not durable after {} s",
+                       to_seconds(kRuleChangeTimeout));
+}
+
+Task<Status> Follower::change_rules(std::shared_ptr<CommitQueue> commit_queue,
+                                    StoredFollowRules rules) {
+  return rule_store_.change_rules(commit_queue, std::move(rules),
+                                  [this, commit_queue] { update_sources(commit_queue); });
+}
+
+bool Follower::has_handed_over_state(const Handover& handover) const {
+  const auto is_applied = [&](const Handover& prerequisite) {
+    const NamespaceId id = prerequisite.old_namespace_id;
+    const auto source = sources_.find(id);
+    if (source == sources_.end()) return true;
+    // The log of a dropped member may end earlier.
+    return get_applied_sequence(id) >= prerequisite.sequence ||
+           (applied_pool_state_->find_registration(id)->is_dropped && source->second->is_stopped());
+  };
+  return are_sources_current() &&
+         std::ranges::all_of(get_summary().get_handover_set().list_prerequisites(handover),
+                             is_applied);
+}
+
+void Follower::stop_following_for(const Handover& handover) {
+  copied_handovers_.push_back(handover);
+  update_sources(live_commit_queue_);
 }
 
 Task<> Follower::run() {
@@ -87,38 +126,84 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   const Lease& lease = commit_queue->get_lease();
   Condition& changed = context_.memory.get_changed();
   const auto read_registrations = [&]() -> Task<Status> {
-    if (rules_.empty() || !lease.is_valid()) co_return Status();
+    if (!lease.is_valid()) co_return Status();
     CO_RETURN_IF_ERROR(co_await pool_.read_state(
         {.deadline = runtime_.get_time() + pool_.get_config().lease_ttl / 2}));
     co_return Status();
   };
   sources_.clear();
-  co_await retry_forever(runtime_, "follow_failed", read_registrations);
+  copied_handovers_.clear();
+  co_await changed.wait_until([&] { return !rule_store_.is_changing(); });
+  const StoredFollowRules stored = rule_store_.get_stored_rules();
+  const StoredFollowRules rules =
+      configured_rules_ ? apply_configuration(stored, *configured_rules_) : stored;
+  if (!rules.current.empty() || !make_filters().empty()) {
+    co_await retry_forever(runtime_, "follow_failed", read_registrations);
+  }
+  // After a crash, a rule that the configuration removes must first recover what it had relinked.
+  bool can_change_rules = rules == stored || own_namespace_.was_drained();
 
   while (lease.is_valid()) {
-    const bool has_all_sources = update_sources(commit_queue);
-    const auto state = pool_.get_cached_state();
-    const std::vector<FollowRule> rules = rules_;
+    if (configured_rules_ && can_change_rules) {
+      if (!co_await change_rules(commit_queue, rules)) break;
+      configured_rules_.reset();
+    }
+    update_sources(commit_queue);
     const auto needs_update = [&] {
-      if (!live_commit_queue_ && has_caught_up()) {
-        live_commit_queue_ = commit_queue;
-        changed.notify_all();
-      }
-      return !lease.is_valid() || pool_.get_cached_state() != state || rules_ != rules;
+      return !lease.is_valid() || !are_sources_current() ||
+             (!live_commit_queue_ && has_caught_up());
     };
     const TimePoint poll_time =
-        has_all_sources ? kNoDeadline : runtime_.get_time() + kRegistrationPollInterval;
+        unknown_sources_.empty() ? kNoDeadline : runtime_.get_time() + kRegistrationPollInterval;
     if (!co_await changed.wait_until(needs_update, poll_time)) {
       co_await retry_forever(runtime_, "follow_failed", read_registrations);
+    } else if (lease.is_valid() && are_sources_current()) {
+      can_change_rules = true;
+      if (!configured_rules_) live_commit_queue_ = commit_queue;
+      changed.notify_all();
     }
   }
 }
 
-bool Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) {
-  std::map<std::string, TableFilter> filters;
-  for (const FollowRule& rule : rules_) filters[rule.member].patterns.insert(rule.table_pattern);
+SourceFilters Follower::make_filters() const {
+  SourceFilters filters;
+  for (const FollowRule& rule : rule_store_.get_active_rules()) {
+    filters[rule.member].add_pattern(rule.table_pattern);
+  }
+  get_table_writers().redirect_filters(filters);
 
+  const HandoverSet& handovers = get_summary().get_handover_set();
+  for (const Handover& handover : handovers.list_unaccepted(own_name_)) {
+    if (std::ranges::contains(copied_handovers_, handover)) continue;
+    TableFilter tables;
+    tables.add_pattern(handover.table_pattern);
+    for (const Handover& prerequisite : handovers.list_prerequisites(handover)) {
+      filters[prerequisite.old_writer].add_intersection(tables, prerequisite);
+    }
+  }
+  filters.erase(own_name_);
+  return filters;
+}
+
+bool Follower::are_sources_current() const {
+  return pool_.get_cached_state() == applied_pool_state_ &&
+         get_summary().get_handover_set().get_revision() == applied_handover_revision_;
+}
+
+void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) {
   const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
+  const HandoverSet& handovers = get_summary().get_handover_set();
+  // The pool's state makes these recoverable, as a source's log does for other relinks.
+  if (auto unknown = handovers.select_unknown(state->handovers); !unknown.empty()) {
+    commit_queue->apply_relink({.transaction = {.handovers = std::move(unknown)},
+                                .is_uploaded = [] { return true; },
+                                .applied_at = runtime_.get_time()});
+  }
+  bool is_changed = applied_handover_revision_ != handovers.get_revision();
+  applied_handover_revision_ = handovers.get_revision();
+  applied_pool_state_ = state;
+
+  const SourceFilters filters = make_filters();
   auto previous_sources = std::exchange(sources_, {});
   for (const Registration& registration : state->registrations) {
     const auto filter = filters.find(registration.name);
@@ -131,14 +216,25 @@ bool Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
     auto source =
         std::make_shared<SourceFollower>(context_, commit_queue, registration, filter->second);
     sources_.emplace(registration.namespace_id, source);
+    is_changed = true;
     runtime_.spawn([source] { return source->run(); });
   }
   for (const auto& source : previous_sources | std::views::values) source->stop();
   context_.memory.set_followed_sources(sources_ | std::views::keys | std::ranges::to<std::set>());
   commit_queue->notify_work();
-  return std::ranges::all_of(filters | std::views::keys, [&](const std::string& member) {
-    return state->find_registration(member) != nullptr;
-  });
+
+  const auto previous_unknown_sources = std::exchange(unknown_sources_, {});
+  for (const std::string& member : filters | std::views::keys) {
+    const Registration* registration = state->find_registration(member);
+    if ((registration == nullptr || registration->is_dropped) &&
+        !std::ranges::contains(handovers.get_handovers(), member, &Handover::old_writer)) {
+      unknown_sources_.push_back(member);
+    }
+  }
+  if (is_changed || !previous_sources.empty() || unknown_sources_ != previous_unknown_sources) {
+    observer_();
+  }
+  context_.memory.get_changed().notify_all();
 }
 
 bool Follower::has_caught_up() const {

@@ -5,48 +5,81 @@
 #include <vector>
 
 #include "blobpool/member.h"
+#include "replication/follow_rule_store.h"
 #include "replication/source_follower.h"
+#include "replication/table_writers.h"
 
 namespace blobpool {
 
-/// Runs a SourceFollower for every namespace that the follow rules name.
+/// Runs a SourceFollower for every namespace that the follow rules and the handovers name.
 ///
 /// Relinks are visible before they are durable, so after each mount the member is live only once it
 /// has caught up with every source. It therefore never shows a part and later loses it.
 class Follower {
  public:
   /// Starts its loop on the pool's runtime.
-  Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
-           std::vector<FollowRule> rules, ReplicationStatistics& statistics);
+  Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace, const MemberOptions& options,
+           ReplicationStatistics& statistics);
 
   /// Fails with `not_mounted` unless the member is live.
   [[nodiscard]] Result<std::shared_ptr<CommitQueue>> get_live_commit_queue() const;
   [[nodiscard]] const SourceBlobs& get_source_blobs() const { return source_blobs_; }
+  [[nodiscard]] const std::string& get_own_name() const { return own_name_; }
+  [[nodiscard]] TableWriters get_table_writers() const {
+    return {get_summary(), pool_.get_cached_state(), own_name_};
+  }
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
+  /// True if the member follows `table` on a source from which it has received the table.
+  [[nodiscard]] bool is_replica(const std::string& table) const;
 
   /// Completes a status that Namespace::describe_status() has filled in.
   void describe_status(MemberStatus& status) const;
 
-  /// Returns once the parts that the previous rules relinked are durable.
+  /// Returns once the rules, and the parts that the previous rules relinked, are durable.
   Task<Status> set_rules(std::vector<FollowRule> rules);
 
+  /// True once the old writer's state of the tables of a handover to this member is applied.
+  [[nodiscard]] bool has_handed_over_state(const Handover& handover) const;
+  /// Until this call, an unaccepted handover to this member makes it follow the old writer.
+  void stop_following_for(const Handover& handover);
+  /// `observer` is called after a change of the handovers or of what the member follows.
+  void set_change_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
  private:
+  [[nodiscard]] const NamespaceSummary& get_summary() const {
+    return context_.memory.get_state().summary;
+  }
+
   Task<> run();
   Task<> follow_sources(std::shared_ptr<CommitQueue> commit_queue);
-  /// Starts and stops source followers. Returns false if a rule names an unregistered member.
-  bool update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
+  Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
+  [[nodiscard]] SourceFilters make_filters() const;
+  /// Starts and stops source followers.
+  void update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
+  [[nodiscard]] bool are_sources_current() const;
   [[nodiscard]] bool has_caught_up() const;
 
   Pool& pool_;
   Runtime& runtime_;
   Namespace& own_namespace_;
-  std::vector<FollowRule> rules_;
+  std::string own_name_;
+  /// Absent once this process has applied them to the stored rules.
+  std::optional<std::vector<FollowRule>> configured_rules_;
+  FollowRuleStore rule_store_;
   SourceBlobs source_blobs_;
   Semaphore source_copies_;
   FollowContext context_;
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
+  /// See MemberStatus::unknown_sources.
+  std::vector<std::string> unknown_sources_;
+  /// What `sources_` was computed from.
+  std::shared_ptr<const PoolState> applied_pool_state_;
+  std::uint64_t applied_handover_revision_ = 0;
+  /// See stop_following_for().
+  std::vector<Handover> copied_handovers_;
+  std::function<void()> observer_ = [] {};
   /// The commit queue of the epoch in which the member has caught up.
   std::shared_ptr<CommitQueue> live_commit_queue_;
 };

@@ -12,6 +12,7 @@ enum class PeerMethod : std::uint8_t {
   read_log = 1,
   prove_refs = 2,
   find_chunks = 3,
+  hand_over = 4,
   get_batch_status = 16,
   offer_succession = 17,
   request_promise = 18,

@@ -56,7 +56,7 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
   for (const auto& name : request.names()) {
     CO_ASSIGN_OR_RETURN(CommittedRef found,
                         co_await commit_queue->find_committed_ref({name.table(), name.part()}));
-    if (found.ref) refs.push_back({name.table(), name.part(), *std::move(found.ref)});
+    for (Ref& ref : found.refs) refs.push_back({name.table(), name.part(), std::move(ref)});
   }
   write_refs(refs, *reply.mutable_refs());
 

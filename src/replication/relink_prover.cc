@@ -34,7 +34,7 @@ RelinkProof make_proof(const RefTable& refs, const std::vector<RefName>& names,
   RelinkProof proof{.evidence = evidence};
   for (const RefName& name : names) {
     const RefList found = refs.get_refs(name.first, name.second);
-    if (!found.empty()) proof.refs.emplace(name, found.front());
+    if (!found.empty()) proof.refs.emplace(name, found);
   }
   return proof;
 }
@@ -73,7 +73,7 @@ Task<Result<RelinkProof>> RelinkProver::ask_peer(const Source& source,
                           runtime_.get_time() + kPeerTimeout));
   RelinkProof proof{.evidence = reply.evidence()};
   for (NamedRef& named : read_refs(reply.refs())) {
-    proof.refs.emplace(named.get_name(), std::move(named.ref));
+    proof.refs[named.get_name()].push_back(std::move(named.ref));
   }
   co_return proof;
 }

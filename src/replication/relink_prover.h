@@ -14,7 +14,7 @@ namespace blobpool {
 /// "The source had these refs committed in generation `evidence`, and their blobs were stored."
 struct RelinkProof {
   /// Lacks the requested names that the source did not have.
-  std::map<RefName, Ref> refs;
+  std::map<RefName, RefList> refs;
   Generation evidence = 0;
 };
 

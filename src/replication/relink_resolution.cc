@@ -19,6 +19,8 @@ void resolve_manifest(const NamedRef& source_ref, const RefTable& own_refs,
 Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
                                 const NamespaceState& own, const Runtime& runtime) {
   Transaction transaction;
+  transaction.handovers =
+      own.summary.get_handover_set().select_unknown(source_transaction.handovers);
   for (const NamedRef& drop : source_transaction.drops) {
     // The replica's manifest differs if a relocation has reached only one of the two members.
     std::optional<Ref> replica = own.refs.find_version(drop);

@@ -19,7 +19,7 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
 void resolve_table(const std::string& table, const NamespaceState& source,
                    const NamespaceState& own, Transaction& transaction);
 
-/// Counts the puts of `transaction` that other content under the same name will hide.
+/// Counts the puts of `transaction` whose name already has other content.
 std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs);
 
 }  // namespace blobpool

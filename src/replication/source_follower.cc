@@ -187,6 +187,8 @@ Task<Status> SourceFollower::resynchronize(const Head& head) {
     }
     transaction.cursor = make_cursor(head.get_cursor());
     transaction.cursor->is_partial = end_table != tables.end();
+    transaction.handovers = context_.memory.get_state().summary.get_handover_set().select_unknown(
+        source_state.summary.get_handover_set().get_handovers());
     if (transaction.cursor->is_partial) runtime_.record_probe("resynchronized_in_steps");
     return transaction;
   };

@@ -36,6 +36,7 @@ class SourceFollower {
   void stop() { is_stopped_ = true; }
 
   [[nodiscard]] const TableFilter& get_filter() const { return filter_; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
   [[nodiscard]] bool has_caught_up() const { return has_read_head_ && !awaited_write_id_; }
   /// Absent if the cursor was made with another filter.
   [[nodiscard]] std::optional<Sequence> get_cursor() const;

@@ -1,35 +1,47 @@
 #pragma once
 
-#include <fnmatch.h>
-
-#include <algorithm>
+#include <map>
 #include <set>
 #include <string>
+#include <vector>
 
-#include "base/hashing.h"
 #include "format/log.h"
 
 namespace blobpool {
 
-/// The tables of one source that a member follows.
-struct TableFilter {
-  /// Shell globs.
-  std::set<std::string> patterns;
+/// The tables of one source that a member follows. Empty at first.
+class TableFilter {
+ public:
+  /// Adds the tables that match a shell glob.
+  void add_pattern(const std::string& pattern);
+  /// Adds the tables of `other` that `handover` covers.
+  void add_intersection(const TableFilter& other, const Handover& handover);
 
-  [[nodiscard]] bool matches_table(const std::string& table) const {
-    return !is_hidden_table(table) &&
-           std::ranges::any_of(patterns, [&](const std::string& pattern) {
-             return pattern == "*" || fnmatch(pattern.c_str(), table.c_str(), 0) == 0;
-           });
-  }
-
-  [[nodiscard]] std::uint64_t get_checksum() const {
-    std::uint64_t checksum = 0;
-    for (const std::string& pattern : patterns) checksum = compute_checksum(pattern, checksum);
-    return checksum;
-  }
+  [[nodiscard]] bool matches_table(const std::string& table) const;
+  [[nodiscard]] std::uint64_t get_checksum() const;
 
   friend bool operator==(const TableFilter&, const TableFilter&) = default;
+
+ private:
+  /// The tables that match all of `patterns`, and whose name checksums are not excluded.
+  struct Clause {
+    /// Without "*".
+    std::set<std::string> patterns;
+    std::set<std::uint64_t> excluded_tables;
+
+    void require_pattern(const std::string& pattern);
+    /// May be false although every table of `other` matches.
+    [[nodiscard]] bool includes_clause(const Clause& other) const;
+    friend auto operator<=>(const Clause&, const Clause&) = default;
+  };
+
+  /// Omits redundant clauses, because a changed filter costs a resynchronization.
+  void add_clause(Clause clause);
+
+  std::set<Clause> clauses_;
 };
+
+/// By member name.
+using SourceFilters = std::map<std::string, TableFilter>;
 
 }  // namespace blobpool

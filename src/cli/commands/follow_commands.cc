@@ -1,4 +1,4 @@
-// follow ls, add, remove and set.
+// follow ls, add, remove and set; promote.
 
 #include <memory>
 
@@ -8,6 +8,9 @@
 
 namespace blobpool::cli {
 namespace {
+
+// Outlasts the lease of a dead old writer.
+constexpr Duration kPromotionRetryTimeout = 5min;
 
 Task<Status> send_follow_request(const CommandContext& context, const api::Client& client,
                                  std::string method, api::FollowListDocument rules) {
@@ -21,9 +24,39 @@ Task<Status> send_follow_request(const CommandContext& context, const api::Clien
   co_return Status();
 }
 
+Task<Status> promote_member(const CommandContext& context, const api::Client& client,
+                            api::PromotionRequestDocument arguments) {
+  const api::Request request{.method = "POST",
+                             .segments = {"v1", "promotions"},
+                             .make_body = api::make_json_body(json::value_from(arguments))};
+  CO_ASSIGN_OR_RETURN(const auto promotion,
+                      co_await client.fetch_document<api::PromotionDocument>(request));
+  context.print_result(
+      json::value_from(promotion),
+      fmt::format("{} now writes {} in place of {}\n", escape_name(promotion.to),
+                  format_count(promotion.tables.size(), "table"), escape_name(promotion.from)));
+  co_return Status();
+}
+
+void add_promote_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<api::PromotionRequestDocument>();
+  CLI::App& command = add_client_command(
+      command_line, command_line.get_root(), "promote",
+      "Make the member at --server the writer of another member's tables",
+      [arguments](const CommandContext& context, const api::Client& client) {
+        return promote_member(context, client, *arguments);
+      },
+      kPromotionRetryTimeout);
+  command.add_option("--from", arguments->from, "The old writer, live or dead")
+      ->type_name("MEMBER")
+      ->required();
+  command.add_option("--table", arguments->table, "Only the matching tables")->type_name("GLOB");
+}
+
 }  // namespace
 
 void add_follow_commands(CommandLine& command_line) {
+  add_promote_command(command_line);
   CLI::App& group =
       command_line.add_group("follow", "Show or change what a running member replicates");
   const auto rules = std::make_shared<api::FollowListDocument>();

@@ -47,14 +47,14 @@ Task<Status> list_entries(const CommandContext& context, const api::Client& clie
     CO_ASSIGN_OR_RETURN(const auto list,
                         co_await client.list_parts(target.table, target.min_position));
     Rows rows = {{"PART", "SIZE", "CONTENT HASH"}};
-    for (const api::PartDocument& part : list.parts) {
-      rows.push_back(
-          {part.name, format_size(part.bytes), part.content_hash.substr(0, kShownHashLength)});
+    for (const api::ListedPartDocument& part : list.parts) {
+      rows.push_back({part.name, format_size(part.bytes),
+                      part.is_conflicted == true ? "conflicted"
+                                                 : part.content_hash.substr(0, kShownHashLength)});
     }
     context.print_result(json::value_from(list), format_table(rows));
   } else {
-    CO_ASSIGN_OR_RETURN(const auto part,
-                        co_await client.get_part(target.table, target.part, target.min_position));
+    CO_ASSIGN_OR_RETURN(const auto part, co_await client.get_part(target));
     Rows rows = {{"FILE", "SIZE"}};
     for (const api::FileDocument& file : part.files) {
       rows.push_back({file.path, format_size(file.size)});
@@ -67,8 +67,7 @@ Task<Status> list_entries(const CommandContext& context, const api::Client& clie
 Task<Status> print_file(const CommandContext& /*context*/, const api::Client& client,
                         ReadArguments arguments) {
   api::FileRequest& request = arguments.file;
-  CO_ASSIGN_OR_RETURN(const api::PartDetailDocument part,
-                      co_await client.get_part(request.table, request.part, request.min_position));
+  CO_ASSIGN_OR_RETURN(const api::PartDetailDocument part, co_await client.get_part(request));
   const auto file = std::ranges::find(part.files, request.path, &api::FileDocument::path);
   if (file == part.files.end()) {
     co_return make_error(ErrorCode::not_found, "part={:?} has no file with path={:?}", request.part,
@@ -137,8 +136,7 @@ Task<Status> export_part(const CommandContext& context, const api::Client& clien
     co_return make_error(ErrorCode::conflict, "{:?} exists and is not an empty directory",
                          arguments.directory);
   }
-  CO_ASSIGN_OR_RETURN(const api::PartDetailDocument part,
-                      co_await client.get_part(request.table, request.part, request.min_position));
+  CO_ASSIGN_OR_RETURN(const api::PartDetailDocument part, co_await client.get_part(request));
 
   // A new directory appears with all its files. An existing one is not replaced, because it can be
   // a mount point or a working directory.
@@ -184,6 +182,10 @@ std::pair<CLI::App&, ReadArguments&> add_read_command(CommandLine& command_line,
       .add_option("--min-position", arguments->file.min_position,
                   "Wait until the member has applied the write with this position")
       ->type_name("POSITION");
+  command
+      .add_option("--origin", arguments->file.origin,
+                  "Read the content that this member gave a conflicted part")
+      ->type_name("MEMBER");
   return {command, *arguments};
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <memory>
-#include <set>
 
 #include "api/error_mapping.h"
 #include "cli/commands/commands.h"
@@ -43,6 +42,7 @@ json::array get_status_array(const json::value& member, std::string_view key) {
 }
 
 std::string format_max_lag(const json::value& member) {
+  if (!get_status_array(member, "unknown_sources").empty()) return "unknown";
   const json::array sources = get_status_array(member, "sources");
   if (sources.empty()) return "-";
   const auto slowest = std::ranges::max_element(sources, {}, [](const auto& source) {
@@ -85,17 +85,18 @@ std::string format_members(const json::array& members) {
   return format_table(rows);
 }
 
-/// A rule may name a member that does not exist yet, so a misspelled name is no error elsewhere.
-std::string format_unknown_sources(const json::array& members) {
-  std::set<std::string> names;
-  for (const json::value& member : members) names.insert(get_text(member, "/name"));
+std::string format_warnings(const json::array& members) {
   std::string text;
   for (const json::value& member : members) {
-    for (const json::value& rule : get_status_array(member, "follows")) {
-      const std::string_view source = rule.as_string().subview(0, rule.as_string().find(':'));
-      if (names.contains(std::string(source))) continue;
-      text += fmt::format("warning: {} follows {:?}, which is not a member of the pool\n",
-                          escape_name(get_text(member, "/name")), source);
+    const std::string name = escape_name(get_text(member, "/name"));
+    for (const json::value& source : get_status_array(member, "unknown_sources")) {
+      text += fmt::format("warning: {} follows {:?}, which is not a member of the pool\n", name,
+                          get_text(source, ""));
+    }
+    if (!get_status_array(member, "conflicted_tables").empty()) {
+      text += fmt::format("warning: {} has name conflicts: part_count={} tables={}\n", name,
+                          get_text(member, "/status/conflicted_part_count"),
+                          get_text(member, "/status/conflicted_tables"));
     }
   }
   return text;
@@ -135,7 +136,7 @@ std::string format_report(const json::object& report) {
   }
   const json::array& members = report.at("members").as_array();
   return fmt::format("{}{}{}{}\n{}", own_status, format_members(members),
-                     format_void_snapshots(members), format_unknown_sources(members),
+                     format_void_snapshots(members), format_warnings(members),
                      format_collector(report.at("collector")));
 }
 

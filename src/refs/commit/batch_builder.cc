@@ -12,7 +12,7 @@ Result<CommitOutcome> make_repeated_outcome(const IdempotencyRecord& request,
   if (request.request_checksum != committed.request_checksum) {
     return make_error(ErrorCode::conflict, "the idempotency key was used for a different request");
   }
-  return CommitOutcome{.sequence = committed.sequence};
+  return CommitOutcome{.sequence = committed.sequence, .is_repeated = true};
 }
 
 BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime time)
@@ -40,9 +40,17 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
                              batch_.generation, time_);
   const Status status = request.build(builder);
   if (must_wait(builder.get_accessed_names())) return std::nullopt;
+  Transaction transaction = builder.make_transaction();
+  // A request is checked against the confirmed handovers, so it cannot share a batch with one.
+  const bool depends_on_handovers =
+      !builder.get_written_tables().empty() || !transaction.handovers.empty();
+  if (has_own_handover_ && depends_on_handovers) return std::nullopt;
+  for (const std::string& table : builder.get_written_tables()) {
+    RETURN_IF_ERROR(memory_.check_table_writer(table, namespace_id_));
+  }
   if (!status) return std::unexpected(status.error());
 
-  Transaction transaction = builder.make_transaction();
+  has_own_handover_ = has_own_handover_ || !transaction.handovers.empty();
   if (request.idempotency) {
     transaction.idempotency = request.idempotency;
     transaction.idempotency->sequence = sequence;

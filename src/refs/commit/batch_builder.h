@@ -33,6 +33,7 @@ struct CommitOutcome {
   Sequence sequence = 0;
   /// Evidence for every ref that the request put or saw. Zero for a repeated idempotency key.
   Generation generation = 0;
+  bool is_repeated = false;
 };
 
 /// Returns the outcome of a request that repeats the key of the `committed` one.
@@ -45,7 +46,8 @@ class BatchBuilder {
   BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime time);
 
   /// Returns the outcome that `request` has if the batch is confirmed, or nullopt if it must wait
-  /// for a later batch, because it depends on a relink that this one cannot commit.
+  /// for a later batch, because it depends on a relink that this one cannot commit, or on a
+  /// handover in this one.
   std::optional<Result<CommitOutcome>> add_request(const QueuedRequest& request);
   void add_touched_blobs(std::vector<BlobKey> blobs);
 
@@ -70,6 +72,7 @@ class BatchBuilder {
   WallTime time_;
   Batch batch_;
   std::size_t relink_count_ = 0;
+  bool has_own_handover_ = false;
   RefOverlay overlay_;
   NamespaceSummary batch_summary_;
   absl::flat_hash_set<RefName> waiting_names_;

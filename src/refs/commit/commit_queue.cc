@@ -66,14 +66,12 @@ Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
 Task<Result<CommittedRef>> CommitQueue::find_committed_ref(RefName name) {
   CO_RETURN_IF_ERROR(lease_->check_validity());
   if (!memory_.get_relinks().changes_name(name)) {
-    const RefList refs = memory_.get_state().refs.get_refs(name.first, name.second);
-    co_return CommittedRef{refs.empty() ? std::nullopt : std::optional(refs.front()),
+    co_return CommittedRef{memory_.get_state().refs.get_refs(name.first, name.second),
                            lease_->get_head().generation};
   }
-  const auto found = std::make_shared<std::optional<Ref>>();
+  const auto found = std::make_shared<RefList>();
   const auto read_ref = [name, found](TransactionBuilder& builder) {
-    const Ref* ref = builder.find_ref(name);
-    *found = ref != nullptr ? std::optional(*ref) : std::nullopt;
+    *found = builder.get_refs(name);
     return Status();
   };
   const Result<CommitOutcome> outcome = co_await commit({.build = read_ref, .table = name.first});

@@ -13,8 +13,8 @@
 namespace blobpool {
 
 struct CommittedRef {
-  /// Absent if there is no such part.
-  std::optional<Ref> ref;
+  /// Empty if there is no such part.
+  RefList refs;
   Generation evidence = 0;
 };
 

@@ -18,7 +18,7 @@ auto get_table_entries(const RefOverlay& overlay, const std::string& table) {
 
 const Ref* TransactionBuilder::find_ref(const RefName& name) {
   const RefList& refs = access_refs(name);
-  return refs.empty() ? nullptr : &refs.front();
+  return refs.empty() ? nullptr : &get_visible_ref(refs);
 }
 
 std::vector<std::string> TransactionBuilder::list_tables(const std::string& prefix) const {
@@ -62,11 +62,11 @@ bool TransactionBuilder::has_part(const RefName& name) const {
 }
 
 Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {
-  RefList& refs = access_refs(name);
+  RefList& refs = modify_refs(name);
   const bool is_absent = refs.empty();
-  if (!is_absent && refs.front().content_hash != ref.content_hash) {
+  if (!is_absent && !std::ranges::contains(refs, ref.content_hash, &Ref::content_hash)) {
     return make_error(ErrorCode::conflict, "table={} already has part={} with content_hash={}",
-                      name.first, name.second, refs.front().content_hash.to_hex());
+                      name.first, name.second, get_visible_ref(refs).content_hash.to_hex());
   }
   const bool is_owned = std::ranges::any_of(refs, [&](const Ref& existing) {
     return existing.version.origin == version_.origin && existing.content_hash == ref.content_hash;
@@ -83,7 +83,7 @@ bool TransactionBuilder::has_put(const RefName& name, const ManifestId& manifest
 
 void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref) {
   assign_version(name, ref);
-  access_refs(name) = {std::move(ref)};
+  modify_refs(name) = {std::move(ref)};
 }
 
 void TransactionBuilder::assign_version(const RefName& name, Ref& ref) const {
@@ -104,16 +104,17 @@ bool TransactionBuilder::relocate_ref(const Relocation& relocation) {
   return true;
 }
 
-void TransactionBuilder::drop_part(const RefName& name) {
-  RefList& refs = access_refs(name);
-  if (refs.empty()) return;
-  const auto removed =
-      std::ranges::remove(refs, Hash(refs.front().content_hash), &Ref::content_hash);
+void TransactionBuilder::drop_part(const RefName& name) { modify_refs(name).clear(); }
+
+void TransactionBuilder::drop_content(const RefName& name, const Hash& content_hash) {
+  RefList& refs = modify_refs(name);
+  const auto removed = std::ranges::remove(refs, content_hash, &Ref::content_hash);
   refs.erase(removed.begin(), removed.end());
 }
 
 Transaction TransactionBuilder::make_transaction() const {
-  Transaction transaction{.sequence = version_.sequence};
+  Transaction transaction{
+      .sequence = version_.sequence, .handovers = handovers_, .follow_rules = follow_rules_};
   for (const auto& [name, refs] : overlay_) {
     for (const Ref& previous : get_previous_refs(name)) {
       const auto* const ref = std::ranges::find(refs, previous.version, &Ref::version);
@@ -133,6 +134,11 @@ Transaction TransactionBuilder::make_transaction() const {
 RefList TransactionBuilder::get_previous_refs(const RefName& name) const {
   const auto entry = batch_overlay_.find(name);
   return entry == batch_overlay_.end() ? refs_.get_refs(name.first, name.second) : entry->second;
+}
+
+RefList& TransactionBuilder::modify_refs(const RefName& name) {
+  written_tables_.insert(name.first);
+  return access_refs(name);
 }
 
 RefList& TransactionBuilder::access_refs(const RefName& name) {

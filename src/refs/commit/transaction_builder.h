@@ -27,27 +27,38 @@ class TransactionBuilder {
         time_(time) {}
 
   [[nodiscard]] Generation get_generation() const { return generation_; }
+  [[nodiscard]] const Version& get_version() const { return version_; }
 
   /// Returns the visible ref, or nullptr. It is valid until the next call.
   const Ref* find_ref(const RefName& name);
+  RefList get_refs(const RefName& name) { return access_refs(name); }
   /// Returns the tables that have a part and whose names start with `prefix`.
   [[nodiscard]] std::vector<std::string> list_tables(const std::string& prefix) const;
   std::vector<RefName> list_parts(const std::string& table);
 
   /// Adds `ref` with this transaction's version, and returns true if the part was absent. Fails
-  /// with `conflict` if the part has other content. If it has the same content, but only as a
+  /// with `conflict` if the part has only other content. If it has the same content, but only as a
   /// replica, the ref is added too, so that the part outlives a drop by the other origin.
   Result<bool> insert_ref(const RefName& name, Ref ref);
   /// Replaces every ref of the name by `ref`, with this transaction's version.
   void overwrite_ref(const RefName& name, Ref ref);
   /// True if this transaction's net effect puts a ref to `manifest` under the name.
   bool has_put(const RefName& name, const ManifestId& manifest);
-  /// Drops the visible ref, and the hidden ones that have the same content.
+  /// Drops every ref of the name.
   void drop_part(const RefName& name);
+  /// Drops the refs of the name that have this content.
+  void drop_content(const RefName& name, const Hash& content_hash);
   /// Returns false, without a change, unless the ref is still `relocation.previous` and the new
   /// manifest is the greater.
   bool relocate_ref(const Relocation& relocation);
 
+  void add_handover(Handover handover) { handovers_.push_back(std::move(handover)); }
+  void set_follow_rules(StoredFollowRules rules) { follow_rules_ = std::move(rules); }
+
+  /// The tables of its inserts and drops, including those without an effect.
+  [[nodiscard]] const absl::btree_set<std::string>& get_written_tables() const {
+    return written_tables_;
+  }
   /// The refs, after this transaction, of every name that it has read or changed.
   [[nodiscard]] const RefOverlay& get_accessed_names() const { return overlay_; }
   /// The net changes.
@@ -57,6 +68,7 @@ class TransactionBuilder {
   [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
+  RefList& modify_refs(const RefName& name);
   /// `ref` is new, or a copy of another ref.
   void assign_version(const RefName& name, Ref& ref) const;
 
@@ -66,6 +78,9 @@ class TransactionBuilder {
   Generation generation_;
   WallTime time_;
   RefOverlay overlay_;
+  absl::btree_set<std::string> written_tables_;
+  std::vector<Handover> handovers_;
+  std::optional<StoredFollowRules> follow_rules_;
 };
 
 }  // namespace blobpool

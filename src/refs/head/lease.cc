@@ -125,11 +125,12 @@ Task<> Lease::probe_stamp(WallTime send_date) {
             to_seconds(reply->last_modified - reply->store_date.date));
 }
 
-Task<Status> Lease::release(TimePoint deadline) {
+Task<Status> Lease::release(TimePoint deadline, bool is_drained) {
   CO_RETURN_IF_ERROR(check_validity());
   expiry_time_ = TimePoint::min();
   Head next = head_;
   next.state = HeadState::released;
+  next.is_drained = is_drained;
   next.write_id = runtime_.get_random().generate_bits();
   CO_RETURN_IF_ERROR(co_await swap_head(
       pool_, next, etag_, {deadline, TimePoint::min(), kLateHedgeDelay, head_.write_id}));

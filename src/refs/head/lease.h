@@ -44,7 +44,7 @@ class Lease {
   Task<Status> write_head(Head next, bool is_urgent);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
-  Task<Status> release(TimePoint deadline);
+  Task<Status> release(TimePoint deadline, bool is_drained);
 
  private:
   /// Writes `next` with a new lease.

@@ -13,9 +13,21 @@ NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits)
       recent_log_(limits.recent_log_size),
       deferred_uploads_(pool, changed_) {}
 
+Status NamespaceMemory::check_table_writer(const std::string& table, NamespaceId id) const {
+  const HandoverSet& handovers = state_.summary.get_handover_set();
+  if (handovers.get_handovers().empty()) return {};
+  const std::shared_ptr<const PoolState> pool_state = pool_.get_cached_state();
+  if (const Registration* registration = pool_state->find_registration(id)) {
+    return handovers.check_write(table, registration->name);
+  }
+  return make_error(ErrorCode::not_mounted, "namespace_id={} is no longer registered", id);
+}
+
 void NamespaceMemory::apply_relink(PendingRelink relink) {
-  const NamespaceId source = relink.transaction.cursor.value().source;
-  relink.previous_cursor = state_.summary.find_cursor(source).value_or(FollowCursor{source});
+  if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
+    relink.previous_cursor =
+        state_.summary.find_cursor(cursor->source).value_or(FollowCursor{cursor->source});
+  }
   state_.apply_transaction(relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
   if (relink.transaction.has_effect()) relinks_.push_relink(std::move(relink));

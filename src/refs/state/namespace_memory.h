@@ -30,6 +30,9 @@ class NamespaceMemory {
   /// Notified after every change of the above, and by the users of this object.
   Condition& get_changed() { return changed_; }
 
+  /// HandoverSet::check_write() for this namespace, whose id is `id`.
+  [[nodiscard]] Status check_table_writer(const std::string& table, NamespaceId id) const;
+
   /// Makes a follower's transaction visible. One that changes nothing only moves its cursor.
   void apply_relink(PendingRelink relink);
 

@@ -45,6 +45,16 @@ Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOpt
   co_return state;
 }
 
+Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options) {
+  head.checkpoint.shards.clear();
+  const Result<SummaryRecords> records = co_await scan_refs(
+      pool, head, options, [](std::vector<NamedRef>) -> Task<Status> { co_return Status(); });
+  if (records) co_return NamespaceSummary(*records);
+  if (!has_error(records, ErrorCode::not_found)) co_return std::unexpected(records.error());
+  co_return make_error(ErrorCode::unproven, "the log of namespace_id={} is incomplete: {}",
+                       head.namespace_id, records.error().message);
+}
+
 bool is_replayable(const Head& head, Sequence sequence) {
   // About 0.2 s of replay.
   constexpr Sequence kMaxRedundantTransactionCount = 100'000;

@@ -28,6 +28,10 @@ struct NamespaceState {
 /// Returns the state at `head`. Errors are those of refs/log/log_reader.h.
 Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOptions options);
 
+/// Returns the summary at `head`, without reading the refs. An object that a newer head has
+/// replaced gives a transient error.
+Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options);
+
 /// Applies the next batch to the state and returns true, or returns false to request a full load.
 using BatchApplier = std::function<bool(const Batch& batch, const Bytes& encoded)>;
 

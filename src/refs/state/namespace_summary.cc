@@ -8,7 +8,11 @@
 namespace blobpool {
 
 NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
-    : reissued_sequence_(records.reissued_sequence) {
+    : reissued_sequence_(records.reissued_sequence), follow_rules_(records.follow_rules) {
+  handovers_.add_handovers(records.handovers);
+  for (const auto& [table, version] : records.table_relays) {
+    relayed_tables_[version.origin].insert(table);
+  }
   for (const auto& [table, version] : records.table_versions) add_version(table, version);
   for (const FollowCursor& cursor : records.cursors) set_cursor(cursor);
   for (const IdempotencyRecord& record : records.idempotency_records) {
@@ -25,6 +29,11 @@ SummaryRecords NamespaceSummary::to_records() const {
       records.table_versions.push_back({table, {origin, sequence}});
     }
   }
+  records.handovers = handovers_.get_handovers();
+  records.follow_rules = follow_rules_;
+  for (const auto& [source, tables] : relayed_tables_) {
+    for (const std::string& table : tables) records.table_relays.push_back({table, {source}});
+  }
   return records;
 }
 
@@ -34,6 +43,19 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   if (transaction.cursor && !transaction.cursor->is_partial) set_cursor(*transaction.cursor);
   reissued_sequence_ = std::max(reissued_sequence_, transaction.reissued_sequence);
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
+  handovers_.add_handovers(transaction.handovers);
+  if (transaction.follow_rules) follow_rules_ = *transaction.follow_rules;
+  if (!transaction.cursor) return;
+  const NamespaceId source = transaction.cursor->source;
+  for (const NamedRef& put : transaction.puts) {
+    if (put.ref.version.origin != source) relayed_tables_[source].insert(put.table);
+  }
+}
+
+bool NamespaceSummary::has_table_from(const std::string& table, NamespaceId source) const {
+  const auto relayed = relayed_tables_.find(source);
+  return has_seen(table, {source}) ||
+         (relayed != relayed_tables_.end() && relayed->second.contains(table));
 }
 
 bool NamespaceSummary::has_seen(std::string_view table, const Version& version) const {

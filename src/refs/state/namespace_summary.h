@@ -5,13 +5,16 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "format/log.h"
+#include "refs/state/handover_set.h"
 
 namespace blobpool {
 
-/// The state of a namespace other than its refs: version vectors, follow cursors and idempotency
-/// keys. It is a function of the log, and a checkpoint stores it as SummaryRecords.
+/// The state of a namespace other than its refs: version vectors, follow rules and cursors,
+/// handovers and idempotency keys. It is a function of the log, and a checkpoint stores it as
+/// SummaryRecords.
 class NamespaceSummary {
  public:
   /// The newest sequence of each origin.
@@ -38,6 +41,11 @@ class NamespaceSummary {
   [[nodiscard]] std::optional<IdempotencyRecord> find_idempotency_record(
       const IdempotencyRecord& record) const;
 
+  [[nodiscard]] const HandoverSet& get_handover_set() const { return handovers_; }
+  [[nodiscard]] const StoredFollowRules& get_follow_rules() const { return follow_rules_; }
+  /// True if a ref of `table` has originated in `source`, or has been relinked from it.
+  [[nodiscard]] bool has_table_from(const std::string& table, NamespaceId source) const;
+
  private:
   void add_version(std::string_view table, const Version& version);
   void add_idempotency_record(const IdempotencyRecord& record);
@@ -45,6 +53,10 @@ class NamespaceSummary {
   absl::btree_map<std::string, VersionVector> version_vectors_;
   std::map<NamespaceId, FollowCursor> cursors_;
   Sequence reissued_sequence_ = 0;
+  HandoverSet handovers_;
+  StoredFollowRules follow_rules_;
+  /// See SummaryRecords::table_relays.
+  std::map<NamespaceId, std::set<std::string>> relayed_tables_;
   std::deque<IdempotencyRecord> idempotency_records_;
   std::uint64_t expired_record_count_ = 0;
   /// Maps a key to its index in `idempotency_records_`, plus `expired_record_count_`.

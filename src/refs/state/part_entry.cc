@@ -37,6 +37,14 @@ char* store_value(char* output, const auto& value, std::string_view text) {
 
 }  // namespace
 
+bool is_divergent(const RefList& refs) {
+  return std::ranges::adjacent_find(refs, std::not_equal_to(), &Ref::content_hash) != refs.end();
+}
+
+const Ref& get_visible_ref(const RefList& refs) {
+  return is_divergent(refs) ? *std::ranges::min_element(refs, {}, &Ref::version) : refs.front();
+}
+
 PartEntry::PartEntry(std::string_view name, const RefList& refs) {
   std::size_t size = sizeof(Header) + name.size();
   for (const Ref& ref : refs) size += sizeof(RefRecord) + ref.attributes.size();

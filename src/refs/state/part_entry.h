@@ -9,9 +9,15 @@
 
 namespace blobpool {
 
-/// The refs of one name, in the order of their puts. The first is the visible one. There are
-/// several only if different origins have used the name.
+/// The refs of one name, in the order of their puts. There are several only if different origins
+/// have used the name.
 using RefList = absl::InlinedVector<Ref, 1>;
+
+/// True if not all of `refs` have the same content.
+bool is_divergent(const RefList& refs);
+/// The ref that represents a name. Its content does not depend on the order of `refs`, which must
+/// not be empty.
+const Ref& get_visible_ref(const RefList& refs);
 
 /// A part's name and its refs, packed into one allocation: 160 bytes, where a std::string and a
 /// RefList in a map take 270 or more (journal/ref-memory.md).

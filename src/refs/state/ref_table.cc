@@ -34,12 +34,14 @@ void RefTable::edit_refs(const std::string& table_name, std::string_view part, c
   RefList refs;
   if (entry != parts.end() && entry->get_name() == part) {
     refs = entry->get_refs();
-    byte_count -= refs.front().byte_count;
+    byte_count -= get_visible_ref(refs).byte_count;
     entry = parts.erase(entry);
   }
+  if (is_divergent(refs)) divergent_names_.erase(RefName(table_name, part));
   edit(refs);
+  if (is_divergent(refs)) divergent_names_.emplace(table_name, part);
   if (!refs.empty()) {
-    byte_count += refs.front().byte_count;
+    byte_count += get_visible_ref(refs).byte_count;
     parts.insert(entry, PartEntry(part, refs));
   }
   if (parts.empty()) tables_.erase(table_entry);

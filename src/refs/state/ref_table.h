@@ -28,6 +28,10 @@ class RefTable {
   [[nodiscard]] RefList get_refs(std::string_view table, std::string_view part) const;
   /// Returns the ref with the name and version of `named`.
   [[nodiscard]] std::optional<Ref> find_version(const NamedRef& named) const;
+  /// The names whose refs differ in content.
+  [[nodiscard]] const absl::btree_set<RefName>& get_divergent_names() const {
+    return divergent_names_;
+  }
 
   void put_ref(const NamedRef& named);
   void drop_ref(const NamedRef& named);
@@ -40,6 +44,7 @@ class RefTable {
   void edit_refs(const std::string& table_name, std::string_view part, const auto& edit);
 
   Tables tables_;
+  absl::btree_set<RefName> divergent_names_;
 };
 
 }  // namespace blobpool

@@ -44,7 +44,7 @@ constexpr auto kRoutes = std::to_array<Route>({
 constexpr auto kArgumentNames = std::to_array<std::string_view>(
     {"continuation-token", "delimiter", "encoding-type", "fetch-owner", "key-marker", "list-type",
      "marker", "max-buckets", "max-keys", "max-parts", "max-uploads", "part-number-marker",
-     "prefix", "start-after", "upload-id-marker", "version-id-marker", "versionId"});
+     "origin", "prefix", "start-after", "upload-id-marker", "version-id-marker", "versionId"});
 
 bool is_argument(std::string_view name) {
   return name.empty() || absl::StartsWithIgnoreCase(name, "x-") || name.starts_with("response-") ||

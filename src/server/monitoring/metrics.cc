@@ -64,6 +64,11 @@ void add_namespace_metrics(FamilyBuilder& metrics, const MemberStatus& status) {
   metrics.add_sample("transactions_total", "Committed transactions.", refs.transaction_count);
   metrics.add_sample("tables", "Tables in the namespace.", status.table_count);
   metrics.add_sample("parts", "Parts in the namespace.", status.part_count);
+  metrics.add_sample("conflicted_parts",
+                     "Parts to which live origins have given different content.",
+                     status.conflicted_part_count);
+  metrics.add_sample("unknown_sources", "Followed members that are not in the pool.",
+                     status.unknown_sources.size());
   metrics.add_sample("logical_bytes", "The size of the namespace's files.", status.byte_count);
 }
 

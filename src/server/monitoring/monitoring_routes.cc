@@ -29,6 +29,9 @@ json::value describe_status(const MemberStatus& status) {
           {"follows", json::value_from(format_follow_rules(status.follow_rules))},
           {"sources", std::move(sources)},
           {"void_snapshots", json::value_from(status.void_snapshots)},
+          {"unknown_sources", json::value_from(status.unknown_sources)},
+          {"conflicted_part_count", status.conflicted_part_count},
+          {"conflicted_tables", json::value_from(status.conflicted_tables)},
           {"mount_error",
            status.mount_error ? api::encode_error(*status.mount_error).at("error") : json::value()},
           {"version", BLOBPOOL_VERSION}};

@@ -56,7 +56,8 @@ Task<ApiResult> list_parts(const ApiRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto parts,
                       co_await request.member.list_parts(request.variables.at("table"), options));
   api::PartListDocument list;
-  for (const PartInfo& part : parts) list.parts.push_back(describe_part(part));
+  for (const PartInfo& part : parts)
+    list.parts.push_back({describe_part(part), part.is_conflicted});
   co_return make_page_response(list, parts, options);
 }
 

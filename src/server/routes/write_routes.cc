@@ -14,51 +14,57 @@ Task<Result<CommitResult>> commit_operations(const ApiRequest& request,
                                 .idempotency_key = request.get_header(api::kIdempotencyKeyHeader)});
 }
 
-Task<Result<std::shared_ptr<const StagedPart>>> stage_part(const ApiRequest& request,
-                                                           std::optional<std::string> base_part) {
-  CO_ASSIGN_OR_RETURN(const auto writer, co_await request.member.begin_part());
-  CO_RETURN_IF_ERROR(co_await write_tar_to_part(*request.message.body, *writer));
-  if (base_part) {
-    CO_RETURN_IF_ERROR(co_await writer->keep_files(request.variables.at("table"), *base_part,
-                                                   request.target.find_parameters("remove")));
-  }
-  co_return co_await writer->finish();
-}
-
-Task<ApiResult> commit_insert(const ApiRequest& request, std::optional<std::string> base_part,
-                              Precondition precondition) {
+Task<ApiResult> commit_insert(const ApiRequest& request, PartWriter& writer,
+                              std::string idempotency_key, Precondition precondition = nullptr) {
   const std::string& table = request.variables.at("table");
   const std::string& part = request.variables.at("part");
-  CO_ASSIGN_OR_RETURN(const auto content, co_await stage_part(request, std::move(base_part)));
-  std::vector<Operation> operations;
+  CO_ASSIGN_OR_RETURN(const auto content, co_await writer.finish());
+  CommitRequest commit_request{.idempotency_key = std::move(idempotency_key)};
   // The drops come first, so that a part can replace itself.
   for (std::string& replaced_part : request.target.find_parameters("replace")) {
-    operations.emplace_back(DropOperation{table, std::move(replaced_part)});
+    commit_request.operations.emplace_back(DropOperation{table, std::move(replaced_part)});
   }
-  operations.emplace_back(InsertOperation{
+  commit_request.operations.emplace_back(InsertOperation{
       .table = table, .part = part, .content = content, .precondition = std::move(precondition)});
   CO_ASSIGN_OR_RETURN(const CommitResult commit,
-                      co_await commit_operations(request, std::move(operations)));
-  const api::PartDocument document{part, content->get_byte_count(),
-                                   content->get_content_hash().to_hex()};
+                      co_await request.member.commit(std::move(commit_request)));
+  // A repeated mutation may have staged other content than the first attempt committed.
+  if (!commit.has_created_part && request.target.find_parameter("base")) {
+    const Result<PartInfo> current = co_await request.member.find_part(table, part, {});
+    if (!current || current->content_hash != content->get_content_hash()) {
+      co_return make_commit_response(commit, 200, {{"name", part}});
+    }
+  }
   co_return make_commit_response(commit, commit.has_created_part ? 201 : 200,
-                                 json::value_from(document).as_object());
+                                 {{"name", part},
+                                  {"bytes", content->get_byte_count()},
+                                  {"content_hash", content->get_content_hash().to_hex()}});
 }
 
 /// A mutation usually replaces its base, so its retry finds none. If the first attempt committed,
-/// the part itself has every file that the base gave, and the retry is compared against that.
-Task<ApiResult> retry_mutation(const ApiRequest& request, Error missing_base) {
-  const std::string& part = request.variables.at("part");
-  if (const std::string key = request.get_header(api::kIdempotencyKeyHeader); !key.empty()) {
-    const Result<CommitResult> commit = co_await request.member.find_commit(key);
-    if (commit) co_return make_commit_response(*commit, 200, {{"name", part}});
-    if (!has_error(commit, ErrorCode::not_found)) co_return std::unexpected(commit.error());
-  }
-  const auto require_existing_part = [missing_base](const PartInfo* current) {
-    return current != nullptr ? Status() : std::unexpected(missing_base);
-  };
-  const ApiResult response = co_await commit_insert(request, part, require_existing_part);
-  co_return has_error(response, ErrorCode::not_found) ? std::unexpected(missing_base) : response;
+/// it has left its idempotency key, or at least a part with every file that the base gave.
+Task<ApiResult> commit_mutation(const ApiRequest& request, PartWriter& writer, std::string base) {
+  const std::string& table = request.variables.at("table");
+  const std::string key = request.get_header(api::kIdempotencyKeyHeader);
+  const std::vector<std::string> removed_paths = request.target.find_parameters("remove");
+  const Status base_status = co_await writer.keep_files(table, std::move(base), removed_paths);
+  if (base_status) co_return co_await commit_insert(request, writer, key);
+  const std::unexpected base_error(base_status.error());
+  if (!has_error(base_status, ErrorCode::not_found)) co_return base_error;
+
+  const Result<CommitResult> first_commit = co_await request.member.find_commit(key);
+  if (first_commit) co_return co_await commit_insert(request, writer, key);
+  if (!has_error(first_commit, ErrorCode::not_found))
+    co_return std::unexpected(first_commit.error());
+
+  const Status part_status =
+      co_await writer.keep_files(table, request.variables.at("part"), removed_paths);
+  if (has_error(part_status, ErrorCode::not_found)) co_return base_error;
+  CO_RETURN_IF_ERROR(part_status);
+  // The key is not recorded, because the request that it would identify has another base.
+  co_return co_await commit_insert(request, writer, "", [base_error](const PartInfo* current) {
+    return current != nullptr ? Status() : base_error;
+  });
 }
 
 Task<ApiResult> insert_part(const ApiRequest& request) {
@@ -72,12 +78,11 @@ Task<ApiResult> insert_part(const ApiRequest& request) {
                          "a mutation needs exactly one base parameter, but the request has {}",
                          bases.size());
   }
-  if (bases.empty()) co_return co_await commit_insert(request, std::nullopt, nullptr);
-  const Result<PartInfo> base = co_await request.member.find_part(table, bases.front(), {});
-  if (has_error(base, ErrorCode::not_found))
-    co_return co_await retry_mutation(request, base.error());
-  CO_RETURN_IF_ERROR(base);
-  co_return co_await commit_insert(request, bases.front(), nullptr);
+  CO_ASSIGN_OR_RETURN(const auto writer, co_await request.member.begin_part());
+  CO_RETURN_IF_ERROR(co_await write_tar_to_part(*request.message.body, *writer));
+  if (!bases.empty()) co_return co_await commit_mutation(request, *writer, bases.front());
+  co_return co_await commit_insert(request, *writer,
+                                   request.get_header(api::kIdempotencyKeyHeader));
 }
 
 Task<ApiResult> drop_part(const ApiRequest& request) {

@@ -10,7 +10,7 @@ namespace {
 std::uint64_t get_filter_checksum(const std::vector<FollowRule>& rules, std::string_view source) {
   TableFilter filter;
   for (const FollowRule& rule : rules) {
-    if (rule.member == source) filter.patterns.insert(rule.table_pattern);
+    if (rule.member == source) filter.add_pattern(rule.table_pattern);
   }
   return filter.get_checksum();
 }

@@ -84,6 +84,7 @@ TEST_F(LeaseTest, LostRepliesFailNoCommit) {
 
 TEST_F(LeaseTest, CarriedBlobSurvivesItsWriter) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const Sequence initial_sequence = read_member_head(fixture, "follower").head.get_sequence();
   const auto fault =
       fixture.bucket.add_fault({.kind = FaultKind::throttle, .key_prefix = "blobs/"});
   ASSERT_TRUE(fixture.insert_part(writer, "t", "p", make_files("a")));
@@ -91,12 +92,12 @@ TEST_F(LeaseTest, CarriedBlobSurvivesItsWriter) {
   writer.kill();
   EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("a"));
   fixture.time.run_for(3s);
-  EXPECT_EQ(read_member_head(fixture, "follower").head.get_sequence(), 0);
+  EXPECT_EQ(read_member_head(fixture, "follower").head.get_sequence(), initial_sequence);
 
   fixture.bucket.remove_fault(fault);
   fixture.time.run_for(10s);
   EXPECT_EQ(fixture.bucket.list_keys("blobs/").size(), 1);
-  EXPECT_EQ(read_member_head(fixture, "follower").head.get_sequence(), 1);
+  EXPECT_EQ(read_member_head(fixture, "follower").head.get_sequence(), initial_sequence + 1);
 }
 
 TEST_F(LeaseTest, RefusesPrefixWithoutPool) {

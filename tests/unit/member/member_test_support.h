@@ -50,4 +50,13 @@ inline void collect_garbage(MemberFixture& fixture, const MemberFixture::Process
   }
 }
 
+/// Drops a stopped member through `process`, and waits until every member has noticed.
+inline void drop_member(MemberFixture& fixture, const MemberFixture::Process& process,
+                        const std::string& name) {
+  fixture.time.run_for(6s);
+  Maintenance* maintenance = fixture.time.run(process.member->get_maintenance()).value();
+  ASSERT_TRUE(fixture.time.run(maintenance->drop_member(name, {})));
+  fixture.time.run_for(6s);
+}
+
 }  // namespace blobpool

@@ -37,12 +37,13 @@ TEST_F(ReplicationTest, IndirectFollowerReadsAtPositionOfInsert) {
 TEST_F(ReplicationTest, RestartedFollowerHasWhatItShowed) {
   auto& writer = fixture.start_live_member("writer");
   auto& follower = fixture.start_live_member("follower", {{"writer"}}, "disk");
+  const Sequence initial_sequence = read_member_head(fixture, "follower").head.get_sequence();
   insert_part(writer, "p");
   fixture.time.run_for(10ms);
   EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("p"));
   follower.kill();
   writer.kill();
-  ASSERT_EQ(read_member_head(fixture, "follower").head.get_sequence(), 0);
+  ASSERT_EQ(read_member_head(fixture, "follower").head.get_sequence(), initial_sequence);
   const auto& restarted = fixture.start_live_member("follower", {{"writer"}}, "disk");
   EXPECT_EQ(fixture.read_part(restarted, "t", "p"), make_files("p"));
 }
@@ -83,20 +84,6 @@ TEST_F(ReplicationTest, DiamondDoesNotResurrectDroppedPart) {
     fixture.time.run_for(10ms);
     ASSERT_THAT(fixture.list_part_names(sink, "t"), IsEmpty());
   }
-}
-
-TEST_F(ReplicationTest, NameConflictHidesTheLaterPartUntilTheFirstIsDropped) {
-  const auto& first = fixture.start_live_member("first");
-  const auto& second = fixture.start_live_member("second");
-  const auto& follower = fixture.start_live_member("follower", {{"first"}, {"second"}});
-  ASSERT_TRUE(fixture.insert_part(first, "t", "p", make_files("a")));
-  ASSERT_TRUE(fixture.insert_part(second, "t", "p", make_files("b")));
-  wait_for_convergence();
-  EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("a"));
-  EXPECT_EQ(fixture.get_status(follower).statistics.replication.conflict_count, 1);
-  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "p"}}));
-  wait_for_convergence();
-  EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("b"));
 }
 
 TEST_F(ReplicationTest, InsertOfReplicatedContentOutlivesTheSourcesDrop) {

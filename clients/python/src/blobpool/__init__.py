@@ -21,8 +21,10 @@ from blobpool.models import (
     Operation,
     PartDetails,
     PartInfo,
+    Promotion,
     Relink,
     Rename,
+    TableAccess,
     TableInfo,
 )
 from blobpool.tar_stream import PartFiles
@@ -45,8 +47,10 @@ __all__ = [
     "PartDetails",
     "PartFiles",
     "PartInfo",
+    "Promotion",
     "Relink",
     "Rename",
+    "TableAccess",
     "TableInfo",
     "TransientError",
     "UnauthorizedError",

@@ -28,7 +28,8 @@ class Client:
     each wait for the member's socket. `token` defaults to $BLOBPOOL_TOKEN.
 
     A write returns a position. A read with that `min_position`, on the same member or on one that
-    follows it, waits until the write is applied there.
+    follows it, waits until the write is applied there. A read of a part to which several origins
+    have given different content raises ConflictError, unless `origin` names one of them.
     """
 
     def __init__(
@@ -104,16 +105,26 @@ class Client:
         return [models.parse_model(models.PartInfo, part) for part in document["parts"]]
 
     def get_part(
-        self, table: str, part: str, *, min_position: str | None = None
+        self, table: str, part: str, *, min_position: str | None = None, origin: str | None = None
     ) -> models.PartDetails:
-        document = self.request_json("GET", _make_part_path(table, part), min_position=min_position)
+        document = self.request_json(
+            "GET", _make_part_path(table, part), min_position=min_position, origin=origin
+        )
         files = [models.parse_model(models.FileInfo, file) for file in document["files"]]
         return replace(models.parse_model(models.PartDetails, document), files=files)
 
     def get_file_version(
-        self, table: str, part: str, path: str, *, min_position: str | None = None
+        self,
+        table: str,
+        part: str,
+        path: str,
+        *,
+        min_position: str | None = None,
+        origin: str | None = None,
     ) -> models.FileVersion:
-        target = _make_target(_make_file_path(table, part, path), min_position=min_position)
+        target = _make_target(
+            _make_file_path(table, part, path), min_position=min_position, origin=origin
+        )
         headers = self._send_request("HEAD", target, {}).headers
         return models.FileVersion(int(headers["Content-Length"]), headers["ETag"])
 
@@ -127,6 +138,7 @@ class Client:
         length: int | None = None,
         etag: str | None = None,
         min_position: str | None = None,
+        origin: str | None = None,
     ) -> Iterator[bytes]:
         """Yields up to `length` bytes from `offset`, and resumes after a broken connection.
 
@@ -135,7 +147,9 @@ class Client:
         """
         if offset < 0 or (length is not None and length < 0):
             raise ValueError(f"the range must not be negative: offset={offset}, length={length}")
-        target = _make_target(_make_file_path(table, part, path), min_position=min_position)
+        target = _make_target(
+            _make_file_path(table, part, path), min_position=min_position, origin=origin
+        )
         end = None if length is None else offset + length
         backoff = Backoff(self._retry_timeout)
         while offset != end:
@@ -161,6 +175,7 @@ class Client:
         length: int | None = None,
         etag: str | None = None,
         min_position: str | None = None,
+        origin: str | None = None,
     ) -> bytes:
         """Returns what stream_file() yields."""
         return b"".join(
@@ -172,18 +187,34 @@ class Client:
                 length=length,
                 etag=etag,
                 min_position=min_position,
+                origin=origin,
             )
         )
 
     def read_part(
-        self, table: str, part: str, *, min_position: str | None = None
+        self, table: str, part: str, *, min_position: str | None = None, origin: str | None = None
     ) -> dict[str, bytes]:
         """Returns each file's content by path. Raises ConflictError if the part is replaced."""
-        details = self.get_part(table, part, min_position=min_position)
-        files = {file.path: self.read_file(table, part, file.path) for file in details.files}
-        if self.get_part(table, part).content_hash != details.content_hash:
+        details = self.get_part(table, part, min_position=min_position, origin=origin)
+        files = {
+            file.path: self.read_file(table, part, file.path, origin=origin)
+            for file in details.files
+        }
+        if self.get_part(table, part, origin=origin).content_hash != details.content_hash:
             raise ConflictError("conflict", f"{table}/{part} was replaced during the read")
         return files
+
+    def promote(self, old_writer: str, *, table: str = "*") -> models.Promotion:
+        """Makes this member the writer of `old_writer`'s tables that match the glob `table`.
+
+        Idempotent. Waits, within `retry_timeout`, for the lease of a dead `old_writer` to end.
+        """
+        document = self.request_json("POST", "/v1/promotions", {"from": old_writer, "table": table})
+        return models.parse_model(models.Promotion, document)
+
+    def get_table_access(self, table: str) -> models.TableAccess:
+        document = self.request_json("GET", f"/v1/tables/{quote(table, safe='')}/access")
+        return models.parse_model(models.TableAccess, document)
 
     def get_status(self) -> models.MemberStatus:
         return models.parse_model(models.MemberStatus, self.request_json("GET", "/v1/status"))

@@ -17,6 +17,8 @@ class PartInfo:
     bytes: int
     content_hash: str
     """Covers paths and contents, so it is equal on every member."""
+    is_conflicted: bool = field(default=False, kw_only=True)
+    """Several origins have given the name different content, so a read must select one."""
 
 
 @dataclass(frozen=True)
@@ -53,6 +55,21 @@ class MemberStatus:
     table_count: int
     part_count: int
     is_gc_leader: bool
+    conflicted_part_count: int = 0
+    unknown_sources: list[str] = field(default_factory=list, hash=False)
+
+
+@dataclass(frozen=True)
+class Promotion:
+    term: int
+    tables: list[str]
+
+
+@dataclass(frozen=True)
+class TableAccess:
+    writer: str
+    """Empty if the table has none."""
+    is_writable: bool
 
 
 @dataclass(frozen=True)
@@ -94,4 +111,4 @@ _Model = TypeVar("_Model")
 def parse_model(model_type: type[_Model], document: dict[str, Any]) -> _Model:
     """Ignores keys that `model_type` lacks, which a newer member may send."""
     names = [model_field.name for model_field in fields(model_type)]  # type: ignore[arg-type]
-    return model_type(**{name: document[name] for name in names})
+    return model_type(**{name: document[name] for name in names if name in document})

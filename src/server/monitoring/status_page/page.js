@@ -151,16 +151,16 @@ function showStatus(status) {
       ),
     ),
   );
-  getElement("sources-card").hidden = status.sources.length === 0;
-  showTable(
-    "sources",
-    ["Source", "Lag", "Changes arrive from"],
-    status.sources.map((source) => [
+  const sourceRows = [
+    ...status.sources.map((source) => [
       source.member,
       formatSeconds(source.lag_seconds),
       source.is_peer_connected ? "peer connection" : "bucket",
     ]),
-  );
+    ...status.unknown_sources.map((member) => [member, "unknown", "not a member of the pool"]),
+  ];
+  getElement("sources-card").hidden = sourceRows.length === 0;
+  showTable("sources", ["Source", "Lag", "Changes arrive from"], sourceRows);
 }
 
 function showMembers(members) {

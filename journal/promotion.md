@@ -1,0 +1,46 @@
+# Promotion
+
+## Problem
+
+Promotion was an edit of the follow rules in each process's memory. A new writer that restarted with
+its old flags followed the old writer again, and replicated its drops of obsolete parts. Nothing
+stopped a returning old writer. `tests/system/test_promotion.py` has these sequences.
+
+The options below were compared by reasoning; only the chosen ones were built.
+
+## What a handover names
+
+| Option | Result |
+|---|---|
+| The existing tables, each with a term | A table that the new writer creates afterwards reaches no reader, and the old writer can create it too. |
+| Only a pattern | A promoted reader usually follows every writer. With `*`, a follower of one old writer would copy the whole fleet's refs. |
+| A pattern, less the existing tables of other writers (chosen) | Exclusions take 8 bytes each: 24 KB for 3,000 tables. Tables that other writers create later still arrive through the new writer, as in any chain. |
+
+A pattern has no single table whose term it could increment, so terms are a Lamport clock over all
+handovers. For one table this is the order that `spec/handover.pml` checks.
+
+## Where it is stored
+
+The pool's state alone cannot order a handover against the old writer's commits, because a condition
+covers one key. The old writer's log alone disappears with `member drop`. So the log decides,
+followers copy it, and the drop moves it to the pool's state. Writers are recorded by name: a dropped
+member that restarts with its old flags gets a new namespace, and must still be refused.
+
+## A new writer that dies before it accepts
+
+The first rule was that only an accepted table can be handed on. Then nobody could write the table
+until that member returned. Instead, a handover inherits the unaccepted ones before it, and its new
+writer catches up with each of their old writers. An acceptance records its sequence, not a flag,
+because one that is committed after the next handover says nothing about the state at that handover.
+
+## Follow rules
+
+A rule change could travel through the relink queue, which would order it after earlier relinks. But
+an added rule would then show parts before it was durable, and a crash would lose them. So a change
+stops the removed rules, commits their relinks, commits the rules, and only then starts the added ones.
+
+## Name conflicts
+
+Choosing the same winner everywhere converges, but hides an acknowledged write without an error. So
+a read fails, and the member keeps both refs. Dropping a retired origin's ref automatically was
+rejected because it destroys data: reads ignore it instead.

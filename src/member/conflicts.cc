@@ -1,0 +1,75 @@
+#include "member/conflicts.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "member/catalog.h"
+
+namespace blobpool {
+namespace {
+
+RefList filter_refs(const RefList& refs, const auto& is_selected_origin) {
+  RefList selected;
+  for (const Ref& ref : refs) {
+    if (is_selected_origin(ref.version.origin)) selected.push_back(ref);
+  }
+  return selected;
+}
+
+std::vector<std::string> list_origins(const TableWriters& writers, const RefList& refs) {
+  std::set<std::string> origins;
+  for (const Ref& ref : refs) origins.insert(writers.get_origin_name(ref.version.origin));
+  return {origins.begin(), origins.end()};
+}
+
+}  // namespace
+
+RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs) {
+  if (!is_divergent(refs)) return refs;
+  const RefList live_refs =
+      filter_refs(refs, [&](NamespaceId origin) { return writers.is_live_origin(table, origin); });
+  return live_refs.empty() ? refs : live_refs;
+}
+
+Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList refs,
+                       const std::string& origin) {
+  const auto& [table, part] = name;
+  if (refs.empty()) return make_part_not_found(name);
+  if (!origin.empty()) {
+    refs = filter_refs(refs, [&](NamespaceId id) { return writers.get_origin_name(id) == origin; });
+    if (refs.empty()) {
+      return make_error(ErrorCode::not_found, "table={} has no part={} from origin={}", table, part,
+                        origin);
+    }
+  }
+  refs = select_live_refs(writers, table, std::move(refs));
+  if (!is_divergent(refs)) return std::move(refs.front());
+  return make_error(ErrorCode::conflict,
+                    "table={} part={} has different content from origin={}; select an origin, or "
+                    "drop the part on one of them",
+                    table, part, fmt::join(list_origins(writers, refs), " and origin="));
+}
+
+PartInfo describe_part(const TableWriters& writers, const std::string& table, std::string part,
+                       RefList refs) {
+  refs = select_live_refs(writers, table, std::move(refs));
+  PartInfo info = make_part_info(std::move(part), get_visible_ref(refs));
+  info.is_conflicted = is_divergent(refs);
+  if (info.is_conflicted) info.origins = list_origins(writers, refs);
+  return info;
+}
+
+void describe_conflicts(const TableWriters& writers, const RefTable& refs, MemberStatus& status) {
+  for (const auto& [table, part] : refs.get_divergent_names()) {
+    if (!is_divergent(select_live_refs(writers, table, refs.get_refs(table, part)))) {
+      continue;
+    }
+    ++status.conflicted_part_count;
+    if (status.conflicted_tables.empty() || status.conflicted_tables.back() != table) {
+      status.conflicted_tables.push_back(table);
+    }
+  }
+}
+
+}  // namespace blobpool

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "blobpool/member.h"
+#include "refs/state/ref_table.h"
+#include "replication/table_writers.h"
+
+// A name is conflicted if live origins have given it different content. The ref of an origin that
+// has been dropped from the pool counts only while no live origin has the name.
+
+namespace blobpool {
+
+/// Returns the refs of a name in `table` that count.
+RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs);
+
+/// Returns the ref that a read of the name gets. See ReadOptions::origin. Fails with `not_found` or
+/// `conflict`.
+Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList refs,
+                       const std::string& origin = {});
+
+/// Returns the name's entry in a listing. `refs` must not be empty.
+PartInfo describe_part(const TableWriters& writers, const std::string& table, std::string part,
+                       RefList refs);
+
+/// Fills in the fields of `status` about conflicted parts.
+void describe_conflicts(const TableWriters& writers, const RefTable& refs, MemberStatus& status);
+
+}  // namespace blobpool

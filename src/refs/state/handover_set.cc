@@ -1,0 +1,104 @@
+#include "refs/state/handover_set.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "base/errors.h"
+
+namespace blobpool {
+
+std::uint64_t HandoverSet::get_revision() const {
+  std::uint64_t revision = handovers_.size();
+  for (const Handover& handover : handovers_) revision += handover.accepted_sequence;
+  return revision;
+}
+
+void HandoverSet::add_handovers(std::span<const Handover> handovers) {
+  for (const Handover& handover : handovers) {
+    BLOBPOOL_ASSERT(handover.old_writer != handover.new_writer);
+    const auto known =
+        std::ranges::lower_bound(handovers_, handover.get_key(), {}, &Handover::get_key);
+    if (known == handovers_.end() || known->get_key() != handover.get_key()) {
+      handovers_.insert(known, handover);
+    } else if (known->accepted_sequence < handover.accepted_sequence) {
+      *known = handover;
+    }
+  }
+}
+
+std::vector<Handover> HandoverSet::select_unknown(std::span<const Handover> handovers) const {
+  std::vector<Handover> unknown;
+  for (const Handover& handover : handovers) {
+    const auto known =
+        std::ranges::equal_range(handovers_, handover.get_key(), {}, &Handover::get_key);
+    if (known.empty() || known.front().accepted_sequence < handover.accepted_sequence) {
+      unknown.push_back(handover);
+    }
+  }
+  return unknown;
+}
+
+const Handover* HandoverSet::find_last_handover(const std::string& table,
+                                                std::string_view member) const {
+  const Handover* last = nullptr;
+  for (const Handover& handover : handovers_) {
+    if (handover.old_writer != member || !handover.covers_table(table)) continue;
+    last = &handover;
+    member = handover.new_writer;
+  }
+  return last;
+}
+
+const std::string* HandoverSet::find_successor(const std::string& table,
+                                               std::string_view member) const {
+  // The members without a right, each with the member that it gave the right to.
+  std::map<std::string_view, const std::string*> successors;
+  for (const Handover& handover : handovers_) {
+    if (successors.contains(handover.old_writer) || !handover.covers_table(table)) continue;
+    successors[handover.old_writer] = &handover.new_writer;
+    successors.erase(handover.new_writer);
+  }
+  const std::string* successor = nullptr;
+  for (auto entry = successors.find(member); entry != successors.end();
+       entry = successors.find(*successor)) {
+    successor = entry->second;
+  }
+  return successor;
+}
+
+Status HandoverSet::check_write(const std::string& table, std::string_view member) const {
+  if (const std::string* successor = find_successor(table, member)) {
+    return make_error(ErrorCode::conflict,
+                      "member={} has handed table={} over; its writer is member={}", member, table,
+                      *successor);
+  }
+  for (const Handover& handover : list_unaccepted(member)) {
+    if (!handover.covers_table(table)) continue;
+    return make_error(ErrorCode::not_mounted, "table={} is being handed over from member={}", table,
+                      handover.old_writer);
+  }
+  return {};
+}
+
+std::vector<Handover> HandoverSet::list_unaccepted(std::string_view member) const {
+  std::vector<Handover> unaccepted;
+  std::ranges::copy_if(handovers_, std::back_inserter(unaccepted), [&](const Handover& handover) {
+    return handover.accepted_sequence == 0 && handover.new_writer == member;
+  });
+  return unaccepted;
+}
+
+std::vector<Handover> HandoverSet::list_prerequisites(const Handover& handover) const {
+  std::vector<Handover> prerequisites{handover};
+  for (const Handover& earlier : handovers_ | std::views::reverse) {
+    const auto lacks_state = [&](const Handover& later) {
+      return earlier.term < later.term && earlier.new_writer == later.old_writer &&
+             (earlier.accepted_sequence == 0 || earlier.accepted_sequence > later.sequence);
+    };
+    if (std::ranges::any_of(prerequisites, lacks_state)) prerequisites.push_back(earlier);
+  }
+  return prerequisites;
+}
+
+}  // namespace blobpool

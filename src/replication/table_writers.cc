@@ -1,0 +1,70 @@
+#include "replication/table_writers.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace blobpool {
+
+std::string TableWriters::get_origin_name(NamespaceId origin) const {
+  if (const Registration* registration = pool_state_->find_registration(origin)) {
+    return registration->name;
+  }
+  for (const Handover& handover : summary_.get_handover_set().get_handovers()) {
+    if (handover.old_namespace_id == origin) return handover.old_writer;
+    if (handover.new_namespace_id == origin) return handover.new_writer;
+  }
+  return format_as(origin);
+}
+
+std::string TableWriters::get_writer(const std::string& table, NamespaceId origin) const {
+  const std::string name = get_origin_name(origin);
+  const Handover* handover = summary_.get_handover_set().find_last_handover(table, name);
+  return handover == nullptr ? name : handover->new_writer;
+}
+
+std::set<std::string> TableWriters::get_writers(const std::string& table) const {
+  const auto vector = summary_.get_version_vectors().find(table);
+  if (vector == summary_.get_version_vectors().end()) return {};
+  std::set<std::string> writers;
+  for (const NamespaceId origin : vector->second | std::views::keys) {
+    writers.insert(get_writer(table, origin));
+  }
+  return writers;
+}
+
+bool TableWriters::is_live_origin(const std::string& table, NamespaceId origin) const {
+  const Handover* handover =
+      summary_.get_handover_set().find_last_handover(table, get_origin_name(origin));
+  const Registration* registration = handover == nullptr
+                                         ? pool_state_->find_registration(origin)
+                                         : pool_state_->find_registration(handover->new_writer);
+  return registration != nullptr && !registration->is_dropped &&
+         registration == pool_state_->find_registration(registration->name);
+}
+
+bool TableWriters::is_own_origin(const std::string& table, NamespaceId origin) const {
+  return get_writer(table, origin) == own_name_ &&
+         summary_.get_handover_set().check_write(table, own_name_);
+}
+
+std::vector<std::string> TableWriters::list_own_tables(const Handover& handover) const {
+  std::vector<std::string> tables;
+  for (const std::string& table : summary_.get_version_vectors() | std::views::keys) {
+    if (handover.covers_table(table) && get_writers(table).contains(own_name_)) {
+      tables.push_back(table);
+    }
+  }
+  return tables;
+}
+
+void TableWriters::redirect_filters(SourceFilters& filters) const {
+  filters[own_name_].add_pattern("*");
+  for (const Handover& handover : summary_.get_handover_set().get_handovers()) {
+    const auto followed = filters.find(handover.old_writer);
+    if (followed == filters.end()) continue;
+    filters[handover.new_writer].add_intersection(followed->second, handover);
+  }
+  filters.erase(own_name_);
+}
+
+}  // namespace blobpool

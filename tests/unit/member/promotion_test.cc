@@ -1,0 +1,242 @@
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+using Process = MemberFixture::Process;
+using ::testing::HasSubstr;
+
+/// Inserts a part, named after the step, into each table that it drains or recovers.
+struct InsertingListener final : HandoverListener {
+  explicit InsertingListener(Member& owner) : member(owner) {}
+
+  Task<Status> drain_tables(std::vector<std::string> tables) override {
+    return insert_parts(std::move(tables), "drained");
+  }
+  Task<Status> recover_tables(std::vector<std::string> tables) override {
+    return insert_parts(std::move(tables), "recovered");
+  }
+  void notify_access_changed() override { ++notification_count; }
+
+  Task<Status> insert_parts(std::vector<std::string> tables, std::string part) {
+    on_call();
+    for (const std::string& table : tables) {
+      EXPECT_FALSE((co_await member.get_table_access(table)).value().is_writable);
+      CO_RETURN_IF_ERROR(co_await testing::insert_part(member, table, part, make_files(part)));
+    }
+    co_return Status();
+  }
+
+  Member& member;
+  std::function<void()> on_call = [] {};
+  int notification_count = 0;
+};
+
+struct PromotionTest : ::testing::Test {
+  void SetUp() override { ASSERT_TRUE(insert_part(old_writer, "a")); }
+
+  Result<CommitResult> insert_part(const Process& process, const std::string& part,
+                                   const std::string& table = "t") {
+    return fixture.insert_part(process, table, part, make_files(part));
+  }
+  Result<Promotion> promote(const Process& process, const std::string& from,
+                            const std::string& pattern = "*") {
+    return fixture.time.run(process.member->promote(from, pattern));
+  }
+  TableAccess get_access(const Process& process) {
+    return fixture.time.run(process.member->get_table_access("t")).value();
+  }
+  std::shared_ptr<InsertingListener> add_listener(const Process& process) {
+    auto listener = std::make_shared<InsertingListener>(*process.member);
+    EXPECT_TRUE(fixture.time.run(process.member->set_handover_listener(listener)));
+    return listener;
+  }
+  void expect_parts(const std::vector<const Process*>& processes,
+                    const std::set<std::string>& expected, const std::string& table = "t") {
+    fixture.time.run_for(6s);
+    for (const Process* process : processes) {
+      EXPECT_EQ(fixture.list_part_names(*process, table), expected)
+          << fixture.get_status(*process).name;
+    }
+  }
+  static void expect_refusal(const auto& result, const std::string& writer) {
+    ASSERT_TRUE(has_error(result, ErrorCode::conflict));
+    EXPECT_THAT(result.error().message, HasSubstr("is member=" + writer));
+  }
+
+  MemberFixture fixture{{.gc_grace = 1s}};
+  Process& old_writer = fixture.start_live_member("old");
+  Process& new_writer = fixture.start_live_member("new", {{"old"}});
+  Process& reader = fixture.start_live_member("reader", {{"old"}});
+};
+
+TEST_F(PromotionTest, LiveWriterHandsOverAndFollows) {
+  const TimePoint start_time = fixture.runtime.get_time();
+  EXPECT_THAT(promote(new_writer, "old").value().tables, ElementsAre("t"));
+  EXPECT_LT(fixture.runtime.get_time() - start_time, 1s);
+  EXPECT_EQ(promote(new_writer, "old").value().term, 1);
+  expect_refusal(insert_part(old_writer, "b"), "new");
+  expect_refusal(insert_part(old_writer, "b", "created_later"), "new");
+  expect_refusal(fixture.commit(old_writer, {DropOperation{"t", "absent"}}), "new");
+  ASSERT_TRUE(insert_part(new_writer, "c"));
+  ASSERT_TRUE(insert_part(new_writer, "c", "created_later"));
+  expect_parts({&old_writer, &new_writer, &reader}, {"a", "c"});
+  expect_parts({&old_writer, &reader}, {"c"}, "created_later");
+  EXPECT_EQ(get_access(new_writer), (TableAccess{"new", true}));
+  EXPECT_EQ(get_access(old_writer), (TableAccess{"new", false}));
+  EXPECT_EQ(get_access(reader), (TableAccess{"new", false}));
+  EXPECT_EQ(fixture.get_status(new_writer).statistics.replication.resynchronization_count, 0);
+}
+
+TEST_F(PromotionTest, DeadWriterIsFencedAndRefusedWhenItReturns) {
+  old_writer.kill();
+  EXPECT_TRUE(promote(new_writer, "old").error().is_transient());
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(insert_part(new_writer, "b"));
+  collect_garbage(fixture, new_writer, 6);
+  new_writer.kill();
+  reader.kill();
+  const Process& returned = fixture.start_live_member("old");
+  expect_refusal(fixture.commit(returned, {DropOperation{"t", "a"}}), "new");
+  const Process& restarted = fixture.start_live_member("new", {{"old"}});
+  ASSERT_TRUE(insert_part(restarted, "c"));
+  expect_parts({&returned, &restarted, &fixture.start_live_member("reader", {{"old"}})},
+               {"a", "b", "c"});
+}
+
+TEST_F(PromotionTest, EveryAcknowledgedConcurrentInsertReachesTheNewWriter) {
+  std::set<std::string> acknowledged{"a"};
+  Process& outsider = fixture.start_live_member("outsider");
+  const auto run_client = [&](std::size_t index) -> Task<Status> {
+    if (index == 0)
+      co_return (co_await outsider.member->promote("old", "*")).transform([](auto&&) {});
+    co_await fixture.runtime.sleep_for(index * 2ms);
+    const std::string part = std::to_string(index);
+    if (co_await testing::insert_part(*old_writer.member, "t", part, make_files(part))) {
+      acknowledged.insert(part);
+    }
+    co_return Status();
+  };
+  add_listener(old_writer);
+  acknowledged.insert("drained");
+  constexpr std::size_t kClientCount = 300;
+  ASSERT_TRUE(
+      fixture.time.run(run_in_parallel(fixture.runtime, kClientCount, kClientCount, run_client)));
+  EXPECT_GT(acknowledged.size(), 2);
+  EXPECT_LT(acknowledged.size(), kClientCount);
+  outsider.kill();
+  expect_parts({&old_writer, &fixture.start_live_member("outsider")}, acknowledged);
+}
+
+TEST_F(PromotionTest, OnlyOneOfTwoConcurrentPromotionsSucceeds) {
+  const std::array candidates{&new_writer, &reader};
+  int success_count = 0;
+  ASSERT_TRUE(fixture.time.run(
+      run_in_parallel(fixture.runtime, 2, 2, [&](std::size_t index) -> Task<Status> {
+        success_count += co_await candidates.at(index)->member->promote("old", "*") ? 1 : 0;
+        co_return Status();
+      })));
+  fixture.time.run_for(6s);
+  EXPECT_EQ(success_count, 1);
+  EXPECT_NE(get_access(new_writer).is_writable, get_access(reader).is_writable);
+}
+
+TEST_F(PromotionTest, OnlyTheCurrentWriterHandsOver) {
+  fixture.time.run_for(1s);
+  expect_refusal(promote(new_writer, "reader"), "old");
+  EXPECT_TRUE(has_error(promote(new_writer, "unknown"), ErrorCode::not_found));
+  EXPECT_TRUE(has_error(promote(new_writer, "old", "unknown*"), ErrorCode::not_found));
+  EXPECT_TRUE(has_error(promote(new_writer, "new"), ErrorCode::invalid_argument));
+  ASSERT_TRUE(promote(new_writer, "old"));
+  expect_refusal(promote(reader, "old"), "new");
+}
+
+TEST_F(PromotionTest, PatternLeavesOtherTablesWithTheirWriters) {
+  ASSERT_TRUE(insert_part(new_writer, "a", "t_of_new"));
+  ASSERT_TRUE(insert_part(old_writer, "a", "kept"));
+  EXPECT_THAT(promote(new_writer, "old", "t*").value().tables, ElementsAre("t"));
+  ASSERT_TRUE(insert_part(old_writer, "b", "kept"));
+  expect_parts({&reader, &new_writer}, {"a", "b"}, "kept");
+  expect_parts({&reader, &old_writer}, {}, "t_of_new");
+  EXPECT_THAT(promote(reader, "old").value().tables, ElementsAre("kept"));
+  EXPECT_EQ(get_access(reader), (TableAccess{"new", false}));
+}
+
+TEST_F(PromotionTest, TablesReturnThroughAChainOfHandovers) {
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(insert_part(new_writer, "b"));
+  ASSERT_TRUE(promote(reader, "new"));
+  ASSERT_TRUE(insert_part(reader, "c"));
+  EXPECT_EQ(promote(old_writer, "reader").value().term, 3);
+  ASSERT_TRUE(fixture.commit(old_writer, {DropOperation{"t", "b"}}));
+  collect_garbage(fixture, reader, 8);
+  expect_refusal(insert_part(new_writer, "d"), "old");
+  expect_parts({&old_writer, &new_writer, &reader, &fixture.start_live_member("late", {{"new"}})},
+               {"a", "c"});
+}
+
+TEST_F(PromotionTest, HandoverSurvivesTheDropOfTheOldWriter) {
+  ASSERT_TRUE(fixture.time.run(old_writer.member->release(5s)));
+  ASSERT_TRUE(promote(new_writer, "old"));
+  drop_member(fixture, new_writer, "old");
+  collect_garbage(fixture, new_writer, 8);
+  ASSERT_EQ(open_pool(fixture)->get_cached_state()->find_registration("old"), nullptr);
+  ASSERT_TRUE(insert_part(new_writer, "b"));
+  const Process& late = fixture.start_live_member("late", {{"old"}});
+  EXPECT_THAT(fixture.get_status(late).unknown_sources, IsEmpty());
+  expect_parts({&reader, &late}, {"a", "b"});
+  expect_refusal(insert_part(fixture.start_live_member("old"), "c"), "new");
+}
+
+TEST_F(PromotionTest, TablesAreTakenBackFromADroppedNewWriter) {
+  ASSERT_TRUE(promote(new_writer, "old"));
+  ASSERT_TRUE(insert_part(new_writer, "b"));
+  ASSERT_TRUE(fixture.time.run(new_writer.member->release(5s)));
+  drop_member(fixture, reader, "new");
+  collect_garbage(fixture, reader, 8);
+  ASSERT_TRUE(promote(old_writer, "new"));
+  ASSERT_TRUE(insert_part(old_writer, "c"));
+  expect_parts({&old_writer, &reader}, {"a", "b", "c"});
+}
+
+TEST_F(PromotionTest, ListenersDrainBeforeAndRecoverAfterTheHandover) {
+  const auto listeners = {add_listener(old_writer), add_listener(new_writer), add_listener(reader)};
+  ASSERT_TRUE(promote(new_writer, "old"));
+  EXPECT_THAT(fixture.list_part_names(new_writer, "t"), ElementsAre("a", "drained", "recovered"));
+  fixture.time.run_for(1s);
+  for (const auto& listener : listeners) EXPECT_GT(listener->notification_count, 0);
+}
+
+struct InterruptedPromotionTest : PromotionTest {
+  void SetUp() override {
+    PromotionTest::SetUp();
+    Process& interrupted = fixture.start_live_member("interrupted");
+    fixture.runtime.spawn([&]() -> Task<> {
+      while ((co_await old_writer.member->get_table_access("t")).value().writer != "interrupted") {
+        co_await fixture.runtime.sleep_for(1ms);
+      }
+      interrupted.kill();
+    });
+    ASSERT_FALSE(promote(interrupted, "old"));
+  }
+};
+
+TEST_F(InterruptedPromotionTest, RepeatedCallCompletesIt) {
+  const Process& restarted = fixture.start_live_member("interrupted");
+  ASSERT_TRUE(promote(restarted, "old"));
+  ASSERT_TRUE(insert_part(restarted, "b"));
+  expect_parts({&restarted, &reader}, {"a", "b"});
+}
+
+TEST_F(InterruptedPromotionTest, AnotherMemberTakesOverFromTheDeadNewWriter) {
+  fixture.time.run_for(30s);
+  expect_refusal(promote(new_writer, "old"), "interrupted");
+  ASSERT_TRUE(promote(new_writer, "interrupted"));
+  ASSERT_TRUE(insert_part(new_writer, "b"));
+  expect_parts({&old_writer, &new_writer, &reader}, {"a", "b"});
+}
+
+}  // namespace
+}  // namespace blobpool
