@@ -47,6 +47,9 @@ void write_message(const IndexRun& run, proto::IndexRun& message) {
     output.set_referenced_bytes(shard.referenced_bytes);
     output.set_dead_space(shard.dead_space);
     if (shard.oldest_last_seen) output.set_oldest_last_seen(*shard.oldest_last_seen);
+    if (shard.oldest_partial_generation) {
+      output.set_oldest_partial_generation(*shard.oldest_partial_generation);
+    }
   }
   write_messages(run.filter_pages, *message.mutable_filter_pages());
 }
@@ -60,6 +63,9 @@ IndexRun read_message(const proto::IndexRun& message) {
     shard.referenced_bytes = input.referenced_bytes();
     shard.dead_space = input.dead_space();
     if (input.has_oldest_last_seen()) shard.oldest_last_seen = input.oldest_last_seen();
+    if (input.has_oldest_partial_generation()) {
+      shard.oldest_partial_generation = input.oldest_partial_generation();
+    }
   }
   return run;
 }

@@ -8,6 +8,7 @@
 #include <span>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "blobpool/bytes.h"
@@ -35,7 +36,8 @@ struct ManifestRecord {
   BlobKey blob;
   std::uint64_t checksum = 0;
   /// In a change: the newest generation in which a ref to the manifest was dropped.
-  Generation last_seen = 0;
+  std::uint32_t last_seen = 0;
+  std::uint32_t self_contained_size = 0;
   std::uint32_t offset = 0;
   std::uint32_t length = 0;
   std::uint32_t blob_size = 0;
@@ -43,9 +45,18 @@ struct ManifestRecord {
   std::int32_t count = 0;
 
   static ManifestRecord from_id(const ManifestId& id, std::int32_t count, Generation last_seen) {
-    return {id.blob, id.checksum, last_seen, id.offset, id.length, id.blob_size, count};
+    return {id.blob,
+            id.checksum,
+            static_cast<std::uint32_t>(last_seen),
+            id.self_contained_size,
+            id.offset,
+            id.length,
+            id.blob_size,
+            count};
   }
-  [[nodiscard]] ManifestId get_id() const { return {blob, offset, length, blob_size, checksum}; }
+  [[nodiscard]] ManifestId get_id() const {
+    return {blob, offset, length, blob_size, checksum, self_contained_size};
+  }
   [[nodiscard]] const ContentKey& get_shard_key() const { return blob; }
   [[nodiscard]] auto get_identity() const { return std::tie(blob, offset); }
   void add_change(const ManifestRecord& change) {
@@ -56,10 +67,14 @@ struct ManifestRecord {
 
 struct BlobRecord {
   BlobKey key;
-  /// In the table: zero while `count` is positive.
+  /// In the table: zero if is_fully_referenced(), and the generation since which the blob has had
+  /// unreferenced bytes if is_partly_referenced().
   Generation last_seen = 0;
   /// Zero if only a write in progress has named the blob.
-  std::uint64_t size = 0;
+  std::uint32_t size = 0;
+  /// If manifests lie in the blob, their share of `count`; their ranges never overlap. Otherwise
+  /// the negated number of manifests that use all of the blob.
+  std::int32_t coverage = 0;
   /// The referenced bytes: each live manifest adds the size of its distinct chunks in the blob, and
   /// its own length if it lies in the blob.
   std::int64_t count = 0;
@@ -70,7 +85,13 @@ struct BlobRecord {
   [[nodiscard]] std::uint64_t get_dead_space() const {
     return count > 0 ? size - std::min<std::uint64_t>(size, count) : 0;
   }
+  [[nodiscard]] bool is_fully_referenced() const {
+    return count > 0 && (coverage < 0 || std::cmp_equal(coverage, size));
+  }
+  /// True for every referenced blob that holds a byte which no manifest uses.
+  [[nodiscard]] bool is_partly_referenced() const { return count > 0 && !is_fully_referenced(); }
   void add_change(const BlobRecord& change) {
+    coverage += change.coverage;
     count += change.count;
     last_seen = std::max(last_seen, change.last_seen);
     size = std::max(size, change.size);
@@ -100,6 +121,8 @@ struct IndexShard {
   /// Of the blob table: how the size of the referenced blobs divides.
   std::uint64_t referenced_bytes = 0;
   std::uint64_t dead_space = 0;
+  /// Of the blob table: the least `last_seen` of a partly referenced blob.
+  std::optional<Generation> oldest_partial_generation;
 };
 
 /// Sorted records. A shard holds the keys from its first one up to that of the next shard.

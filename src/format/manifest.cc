@@ -124,6 +124,28 @@ Hash compute_content_hash(const Manifest& manifest) {
   return hasher.finish();
 }
 
+std::vector<const Chunk*> list_distinct_chunks(const Manifest& manifest) {
+  std::vector<const Chunk*> chunks;
+  for (const ManifestFile& file : manifest.files) {
+    for (const Chunk& chunk : file.chunks) chunks.push_back(&chunk);
+  }
+  const auto get_position = [](const Chunk* chunk) {
+    return std::tie(chunk->location.blob, chunk->location.offset);
+  };
+  std::ranges::sort(chunks, {}, get_position);
+  chunks.erase(std::ranges::unique(chunks, {}, get_position).begin(), chunks.end());
+  return chunks;
+}
+
+std::uint32_t compute_self_contained_size(const ManifestId& id, const Manifest& manifest) {
+  std::uint32_t size = id.length;
+  for (const Chunk* chunk : list_distinct_chunks(manifest)) {
+    if (chunk->location.blob != id.blob) return 0;
+    size += chunk->size;
+  }
+  return size;
+}
+
 Bytes encode_manifest(const Manifest& manifest) {
   manifest_proto::Manifest message;
   ChunkEncoder encoder(message);

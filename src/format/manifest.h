@@ -57,6 +57,12 @@ std::uint32_t get_block_count(std::uint32_t chunk_size);
 /// Covers the paths and the chunks' hashes, but no location.
 Hash compute_content_hash(const Manifest& manifest);
 
+/// Returns one chunk for each distinct location, sorted by blob and offset.
+std::vector<const Chunk*> list_distinct_chunks(const Manifest& manifest);
+
+/// Returns ManifestId::self_contained_size for the decoded manifest of `id`.
+std::uint32_t compute_self_contained_size(const ManifestId& id, const Manifest& manifest);
+
 /// A chunk in the blob that will also hold the manifest has a default-constructed `location.blob`,
 /// because that blob's hash depends on the manifest. The manifest must directly follow the last
 /// such chunk, and their offsets may count from any earlier position in the blob.

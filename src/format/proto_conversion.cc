@@ -56,6 +56,7 @@ void write_refs(std::span<const NamedRef> refs,
     message.set_manifest_offset(ref.manifest.offset);
     message.set_manifest_length(ref.manifest.length);
     message.set_manifest_checksum(ref.manifest.checksum);
+    message.set_self_contained_size(ref.manifest.self_contained_size);
     message.set_content_hash(ref.content_hash.get_view());
     message.set_byte_count(ref.byte_count);
     message.set_origin(std::to_underlying(ref.version.origin));
@@ -77,7 +78,8 @@ std::vector<NamedRef> read_refs(
                               .offset = message.manifest_offset(),
                               .length = message.manifest_length(),
                               .blob_size = message.blob_size(),
-                              .checksum = message.manifest_checksum()};
+                              .checksum = message.manifest_checksum(),
+                              .self_contained_size = message.self_contained_size()};
     refs.push_back({std::string(table),
                     message.part(),
                     {.manifest = manifest,

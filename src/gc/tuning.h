@@ -2,12 +2,21 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <vector>
 
 #include "blobpool/bytes.h"
+#include "blobpool/task.h"
 #include "blobpool/time.h"
 #include "format/manifest.h"
 
 namespace blobpool {
+
+struct IndexRoot;
+namespace gc {
+class IndexStore;
+struct MemberHead;
+}  // namespace gc
 
 /// Sizes and schedules that tests and the simulator shrink, to reach rare paths in short runs.
 struct CollectorTuning {
@@ -34,26 +43,13 @@ struct CollectorTuning {
   std::uint64_t full_round_interval = 288;
   /// The most work that a change of leader repeats. A save interrupts the reads for about 2 s.
   Duration progress_save_interval = 30s;
-  /// Follows each incremental round with a full one on the same heads, and records the probe
-  /// "gc_rounds_agree" or "gc_rounds_disagree". Off, because it costs a full round each time; it is
-  /// for tests (journal/collector-index.md).
-  bool verify_incremental_rounds = false;
-
-  /// Tiny sizes, a full round in every sixth generation, and verification.
-  static CollectorTuning make_minimal() {
-    return {.shard_record_count = 8,
-            .block_record_count = 3,
-            .window_shard_count = 2,
-            .sort_buffer_size = kKiB,
-            .max_merge_run_count = 4,
-            .max_merge_record_count = 64,
-            .delete_list_key_count = 8,
-            .small_pool_blob_count = 0,
-            .min_indexed_chunk_size = 1,
-            .full_round_interval = 6,
-            .progress_save_interval = 0s,
-            .verify_incremental_rounds = true};
-  }
+  /// In generations: how long a blob may stay partly referenced before it is repacked. It bounds
+  /// the copying at one rewrite of each such blob per hour, at the default grace window.
+  std::uint64_t erasure_delay = 12;
+  /// If set, it sees the index of each incremental round that has met no damage, before the sweep.
+  std::function<Task<Status>(gc::IndexStore&, const std::vector<gc::MemberHead>&, const IndexRoot&,
+                             Generation)>
+      observe_incremental_index;
 };
 
 }  // namespace blobpool

@@ -37,10 +37,11 @@ class PoolCollector final : public Collector {
   }
 
   Task<Result<CheckReport>> check_pool(CheckOptions options) override {
-    return runtime_.call(run_scan<CheckReport>(std::move(options.observe_progress),
-                                               [this, is_deep = options.is_deep](gc::Job& job) {
-                                                 return gc::check_pool(job, shared_, is_deep);
-                                               }));
+    return runtime_.call(
+        run_scan<CheckReport>(std::move(options.observe_progress),
+                              [this, is_deep = options.is_deep](gc::IndexStore& store) {
+                                return gc::check_pool(store, shared_, is_deep);
+                              }));
   }
 
   Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) override {
@@ -63,7 +64,7 @@ class PoolCollector final : public Collector {
   ChunkLocator& get_chunk_locator() override { return locator_; }
 
   Task<Generation> wait_for_dead_space(Generation generation) override {
-    const auto get_index = [this]() -> auto& { return shared_.get_cached().collector.index(); };
+    const auto get_index = [this]() -> auto& { return shared_.get_cached()->collector.index(); };
     co_await shared_.get_changed().wait_until([&] {
       return get_index().generation() > generation && gc::exceeds_dead_space_limit(get_index());
     });
@@ -72,7 +73,7 @@ class PoolCollector final : public Collector {
 
   Task<Result<std::vector<BlobKey>>> select_sparse_blobs() override {
     gc::Job job(pool_, options_.tuning, {});
-    co_return co_await gc::select_sparse_blobs(job, shared_.get_cached().collector.index());
+    co_return co_await gc::select_sparse_blobs(job, shared_.get_cached()->collector.index());
   }
 
   Task<> resign(TimePoint deadline) override {
@@ -89,11 +90,12 @@ class PoolCollector final : public Collector {
 
   template <typename Report>
   Task<Result<Report>> run_scan(ProgressObserver observe_progress,
-                                std::function<Task<Result<Report>>(gc::Job&)> scan) {
+                                std::function<Task<Result<Report>>(gc::IndexStore&)> scan) {
     const auto permit = co_await scan_lock_.acquire(1);
     gc::Job job(pool_, options_.tuning, {.observe_progress = std::move(observe_progress)});
-    Result<Report> report = co_await scan(job);
-    co_await job.release_memory();
+    gc::IndexStore store(job);
+    Result<Report> report = co_await scan(store);
+    co_await store.release_memory();
     co_return report;
   }
 

@@ -27,8 +27,9 @@ Task<Status> poll_state(SharedState& shared) {
 }
 
 bool has_live_lease(SharedState& shared) {
-  const proto::CollectorState& collector = shared.get_cached().collector;
-  return collector.has_lease() && collector.lease().expires_at_ms() > shared.get_store_time_ms();
+  const std::shared_ptr<const State> state = shared.get_cached();
+  return state->collector.has_lease() &&
+         state->collector.lease().expires_at_ms() > shared.get_store_time_ms();
 }
 
 /// The rounds that one caller waits for: from the first that had not ended at the call, up to the
@@ -47,8 +48,10 @@ struct AwaitedRounds {
                 result.deleted_bytes + round.deleted_bytes(), round.is_full()};
       if (round.generation() < min_last_generation) continue;
       if (!round.error().empty()) {
-        return make_error(ErrorCode::corrupt, "generation={} freed nothing: {}", round.generation(),
-                          round.error());
+        if (!find_outcome_of_deletes(state, result)) return std::nullopt;
+        return make_error(ErrorCode::corrupt,
+                          "generation={} deleted blob_count={}, but met damage: {}",
+                          round.generation(), result.deleted_blob_count, round.error());
       }
       // The full round itself may have left the history.
       const Generation last_full = state.collector.index().full_round_generation();
@@ -88,8 +91,8 @@ Task<Result<CollectionResult>> wait_for_rounds(SharedState& shared, Leader& lead
   const absl::Cleanup remove_request = [&] { leader.remove_request(); };
   const std::uint64_t failure_count = leader.get_failure_count();
   while (true) {
-    if (auto result = awaited.find_result(shared.get_cached())) co_return *std::move(result);
-    if (shared.get_cached().collector.is_paused()) co_return make_paused_error();
+    if (auto result = awaited.find_result(*shared.get_cached())) co_return *std::move(result);
+    if (shared.get_cached()->collector.is_paused()) co_return make_paused_error();
     if (leader.get_failure_count() > failure_count) {
       co_return std::unexpected(leader.get_last_failure());
     }
@@ -165,7 +168,8 @@ Task<Result<CollectionResult>> preview_collection(SharedState& shared,
 }
 
 CollectorStatus get_cached_status(SharedState& shared, const Leader& leader) {
-  const State& state = shared.get_cached();
+  const std::shared_ptr<const State> cached = shared.get_cached();
+  const State& state = *cached;
   const proto::CollectorState& collector = state.collector;
   CollectorStatus status{.generation = state.pool.generation,
                          .is_paused = collector.is_paused(),
@@ -214,8 +218,8 @@ Task<Status> change_settings(SharedState& shared, CollectorSettings settings) {
     return true;
   }));
   // No list is published during a pause. A leader that has some releases its lease once it stops.
-  while (shared.get_cached().collector.is_paused() &&
-         !shared.get_cached().collector.pending_deletes().empty() && has_live_lease(shared)) {
+  while (shared.get_cached()->collector.is_paused() &&
+         !shared.get_cached()->collector.pending_deletes().empty() && has_live_lease(shared)) {
     CO_RETURN_IF_ERROR(co_await poll_state(shared));
   }
   co_return Status();

@@ -6,6 +6,7 @@
 #include "format/proto_conversion.h"
 #include "gc/index/index_digest.h"
 #include "gc/round/manifest_reader.h"
+#include "maintenance/damaged_blobs.h"
 #include "maintenance/reachability.h"
 #include "refs/head/void_snapshot.h"
 
@@ -57,13 +58,14 @@ class DefectTracer {
   };
 
   Task<Status> trace_member(const MemberHead& member, const std::set<std::string>& tables) {
-    co_return co_await scan_member_refs(
-        job_, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
+    CO_RETURN_IF_ERROR(
+        co_await scan_member_refs(job_, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
           std::erase_if(refs, [&](const NamedRef& named) { return !tables.contains(named.table); });
           co_return co_await run_in_parallel(
               job_.get_runtime(), refs.size(), kManifestConcurrency,
               [&](std::size_t index) { return trace_ref(member, refs[index]); });
-        });
+        }));
+    co_return Status();
   }
 
   Task<Status> trace_ref(const MemberHead& member, const NamedRef& named) {
@@ -97,17 +99,17 @@ class DefectTracer {
   std::map<std::size_t, std::set<std::string>> tables_by_member_;
 };
 
-Task<Status> read_whole_index(Job& job, const proto::PublishedIndex& index) {
-  CO_ASSIGN_OR_RETURN(const IndexRoot root, co_await job.read_index_root(index));
-  CO_RETURN_IF_ERROR(co_await compute_index_digest(job, root, index.generation()));
+Task<Status> read_whole_index(IndexStore& store, const proto::PublishedIndex& index) {
+  CO_ASSIGN_OR_RETURN(const IndexRoot root, co_await store.read_index_root(index));
+  CO_RETURN_IF_ERROR(co_await compute_index_digest(store, root, index.generation()));
   co_return Status();
 }
 
-Task<Status> check_index(Job& job, SharedState& shared, std::vector<Problem>& problems) {
-  job.begin_phase("reading the index");
+Task<Status> check_index(IndexStore& store, SharedState& shared, std::vector<Problem>& problems) {
+  store.get_job().begin_phase("reading the index");
   CO_ASSIGN_OR_RETURN(const State state, co_await shared.read_state());
   const ContentKey root_key = read_message(state.collector.index().root());
-  const Status status = co_await read_whole_index(job, state.collector.index());
+  const Status status = co_await read_whole_index(store, state.collector.index());
   if (status || !is_unreadable_error(status.error())) co_return status;
   // A newer round deletes the objects that it has replaced.
   CO_ASSIGN_OR_RETURN(const State newer, co_await shared.read_state());
@@ -124,9 +126,9 @@ Task<Status> check_index(Job& job, SharedState& shared, std::vector<Problem>& pr
 
 }  // namespace
 
-Task<Result<CheckReport>> check_pool(Job& job, SharedState& shared, bool is_deep) {
+Task<Result<CheckReport>> check_pool(IndexStore& store, SharedState& shared, bool is_deep) {
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(job, is_deep));
+                      co_await scan_reachability(store, is_deep));
   CheckReport report{
       .member_count = reachability.members.size() + reachability.namespace_problems.size(),
       .manifest_count = reachability.manifest_count,
@@ -144,10 +146,17 @@ Task<Result<CheckReport>> check_pool(Job& job, SharedState& shared, bool is_deep
     report.blob_count += owners.blob_count;
     report.blob_bytes += owners.byte_count;
   }
-  DefectTracer tracer(job, reachability);
+  DefectTracer tracer(store.get_job(), reachability);
   CO_ASSIGN_OR_RETURN(const std::vector<Problem> problems, co_await tracer.find_problems());
   report.problems.append_range(problems);
-  CO_RETURN_IF_ERROR(co_await check_index(job, shared, report.problems));
+  CO_RETURN_IF_ERROR(co_await check_index(store, shared, report.problems));
+  std::set<BlobKey> damaged_blobs;
+  for (const BlobDefect& defect : reachability.defects) {
+    if (defect.error.code == ErrorCode::corrupt) damaged_blobs.insert(defect.blob);
+  }
+  // A check needs only the right to read the bucket.
+  const Status recorded = co_await record_damaged_blobs(shared, std::move(damaged_blobs));
+  if (!has_error(recorded, ErrorCode::access_denied)) CO_RETURN_IF_ERROR(recorded);
   co_return report;
 }
 

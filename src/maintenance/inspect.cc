@@ -151,11 +151,12 @@ json::array describe_files(const Manifest& manifest) {
 }
 
 template <IndexRecord Record>
-Task<Result<std::vector<Record>>> find_records(Job& job, const IndexRun& table, BlobKey key) {
+Task<Result<std::vector<Record>>> find_records(IndexStore& store, const IndexRun& table,
+                                               BlobKey key) {
   std::vector<Record> records;
   if (table.shards.empty()) co_return records;
   CO_RETURN_IF_ERROR(co_await read_shards(
-      job, std::span(table.shards).subspan(table.find_shard(key), 1), records));
+      store, std::span(table.shards).subspan(table.find_shard(key), 1), records));
   std::erase_if(records, [&](const Record& record) { return record.get_shard_key() != key; });
   co_return records;
 }
@@ -163,21 +164,23 @@ Task<Result<std::vector<Record>>> find_records(Job& job, const IndexRun& table, 
 /// A blob has no header, so this is what the published index knows about it.
 Task<Result<json::object>> describe_blob(Pool& pool, BlobKey key) {
   const CollectorTuning tuning;
-  Job job(pool, tuning, {});
+  Job job(pool, tuning);
+  IndexStore store(job);
   CO_ASSIGN_OR_RETURN(
       const State state,
       (co_await pool.read_state(make_request_options(pool))).and_then(State::decode));
-  CO_ASSIGN_OR_RETURN(const IndexRoot root, co_await job.read_index_root(state.collector.index()));
+  CO_ASSIGN_OR_RETURN(const IndexRoot root,
+                      co_await store.read_index_root(state.collector.index()));
   json::object content{{"generation", key.generation},
                        {"index_generation", state.collector.index().generation()}};
-  CO_ASSIGN_OR_RETURN(const auto blobs, co_await find_records<BlobRecord>(job, root.blobs, key));
+  CO_ASSIGN_OR_RETURN(const auto blobs, co_await find_records<BlobRecord>(store, root.blobs, key));
   content["is_indexed"] = !blobs.empty();
   for (const BlobRecord& blob : blobs) {
     content["referenced_bytes"] = blob.count;
     if (blob.count == 0) content["last_seen"] = blob.last_seen;
   }
   CO_ASSIGN_OR_RETURN(const auto records,
-                      co_await find_records<ManifestRecord>(job, root.manifests, key));
+                      co_await find_records<ManifestRecord>(store, root.manifests, key));
   json::array& manifests = content["manifests"].emplace_array();
   for (const ManifestRecord& record : records) {
     CO_ASSIGN_OR_RETURN(const Manifest manifest, co_await read_manifest(job, {}, record.get_id()));

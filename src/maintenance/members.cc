@@ -33,7 +33,7 @@ Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration)
 Task<Result<DroppedMember>> count_refs(Job& job, MemberHead member) {
   DroppedMember dropped{.name = member.name};
   std::string last_table;
-  const Status status =
+  const Result<SummaryRecords> summary =
       co_await scan_member_refs(job, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
         for (const NamedRef& named : refs) {
           if (std::exchange(last_table, named.table) != named.table) ++dropped.table_count;
@@ -42,8 +42,8 @@ Task<Result<DroppedMember>> count_refs(Job& job, MemberHead member) {
         }
         co_return Status();
       });
-  if (!status && !is_unreadable_error(status.error())) co_return std::unexpected(status.error());
-  dropped.was_damaged = !status;
+  if (!summary && !is_unreadable_error(summary.error())) co_return std::unexpected(summary.error());
+  dropped.was_damaged = !summary;
   co_return dropped;
 }
 

@@ -44,7 +44,7 @@ struct GroupedWindow {
 
 class ReachabilityScanner {
  public:
-  ReachabilityScanner(Job& job, bool is_deep) : job_(job), is_deep_(is_deep) {}
+  ReachabilityScanner(IndexStore& store, bool is_deep) : store_(store), is_deep_(is_deep) {}
 
   Task<Result<ReachabilityReport>> run() {
     Pool& pool = job_.get_pool();
@@ -254,39 +254,41 @@ class ReachabilityScanner {
     return {};
   }
 
-  Job& job_;
+  IndexStore& store_;
+  Job& job_ = store_.get_job();
   Runtime& runtime_ = job_.get_runtime();
   bool is_deep_;
   bool is_small_ = false;
   ReachabilityReport reachability_;
-  Sorter<Owned<ManifestRecord>> manifests_{job_};
-  Sorter<Owned<BlobRecord>> blobs_{job_};
+  Sorter<Owned<ManifestRecord>> manifests_{store_};
+  Sorter<Owned<BlobRecord>> blobs_{store_};
   absl::flat_hash_map<std::vector<std::uint32_t>, std::size_t> set_indices_;
   Semaphore deep_reads_{runtime_, kMaxDeepReadSize};
 };
 
 }  // namespace
 
-Task<Result<ReachabilityReport>> scan_reachability(Job& job, bool is_deep) {
-  ReachabilityScanner scanner(job, is_deep);
+Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep) {
+  ReachabilityScanner scanner(store, is_deep);
   co_return co_await scanner.run();
 }
 
 Task<Status> scan_current_head(Job& job, Registration registration,
                                std::function<Task<Status>(const MemberHead&)> scan) {
-  std::string previous_message;
+  CO_ASSIGN_OR_RETURN(MemberHead member, co_await read_member_head(job, registration));
   for (int attempt_count = 0; attempt_count < kMaxScanAttemptCount; ++attempt_count) {
-    CO_ASSIGN_OR_RETURN(const MemberHead member, co_await read_member_head(job, registration));
+    if (member.damage) co_return std::unexpected(member.damage->error);
     if (member.is_retired()) co_return Status();
-    Status status = co_await scan(member);
-    if (status || !is_unreadable_error(status.error()) ||
-        status.error().message == previous_message) {
-      co_return status;
-    }
-    previous_message = status.error().message;
+    const Status status = co_await scan(member);
+    if (!has_error(status, ErrorCode::not_found)) co_return status;
+    const std::vector<ContentKey> scanned_keys = member.head.get_log_keys();
+    CO_ASSIGN_OR_RETURN(member, co_await read_member_head(job, registration));
+    const std::vector<ContentKey> keys = member.head.get_log_keys();
+    const auto is_named = [&](const ContentKey& key) { return std::ranges::contains(keys, key); };
+    if (!member.is_retired() && std::ranges::all_of(scanned_keys, is_named)) co_return status;
   }
-  co_return make_error(ErrorCode::overloaded, "member={} changes faster than it can be read: {}",
-                       registration.name, previous_message);
+  co_return make_error(ErrorCode::overloaded, "member={} changes faster than it can be read",
+                       registration.name);
 }
 
 }  // namespace blobpool::gc

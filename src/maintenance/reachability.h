@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "gc/index/index_store.h"
 #include "gc/round/head_set.h"
 
 namespace blobpool::gc {
@@ -52,11 +53,11 @@ struct ReachabilityReport {
 
 /// Walks from every live ref to its blobs, in bounded memory, and compares them with a listing.
 /// It does not use the pool index. With `is_deep` it reads and verifies every chunk.
-Task<Result<ReachabilityReport>> scan_reachability(Job& job, bool is_deep);
+Task<Result<ReachabilityReport>> scan_reachability(IndexStore& store, bool is_deep);
 
 /// Calls `scan` with a current version of a namespace, unless it is retired. The collector deletes
-/// the objects of older versions, so after damage it calls `scan` again, with a newer one, until
-/// the error repeats.
+/// the objects of older versions, so after `not_found` it calls `scan` again with a newer one,
+/// unless that still names every object of the scanned one.
 Task<Status> scan_current_head(Job& job, Registration registration,
                                std::function<Task<Status>(const MemberHead&)> scan);
 

@@ -46,13 +46,13 @@ PoolUsage summarize_usage(const ReachabilityReport& reachability) {
 
 }  // namespace
 
-Task<Result<PoolUsage>> measure_usage(Job& job) {
+Task<Result<PoolUsage>> measure_usage(IndexStore& store) {
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
-                      co_await scan_reachability(job, false));
+                      co_await scan_reachability(store, false));
   if (!reachability.namespace_problems.empty()) {
     co_return make_error(ErrorCode::corrupt, "{}", reachability.namespace_problems.front().message);
   }
-  co_return co_await job.offload([&] { return summarize_usage(reachability); });
+  co_return co_await store.get_job().offload([&] { return summarize_usage(reachability); });
 }
 
 }  // namespace blobpool::gc

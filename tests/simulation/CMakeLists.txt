@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-blobpool_add_module(simulation blobpool_member blobpool_emulator)
+blobpool_add_module(simulation blobpool_member blobpool_emulator blobpool_test_support)
 target_include_directories(blobpool_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 # A second build of only those product sources that name a SafetyRule. Its objects precede the static

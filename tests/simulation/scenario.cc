@@ -2,6 +2,7 @@
 
 #include "refs/head/store_clock.h"
 #include "simulation/random_choice.h"
+#include "support/collector_tuning.h"
 #include "support/log_limits.h"
 
 namespace blobpool::simulation {
@@ -57,8 +58,7 @@ MemberTuning draw_tuning(RandomGenerator& random) {
   tuning.log_limits =
       make_small_log_limits(draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096}));
   if (draw_boolean(random)) {
-    tuning.collector = CollectorTuning::make_minimal();
-    tuning.collector.verify_incremental_rounds = draw_boolean(random);
+    tuning.collector = testing::make_minimal_collector_tuning(draw_boolean(random));
     tuning.collector.full_round_interval = draw_value<std::uint64_t>(random, {3, 6, 100});
     tuning.collector.shard_record_count *= draw_value<std::size_t>(random, {1, 4, 8});
     tuning.collector.sort_buffer_size *= draw_value<std::size_t>(random, {1, 16, 64});

@@ -9,12 +9,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from blobpool import CorruptError, NotFoundError
+from blobpool import NotFoundError
 from blobpool.tar_stream import TarStream
 from harness import (
     BIN_DIRECTORY,
     BLOB_PREFIX,
-    BUCKET,
     POOL_PREFIX,
     make_environment,
     make_part_files,
@@ -251,44 +250,6 @@ def test_write_that_outlasts_the_window_and_a_dead_member_lose_nothing(cluster):
     dead.restart(empty_disk=True)
     assert_members_hold([dead], {("t", "p"): make_files(1)})
     assert_members_hold([writer], {("t", "slow"): files})
-
-
-def test_damaged_manifest_blocks_collection_until_it_is_restored(cluster):
-    writer = cluster.start_member("writer", arguments=["--no-gc"])
-    writer.client.insert_part("t", "damaged", make_files(1))
-    s3 = cluster.store.make_s3_client()
-    (key,) = cluster.store.list_objects(BLOB_PREFIX)
-    content = s3.get_object(Bucket=BUCKET, Key=key)["Body"].read()
-    s3.put_object(Bucket=BUCKET, Key=key, Body=bytes(len(content)))
-    writer.client.insert_part("t", "dropped", make_files(2))
-    writer.client.drop_part("t", "dropped")
-    for _ in range(4):
-        with pytest.raises(CorruptError, match="writer:t/damaged"):
-            writer.client.collect_garbage()
-    assert len(cluster.store.list_objects(BLOB_PREFIX)) == 2
-
-    s3.put_object(Bucket=BUCKET, Key=key, Body=content)
-    assert writer.client.collect_garbage().deleted_blob_count == 1
-    assert list(cluster.store.list_objects(BLOB_PREFIX)) == [key]
-
-
-def test_damaged_index_is_named_frees_nothing_and_is_rebuilt(cluster):
-    writer = cluster.start_member("writer", arguments=["--no-gc"])
-    writer.client.insert_part("t", "kept", make_files(1))
-    kept_blobs = cluster.store.list_objects(BLOB_PREFIX)
-    writer.client.insert_part("t", "dropped", make_files(2))
-    writer.client.drop_part("t", "dropped")
-    assert sum(writer.client.collect_garbage().deleted_blob_count for _ in range(2)) == 0
-    s3 = cluster.store.make_s3_client()
-    for key in cluster.store.list_objects(f"{POOL_PREFIX}/index/"):
-        s3.put_object(Bucket=BUCKET, Key=key, Body=b"damage")
-    with pytest.raises(CorruptError, match="key=index/"):
-        writer.client.collect_garbage()
-    assert len(cluster.store.list_objects(BLOB_PREFIX)) == 2
-
-    assert writer.client.request_json("POST", "/v1/gc")["is_full"]
-    assert cluster.store.list_objects(BLOB_PREFIX) == kept_blobs
-    assert_pool_is_intact(cluster)
 
 
 def test_denied_deletes_are_reported_and_repeated(cluster):

@@ -28,6 +28,8 @@ class ChunkLocator {
   /// Returns one element per hash.
   virtual Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
                                                                     TimePoint deadline) = 0;
+  /// True if the blob is known to have damaged content. No locator's candidate in it is reused.
+  [[nodiscard]] virtual bool is_damaged(const BlobKey& /*blob*/) const { return false; }
 };
 
 }  // namespace blobpool

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kLookupTimeout = 200ms;
 // A list node with its key and value, and a slot of the hash table.
 constexpr std::uint64_t kIndexEntryCost = sizeof(Hash) + sizeof(StoredChunk) + 56;
+constexpr std::size_t kProbeConcurrency = 32;
 
 }  // namespace
 
@@ -72,8 +73,29 @@ Task<> Deduplicator::search_locators(std::vector<Hash> hashes, bool is_pool_wide
   }
 }
 
+Task<std::set<BlobKey>> Deduplicator::find_unusable_blobs(std::vector<ChunkLocation> locations) {
+  std::ranges::sort(locations, {}, &ChunkLocation::blob);
+  locations.erase(std::ranges::unique(locations, {}, &ChunkLocation::blob).begin(),
+                  locations.end());
+  std::set<BlobKey> unusable_blobs;
+  std::ignore = co_await run_in_parallel(context_.runtime, locations.size(), kProbeConcurrency,
+                                         [&](std::size_t index) -> Task<Status> {
+                                           const ChunkLocation& location = locations[index];
+                                           const Status status = co_await context_.read_blob_range(
+                                               location.blob, {location.blob_size - 1U, 1},
+                                               [](Bytes) -> Task<Status> { co_return Status(); });
+                                           if (!status) unusable_blobs.insert(location.blob);
+                                           co_return Status();
+                                         });
+  co_return unusable_blobs;
+}
+
 bool Deduplicator::pin_stored_blob(WritePin& pin, const BlobKey& blob, Generation evidence) {
-  if (context_.avoided_blobs.find_value(blob) != nullptr) return false;
+  const auto is_damaged = [&](const ChunkLocator* locator) { return locator->is_damaged(blob); };
+  if (context_.avoided_blobs.find_value(blob) != nullptr ||
+      std::ranges::any_of(pool_locators_, is_damaged)) {
+    return false;
+  }
   if (pin.add_blob(blob, evidence)) return true;
   context_.runtime.record_probe("deduplication_evidence_too_old");
   return false;
@@ -98,6 +120,14 @@ Task<std::vector<std::optional<ChunkLocation>>> Deduplicator::reuse_chunks(
     return true;
   };
   co_await search_locators(std::move(hashes), /*is_pool_wide=*/true, accept);
+  std::vector<ChunkLocation> found;
+  for (const auto& location : locations) {
+    if (location) found.push_back(*location);
+  }
+  const std::set<BlobKey> unusable_blobs = co_await find_unusable_blobs(std::move(found));
+  for (auto& location : locations) {
+    if (location && unusable_blobs.contains(location->blob)) location.reset();
+  }
   co_return locations;
 }
 
@@ -118,13 +148,15 @@ Task<bool> Deduplicator::reuse_part(UploadedPart& part, bool is_pool_wide) {
                       stored->manifest_checksum};
   const auto manifest = co_await manifests_.load_manifest(id);
   if (!manifest) co_return false;
-  for (const ManifestFile& file : (*manifest)->files) {
-    for (const Chunk& chunk : file.chunks) {
-      if (!pin_stored_blob(*part.pin, chunk.location.blob, stored->evidence)) co_return false;
-    }
+  std::vector<ChunkLocation> locations{location};
+  for (const Chunk* chunk : list_distinct_chunks(**manifest)) {
+    if (!pin_stored_blob(*part.pin, chunk->location.blob, stored->evidence)) co_return false;
+    locations.push_back(chunk->location);
   }
+  if (!(co_await find_unusable_blobs(std::move(locations))).empty()) co_return false;
   context_.runtime.record_probe("part_deduplicated");
   part.manifest_id = id;
+  part.manifest_id.self_contained_size = compute_self_contained_size(id, **manifest);
   part.manifest = *manifest;
   co_return true;
 }

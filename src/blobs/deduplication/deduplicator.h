@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "blobs/blob_context.h"
@@ -10,6 +11,8 @@ namespace blobpool {
 
 /// Finds chunks and whole parts that the pool already stores, and pins their blobs. As a
 /// ChunkLocator it answers from the parts that this member has published.
+///
+/// A write never depends on a blob that the store has lost: each reused blob is probed first.
 class Deduplicator final : public ChunkLocator {
  public:
   /// `pool_locators` are asked in order for what the published parts lack.
@@ -37,6 +40,8 @@ class Deduplicator final : public ChunkLocator {
 
   Task<> search_locators(std::vector<Hash> hashes, bool is_pool_wide, Acceptor accept);
   void add_entry(const Hash& hash, const StoredChunk& entry);
+  /// Returns those blobs of `locations` that are absent, truncated or unavailable.
+  Task<std::set<BlobKey>> find_unusable_blobs(std::vector<ChunkLocation> locations);
   bool pin_stored_blob(WritePin& pin, const BlobKey& blob, Generation evidence);
 
   BlobContext& context_;

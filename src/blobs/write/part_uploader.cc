@@ -256,6 +256,8 @@ class StreamingPartUploader final : public PartUploader {
                         compute_checksum(encoded.get_view())};
     CO_ASSIGN_OR_RETURN(part.manifest,
                         co_await services_.manifests.add_manifest(part.manifest_id, encoded));
+    part.manifest_id.self_contained_size =
+        compute_self_contained_size(part.manifest_id, *part.manifest);
     co_return Status();
   }
 

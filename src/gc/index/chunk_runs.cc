@@ -5,21 +5,21 @@
 namespace blobpool::gc {
 namespace {
 
-Task<Status> append_window(Job& job, std::vector<ChunkRecord>& records, IndexRun& run) {
-  co_await job.offload(
+Task<Status> append_window(IndexStore& store, std::vector<ChunkRecord>& records, IndexRun& run) {
+  co_await store.get_job().offload(
       [&] { std::erase_if(records, [](const ChunkRecord& record) { return record.count == 0; }); });
   if (records.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto shards, co_await write_shards<ChunkRecord>(job, records, run));
+  CO_ASSIGN_OR_RETURN(const auto shards, co_await write_shards<ChunkRecord>(store, records, run));
   proto::FilterPage page;
-  co_await job.offload([&] {
+  co_await store.get_job().offload([&] {
     for (const WrittenShard<ChunkRecord>& written : shards) {
       *page.add_filters() =
           build_chunk_filter(written.records, written.shard.object, written.block_offsets,
-                             job.get_tuning().block_record_count);
+                             store.get_job().get_tuning().block_record_count);
     }
   });
   CO_ASSIGN_OR_RETURN(const ContentKey key,
-                      co_await job.write_message(ObjectType::filter_page, std::move(page)));
+                      co_await store.write_message(ObjectType::filter_page, std::move(page)));
   run.filter_pages.push_back(key);
   co_return Status();
 }
@@ -39,8 +39,9 @@ std::vector<ChunkRecord> list_manifest_chunks(const Manifest& manifest, std::int
   return records;
 }
 
-Task<Status> add_chunk_run(Job& job, Sorter<ChunkRecord>& changes, std::vector<IndexRun>& runs) {
-  const CollectorTuning& tuning = job.get_tuning();
+Task<Status> add_chunk_run(IndexStore& store, Sorter<ChunkRecord>& changes,
+                           std::vector<IndexRun>& runs) {
+  const CollectorTuning& tuning = store.get_job().get_tuning();
   if (changes.get_record_count() == 0) co_return Status();
   while (!runs.empty()) {
     const std::uint64_t new_count = changes.get_record_count();
@@ -53,8 +54,10 @@ Task<Status> add_chunk_run(Job& job, Sorter<ChunkRecord>& changes, std::vector<I
     runs.pop_back();
   }
   IndexRun run;
-  CO_RETURN_IF_ERROR(co_await changes.merge_records(
-      [&](KeyRange, std::vector<ChunkRecord>& window) { return append_window(job, window, run); }));
+  CO_RETURN_IF_ERROR(
+      co_await changes.merge_records([&](KeyRange, std::vector<ChunkRecord>& window) {
+        return append_window(store, window, run);
+      }));
   if (!run.shards.empty()) runs.push_back(std::move(run));
   co_return Status();
 }

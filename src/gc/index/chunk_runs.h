@@ -15,6 +15,7 @@ std::vector<ChunkRecord> list_manifest_chunks(const Manifest& manifest, std::int
                                               const CollectorTuning& tuning);
 
 /// Adds the records of `changes` to `runs`, with filters.
-Task<Status> add_chunk_run(Job& job, Sorter<ChunkRecord>& changes, std::vector<IndexRun>& runs);
+Task<Status> add_chunk_run(IndexStore& store, Sorter<ChunkRecord>& changes,
+                           std::vector<IndexRun>& runs);
 
 }  // namespace blobpool::gc

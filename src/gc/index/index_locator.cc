@@ -58,6 +58,12 @@ Task<std::vector<std::optional<StoredChunk>>> IndexLocator::find_chunks(std::vec
   co_return chunks;
 }
 
+bool IndexLocator::is_damaged(const BlobKey& blob) const {
+  return std::ranges::any_of(
+      shared_.get_cached()->collector.damaged_blobs(),
+      [&](const proto::ContentKey& key) { return read_message(key) == blob; });
+}
+
 // A run that is not read could hold the change that cancels a location, so all must succeed.
 Task<Result<std::optional<ChunkLocation>>> IndexLocator::read_location(
     std::vector<GetRequest> requests, Hash hash, TimePoint deadline) {
@@ -83,7 +89,8 @@ Task<Result<std::optional<ChunkLocation>>> IndexLocator::read_location(
 }
 
 bool IndexLocator::is_outdated() const {
-  const proto::PublishedIndex& index = shared_.get_cached().collector.index();
+  const std::shared_ptr<const State> state = shared_.get_cached();
+  const proto::PublishedIndex& index = state->collector.index();
   return index.generation() > examined_generation_ &&
          (is_used_ || index.blob_count() <= kMaxPreloadedBlobCount);
 }
@@ -92,7 +99,7 @@ Task<> IndexLocator::follow_index() {
   Backoff backoff(runtime_, 1s, 10s);
   while (true) {
     co_await shared_.get_changed().wait_until([&] { return is_outdated(); });
-    const proto::PublishedIndex index = shared_.get_cached().collector.index();
+    const proto::PublishedIndex index = shared_.get_cached()->collector.index();
     const Status status = co_await load_filters(index);
     if (!status && status.error().is_transient()) {
       co_await backoff.wait();
@@ -106,8 +113,9 @@ Task<> IndexLocator::follow_index() {
 
 Task<Status> IndexLocator::load_filters(proto::PublishedIndex index) {
   if (read_message(index.root()) == root_key_) co_return Status();
-  Job job(shared_.get_pool(), tuning_, {});
-  CO_ASSIGN_OR_RETURN(const IndexRoot root, co_await job.read_index_root(index));
+  Job job(shared_.get_pool(), tuning_);
+  IndexStore store(job);
+  CO_ASSIGN_OR_RETURN(const IndexRoot root, co_await store.read_index_root(index));
   std::vector<ContentKey> keys;
   for (const IndexRun& run : root.chunk_runs) keys.append_range(run.filter_pages);
   // After a full round, keeping the old filters until the new ones are in would double the memory.
@@ -123,8 +131,8 @@ Task<Status> IndexLocator::load_filters(proto::PublishedIndex index) {
           filters.pages.insert(*loaded);
           co_return Status();
         }
-        CO_ASSIGN_OR_RETURN(
-            auto page, co_await job.read_message<proto::FilterPage>(ObjectType::filter_page, key));
+        CO_ASSIGN_OR_RETURN(auto page, co_await store.read_message<proto::FilterPage>(
+                                           ObjectType::filter_page, key));
         filters.pages[key] = std::make_shared<const proto::FilterPage>(std::move(page));
         co_return Status();
       }));
@@ -136,7 +144,7 @@ Task<Status> IndexLocator::load_filters(proto::PublishedIndex index) {
   }
   filters_ = std::move(filters);
   root_key_ = read_message(index.root());
-  co_await job.release_memory();
+  co_await store.release_memory();
   co_return Status();
 }
 

@@ -22,6 +22,7 @@ class IndexLocator final : public ChunkLocator {
 
   Task<std::vector<std::optional<StoredChunk>>> find_chunks(std::vector<Hash> hashes,
                                                             TimePoint deadline) override;
+  [[nodiscard]] bool is_damaged(const BlobKey& blob) const override;
 
  private:
   /// The filters of one version of the index.

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "format/index.h"
-#include "gc/job.h"
+#include "gc/index/index_store.h"
 
 // Reads and writes the shards of a run, in parallel.
 
@@ -44,18 +44,19 @@ std::size_t count_records_before(const Records& records, const ContentKey& key) 
 
 /// Appends the records of `shards` to `records`.
 template <IndexRecord Record>
-Task<Status> read_shards(Job& job, std::span<const IndexShard> shards,
+Task<Status> read_shards(IndexStore& store, std::span<const IndexShard> shards,
                          std::vector<Record>& records) {
   std::vector<std::size_t> offsets{records.size()};
   for (const IndexShard& shard : shards) offsets.push_back(offsets.back() + shard.record_count);
-  co_await job.offload([&] {
+  co_await store.get_job().offload([&] {
     records.reserve(offsets.back());
     records.resize(offsets.back());
   });
   co_return co_await run_in_parallel(
-      job.get_runtime(), shards.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
-        CO_ASSIGN_OR_RETURN(const Bytes object, co_await job.read_object(shards[index].object));
-        co_return co_await job.offload([&]() -> Status {
+      store.get_job().get_runtime(), shards.size(), kShardConcurrency,
+      [&](std::size_t index) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(const Bytes object, co_await store.read_object(shards[index].object));
+        co_return co_await store.get_job().offload([&]() -> Status {
           ASSIGN_OR_RETURN(const auto decoded, decode_index_records<Record>(object));
           if (decoded.size() != shards[index].record_count) {
             return make_error(ErrorCode::corrupt, "key={} has record_count={}",
@@ -92,30 +93,33 @@ inline void summarize_blobs(std::span<const BlobRecord> records, IndexShard& sha
     if (record.count > 0) {
       shard.referenced_bytes += record.size - record.get_dead_space();
       shard.dead_space += record.get_dead_space();
-      continue;
     }
-    shard.oldest_last_seen =
-        std::min(shard.oldest_last_seen.value_or(record.last_seen), record.last_seen);
+    if (record.is_fully_referenced()) continue;
+    std::optional<Generation>& oldest =
+        record.count > 0 ? shard.oldest_partial_generation : shard.oldest_last_seen;
+    oldest = std::min(oldest.value_or(record.last_seen), record.last_seen);
   }
 }
 
 /// Writes sorted records, and appends their shards to `run`.
 template <IndexRecord Record>
-Task<Result<std::vector<WrittenShard<Record>>>> write_shards(Job& job,
+Task<Result<std::vector<WrittenShard<Record>>>> write_shards(IndexStore& store,
                                                              std::span<const Record> records,
                                                              IndexRun& run) {
-  auto shards = split_into_shards(records, job.get_tuning().shard_record_count);
+  auto shards = split_into_shards(records, store.get_job().get_tuning().shard_record_count);
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
-      job.get_runtime(), shards.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
+      store.get_job().get_runtime(), shards.size(), kShardConcurrency,
+      [&](std::size_t index) -> Task<Status> {
         WrittenShard<Record>& written = shards[index];
-        EncodedShard encoded = co_await job.offload([&] {
+        EncodedShard encoded = co_await store.get_job().offload([&] {
           if constexpr (std::is_same_v<Record, BlobRecord>) {
             summarize_blobs(written.records, written.shard);
           }
-          return encode_index_records(written.records, job.get_tuning().block_record_count);
+          return encode_index_records(written.records,
+                                      store.get_job().get_tuning().block_record_count);
         });
         written.block_offsets = std::move(encoded.block_offsets);
-        CO_ASSIGN_OR_RETURN(written.shard.object, co_await job.write_object(encoded.object));
+        CO_ASSIGN_OR_RETURN(written.shard.object, co_await store.write_object(encoded.object));
         co_return Status();
       }));
   for (const WrittenShard<Record>& written : shards) run.shards.push_back(written.shard);
@@ -124,19 +128,21 @@ Task<Result<std::vector<WrittenShard<Record>>>> write_shards(Job& job,
 
 /// Visits windows that cover `range`. A window may also hold records outside the range.
 template <IndexRecord Record>
-Task<Status> scan_run(Job& job, const IndexRun& run, KeyRange range, WindowVisitor<Record> visit) {
+Task<Status> scan_run(IndexStore& store, const IndexRun& run, KeyRange range,
+                      WindowVisitor<Record> visit) {
   auto shards = std::span(run.shards).subspan(run.find_shard(range.first));
   while (range.end && !shards.empty() && shards.back().first_key >= *range.end) {
     shards = shards.first(shards.size() - 1);
   }
   while (true) {
-    const std::size_t count = std::min(shards.size(), job.get_tuning().window_shard_count);
+    const std::size_t count =
+        std::min(shards.size(), store.get_job().get_tuning().window_shard_count);
     std::vector<Record> records;
-    CO_RETURN_IF_ERROR(co_await read_shards(job, shards.first(count), records));
+    CO_RETURN_IF_ERROR(co_await read_shards(store, shards.first(count), records));
     shards = shards.subspan(count);
     const KeyRange window{range.first, shards.empty() ? range.end : shards.front().first_key};
     CO_RETURN_IF_ERROR(co_await visit(window, records));
-    co_await job.free_buffer(std::move(records));
+    co_await store.get_job().free_buffer(std::move(records));
     if (shards.empty()) co_return Status();
     range.first = shards.front().first_key;
   }

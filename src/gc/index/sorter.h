@@ -34,11 +34,11 @@ void sort_and_combine(std::vector<Record>& records) {
   records.erase(last + 1, records.end());
 }
 
-/// An external merge sort, whose runs are index objects of the job.
+/// An external merge sort, whose runs are index objects.
 template <IndexRecord Record>
 class Sorter {
  public:
-  explicit Sorter(Job& job) : job_(job), spill_lock_(job.get_runtime(), 1) {}
+  explicit Sorter(IndexStore& store) : store_(store), spill_lock_(job_.get_runtime(), 1) {}
 
   /// May be called concurrently. Waits while one buffer is full and another is being written.
   Task<Status> add_records(std::vector<Record> records) {
@@ -56,6 +56,11 @@ class Sorter {
 
   void add_run(IndexRun run) { runs_.push_back(std::move(run)); }
 
+  void clear_records() {
+    buffer_.clear();
+    runs_.clear();
+  }
+
   /// Writes the buffer out, so that get_runs() covers every record.
   Task<Status> spill_buffer() {
     std::vector<Record> records = std::exchange(buffer_, {});
@@ -63,7 +68,7 @@ class Sorter {
     job_.get_runtime().record_probe("gc_sorter_spill");
     co_await job_.offload([&] { sort_and_combine(records); });
     IndexRun run;
-    CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, records, run));
+    CO_RETURN_IF_ERROR(co_await write_shards<Record>(store_, records, run));
     runs_.push_back(std::move(run));
     co_await job_.free_buffer(std::move(records));
     co_return Status();
@@ -102,7 +107,7 @@ class Sorter {
     IndexRun& merged = runs_.emplace_back();
     co_return co_await merge_runs(
         std::move(oldest), {}, [&](KeyRange, std::vector<Record>& window) -> Task<Status> {
-          CO_RETURN_IF_ERROR(co_await write_shards<Record>(job_, window, merged));
+          CO_RETURN_IF_ERROR(co_await write_shards<Record>(store_, window, merged));
           co_return Status();
         });
   }
@@ -118,7 +123,7 @@ class Sorter {
     std::span<const IndexShard> unread = shards;
     for (KeyRange range;; range.first = *range.end) {
       const std::size_t count = std::min(unread.size(), window_size);
-      CO_RETURN_IF_ERROR(co_await read_shards(job_, unread.first(count), pending));
+      CO_RETURN_IF_ERROR(co_await read_shards(store_, unread.first(count), pending));
       unread = unread.subspan(count);
       range.end = unread.empty() ? std::nullopt : std::optional(unread.front().first_key);
       std::vector<Record> window = std::exchange(pending, {});
@@ -135,7 +140,8 @@ class Sorter {
     }
   }
 
-  Job& job_;
+  IndexStore& store_;
+  Job& job_ = store_.get_job();
   std::size_t capacity_ = job_.get_tuning().sort_buffer_size / sizeof(Record) + 1;
   Semaphore spill_lock_;
   std::vector<Record> buffer_;

@@ -63,11 +63,12 @@ bool is_worth_repacking(std::uint64_t dead_space, std::uint64_t referenced_bytes
 }
 
 Task<Result<std::vector<BlobKey>>> select_sparse_blobs(Job& job, proto::PublishedIndex index) {
-  CO_ASSIGN_OR_RETURN(IndexRoot root, co_await job.read_index_root(index));
+  IndexStore store(job);
+  CO_ASSIGN_OR_RETURN(IndexRoot root, co_await store.read_index_root(index));
   const std::vector<IndexShard> shards = select_shards(
       std::move(root.blobs.shards), index.generation(), job.get_tuning().window_shard_count);
   std::vector<BlobRecord> records;
-  CO_RETURN_IF_ERROR(co_await read_shards<BlobRecord>(job, shards, records));
+  CO_RETURN_IF_ERROR(co_await read_shards<BlobRecord>(store, shards, records));
   co_return co_await job.offload([&] { return select_blobs(std::move(records), index); });
 }
 

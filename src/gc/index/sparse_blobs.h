@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "format/index.h"
 #include "gc/job.h"
 
 // The policy of repacking: when the pool has too much dead space, and which blobs to give up. It

@@ -29,29 +29,31 @@ KeyRange get_group_range(const IndexRun& table, const ShardGroup& group);
 void replace_groups(IndexRun& table, const std::vector<ShardGroup>& groups);
 
 template <IndexRecord Record>
-Task<Status> edit_shards(Job& job, IndexRun& table, std::vector<bool> is_selected,
+Task<Status> edit_shards(IndexStore& store, IndexRun& table, std::vector<bool> is_selected,
                          ShardEditor<Record> edit) {
-  std::vector<ShardGroup> groups = group_shards(table, is_selected, job.get_tuning());
-  Semaphore memory(job.get_runtime(), job.get_tuning().window_shard_count);
+  std::vector<ShardGroup> groups = group_shards(table, is_selected, store.get_job().get_tuning());
+  Semaphore memory(store.get_job().get_runtime(), store.get_job().get_tuning().window_shard_count);
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
-      job.get_runtime(), groups.size(), kShardConcurrency, [&](std::size_t index) -> Task<Status> {
+      store.get_job().get_runtime(), groups.size(), kShardConcurrency,
+      [&](std::size_t index) -> Task<Status> {
         ShardGroup& group = groups[index];
         const auto shards =
             std::span(table.shards).first(group.end_index).subspan(group.first_index);
         const auto permit = co_await memory.acquire(shards.size());
         std::vector<Record> records;
-        CO_RETURN_IF_ERROR(co_await read_shards(job, shards, records));
+        CO_RETURN_IF_ERROR(co_await read_shards(store, shards, records));
         CO_RETURN_IF_ERROR(co_await edit(get_group_range(table, group), records));
-        CO_RETURN_IF_ERROR(co_await write_shards<Record>(job, records, group.replacement));
-        co_await job.free_buffer(std::move(records));
+        CO_RETURN_IF_ERROR(co_await write_shards<Record>(store, records, group.replacement));
+        co_await store.get_job().free_buffer(std::move(records));
         co_return Status();
       }));
   replace_groups(table, groups);
   co_return Status();
 }
 
-/// Merges sorted `changes` into `records`. `finalize(record, change)` sees each changed record,
-/// with the change added, and returns whether it stays.
+/// Merges sorted `changes` into `records`. `finalize(record, previous, change)` sees each changed
+/// record, with the change added, and returns a Result of whether it stays. `previous` is
+/// default-constructed for a new record.
 template <IndexRecord Record, typename Finalize>
 Status merge_changes(std::vector<Record>& records, std::span<Record> changes, Finalize finalize) {
   std::vector<Record> merged;
@@ -61,15 +63,12 @@ Status merge_changes(std::vector<Record>& records, std::span<Record> changes, Fi
     while (next != records.end() && next->get_identity() < change.get_identity()) {
       merged.push_back(*next++);
     }
+    const bool exists = next != records.end() && next->get_identity() == change.get_identity();
+    const Record previous = exists ? *next++ : Record();
     Record record = change;
-    if (next != records.end() && next->get_identity() == change.get_identity()) {
-      record.add_change(*next++);
-    }
-    if (record.count < 0) {
-      return make_error(ErrorCode::corrupt, "the pool index has a negative count for key={}",
-                        make_blob_key(record.get_shard_key()));
-    }
-    if (finalize(record, change)) merged.push_back(record);
+    record.add_change(previous);
+    ASSIGN_OR_RETURN(const bool is_kept, finalize(record, previous, change));
+    if (is_kept) merged.push_back(record);
   }
   merged.insert(merged.end(), next, records.end());
   records = std::move(merged);
@@ -79,7 +78,7 @@ Status merge_changes(std::vector<Record>& records, std::span<Record> changes, Fi
 /// Applies sorted `changes` with merge_changes(). `finalize` runs on worker threads, and may also
 /// modify the change that it is given, except for its identity.
 template <IndexRecord Record, typename Finalize>
-Task<Status> apply_changes(Job& job, IndexRun& table, std::vector<Record>& changes,
+Task<Status> apply_changes(IndexStore& store, IndexRun& table, std::vector<Record>& changes,
                            Finalize finalize) {
   if (changes.empty()) co_return Status();
   const auto get_changes = [&](const KeyRange& range) {
@@ -91,8 +90,8 @@ Task<Status> apply_changes(Job& job, IndexRun& table, std::vector<Record>& chang
     is_selected[index] = !get_changes(get_group_range(table, {index, index + 1})).empty();
   }
   co_return co_await edit_shards<Record>(
-      job, table, std::move(is_selected), [&](KeyRange range, std::vector<Record>& records) {
-        return job.offload([&records, &finalize, range_changes = get_changes(range)] {
+      store, table, std::move(is_selected), [&](KeyRange range, std::vector<Record>& records) {
+        return store.get_job().offload([&records, &finalize, range_changes = get_changes(range)] {
           return merge_changes(records, range_changes, finalize);
         });
       });

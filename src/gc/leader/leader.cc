@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "format/proto_conversion.h"
 #include "gc/round/deleter.h"
+#include "gc/round/publication.h"
 
 namespace blobpool::gc {
 namespace {
@@ -13,9 +14,8 @@ Backoff make_failure_backoff(Runtime& runtime) { return {runtime, 250ms, 4s}; }
 
 void log_round(const proto::RoundRecord& record) {
   if (!record.error().empty()) {
-    log_event(LogLevel::error, "gc_damage", "generation={} frees nothing: {}", record.generation(),
+    log_event(LogLevel::error, "gc_damage", "generation={}: {}", record.generation(),
               record.error());
-    return;
   }
   log_event(record.dead_blob_count() > 0 ? LogLevel::info : LogLevel::debug, "gc_round",
             "generation={} is_full={} duration_ms={} dead_blob_count={} dead_bytes={}",
@@ -47,14 +47,14 @@ void Leader::resign() {
 
 bool Leader::is_candidate() const {
   return (options_.is_enabled || request_count_ > 0) && !has_resigned_ &&
-         !shared_.get_cached().collector.is_paused();
+         !shared_.get_cached()->collector.is_paused();
 }
 
-JobOptions Leader::make_job_options(Generation generation) {
-  return {.write_generation = generation, .check_active = [this]() -> Status {
-            if (is_active() || !runtime_.is_enforced(SafetyRule::publish_before_delete)) return {};
-            return make_error(ErrorCode::conflict, "the collector has been deposed or paused");
-          }};
+JobOptions Leader::make_job_options() {
+  return {.check_active = [this]() -> Status {
+    if (is_active() || !runtime_.is_enforced(SafetyRule::publish_before_delete)) return {};
+    return make_error(ErrorCode::conflict, "the collector has been deposed or paused");
+  }};
 }
 
 Task<> Leader::run() {
@@ -136,21 +136,21 @@ Task<> Leader::wait_for_change(TimePoint deadline) {
 }
 
 Task<Status> Leader::run_next_round() {
-  if (shared_.get_cached().has_round_ended()) return advance_generation();
-  return run_round(shared_.get_cached());
+  if (shared_.get_cached()->has_round_ended()) return advance_generation();
+  return run_round(*shared_.get_cached());
 }
 
 Task<Status> Leader::advance_generation() {
-  const State& state = shared_.get_cached();
-  const Generation generation = state.pool.generation;
+  const std::shared_ptr<const State> state = shared_.get_cached();
+  const Generation generation = state->pool.generation;
   const Duration grace = pool_.get_config().gc_grace;
   if (barrier_.generation != generation) {
-    const std::int64_t due_ms = state.collector.rounds().rbegin()->started_at_ms() +
+    const std::int64_t due_ms = state->collector.rounds().rbegin()->started_at_ms() +
                                 to_milliseconds(grace + SharedState::kClockError);
     barrier_ = {generation, shared_.to_local_time(due_ms, grace) - grace};
   }
   const bool is_requested =
-      options_.is_enabled || state.collector.requested_generation() > generation;
+      options_.is_enabled || state->collector.requested_generation() > generation;
   if (!is_requested || runtime_.get_time() < barrier_.passed_at + grace) {
     co_await wait_for_change(is_requested ? barrier_.passed_at + grace : kNoDeadline);
     co_return Status();
@@ -168,7 +168,7 @@ Task<Status> Leader::advance_generation() {
 
 Task<Status> Leader::run_round(State state) {
   const Generation generation = state.pool.generation;
-  JobOptions job_options = make_job_options(generation);
+  JobOptions job_options = make_job_options();
   job_options.observe_progress = [this](const Progress& progress) {
     lease_.set_progress(progress);
   };
@@ -188,7 +188,7 @@ Task<Status> Leader::run_round(State state) {
       heads ? co_await compute_round(job, state, *heads, request) : std::unexpected(heads.error());
   if (!outcome) {
     if (!is_unreadable_error(outcome.error())) co_return std::unexpected(outcome.error());
-    outcome = make_damage_outcome(request, outcome.error());
+    outcome = make_failure_outcome(request, outcome.error());
   }
   outcome->record.set_started_at_ms(started_at_ms);
   outcome->record.set_duration_ms(
@@ -210,7 +210,7 @@ Task<Status> Leader::save_round(ContentKey key, std::int64_t started_at_ms) {
 Task<Status> Leader::end_round(Job& job, RoundOutcome outcome, const HeadSet& heads) {
   if (!runtime_.is_enforced(SafetyRule::publish_before_delete)) {
     for (const proto::PendingDeletes& deletes : outcome.deletes) {
-      CO_RETURN_IF_ERROR(co_await execute_deletes(job, shared_, deletes));
+      CO_RETURN_IF_ERROR(co_await execute_deletes(job, shared_, delete_rate_, deletes));
     }
   }
   CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions) {
@@ -222,14 +222,17 @@ Task<Status> Leader::end_round(Job& job, RoundOutcome outcome, const HeadSet& he
 }
 
 Task<Status> Leader::run_next_deletes() {
-  const proto::PendingDeletes* due_deletes = find_due_deletes(shared_.get_cached());
+  const std::shared_ptr<const State> cached = shared_.get_cached();
+  const proto::PendingDeletes* due_deletes = find_due_deletes(*cached);
   if (due_deletes == nullptr) {
     co_await wait_for_change(kNoDeadline);
     co_return Status();
   }
-  const proto::PendingDeletes deletes = *due_deletes;
-  Job job(pool_, options_.tuning, make_job_options(deletes.generation()));
-  CO_ASSIGN_OR_RETURN(const DeleteOutcome outcome, co_await execute_deletes(job, shared_, deletes));
+  const proto::PendingDeletes& deletes = *due_deletes;
+  BLOBPOOL_ASSERT(deletes.generation() <= cached->collector.index().generation());
+  Job job(pool_, options_.tuning, make_job_options());
+  CO_ASSIGN_OR_RETURN(const DeleteOutcome outcome,
+                      co_await execute_deletes(job, shared_, delete_rate_, deletes));
   CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& state) {
     finish_deletes(deletes, outcome, state);
     return Status();

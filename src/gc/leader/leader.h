@@ -5,6 +5,7 @@
 
 #include "gc/collector_options.h"
 #include "gc/leader/leader_lease.h"
+#include "gc/round/delete_rate.h"
 #include "gc/round/round.h"
 
 namespace blobpool::gc {
@@ -34,7 +35,7 @@ class Leader {
   [[nodiscard]] bool is_active() const {
     return !is_term_over_ && is_candidate() && lease_.is_held();
   }
-  [[nodiscard]] JobOptions make_job_options(Generation generation);
+  [[nodiscard]] JobOptions make_job_options();
 
   Task<> run();
   Task<Status> try_acquire_lease();
@@ -68,6 +69,7 @@ class Leader {
   bool is_leading_ = false;
   bool is_term_over_ = false;
   Barrier barrier_;
+  DeleteRate delete_rate_;
   std::uint64_t failure_count_ = 0;
   Error last_failure_;
 };

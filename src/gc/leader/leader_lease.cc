@@ -11,7 +11,7 @@ LeaderLease::LeaderLease(SharedState& shared, std::string holder_name)
       instance_id_(shared.get_pool().get_runtime().get_random().generate_bits()) {}
 
 TimePoint LeaderLease::get_takeover_time() {
-  const proto::CollectorLease& lease = shared_.get_cached().collector.lease();
+  const proto::CollectorLease lease = shared_.get_cached()->collector.lease();
   if (std::string serialized = lease.SerializeAsString(); serialized != observed_lease_) {
     // A member that has restarted does not wait for its previous process.
     const bool is_predecessor =
@@ -24,7 +24,7 @@ TimePoint LeaderLease::get_takeover_time() {
 }
 
 TimePoint LeaderLease::get_renewal_time() const {
-  const std::int64_t expires_at_ms = shared_.get_cached().collector.lease().expires_at_ms();
+  const std::int64_t expires_at_ms = shared_.get_cached()->collector.lease().expires_at_ms();
   return shared_.to_local_time(expires_at_ms - to_milliseconds(config_.lease_ttl * 3 / 5),
                                get_max_duration());
 }

@@ -17,7 +17,7 @@ class LeaderLease {
   LeaderLease(SharedState& shared, std::string holder_name);
 
   /// According to the cached state.
-  [[nodiscard]] bool is_held() const { return is_holder(shared_.get_cached()); }
+  [[nodiscard]] bool is_held() const { return is_holder(*shared_.get_cached()); }
   /// When the lease in the cached state may be taken over. The clock must be synchronized.
   TimePoint get_takeover_time();
   /// When the holder should renew it.

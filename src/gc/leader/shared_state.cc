@@ -38,10 +38,12 @@ SharedState::SharedState(Pool& pool)
   });
 }
 
-const State& SharedState::get_cached() {
+std::shared_ptr<const State> SharedState::get_cached() {
   if (decoded_version_ != pool_.get_cached_state()) {
     decoded_version_ = pool_.get_cached_state();
-    if (Result<State> state = State::decode(*decoded_version_)) cached_ = *std::move(state);
+    if (Result<State> state = State::decode(*decoded_version_)) {
+      cached_ = std::make_shared<const State>(*std::move(state));
+    }
   }
   return cached_;
 }

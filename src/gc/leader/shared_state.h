@@ -19,7 +19,7 @@ struct State {
 
   static Result<State> decode(PoolState pool);
 
-  /// True once the current generation's round has been published, or has met damage.
+  /// True once the current generation's round has been published, or has failed.
   [[nodiscard]] bool has_round_ended() const;
   [[nodiscard]] std::uint64_t get_delete_rate_limit() const;
 };
@@ -42,8 +42,8 @@ class SharedState {
   explicit SharedState(Pool& pool);
 
   [[nodiscard]] Pool& get_pool() const { return pool_; }
-  /// The newest state that this process has seen. A suspension invalidates the reference.
-  const State& get_cached();
+  /// The newest state that this process has seen.
+  std::shared_ptr<const State> get_cached();
   /// Notified when the cached state changes, and by whoever changes what its waiters wait for.
   Condition& get_changed() { return changed_; }
 
@@ -65,7 +65,7 @@ class SharedState {
   /// Keeps this process's updates from conflicting with each other.
   Semaphore update_lock_;
   std::shared_ptr<const PoolState> decoded_version_;
-  State cached_;
+  std::shared_ptr<const State> cached_ = std::make_shared<const State>();
   std::optional<std::pair<WallTime, TimePoint>> clock_reading_;
 };
 

@@ -38,6 +38,22 @@ std::vector<ListedBlob> match_page(const std::vector<ListedObject>& page, const 
 
 }  // namespace
 
+Task<Status> list_objects(Job& job, std::string prefix, std::string start_after, std::string end,
+                          std::function<Task<Status>(std::vector<ListedObject>)> visit) {
+  ListRequest request{.prefix = std::move(prefix), .start_after = std::move(start_after)};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ListReply page, co_await job.send_request([&](RequestOptions options) {
+      return job.get_pool().get_store().list_objects(request, options);
+    }));
+    const std::size_t excess_count = std::erase_if(page.objects, [&](const ListedObject& object) {
+      return !end.empty() && object.key >= end;
+    });
+    CO_RETURN_IF_ERROR(co_await visit(std::move(page.objects)));
+    if (excess_count > 0 || page.continuation_token.empty()) co_return Status();
+    request.continuation_token = std::move(page.continuation_token);
+  }
+}
+
 Task<Status> list_blobs(Job& job, KeyRange range, std::span<const BlobRecord> known, bool is_small,
                         std::function<Task<Status>(std::vector<ListedBlob>)> visit) {
   const auto visit_pages_of = [&](const KeyRange& listed_range) {
@@ -46,7 +62,7 @@ Task<Status> list_blobs(Job& job, KeyRange range, std::span<const BlobRecord> kn
           [&] { return match_page(std::exchange(page, {}), listed_range, known); }));
     };
   };
-  if (is_small) co_return co_await job.list_objects("blobs/", "", "", visit_pages_of(range));
+  if (is_small) co_return co_await list_objects(job, "blobs/", "", "", visit_pages_of(range));
 
   const std::vector<KeyRange> ranges = split_range(range, known);
   co_return co_await run_in_parallel(
@@ -57,7 +73,7 @@ Task<Status> list_blobs(Job& job, KeyRange range, std::span<const BlobRecord> kn
         start_after.pop_back();  // The first key itself is included.
         const std::string end =
             listed_range.end ? prefix + format_content_key(*listed_range.end) : "";
-        return job.list_objects(prefix, start_after, end, visit_pages_of(listed_range));
+        return list_objects(job, prefix, start_after, end, visit_pages_of(listed_range));
       });
 }
 

@@ -9,6 +9,11 @@
 
 namespace blobpool::gc {
 
+/// Visits each page of the keys that start with `prefix`, from `start_after` until a key that is
+/// not less than a non-empty `end`.
+Task<Status> list_objects(Job& job, std::string prefix, std::string start_after, std::string end,
+                          std::function<Task<Status>(std::vector<ListedObject>)> visit);
+
 struct ListedBlob {
   BlobKey key;
   std::uint64_t size = 0;

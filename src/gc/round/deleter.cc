@@ -1,9 +1,11 @@
 #include "gc/round/deleter.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "format/proto_conversion.h"
+#include "gc/index/index_store.h"
 
 namespace blobpool::gc {
 namespace {
@@ -13,65 +15,115 @@ constexpr std::size_t kBatchConcurrency = 16;
 // About 6 s of attempts without any success.
 constexpr int kMaxRefusalCount = 12;
 
-/// Hands out the keys of a list in batches, at the pool's rate limit.
-class BatchSource {
- public:
-  BatchSource(Job& job, SharedState& shared, const proto::DeleteList& list)
-      : job_(job), shared_(shared), keys_(list.keys()) {}
+// Keeps the delay of timers from lowering the rate.
+constexpr Duration kMaxCatchUpTime = 10ms;
 
-  /// Returns no keys at the end.
-  Task<Result<std::vector<std::string>>> take_batch() {
-    const auto permit = co_await turn_.acquire(1);
-    CO_RETURN_IF_ERROR(job_.check_active());
-    co_await runtime_.sleep_until(next_batch_time_);
-    const std::uint64_t rate = shared_.get_cached().get_delete_rate_limit();
-    const auto max_count =
-        static_cast<std::ptrdiff_t>(std::min<std::uint64_t>(rate, kMaxDeleteKeyCount));
-    const auto first_key = next_key_;
-    next_key_ += std::min(max_count, keys_.end() - next_key_);
-    next_batch_time_ =
-        std::max(next_batch_time_, runtime_.get_time() - kMaxCatchUpTime) +
-        from_seconds(static_cast<double>(next_key_ - first_key) / static_cast<double>(rate));
-    co_return std::vector<std::string>(first_key, next_key_);
+bool is_blob_key(const std::string& key) { return key.starts_with("blobs/"); }
+
+/// In the order of the index, all keys of a batch would be charged to one prefix. The end of a key
+/// is a hash, so sorting by it spreads each batch over all prefixes.
+std::vector<std::string> interleave_prefixes(proto::DeleteList list) {
+  constexpr std::size_t kSuffixSize = 8;
+  auto keys = *list.mutable_keys() | std::views::as_rvalue | std::ranges::to<std::vector>();
+  std::ranges::stable_sort(keys, {}, [](std::string_view key) {
+    return key.substr(key.size() - std::min(key.size(), std::size_t{kSuffixSize}));
+  });
+  return keys;
+}
+
+/// Deletes keys in concurrent, paced batches.
+class BatchDeleter {
+ public:
+  BatchDeleter(Job& job, SharedState& shared, DeleteRate& rate)
+      : job_(job), shared_(shared), rate_(rate) {}
+
+  /// Returns `refused` only for a blob: a later round lists the log and index objects again.
+  Task<Result<DeleteOutcome>> delete_keys(std::vector<std::string> keys) {
+    keys_ = std::move(keys);
+    DeleteOutcome outcome = DeleteOutcome::deleted;
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(
+        runtime_, kBatchConcurrency, kBatchConcurrency, [&](std::size_t) -> Task<Status> {
+          while (!keys_.empty()) {
+            CO_ASSIGN_OR_RETURN(Batch batch, co_await take_batch());
+            CO_ASSIGN_OR_RETURN(const auto refused_keys, co_await delete_batch(std::move(batch)));
+            if (std::ranges::any_of(refused_keys, is_blob_key)) outcome = DeleteOutcome::refused;
+          }
+          co_return Status();
+        }));
+    co_return outcome;
   }
 
  private:
-  /// Keeps the delay of timers from lowering the rate.
-  static constexpr Duration kMaxCatchUpTime = 10ms;
+  struct Batch {
+    std::vector<std::string> keys;
+    double cost = 0;
+  };
+
+  /// Returns no keys at the end.
+  Task<Result<Batch>> take_batch() {
+    const auto permit = co_await turn_.acquire(1);
+    CO_RETURN_IF_ERROR(job_.check_active());
+    Batch batch;
+    if (keys_.empty()) co_return batch;
+    co_await runtime_.sleep_until(next_batch_time_);
+    const std::uint64_t limit = shared_.get_cached()->get_delete_rate_limit();
+    while (!keys_.empty() &&
+           batch.keys.size() < std::min<std::uint64_t>(limit, kMaxDeleteKeyCount) &&
+           batch.cost < rate_.get_max_batch_cost()) {
+      batch.cost += DeleteRate::get_key_cost(keys_.back());
+      batch.keys.push_back(std::move(keys_.back()));
+      keys_.pop_back();
+    }
+    const double seconds =
+        std::max(static_cast<double>(batch.keys.size()) / static_cast<double>(limit),
+                 batch.cost / rate_.get_rate());
+    next_batch_time_ =
+        std::max(next_batch_time_, runtime_.get_time() - kMaxCatchUpTime) + from_seconds(seconds);
+    co_return batch;
+  }
+
+  /// Repeats the keys that fail, and returns those that the store refuses persistently. One key
+  /// that a lock or a policy protects makes the reply for its whole batch `access_denied`.
+  Task<Result<std::vector<std::string>>> delete_batch(Batch batch) {
+    std::vector<std::string>& keys = batch.keys;
+    Backoff backoff(runtime_, 50ms, 1s);
+    for (int refusal_count = 0; !keys.empty() && refusal_count < kMaxRefusalCount;) {
+      Result<DeleteReply> reply = co_await job_.send_request([&](RequestOptions options) {
+        return job_.get_pool().get_store().delete_objects(keys, options);
+      });
+      if (has_error(reply, ErrorCode::access_denied)) {
+        log_event(LogLevel::warning, "gc_delete_refused", "{}", reply.error());
+        co_return keys;
+      }
+      adapt_rate(reply, std::exchange(batch.cost, 0));
+      if (!reply) co_return std::unexpected(reply.error());
+      const bool has_progress = reply->failed_keys.size() < keys.size();
+      if (!has_progress) ++refusal_count;
+      keys = std::move(reply->failed_keys);
+      if (!has_progress || (reply->is_throttled && !keys.empty())) co_await backoff.wait();
+    }
+    if (!keys.empty()) log_event(LogLevel::warning, "gc_delete_refused", "key={}", keys.front());
+    co_return keys;
+  }
+
+  void adapt_rate(const Result<DeleteReply>& reply, double cost) {
+    if (reply && !reply->is_throttled) {
+      rate_.record_success(cost,
+                           static_cast<double>(shared_.get_cached()->get_delete_rate_limit()));
+    } else if (reply || reply.error().is_transient()) {
+      rate_.record_throttling(runtime_.get_time());
+    }
+  }
 
   Job& job_;
   SharedState& shared_;
+  DeleteRate& rate_;
   Runtime& runtime_ = job_.get_runtime();
-  const google::protobuf::RepeatedPtrField<std::string>& keys_;
-  google::protobuf::RepeatedPtrField<std::string>::const_iterator next_key_ = keys_.begin();
+  /// Those that no batch has taken yet.
+  std::vector<std::string> keys_;
   TimePoint next_batch_time_ = runtime_.get_time();
   Semaphore turn_{runtime_, 1};
 };
-
-/// Repeats the keys that fail, and returns those that the store refuses persistently. One key that
-/// a lock or a policy protects makes the reply for its whole batch `access_denied`.
-Task<Result<std::vector<std::string>>> delete_keys(Job& job, std::vector<std::string> keys) {
-  Backoff backoff(job.get_runtime(), 50ms, 1s);
-  for (int refusal_count = 0; !keys.empty() && refusal_count < kMaxRefusalCount;) {
-    Result<DeleteReply> reply = co_await job.send_request([&](RequestOptions options) {
-      return job.get_pool().get_store().delete_objects(keys, options);
-    });
-    if (has_error(reply, ErrorCode::access_denied)) {
-      log_event(LogLevel::warning, "gc_delete_refused", "{}", reply.error());
-      co_return keys;
-    }
-    if (!reply) co_return std::unexpected(reply.error());
-    if (reply->failed_keys.size() >= keys.size()) {
-      ++refusal_count;
-      co_await backoff.wait();
-    }
-    keys = std::move(reply->failed_keys);
-  }
-  if (!keys.empty()) log_event(LogLevel::warning, "gc_delete_refused", "key={}", keys.front());
-  co_return keys;
-}
-
-bool is_blob_key(const std::string& key) { return key.starts_with("blobs/"); }
 
 }  // namespace
 
@@ -82,11 +134,12 @@ const proto::PendingDeletes* find_due_deletes(const State& state) {
   return nullptr;
 }
 
-Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,
+Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared, DeleteRate& rate,
                                             proto::PendingDeletes deletes) {
   const ContentKey list_key = read_message(deletes.list());
-  const Result<proto::DeleteList> list =
-      co_await job.read_message<proto::DeleteList>(ObjectType::delete_list, list_key);
+  IndexStore store(job);
+  Result<proto::DeleteList> list =
+      co_await store.read_message<proto::DeleteList>(ObjectType::delete_list, list_key);
   // A previous leader has deleted the list, which it does last.
   if (has_error(list, ErrorCode::not_found)) co_return DeleteOutcome::deleted;
   if (!list) {
@@ -95,21 +148,13 @@ Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,
     co_return DeleteOutcome::unreadable;
   }
 
-  BatchSource batches(job, shared, *list);
-  DeleteOutcome outcome = DeleteOutcome::deleted;
-  CO_RETURN_IF_ERROR(co_await run_in_parallel(
-      job.get_runtime(), kBatchConcurrency, kBatchConcurrency, [&](std::size_t) -> Task<Status> {
-        while (true) {
-          CO_ASSIGN_OR_RETURN(std::vector<std::string> keys, co_await batches.take_batch());
-          if (keys.empty()) co_return Status();
-          CO_ASSIGN_OR_RETURN(keys, co_await delete_keys(job, std::move(keys)));
-          // A later round lists the log and index objects again.
-          if (std::ranges::any_of(keys, is_blob_key)) outcome = DeleteOutcome::refused;
-        }
-      }));
+  BatchDeleter deleter(job, shared, rate);
+  std::vector<std::string> keys =
+      co_await job.offload([&] { return interleave_prefixes(*std::move(list)); });
+  CO_ASSIGN_OR_RETURN(const DeleteOutcome outcome, co_await deleter.delete_keys(std::move(keys)));
   // If the store refuses this, a later round finds the list.
   if (outcome == DeleteOutcome::deleted) {
-    CO_RETURN_IF_ERROR(co_await delete_keys(job, {make_index_key(list_key)}));
+    CO_RETURN_IF_ERROR(co_await deleter.delete_keys({make_index_key(list_key)}));
   }
   co_return outcome;
 }

@@ -2,6 +2,7 @@
 
 #include "gc/job.h"
 #include "gc/leader/shared_state.h"
+#include "gc/round/delete_rate.h"
 
 namespace blobpool::gc {
 
@@ -17,8 +18,8 @@ enum class DeleteOutcome : std::uint8_t {
 /// Returns the list to execute next, or nullptr if none is due.
 const proto::PendingDeletes* find_due_deletes(const State& state);
 
-/// Deletes every key of a list, at the pool's rate limit, and then the list.
-Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared,
+/// Deletes every key of a list, within `rate` and the pool's rate limit, and then the list.
+Task<Result<DeleteOutcome>> execute_deletes(Job& job, SharedState& shared, DeleteRate& rate,
                                             proto::PendingDeletes deletes);
 
 /// Applies the outcome to `state`, unless that has been done.

@@ -21,15 +21,35 @@ Task<Result<EffectiveHead>> read_registered_head(Job& job, const Registration& r
                             }));
 }
 
-Task<Result<Head>> wait_for_generation(Job& job, const Registration& registration,
-                                       Generation generation) {
+/// Turns the error of a read of the head into its damage, or returns it.
+Task<Result<MemberHead>> describe_damaged_head(Job& job, const Registration& registration,
+                                               Error error) {
+  if (!is_damage_error(error)) co_return std::unexpected(error);
+  const Result<GetReply> reply = co_await job.send_request([&](RequestOptions options) {
+    return job.get_pool().get_store().get_object({.key = make_head_key(registration.namespace_id)},
+                                                 options);
+  });
+  if (!reply && !has_error(reply, ErrorCode::not_found)) co_return std::unexpected(reply.error());
+  if (reply && decode_head(reply->body).value_or({}).namespace_id == registration.namespace_id) {
+    co_return make_error(ErrorCode::storage_unavailable, "{}, but it has been replaced",
+                         error.message);
+  }
+  co_return MemberHead{registration.name,
+                       {.namespace_id = registration.namespace_id},
+                       HeadDamage{std::move(error), reply ? reply->etag : ""}};
+}
+
+Task<Result<MemberHead>> wait_for_generation(Job& job, const Registration& registration,
+                                             Generation generation) {
   Runtime& runtime = job.get_runtime();
   Pool& pool = job.get_pool();
   while (true) {
-    CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_registered_head(job, registration));
+    Result<EffectiveHead> result = co_await read_registered_head(job, registration);
+    if (!result) co_return co_await describe_damaged_head(job, registration, result.error());
+    EffectiveHead& current = *result;
     if (current.head.generation >= generation || current.head.state == HeadState::retired ||
         !runtime.is_enforced(SafetyRule::round_barrier)) {
-      co_return std::move(current.head);
+      co_return MemberHead{registration.name, std::move(current.head)};
     }
     if (!current.has_live_lease()) {
       runtime.record_probe("gc_fence");
@@ -47,9 +67,9 @@ Task<Result<Head>> wait_for_generation(Job& job, const Registration& registratio
 }  // namespace
 
 Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration) {
-  CO_ASSIGN_OR_RETURN(const EffectiveHead current,
-                      co_await read_registered_head(job, registration));
-  co_return MemberHead{registration.name, current.get_presumed_head()};
+  const Result<EffectiveHead> current = co_await read_registered_head(job, registration);
+  if (!current) co_return co_await describe_damaged_head(job, registration, current.error());
+  co_return MemberHead{registration.name, current->get_presumed_head()};
 }
 
 Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state) {
@@ -76,27 +96,25 @@ Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state) {
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
       job.get_runtime(), heads.size(), kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
         const Registration& registration = state.registrations[index];
-        CO_ASSIGN_OR_RETURN(Head head,
+        CO_ASSIGN_OR_RETURN(heads[index],
                             co_await wait_for_generation(job, registration, state.generation));
         CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions options) {
-          return upload_carried_blobs(job.get_pool(), head.carried_blobs, options);
+          return upload_carried_blobs(job.get_pool(), heads[index].head.carried_blobs, options);
         }));
-        heads[index] = {registration.name, std::move(head)};
         job.add_progress(1);
         co_return Status();
       }));
   co_return heads;
 }
 
-Task<Status> scan_member_refs(Job& job, const MemberHead& member,
-                              std::function<Task<Status>(std::vector<NamedRef>)> visit) {
+Task<Result<SummaryRecords>> scan_member_refs(
+    Job& job, const MemberHead& member, std::function<Task<Status>(std::vector<NamedRef>)> visit) {
   const auto visit_refs = [&](std::vector<NamedRef> refs) -> Task<Status> {
     CO_RETURN_IF_ERROR(job.check_active());
     co_return co_await visit(std::move(refs));
   };
-  CO_RETURN_IF_ERROR(add_member_name(
-      member.name, co_await scan_refs(job.get_pool(), member.head, Job::kBulkOptions, visit_refs)));
-  co_return Status();
+  co_return add_member_name(
+      member.name, co_await scan_refs(job.get_pool(), member.head, Job::kBulkOptions, visit_refs));
 }
 
 Task<Status> scan_member_log(Job& job, const MemberHead& member, Sequence after_sequence,

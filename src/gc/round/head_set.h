@@ -14,11 +14,23 @@ namespace blobpool::gc {
 inline constexpr std::size_t kNamespaceConcurrency = 4;
 inline constexpr std::size_t kHeadConcurrency = 32;
 
+struct HeadDamage {
+  Error error;
+  /// Empty if the head is missing.
+  std::string etag;
+};
+
 /// One version of a registered namespace.
 struct MemberHead {
   std::string name;
   Head head;
+  /// If it is set, `head` has only its namespace id.
+  std::optional<HeadDamage> damage;
 
+  /// True if the head is released or fenced.
+  [[nodiscard]] bool is_stopped() const {
+    return !damage && head.state != HeadState::mounted && !is_retired();
+  }
   [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
   /// True if the head has replaced an unreadable one, so that its former refs are unknown.
   [[nodiscard]] bool is_lost() const { return is_retired() && head.epoch == 0; }
@@ -27,7 +39,7 @@ struct MemberHead {
 /// The roots of a round.
 using HeadSet = std::vector<MemberHead>;
 
-/// Reads each head as it is. Errors name the member.
+/// Reads each head as it is. Errors name the member, and damage is not an error.
 Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration);
 Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state);
 
@@ -35,12 +47,13 @@ Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state);
 Duration get_barrier_poll_interval(const PoolConfig& config);
 
 /// Waits until every registered head has reached the state's generation, and fences the heads that
-/// have no live holder to do so. Every blob that the result names is in the bucket.
+/// have no live holder to do so. Every blob that the result names is in the bucket. A damaged
+/// head passes as it is, because no member can commit to it.
 Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state);
 
 /// Both prefix an error with the member's name.
-Task<Status> scan_member_refs(Job& job, const MemberHead& member,
-                              std::function<Task<Status>(std::vector<NamedRef>)> visit);
+Task<Result<SummaryRecords>> scan_member_refs(
+    Job& job, const MemberHead& member, std::function<Task<Status>(std::vector<NamedRef>)> visit);
 Task<Status> scan_member_log(Job& job, const MemberHead& member, Sequence after_sequence,
                              std::function<Task<Status>(Batch)> visit);
 

@@ -6,6 +6,7 @@
 
 #include "blobs/read/fetch.h"
 #include "gc/index/chunk_runs.h"
+#include "gc/index/index_damage.h"
 
 namespace blobpool::gc {
 namespace {
@@ -50,29 +51,28 @@ Task<std::set<std::string>> find_ref_names(Job& job, const HeadSet& heads, Manif
   co_return names;
 }
 
+BlobRecord make_self_contained_change(const ManifestRecord& change) {
+  const std::int32_t size = change.count * static_cast<std::int32_t>(change.self_contained_size);
+  return {change.blob, change.last_seen, change.blob_size, size, size};
+}
+
 /// Fetches manifests one by one, and decodes them in batches on a worker.
 class ManifestExpander {
  public:
-  ManifestExpander(Job& job, const HeadSet& heads, Sorter<BlobRecord>& blobs,
-                   Sorter<ChunkRecord>& chunks)
-      : job_(job), heads_(heads), blobs_(blobs), chunks_(chunks) {}
+  ManifestExpander(Job& job, const HeadSet& heads, ExpansionOutput output)
+      : job_(job), heads_(heads), output_(output) {}
 
   Task<Status> expand(std::span<const ManifestRecord> changes) {
-    Status status =
+    CO_RETURN_IF_ERROR(
         co_await run_in_parallel(job_.get_runtime(), changes.size(), kManifestConcurrency,
-                                 [&](std::size_t index) { return fetch_change(changes[index]); });
-    if (status) status = co_await decode_batch();
-    if (!damage_) co_return status;
-    const auto& [id, error] = *damage_;
-    const std::set<std::string> names = co_await find_ref_names(job_, heads_, id);
-    co_return make_error(ErrorCode::corrupt, "the manifest of {} in key={} is unreadable: {}",
-                         fmt::join(names, ", "), make_blob_key(id.blob), error);
+                                 [&](std::size_t index) { return fetch_change(changes[index]); }));
+    co_return co_await decode_batch();
   }
 
  private:
   Task<Status> fetch_change(ManifestRecord change) {
     Result<Bytes> encoded = co_await read_encoded_manifest(job_, heads_, change.get_id());
-    if (!encoded) co_return record_failure(change.get_id(), encoded.error());
+    if (!encoded) co_return co_await record_failure(change, encoded.error());
     job_.add_progress(1);
     batch_size_ += encoded->size();
     batch_.emplace_back(change, *std::move(encoded));
@@ -85,12 +85,12 @@ class ManifestExpander {
     batch_size_ = 0;
     std::vector<BlobRecord> blobs;
     std::vector<ChunkRecord> chunks;
-    std::vector<std::pair<ManifestId, Error>> failures;
+    std::vector<std::pair<ManifestRecord, Error>> failures;
     co_await job_.offload([&] {
       for (const auto& [change, encoded] : std::exchange(batch, {})) {
         const Result<Manifest> manifest = decode_manifest(change.get_id(), encoded);
         if (!manifest) {
-          failures.emplace_back(change.get_id(), manifest.error());
+          failures.emplace_back(change, manifest.error());
           continue;
         }
         blobs.append_range(list_manifest_blobs(change, *manifest));
@@ -98,24 +98,46 @@ class ManifestExpander {
         chunks.append_range(list_manifest_chunks(*manifest, change.count, job_.get_tuning()));
       }
     });
-    for (const auto& [id, error] : failures) CO_RETURN_IF_ERROR(record_failure(id, error));
-    CO_RETURN_IF_ERROR(co_await blobs_.add_records(std::move(blobs)));
-    co_return co_await chunks_.add_records(std::move(chunks));
+    for (const auto& [change, error] : failures) {
+      CO_RETURN_IF_ERROR(co_await record_failure(change, error));
+    }
+    CO_RETURN_IF_ERROR(co_await output_.blobs.add_records(std::move(blobs)));
+    co_return co_await output_.chunks.add_records(std::move(chunks));
   }
 
-  Status record_failure(const ManifestId& id, const Error& error) {
-    if (!job_.get_runtime().is_enforced(SafetyRule::damage_forbids_deletes)) return {};
-    if (is_unreadable_error(error)) damage_.emplace(id, error);
-    return std::unexpected(error);
+  /// Returns the error instead, unless it is damage.
+  Task<Status> record_failure(ManifestRecord change, Error error) {
+    if (!job_.get_runtime().is_enforced(SafetyRule::damage_forbids_deletes)) co_return Status();
+    if (!is_damage_error(error)) co_return std::unexpected(error);
+    // The pool is at most one window ahead of the generation in which a writer names its new blobs.
+    Generation bound = change.blob.generation + kEvidenceWindow + 1;
+    if (change.count < 0) {
+      // Its chunks stay in the index, so its blobs must too, until a full round.
+      add_overcount(output_.damage, bound);
+      co_return Status();
+    }
+    if (change.self_contained_size > 0) {
+      CO_RETURN_IF_ERROR(co_await output_.blobs.add_records({make_self_contained_change(change)}));
+      bound = 0;
+    }
+    const auto permit = co_await report_lock_.acquire(1);
+    std::set<std::string> names;
+    if (output_.damage.messages_size() < kMaxDamageMessageCount) {
+      names = co_await find_ref_names(job_, heads_, change.get_id());
+    }
+    add_unreadable_object(output_.damage, bound,
+                          fmt::format("the manifest of {} in key={} is unreadable: {}",
+                                      fmt::join(names, ", "), make_blob_key(change.blob), error));
+    co_return Status();
   }
 
   Job& job_;
   const HeadSet& heads_;
-  Sorter<BlobRecord>& blobs_;
-  Sorter<ChunkRecord>& chunks_;
+  ExpansionOutput output_;
   std::vector<std::pair<ManifestRecord, Bytes>> batch_;
   std::size_t batch_size_ = 0;
-  std::optional<std::pair<ManifestId, Error>> damage_;
+  /// Keeps concurrent failures from all scanning the namespaces.
+  Semaphore report_lock_{job_.get_runtime(), 1};
 };
 
 }  // namespace
@@ -127,30 +149,47 @@ Task<Result<Manifest>> read_manifest(Job& job, const HeadSet& heads, ManifestId 
 
 std::vector<BlobRecord> list_manifest_blobs(const ManifestRecord& change,
                                             const Manifest& manifest) {
-  std::vector<const Chunk*> chunks;
-  for (const ManifestFile& file : manifest.files) {
-    for (const Chunk& chunk : file.chunks) chunks.push_back(&chunk);
-  }
-  const auto get_position = [](const Chunk* chunk) {
-    return std::tie(chunk->location.blob, chunk->location.offset);
-  };
-  std::ranges::sort(chunks, {}, get_position);
-  chunks.erase(std::ranges::unique(chunks, {}, get_position).begin(), chunks.end());
-  const std::int64_t sign = change.count;
+  BLOBPOOL_ASSERT(std::abs(change.count) <= 1);
   std::vector<BlobRecord> blobs{
-      {change.blob, change.last_seen, change.blob_size, sign * change.length}};
-  for (const Chunk* chunk : chunks) {
-    blobs.push_back(
-        {chunk->location.blob, change.last_seen, chunk->location.blob_size, sign * chunk->size});
+      {change.blob, change.last_seen, change.blob_size, 0, change.length}};
+  for (const Chunk* chunk : list_distinct_chunks(manifest)) {
+    const ChunkLocation& location = chunk->location;
+    if (location.blob != change.blob && location.blob != blobs.back().key) {
+      blobs.push_back({location.blob, change.last_seen, location.blob_size});
+    }
+    (location.blob == change.blob ? blobs.front() : blobs.back()).count += chunk->size;
   }
-  sort_and_combine(blobs);
+  for (BlobRecord& blob : blobs) {
+    if (blob.key == change.blob) {
+      blob.coverage = change.count * static_cast<std::int32_t>(blob.count);
+    } else if (std::cmp_equal(blob.count, blob.size)) {
+      blob.coverage = -change.count;
+    }
+    blob.count *= change.count;
+  }
+  return blobs;
+}
+
+std::vector<BlobRecord> take_self_contained_changes(std::vector<ManifestRecord>& changes,
+                                                    const CollectorTuning& tuning) {
+  const auto is_known = [&](const ManifestRecord& change) {
+    return change.self_contained_size > 0 &&
+           (change.count == 0 ||
+            change.self_contained_size - change.length < tuning.min_indexed_chunk_size);
+  };
+  std::vector<BlobRecord> blobs;
+  for (const ManifestRecord& change : changes) {
+    if (!is_known(change)) continue;
+    if (blobs.empty() || blobs.back().key != change.blob) blobs.push_back({change.blob});
+    blobs.back().add_change(make_self_contained_change(change));
+  }
+  std::erase_if(changes, is_known);
   return blobs;
 }
 
 Task<Status> expand_manifests(Job& job, const HeadSet& heads,
-                              std::span<const ManifestRecord> changes, Sorter<BlobRecord>& blobs,
-                              Sorter<ChunkRecord>& chunks) {
-  ManifestExpander expander(job, heads, blobs, chunks);
+                              std::span<const ManifestRecord> changes, ExpansionOutput output) {
+  ManifestExpander expander(job, heads, output);
   co_return co_await expander.expand(changes);
 }
 

@@ -18,10 +18,21 @@ Task<Result<Manifest>> read_manifest(Job& job, const HeadSet& heads, ManifestId 
 /// if the manifest has appeared, -1 if it has died, and 0 if it has done both.
 std::vector<BlobRecord> list_manifest_blobs(const ManifestRecord& change, const Manifest& manifest);
 
-/// Reads the manifests of `changes`, and adds the changes of their blobs and chunks to the sorters.
-/// The error for a damaged manifest names its refs.
+/// Removes the changes whose manifests need not be read, because they name no other blob and change
+/// no chunk's count. Returns the changes of their blobs. `changes` is sorted.
+std::vector<BlobRecord> take_self_contained_changes(std::vector<ManifestRecord>& changes,
+                                                    const CollectorTuning& tuning);
+
+/// Where expand_manifests() adds its results.
+struct ExpansionOutput {
+  Sorter<BlobRecord>& blobs;
+  Sorter<ChunkRecord>& chunks;
+  proto::IndexDamage& damage;
+};
+
+/// Reads the manifests of `changes`, and adds the changes of their blobs and chunks. It skips the
+/// unreadable ones, and records them with the names of their refs.
 Task<Status> expand_manifests(Job& job, const HeadSet& heads,
-                              std::span<const ManifestRecord> changes, Sorter<BlobRecord>& blobs,
-                              Sorter<ChunkRecord>& chunks);
+                              std::span<const ManifestRecord> changes, ExpansionOutput output);
 
 }  // namespace blobpool::gc

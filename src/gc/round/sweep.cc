@@ -17,6 +17,7 @@ constexpr std::size_t kKeysPerTimeSlice = 4096;
 Task<Status> Sweep::find_orphans(const IndexRun& blobs, Generation first_generation,
                                  bool is_small) {
   const Generation end_generation = get_window_start(generation_);
+  first_generation = std::max(first_generation, retained_bound_);
   if (first_generation >= end_generation) co_return Status();
   job_.begin_phase("listing blobs", first_generation == 0 ? blobs.get_record_count() : 0);
   const auto visit_page = [&](std::vector<ListedBlob> page) -> Task<Status> {
@@ -27,7 +28,7 @@ Task<Status> Sweep::find_orphans(const IndexRun& blobs, Generation first_generat
     co_return Status();
   };
   co_return co_await scan_run<BlobRecord>(
-      job_, blobs, {{first_generation}, BlobKey{end_generation}},
+      store_, blobs, {{first_generation}, BlobKey{end_generation}},
       [&](KeyRange range, std::vector<BlobRecord>& known) -> Task<Status> {
         co_return co_await list_blobs(job_, range, known, is_small, visit_page);
       });
@@ -40,11 +41,13 @@ Task<Status> Sweep::remove_expired_blobs(IndexRun& blobs) {
   for (const IndexShard& shard : blobs.shards) {
     has_expired_blobs.push_back(shard.oldest_last_seen.value_or(window_start) < window_start);
   }
+  std::fill_n(has_expired_blobs.begin(), blobs.find_shard({retained_bound_}), false);
   const auto is_kept = [&](const BlobRecord& blob) {
-    return blob.count > 0 || blob.last_seen >= window_start;
+    return blob.count > 0 || blob.last_seen >= window_start ||
+           blob.key.generation < retained_bound_;
   };
   co_return co_await edit_shards<BlobRecord>(
-      job_, blobs, std::move(has_expired_blobs),
+      store_, blobs, std::move(has_expired_blobs),
       [&](KeyRange, std::vector<BlobRecord>& records) -> Task<Status> {
         const std::size_t kept_count = co_await job_.offload([&] {
           return records.size() - std::ranges::stable_partition(records, is_kept).size();
@@ -59,17 +62,23 @@ Task<Status> Sweep::remove_expired_blobs(IndexRun& blobs) {
 
 Task<Status> Sweep::find_unnamed_log_objects(const HeadSet& heads) {
   absl::flat_hash_set<std::string> named_keys;
+  std::vector<std::string> damaged_prefixes;
   for (const MemberHead& member : heads) {
+    if (member.damage)
+      damaged_prefixes.push_back(fmt::format("logs/{}/", member.head.namespace_id));
     for (const ContentKey& key : member.head.get_log_keys()) {
       named_keys.insert(make_log_key(member.head.namespace_id, key));
     }
   }
-  co_return co_await job_.list_objects(
-      "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
+  co_return co_await list_objects(
+      job_, "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
         for (ListedObject& object : page) {
           const std::optional<ContentKey> key = parse_content_key(object.key);
           if (!key || key->generation >= get_window_start(generation_) ||
-              named_keys.contains(object.key)) {
+              named_keys.contains(object.key) ||
+              std::ranges::any_of(damaged_prefixes, [&](const std::string& prefix) {
+                return object.key.starts_with(prefix);
+              })) {
             continue;
           }
           CO_RETURN_IF_ERROR(co_await add_dead_object({std::move(object.key)}));
@@ -80,8 +89,8 @@ Task<Status> Sweep::find_unnamed_log_objects(const HeadSet& heads) {
 
 Task<Status> Sweep::list_index_objects() {
   const std::string end = make_index_key({generation_});
-  co_return co_await job_.list_objects(
-      "index/", "", end, [&](std::vector<ListedObject> page) -> Task<Status> {
+  co_return co_await list_objects(
+      job_, "index/", "", end, [&](std::vector<ListedObject> page) -> Task<Status> {
         for (const ListedObject& object : page) {
           const std::optional<ContentKey> key = parse_content_key(object.key);
           if (key && make_index_key(*key) == object.key) index_keys_.push_back(*key);
@@ -96,6 +105,7 @@ Task<Status> Sweep::find_unnamed_index_objects(std::vector<ContentKey> named_key
   std::ranges::sort(named_keys);
   for (const ContentKey& key : index_keys_) {
     if (std::ranges::binary_search(named_keys, key)) continue;
+    BLOBPOOL_ASSERT(key.generation < generation_);
     CO_RETURN_IF_ERROR(co_await add_dead_object({make_index_key(key)}));
   }
   co_return Status();
@@ -107,6 +117,7 @@ Task<Result<std::vector<proto::PendingDeletes>>> Sweep::finish() {
 }
 
 Task<Status> Sweep::add_dead_blob(const BlobKey& key, std::uint64_t size) {
+  BLOBPOOL_ASSERT(key.generation >= retained_bound_ && !is_in_window(key.generation, generation_));
   return add_dead_object({make_blob_key(key), size});
 }
 
@@ -134,7 +145,7 @@ Task<Status> Sweep::write_list() {
     }
   });
   CO_ASSIGN_OR_RETURN(const ContentKey key,
-                      co_await job_.write_message(ObjectType::delete_list, std::move(list)));
+                      co_await store_.write_message(ObjectType::delete_list, std::move(list)));
   write_message(key, *pending.mutable_list());
   lists_.push_back(std::move(pending));
   co_return Status();

@@ -61,6 +61,7 @@ class DispatchingScheduler final : public RequestScheduler {
                                            RequestOptions options) override {
     DeleteReply reply;
     const std::size_t key_count = keys.size();
+    const std::uint64_t throttled_count = count_throttled_attempts();
     while (!keys.empty()) {
       Result<DeletedBatch> batch = co_await delete_first_keys(keys, options);
       if (!batch) {
@@ -72,7 +73,9 @@ class DispatchingScheduler final : public RequestScheduler {
       }
       reply.failed_keys.append_range(batch->reply.failed_keys);
       keys.erase(keys.begin(), keys.begin() + static_cast<std::ptrdiff_t>(batch->key_count));
+      reply.is_throttled = reply.is_throttled || batch->reply.is_throttled;
     }
+    reply.is_throttled = reply.is_throttled || count_throttled_attempts() > throttled_count;
     co_return reply;
   }
 
@@ -85,6 +88,12 @@ class DispatchingScheduler final : public RequestScheduler {
     std::size_t key_count = 0;
     DeleteReply reply;
   };
+
+  [[nodiscard]] std::uint64_t count_throttled_attempts() const {
+    std::uint64_t count = 0;
+    for (const auto& statistics : dispatcher_.get_statistics()) count += statistics.throttled_count;
+    return count;
+  }
 
   /// Deletes as many of `keys` as the credits and recent replies allow: a throttled store would
   /// refuse a full batch for ever, or spend on it the capacity that renewals need.

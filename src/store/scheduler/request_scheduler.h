@@ -20,6 +20,7 @@ namespace blobpool {
 ///   bypasses all limits. If a stall of the store loses such a request, the call fails as soon as
 ///   the stall ends, so its deadline can be generous.
 /// - A batch delete is split while the store throttles. Keys that it did not reach are failed keys.
+///   Its reply `is_throttled` if the store throttled any request during the call.
 /// - A full queue refuses at once with `overloaded`.
 /// - No transient error is remembered: the limits recover within about a second of the store.
 class RequestScheduler : public ObjectStore {

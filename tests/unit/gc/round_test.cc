@@ -1,6 +1,6 @@
 #include "base/hashing.h"
-#include "collector_fixture.h"
 #include "format/keys.h"
+#include "support/collector_fixture.h"
 
 namespace blobpool {
 namespace {
@@ -127,6 +127,19 @@ TEST_F(RoundTest, IndexMissCostsNoRequest) {
       time.run(collector->get_chunk_locator().find_chunks({compute_hash("absent")}, kNoDeadline));
   EXPECT_FALSE(chunks.front());
   EXPECT_EQ(time.get_time(), start_time);
+}
+
+TEST_F(RoundTest, CountsAndFreesSmallPartsWithoutReadingTheirManifests) {
+  tuning.collector.min_indexed_chunk_size = kMinDeduplicatedChunkSize;
+  collector = start_collector("default").collector.get();
+  const auto kept_blobs = insert_and_list_blobs(*writer, "kept", {{"count.txt", "1"}});
+  ASSERT_TRUE(insert_part(*writer, "t", "dropped", {{"count.txt", "2"}}));
+  collect_repeatedly(1);
+  drop(*writer, "dropped");
+  collect_repeatedly(kCollectionsUntilDeletion + 1);
+  EXPECT_EQ(list_blobs(), kept_blobs);
+  EXPECT_THAT(get_collector_status().rounds,
+              ::testing::Each(::testing::Field(&RoundReport::read_manifest_count, 0)));
 }
 
 TEST(IdleRoundTest, CostsOneReadPerMemberAndTwoStateUpdates) {

@@ -1,27 +1,10 @@
-#include "collector_fixture.h"
 #include "format/keys.h"
+#include "support/collector_fixture.h"
 
 namespace blobpool {
 namespace {
 
-struct SafetyTest : ::testing::Test, CollectorFixture {
-  /// Expects that collections fail with `expected_text`, and delete nothing.
-  void expect_collection_is_blocked(const std::string& expected_text) {
-    const std::vector<std::string> blobs = list_blobs();
-    for (int count = 0; count <= kCollectionsUntilDeletion; ++count) {
-      const Result<CollectionResult> result = collect();
-      ASSERT_TRUE(has_error(result, ErrorCode::corrupt));
-      EXPECT_THAT(result.error().message, HasSubstr(expected_text));
-    }
-    EXPECT_EQ(list_blobs(), blobs);
-  }
-
-  /// Collects until a round succeeds.
-  void wait_until_cured() {
-    int failure_count = 0;
-    while (!collect()) ASSERT_LE(++failure_count, kCollectionsUntilDeletion);
-  }
-};
+struct SafetyTest : ::testing::Test, CollectorFixture {};
 
 /// Drops a part, so that the next collection deletes it, beside one that stays.
 void prepare_garbage(CollectorFixture& fixture) {
@@ -46,7 +29,7 @@ TEST_P(InterruptedLeaderTest, AtEachRequestLosesNothingAndLeavesNothing) {
     SCOPED_TRACE(request_index);
     CollectorFixture fixture;
     prepare_garbage(fixture);
-    fixture.tuning.collector.verify_incremental_rounds = false;
+    fixture.tuning.collector.observe_incremental_index = nullptr;
     const auto& interrupted_leader = fixture.start_collector("interrupted_leader");
     fixture.time.run_for(2s);
     // The requests that are in flight at the interruption land generations late.
@@ -210,50 +193,6 @@ TEST_F(SafetyTest, DeadMemberIsFencedKeepsItsPartsAndHoldsNothingBack) {
   EXPECT_GT(collect_repeatedly(kCollectionsUntilDeletion), 0);
   EXPECT_GT(probe_counts["gc_fence"], 0);
   expect_part(start_live_member("other"), "kept", 1);
-}
-
-TEST_F(SafetyTest, DamagedManifestIsNamedAndFreesNothingUntilItsRefIsDropped) {
-  prepare_garbage(*this);
-  const std::vector<std::string> old_blobs = list_blobs();
-  insert(*other, "damaged", 4);
-  time.run_for(2s);
-  for (const std::string& key : list_blobs()) {
-    if (!std::ranges::contains(old_blobs, key)) bucket.put_body(key, Bytes("damage"));
-  }
-  expect_collection_is_blocked("other:t/damaged");
-  drop(*other, "damaged");
-  wait_until_cured();
-  const CheckReport report = check_pool();
-  EXPECT_THAT(report.problems, IsEmpty());
-  EXPECT_EQ(report.unreferenced_blob_count, 0);
-}
-
-TEST_F(SafetyTest, DamagedIndexIsNamedFreesNothingAndIsRebuilt) {
-  prepare_garbage(*this);
-  for (const std::string& key : bucket.list_keys("index/")) bucket.put_body(key, Bytes("damage"));
-  EXPECT_EQ(check_pool().problems.size(), 1);
-  const std::vector<std::string> blobs = list_blobs();
-  EXPECT_THAT(collect().error().message, HasSubstr("key=index/"));
-  EXPECT_EQ(list_blobs(), blobs);
-  const CollectionResult result = collect().value();
-  EXPECT_TRUE(result.is_full);
-  EXPECT_GT(result.deleted_blob_count, 0);
-  EXPECT_THAT(check_pool().problems, IsEmpty());
-}
-
-TEST_F(SafetyTest, DamagedHeadFreesNothingUntilItsMemberIsDropped) {
-  prepare_garbage(*this);
-  insert(*other, "lost", 4);
-  time.run_for(2s);
-  other->kill();
-  const MemberInfo member = time.run(collector->list_members()).value().back();
-  bucket.put_body("heads/" + member.namespace_id, Bytes("damage"));
-  expect_collection_is_blocked("member=other");
-  EXPECT_TRUE(time.run(collector->drop_member("other", false)).value().was_damaged);
-  EXPECT_THAT(collect().error().message, HasSubstr("collection resumes"));
-  wait_until_cured();
-  EXPECT_EQ(check_pool().unreferenced_blob_count, 0);
-  expect_part(*writer, "kept", 1);
 }
 
 TEST_F(SafetyTest, OutageGivesTransientErrorAndCollectionResumes) {

@@ -1,4 +1,4 @@
-#include "collector_fixture.h"
+#include "support/collector_fixture.h"
 
 namespace blobpool {
 namespace {

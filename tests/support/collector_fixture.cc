@@ -1,7 +1,8 @@
-#include "collector_fixture.h"
+#include "support/collector_fixture.h"
 
 #include "base/log.h"
 #include "store/scheduler/request_scheduler.h"
+#include "support/collector_tuning.h"
 #include "support/log_limits.h"
 
 namespace blobpool {
@@ -12,7 +13,7 @@ CollectorFixture::CollectorFixture(std::uint64_t seed, Duration grace)
   tuning = {.chunk_size = 64 * kKiB,
             .pack_size = 128 * kKiB,
             .log_limits = make_small_log_limits(64),
-            .collector = CollectorTuning::make_minimal()};
+            .collector = testing::make_minimal_collector_tuning(true)};
   tuning.collector.full_round_interval = 1000;
   writer = &start_live_member("writer");
   other = &start_live_member("other");
@@ -76,6 +77,29 @@ Files CollectorFixture::make_files(std::uint64_t seed) {
 void CollectorFixture::insert(const Process& process, const std::string& part, std::uint64_t seed) {
   const Result<CommitResult> result = insert_part(process, "t", part, make_files(seed));
   EXPECT_TRUE(result) << format_as(result.error());
+}
+
+std::vector<std::string> CollectorFixture::insert_and_list_blobs(const Process& process,
+                                                                 const std::string& part,
+                                                                 const Files& files) {
+  time.run_for(1s);
+  const std::vector<std::string> old_keys = list_blobs();
+  EXPECT_TRUE(insert_part(process, "t", part, files));
+  time.run_for(1s);
+  std::vector<std::string> new_keys;
+  std::ranges::set_difference(list_blobs(), old_keys, std::back_inserter(new_keys));
+  return new_keys;
+}
+
+std::string CollectorFixture::get_namespace_id(const std::string& member_name) {
+  const std::vector<MemberInfo> members = time.run(collector->list_members()).value();
+  return std::ranges::find(members, member_name, &MemberInfo::name)->namespace_id;
+}
+
+std::string CollectorFixture::find_manifest_blob(const std::vector<std::string>& keys) const {
+  return *std::ranges::find_if(keys, [&](const std::string& key) {
+    return bucket.find_body(key).value_or({}).get_view().contains("count.txt");
+  });
 }
 
 void CollectorFixture::drop(const Process& process, const std::string& part) {

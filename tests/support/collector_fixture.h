@@ -18,6 +18,7 @@ using ::testing::ElementsAre;
 using testing::Files;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::IsSupersetOf;
 using ::testing::Not;
 
 /// A writer and a second member, with tiny chunks and index shards, and no background collector.
@@ -58,12 +59,18 @@ class CollectorFixture : public testing::MemberFixture {
   /// Three files of several chunks, which differ for each `seed`.
   static Files make_files(std::uint64_t seed);
   void insert(const Process& process, const std::string& part, std::uint64_t seed);
+  /// Inserts a part, and returns the keys of the blobs that this adds.
+  std::vector<std::string> insert_and_list_blobs(const Process& process, const std::string& part,
+                                                 const Files& files);
   void drop(const Process& process, const std::string& part);
   void expect_part(const Process& process, const std::string& part, std::uint64_t seed);
   /// Collects until only the pool's own objects and the heads may remain, and expects that.
   void expect_nothing_remains();
 
   [[nodiscard]] std::vector<std::string> list_blobs() const { return bucket.list_keys("blobs/"); }
+  std::string get_namespace_id(const std::string& member_name);
+  /// Returns the one of `keys` that holds a manifest.
+  [[nodiscard]] std::string find_manifest_blob(const std::vector<std::string>& keys) const;
 
   std::map<std::string, int, std::less<>> probe_counts;
   Process* writer = nullptr;

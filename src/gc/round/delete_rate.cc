@@ -1,0 +1,42 @@
+#include "gc/round/delete_rate.h"
+
+#include <algorithm>
+
+namespace blobpool::gc {
+namespace {
+
+constexpr double kBlobPrefixCount = 16;
+constexpr double kMinRate = 100;
+constexpr double kBatchesPerSecond = 8;
+// Per second of deletes: the rate doubles in 3 s, and above the safe rate in 140 s.
+constexpr double kFastGrowth = 0.25;
+constexpr double kSlowGrowth = 0.005;
+// Of the rate at which throttling began.
+constexpr double kSafeFraction = 0.6;
+// The batches in flight all report the same throttling.
+constexpr Duration kMinLoweringInterval = 1s;
+// Throttling that recurs within this time is one episode, which sets the safe rate once. Otherwise
+// a storm that the deletes did not cause would leave them slow for minutes.
+constexpr Duration kEpisodeInterval = 25s;
+
+}  // namespace
+
+double DeleteRate::get_key_cost(std::string_view key) {
+  return key.starts_with("blobs/") ? 1 : kBlobPrefixCount;
+}
+
+double DeleteRate::get_max_batch_cost() const { return rate_ / kBatchesPerSecond; }
+
+void DeleteRate::record_success(double batch_cost, double max_rate) {
+  const double growth = safe_rate_ && rate_ >= *safe_rate_ ? kSlowGrowth : kFastGrowth;
+  rate_ = std::min(rate_ + (growth * batch_cost), std::max(max_rate, kInitialRate));
+}
+
+void DeleteRate::record_throttling(TimePoint time) {
+  if (lowered_at_ && time < *lowered_at_ + kMinLoweringInterval) return;
+  if (!lowered_at_ || time >= *lowered_at_ + kEpisodeInterval) safe_rate_ = kSafeFraction * rate_;
+  lowered_at_ = time;
+  rate_ = std::max(kMinRate, rate_ / 2);
+}
+
+}  // namespace blobpool::gc

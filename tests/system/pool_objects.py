@@ -1,0 +1,36 @@
+"""Direct access to the objects of a test's pool, to damage or restore them."""
+
+import json
+
+from harness import BLOB_PREFIX, BUCKET, POOL_PREFIX, wait_until
+
+
+def read_object(cluster, key):
+    return cluster.store.make_s3_client().get_object(Bucket=BUCKET, Key=key)["Body"].read()
+
+
+def write_object(cluster, key, content):
+    cluster.store.make_s3_client().put_object(Bucket=BUCKET, Key=key, Body=content)
+
+
+def delete_object(cluster, key):
+    cluster.store.make_s3_client().delete_object(Bucket=BUCKET, Key=key)
+
+
+def flip_bit(cluster, key):
+    content = bytearray(read_object(cluster, key))
+    content[len(content) // 2] ^= 1
+    write_object(cluster, key, bytes(content))
+
+
+def get_head_key(cluster, member_name):
+    listing = json.loads(cluster.run_cli("member", "ls", "--json", *cluster.pool_arguments).stdout)
+    (member,) = (member for member in listing["members"] if member["name"] == member_name)
+    return f"{POOL_PREFIX}/heads/{member['namespace_id']}"
+
+
+def insert_and_list_blobs(cluster, member, part, files):
+    """Inserts a part into table t, and returns the keys of the blobs that this adds."""
+    old_keys = set(cluster.store.list_objects(BLOB_PREFIX))
+    member.client.insert_part("t", part, files)
+    return wait_until(lambda: set(cluster.store.list_objects(BLOB_PREFIX)) - old_keys, "an upload")
