@@ -12,6 +12,7 @@
 #include "blobpool/maintenance.h"
 #include "blobpool/options.h"
 #include "blobpool/part.h"
+#include "blobpool/part_feed.h"
 #include "blobpool/statistics.h"
 #include "blobpool/transaction.h"
 
@@ -122,6 +123,9 @@ class Member {
   /// the first. An empty `after_position` returns the current position at once. Fails with
   /// `not_found` if the log no longer reaches back that far.
   virtual Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) = 0;
+
+  /// From the first call on, the member keeps a handle for every part in memory.
+  virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() = 0;
 
   /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
   /// bytes. Restoring it makes its tables equal to it, atomically. `idempotency_key` may be empty;

@@ -75,6 +75,8 @@ class StagedPart {
   [[nodiscard]] virtual std::uint64_t get_byte_count() const = 0;
 };
 
+class PartHandle;
+
 /// Streams the files of a new part to the pool. Usable from any executor, one call at a time.
 /// Small writes are buffered, so an error can come from a later call. After an error, or to abandon
 /// the part, destroy the writer.
@@ -101,6 +103,18 @@ class PartWriter {
   /// can then keep another part's files instead, or finish and repeat a committed request.
   virtual Task<Status> keep_files(std::string table, std::string part,
                                   std::vector<std::string> removed_paths) = 0;
+
+  /// As append_stored_file(), but the part is no base: it may be dropped or replaced.
+  virtual Task<Status> append_part_file(std::shared_ptr<PartHandle> part, std::string path) = 0;
+
+  /// A *scratch file* has a number instead of a path, and is not in the part. It lets a caller
+  /// upload many files at once, before it knows their paths. This ends the current file, and
+  /// appends to a scratch file. Use multiples of 4 MiB, because each call ends a chunk.
+  virtual Task<Status> write_scratch_file(std::uint64_t id, ByteChain bytes) = 0;
+  /// Appends a scratch file to the current file, without copying bytes.
+  virtual Task<Status> append_scratch_file(std::uint64_t id) = 0;
+  /// Starts the upload of all buffered bytes, so that an idle writer holds no memory.
+  virtual Task<Status> flush_chunks() = 0;
 
   virtual Task<Result<std::shared_ptr<const StagedPart>>> finish() = 0;
 };

@@ -4,13 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "blobpool/part.h"
 #include "blobpool/time.h"
+#include "blobpool/transaction.h"
 
 namespace blobpool {
 
 /// One version of a part. While the handle, or a reader from it, lives, the part stays readable
-/// through its drop, rename and repacking, unless a lapse outlasts a grace window. Thread-safe.
+/// through its drop, rename and repacking. Only a lapse can end that, a grace window after the drop
+/// at the earliest. Thread-safe.
 class PartHandle {
  public:
   virtual ~PartHandle() = default;
@@ -35,14 +36,19 @@ struct VisibleChange {
 using VisibleTransaction = std::vector<VisibleChange>;
 
 /// A member's changes as they become visible, which on a follower is before they are durable. The
-/// first transaction has every part. Usable from any executor, one call at a time.
+/// first transaction has every part. Use it from one executor: concurrent reads then return
+/// their transactions in order.
 class PartFeed {
  public:
   virtual ~PartFeed() = default;
 
   /// Waits up to `timeout` for the first transaction. Fails with `conflict`, for good, once another
-  /// process has committed to the member's namespace.
+  /// process has held the member's lease.
   virtual Task<Result<std::vector<VisibleTransaction>>> read_transactions(Duration timeout) = 0;
+
+  /// As Member::commit(), but refused once the feed has failed, because the request may then rest
+  /// on an outdated state. Its transaction is in the feed before the call returns.
+  virtual Task<Result<CommitResult>> commit(CommitRequest request) = 0;
 };
 
 }  // namespace blobpool

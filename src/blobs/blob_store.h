@@ -42,6 +42,11 @@ class PartUploader {
   virtual Task<Status> append_stored_file(ManifestFile file, Generation evidence) = 0;
   /// Appends an earlier file of this part to the current file by reference. Fails with `not_found`.
   virtual Task<Status> append_written_file(std::string path) = 0;
+  /// See PartWriter::write_scratch_file(). Makes that file, new or not, the current one.
+  virtual void select_scratch_file(std::uint64_t id) = 0;
+  virtual Status append_scratch_file(std::uint64_t id) = 0;
+  /// Starts the upload of every byte so far, and returns the memory that is only reserved.
+  virtual Task<Status> flush_chunks() = 0;
   /// Makes the next byte begin a chunk. The content hash depends on the chunk boundaries.
   virtual void end_chunk() = 0;
   [[nodiscard]] virtual bool has_file(std::string_view path) const = 0;

@@ -10,6 +10,10 @@ namespace blobpool::filesystem {
 
 /// A read-only directory in the mount's root, which exists only in memory.
 inline constexpr std::string_view kViewDirectory = ".views";
+/// Its subdirectories "0", "1" and so on always exist.
+inline constexpr std::size_t kViewShardCount = 256;
+/// A read-only directory in the mount's root, with a subdirectory for each snapshot.
+inline constexpr std::string_view kSnapshotDirectory = ".snapshots";
 
 struct ViewEntry {
   /// Relative to kViewDirectory. Missing parent directories are created.

@@ -87,9 +87,13 @@ Result<s3::ObjectInfo> describe_object(const PartInfo& part) {
 }
 
 // The suffix of a multipart ETag tells clients that it is not an MD5.
+std::string make_opaque_etag(const Hash& hash) {
+  return fmt::format("\"{:.32}-1\"", hash.to_hex());
+}
+
 s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file) {
   const Hash hash = compute_hash(std::string(part.content_hash.get_view()) + file.path);
-  return {file.size, fmt::format("\"{:.32}-1\"", hash.to_hex()), part.modified_at};
+  return {file.size, make_opaque_etag(hash), part.modified_at};
 }
 
 Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,

@@ -18,6 +18,8 @@ inline constexpr std::string_view kObjectPath = "object";
 std::string encode_attributes(const s3::ObjectInfo& info);
 /// Fails with `unsupported` for a newer format.
 Result<s3::ObjectInfo> describe_object(const PartInfo& part);
+/// An ETag that clients do not take for an MD5.
+std::string make_opaque_etag(const Hash& hash);
 s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file);
 
 /// One version of the file behind a key.

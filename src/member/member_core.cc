@@ -7,6 +7,7 @@
 #include "member/changes.h"
 #include "member/commit.h"
 #include "member/conflicts.h"
+#include "member/feed/part_tracker.h"
 #include "member/names.h"
 #include "member/part_reader.h"
 #include "member/part_writer.h"
@@ -176,6 +177,10 @@ Task<Result<std::shared_ptr<const PartReader>>> MemberCore::open_part(std::strin
 
 Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Duration timeout) {
   return call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout);
+}
+
+Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed() {
+  return call_services<std::shared_ptr<PartFeed>>(blobpool::open_part_feed);
 }
 
 Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table,

@@ -16,8 +16,7 @@ Result<Ref> find_relocated_ref(Services& services, const RefName& name, const Re
   ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
   const RefList refs = state->refs.get_refs(name.first, name.second);
   if (std::ranges::contains(refs, ref.manifest, &Ref::manifest)) {
-    return make_error(ErrorCode::corrupt, "table={} part={} lacks a blob: {}", name.first,
-                      name.second, error.message);
+    return make_missing_blob_error(name, error);
   }
   const auto* const relocated = std::ranges::find(refs, ref.content_hash, &Ref::content_hash);
   if (relocated != refs.end()) return *relocated;
@@ -28,13 +27,13 @@ Result<Ref> find_relocated_ref(Services& services, const RefName& name, const Re
                     name.second);
 }
 
-/// Shared by a PartReader and its streams. Only the member's thread may use `ref` and `manifest`,
-/// which follow the part's relocations.
+/// Shared by a PartReader and its streams. Only the member's thread may use `current`, which
+/// follows the part's relocations.
 struct OpenedPart {
   Services& services;
   RefName name;
-  Ref ref;
-  std::shared_ptr<const Manifest> manifest;
+  LoadedManifest current;
+  RelocationFinder find_relocation;
 };
 
 /// Moves the reads of a BlobStore stream to the member's thread.
@@ -52,8 +51,9 @@ class FileStream final : public ByteSource {
   Task<Result<Bytes>> read_on_runtime() {
     while (true) {
       if (!source_) {
-        source_ = part_->services.blobs->read_file(part_->manifest, file_index_, remaining_range_);
-        source_ref_ = part_->ref;
+        source_ = part_->services.blobs->read_file(part_->current.manifest, file_index_,
+                                                   remaining_range_);
+        source_id_ = part_->current.id;
       }
       Result<Bytes> bytes = co_await source_->read_next();
       if (bytes) {
@@ -66,13 +66,10 @@ class FileStream final : public ByteSource {
   }
 
   Task<Status> follow_relocation(Error error) {
-    Services& services = part_->services;
-    CO_ASSIGN_OR_RETURN(Ref ref,
-                        find_relocated_ref(services, part_->name, source_ref_, std::move(error)));
-    CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, part_->name, ref));
-    services.runtime.record_probe("read_follows_relocation");
-    part_->ref = std::move(ref);
-    part_->manifest = std::move(manifest);
+    if (error.code != ErrorCode::not_found) co_return std::unexpected(std::move(error));
+    CO_ASSIGN_OR_RETURN(part_->current,
+                        co_await part_->find_relocation(source_id_, std::move(error)));
+    part_->services.runtime.record_probe("read_follows_relocation");
     source_.reset();
     co_return Status();
   }
@@ -81,15 +78,15 @@ class FileStream final : public ByteSource {
   std::size_t file_index_;
   ByteRange remaining_range_;
   std::unique_ptr<ByteSource> source_;
-  /// The ref whose manifest `source_` reads.
-  Ref source_ref_;
+  /// The manifest that `source_` reads.
+  ManifestId source_id_;
 };
 
 class ManifestPartReader final : public PartReader {
  public:
   ManifestPartReader(OpenedPart part, PartInfo info)
       : part_(std::make_shared<OpenedPart>(std::move(part))),
-        manifest_(part_->manifest),
+        manifest_(part_->current.manifest),
         info_(std::move(info)) {}
 
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
@@ -130,9 +127,30 @@ Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, Re
                                                           ReadOptions options) {
   CO_ASSIGN_OR_RETURN(const Ref ref, co_await find_ref(services, name, std::move(options)));
   CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, name, ref));
-  PartInfo info = make_part_info(name.second, ref);
-  co_return std::make_shared<ManifestPartReader>(
-      OpenedPart{services, std::move(name), ref, std::move(manifest)}, std::move(info));
+  const auto find_relocation = [&services, name, ref](ManifestId id,
+                                                      Error error) -> Task<Result<LoadedManifest>> {
+    Ref failed = ref;
+    failed.manifest = id;
+    CO_ASSIGN_OR_RETURN(const Ref relocated,
+                        find_relocated_ref(services, name, failed, std::move(error)));
+    CO_ASSIGN_OR_RETURN(auto loaded, co_await load_part_manifest(services, name, relocated));
+    co_return LoadedManifest{relocated.manifest, std::move(loaded)};
+  };
+  co_return make_part_reader(services, name.first, make_part_info(name.second, ref),
+                             {ref.manifest, std::move(manifest)}, find_relocation);
+}
+
+std::shared_ptr<const PartReader> make_part_reader(Services& services, std::string table,
+                                                   PartInfo info, LoadedManifest manifest,
+                                                   RelocationFinder find_relocation) {
+  OpenedPart part{
+      services, {std::move(table), info.name}, std::move(manifest), std::move(find_relocation)};
+  return std::make_shared<ManifestPartReader>(std::move(part), std::move(info));
+}
+
+std::unexpected<Error> make_missing_blob_error(const RefName& name, const Error& cause) {
+  return make_error(ErrorCode::corrupt, "table={} part={} lacks a blob: {}", name.first,
+                    name.second, cause.message);
 }
 
 Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(Services& services, RefName name,

@@ -12,6 +12,21 @@ Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, Re
 Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(Services& services, RefName name,
                                                                  Ref ref);
 
+struct LoadedManifest {
+  ManifestId id;
+  std::shared_ptr<const Manifest> manifest;
+};
+
+/// Called when a blob of a manifest is `not_found`. Returns the manifest to which the part has been
+/// repacked, or what the error means for the reader.
+using RelocationFinder = std::function<Task<Result<LoadedManifest>>(ManifestId, Error)>;
+
+std::shared_ptr<const PartReader> make_part_reader(Services& services, std::string table,
+                                                   PartInfo info, LoadedManifest manifest,
+                                                   RelocationFinder find_relocation);
+
+std::unexpected<Error> make_missing_blob_error(const RefName& name, const Error& cause);
+
 /// Fails with `not_found`.
 Result<std::size_t> find_file_index(const Manifest& manifest, const RefName& name,
                                     std::string_view path);

@@ -5,6 +5,7 @@
 
 #include "member/catalog.h"
 #include "member/conflicts.h"
+#include "member/feed/tracked_part.h"
 #include "member/names.h"
 #include "member/part_reader.h"
 #include "member/runtime_pointer.h"
@@ -98,12 +99,36 @@ class BufferedPartWriter final : public PartWriter {
     });
   }
 
+  Task<Status> append_part_file(std::shared_ptr<PartHandle> part, std::string path) override {
+    buffered_calls_.emplace_back(Step([=, this] { return link_file(part, path); }));
+    return flush_if_full();
+  }
+
+  Task<Status> write_scratch_file(std::uint64_t id, ByteChain bytes) override {
+    buffered_calls_.emplace_back(Step([=, this]() -> Task<Status> {
+      uploader_->select_scratch_file(id);
+      co_return Status();
+    }));
+    buffered_size_ += bytes.size();
+    buffered_calls_.emplace_back(std::move(bytes));
+    return flush_if_full();
+  }
+
+  Task<Status> append_scratch_file(std::uint64_t id) override {
+    buffered_calls_.emplace_back(
+        Step([=, this]() -> Task<Status> { co_return uploader_->append_scratch_file(id); }));
+    return flush_if_full();
+  }
+
+  Task<Status> flush_chunks() override {
+    return flush_and_run([this] { return uploader_->flush_chunks(); });
+  }
+
   Task<Result<std::shared_ptr<const StagedPart>>> finish() override {
     std::shared_ptr<const StagedPart> staged;
     CO_RETURN_IF_ERROR(co_await flush_and_run([&]() -> Task<Status> {
       CO_ASSIGN_OR_RETURN(UploadedPart uploaded, co_await uploader_->finish());
-      staged = make_shared_on<UploadedStagedPart>(services_.runtime, services_, std::move(uploaded),
-                                                  std::move(bases_));
+      staged = make_staged_part(services_, std::move(uploaded), std::move(bases_));
       uploader_.reset();
       co_return Status();
     }));
@@ -111,6 +136,8 @@ class BufferedPartWriter final : public PartWriter {
   }
 
  private:
+  using Step = std::function<Task<Status>()>;
+
   Task<Status> flush_if_full() {
     if (buffered_size_ < kMaxBufferedSize && buffered_calls_.size() < kMaxBufferedCallCount) {
       co_return Status();
@@ -119,7 +146,7 @@ class BufferedPartWriter final : public PartWriter {
   }
 
   /// Runs the buffered calls, and then `step`, on the member's thread.
-  Task<Status> flush_and_run(std::function<Task<Status>()> step) {
+  Task<Status> flush_and_run(Step step) {
     if (!uploader_) {
       co_return make_error(ErrorCode::invalid_argument, "the part writer has finished or failed");
     }
@@ -137,6 +164,8 @@ class BufferedPartWriter final : public PartWriter {
       Status status;
       if (path != nullptr) {
         status = uploader_->begin_file(std::move(*path));
+      } else if (const auto* step = std::get_if<Step>(&call)) {
+        status = co_await (*step)();
       } else {
         status = co_await uploader_->append_bytes(std::get<ByteChain>(std::move(call)));
       }
@@ -145,6 +174,22 @@ class BufferedPartWriter final : public PartWriter {
       co_return status;
     }
     co_return Status();
+  }
+
+  Task<Status> link_file(std::shared_ptr<PartHandle> handle, std::string path) {
+    auto* part = dynamic_cast<TrackedPart*>(handle.get());
+    if (part == nullptr || &part->get_services() != &services_) {
+      co_return make_error(ErrorCode::invalid_argument, "the part handle is not from this member");
+    }
+    if (!linked_parts_.contains(handle)) {
+      CO_ASSIGN_OR_RETURN(UploadedPart pinned, co_await part->pin_for_commit());
+      linked_parts_.emplace(handle, std::move(pinned));
+    }
+    const UploadedPart& source = linked_parts_.at(handle);
+    CO_ASSIGN_OR_RETURN(const std::size_t index,
+                        find_file_index(*source.manifest, part->get_name(), path));
+    co_return co_await uploader_->append_stored_file(
+        source.manifest->files[index], commit_queue_->get_pins().get_pinned_evidence());
   }
 
   /// Returns the manifest of a committed part, and the evidence for its blobs. For `arguments`, see
@@ -165,10 +210,11 @@ class BufferedPartWriter final : public PartWriter {
   std::shared_ptr<CommitQueue> commit_queue_;
   std::unique_ptr<PartUploader> uploader_;
   /// A path begins a file.
-  std::vector<std::variant<std::string, ByteChain>> buffered_calls_;
+  std::vector<std::variant<std::string, ByteChain, Step>> buffered_calls_;
   std::size_t buffered_size_ = 0;
   std::string current_path_;
   PartBases bases_;
+  absl::flat_hash_map<std::shared_ptr<PartHandle>, UploadedPart> linked_parts_;
 };
 
 }  // namespace
@@ -180,6 +226,12 @@ Result<std::shared_ptr<PartWriter>> begin_part(Services& services) {
                    services.blobs->begin_upload(commit_queue->get_pins().create_pin()));
   return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(commit_queue),
                                             std::move(uploader));
+}
+
+std::shared_ptr<const StagedPart> make_staged_part(Services& services, UploadedPart part,
+                                                   PartBases bases) {
+  return make_shared_on<UploadedStagedPart>(services.runtime, services, std::move(part),
+                                            std::move(bases));
 }
 
 const PartBases& get_part_bases(const StagedPart& part) {

@@ -13,6 +13,8 @@
 
 namespace blobpool {
 
+class PartTracker;
+
 /// The modules of a member whose pool is open. Use them on the runtime's executor.
 struct Services {
   Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& environment,
@@ -32,6 +34,8 @@ struct Services {
   std::unique_ptr<Collector> collector;
   PeerChunkLocator peer_chunk_locator;
   std::unique_ptr<BlobStore> blobs;
+  /// Null until a feed is opened.
+  std::shared_ptr<PartTracker> part_tracker;
 };
 
 }  // namespace blobpool

@@ -134,6 +134,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   current.may_be_served = current.may_be_served && !has_holder_stopped(current.head);
   is_standby_ = current.may_be_served;
   epoch_ = current.head.epoch;
+  if (current.head.holder.instance_id != holder_.instance_id) ++other_holder_count_;
   was_drained_ = current.head.is_drained;
   Head head = current.head;
   if (!is_standby_) {

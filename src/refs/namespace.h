@@ -35,6 +35,9 @@ class Namespace {
   /// memory may be read only while there is one.
   [[nodiscard]] std::shared_ptr<CommitQueue> get_commit_queue() const;
 
+  /// Grows whenever this process finds that another holds the lease, or was the last to hold it.
+  [[nodiscard]] std::uint64_t get_other_holder_count() const { return other_holder_count_; }
+
   /// Fills in the fields about the lease and the refs. `live` here means only a valid lease.
   void describe_status(MemberStatus& status) const;
 
@@ -68,6 +71,7 @@ class Namespace {
   std::uint64_t epoch_ = 0;
   Generation generation_ = 0;
   std::uint64_t lapse_count_ = 0;
+  std::uint64_t other_holder_count_ = 0;
   bool is_standby_ = false;
   bool was_drained_ = false;
   bool has_failed_ = false;

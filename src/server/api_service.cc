@@ -52,7 +52,7 @@ void attach_ticket(std::shared_ptr<ByteSource>& stream, DrainGate::Ticket ticket
 
 }  // namespace
 
-ApiService::ApiService(Member& member, AccessPolicy access_policy)
+ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy)
     : member_(member), access_policy_(std::move(access_policy)) {
   add_file_routes(router_);
   add_write_routes(router_);
@@ -60,7 +60,7 @@ ApiService::ApiService(Member& member, AccessPolicy access_policy)
   add_list_routes(router_);
   add_snapshot_routes(router_);
   add_replication_routes(router_);
-  add_monitoring_routes(router_, metrics_, drain_gate_);
+  add_monitoring_routes(router_, metrics_, drain_gate_, mount);
   add_status_page_routes(router_, history_);
 }
 

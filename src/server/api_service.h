@@ -11,8 +11,9 @@ namespace blobpool::server {
 /// The member HTTP API: authorizes, routes and measures each request. Thread-safe.
 class ApiService {
  public:
-  /// `member` must outlive the service, and the service its requests.
-  ApiService(Member& member, AccessPolicy access_policy);
+  /// `member`, and `mount` unless it is null, must outlive the service, and the service its
+  /// requests.
+  ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy);
 
   Task<http::ServerResponse> handle_request(http::ServerRequest& message);
 

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "fuse/mount.h"
 #include "gateway/gateway.h"
 #include "member/member_core.h"
 #include "s3/client/bucket_address.h"
@@ -17,6 +18,8 @@ namespace {
 // One thread moves about 3 GB/s or 70,000 requests/s.
 constexpr unsigned kMinThreadCount = 2;
 constexpr unsigned kMaxThreadCount = 8;
+// Of the seven sixteenths of the memory limit that blobs do not use.
+constexpr std::uint64_t kMountMemoryDivisor = 4;
 // If storage is down, waiting longer gains nothing over letting the lease expire.
 constexpr Duration kReleaseTimeout = 5s;
 // For the replies to calls that the release has ended.
@@ -114,9 +117,18 @@ Status Daemon::start_services() {
   } else if (options_.member.advertised_url.empty()) {
     options_.member.advertised_url = url_;
   }
-  ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
-  service_ = std::make_unique<ApiService>(*member_, options_.access_policy);
+  RETURN_IF_ERROR(start_member());
+  service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy);
   return options_.gateway_listen_address.empty() ? Status() : start_gateway();
+}
+
+Status Daemon::start_member() {
+  ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
+  if (options_.mount_directory.empty()) return {};
+  ASSIGN_OR_RETURN(mount_, fuse::Mount::start(
+                               *member_, {options_.mount_directory, options_.member.state_directory,
+                                          options_.member.memory_limit / kMountMemoryDivisor}));
+  return {};
 }
 
 Status Daemon::start_gateway() {
@@ -149,6 +161,7 @@ Task<http::ServerResponse> Daemon::handle_request(http::ServerRequest& request) 
 Task<Status> Daemon::check_member() {
   const MemberObservation observation = co_await observe_member(*member_);
   service_->get_history().record_observation(observation, get_system_wall_time());
+  if (mount_) CO_RETURN_IF_ERROR((co_await mount_->get_status()).failure);
   if (!observation.status.has_failed) co_return Status();
   co_return std::unexpected(observation.status.mount_error.value_or(Error{}));
 }
@@ -161,6 +174,11 @@ Task<Status> Daemon::shut_down() {
   if (!gate.wait_until_drained(drain_deadline - get_boot_time())) {
     log_event(LogLevel::warning, "drain_timed_out", "drain_timeout={}s",
               to_seconds(options_.drain_timeout));
+  }
+  if (mount_) {
+    if (const Status drained = co_await mount_->drain(options_.drain_timeout); !drained) {
+      log_event(LogLevel::warning, "mount_not_drained", "{}", drained.error());
+    }
   }
   co_return co_await member_->release(kReleaseTimeout);
 }

@@ -12,6 +12,10 @@
 #include "http/url.h"
 #include "server/access_policy.h"
 
+namespace blobpool::fuse {
+class Mount;
+}
+
 namespace blobpool::gateway {
 class Gateway;
 }
@@ -30,6 +34,8 @@ struct DaemonOptions {
   /// Empty if there is no S3 gateway.
   std::string gateway_listen_address;
   std::vector<GatewayKey> gateway_keys;
+  /// Empty if there is no FUSE mount.
+  std::filesystem::path mount_directory;
   /// Zero selects a count from the number of cores.
   std::size_t thread_count = 0;
   Duration drain_timeout = 10s;
@@ -63,6 +69,7 @@ class Daemon {
 
  private:
   Status start_services();
+  Status start_member();
   Status start_gateway();
   [[nodiscard]] Result<http::Origin> get_origin(const std::string& listen_address,
                                                 const http::Server& server) const;
@@ -73,6 +80,7 @@ class Daemon {
   /// The member needs the listener's port, so the first requests can arrive before it exists.
   std::latch startup_ended_{1};
   std::unique_ptr<Member> member_;
+  std::unique_ptr<fuse::Mount> mount_;
   std::unique_ptr<ApiService> service_;
   std::unique_ptr<gateway::Gateway> gateway_;
   std::unique_ptr<http::Server> server_;

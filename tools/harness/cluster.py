@@ -89,6 +89,7 @@ class Cluster:
         *,
         follow: Iterable[str] = (),
         gateway: bool = False,
+        mount: bool = False,
         arguments: Sequence[str] = (),
         environment: Mapping[str, str] | None = None,
     ) -> Member:
@@ -105,6 +106,7 @@ class Cluster:
             [*self.pool_arguments, *follow_arguments, *arguments],
             {**self.store.get_credentials(instance_name), **(environment or {})},
             gateway,
+            mount,
         )
         self.members.append(member)
         return member
@@ -115,13 +117,19 @@ class Cluster:
         *,
         follow: Iterable[str] = (),
         gateway: bool = False,
+        mount: bool = False,
         arguments: Sequence[str] = (),
         environment: Mapping[str, str] | None = None,
         state: str = "live",
     ) -> Member:
         """Creates and starts a member, and waits until it is in `state`."""
         member = self.create_member(
-            name, follow=follow, gateway=gateway, arguments=arguments, environment=environment
+            name,
+            follow=follow,
+            gateway=gateway,
+            mount=mount,
+            arguments=arguments,
+            environment=environment,
         )
         member.start()
         member.wait_for_state(state)

@@ -5,7 +5,10 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import urllib3
+
 from blobpool import Client, MemberStatus, TransientError
+from harness.mounts import detach_mount
 from harness.process import BIN_DIRECTORY, ReservedPort, ServerProcess
 from harness.stores import make_s3_client
 from harness.waiting import wait_until
@@ -24,6 +27,7 @@ class Member(ServerProcess):
         arguments: Sequence[str],
         environment: Mapping[str, str],
         has_gateway: bool,
+        has_mount: bool = False,
     ) -> None:
         super().__init__(state_directory.with_name(f"{state_directory.name}.log"))
         self.name = name
@@ -31,12 +35,14 @@ class Member(ServerProcess):
         self.access_key = environment["AWS_ACCESS_KEY_ID"]
         self._gateway_port = ReservedPort()
         self.gateway_url = self._gateway_port.url
+        self.mount = state_directory.with_name(f"{state_directory.name}.mount")
         self.command = [
             *(BIN_DIRECTORY / "blobpool", "serve"),
             *("--member", name),
             *("--listen", self.port.address),
             *("--state-directory", state_directory),
             *(("--gateway-listen", self._gateway_port.address) if has_gateway else ()),
+            *(("--mount", self.mount) if has_mount else ()),
             *arguments,
         ]
         self.environment = {
@@ -64,11 +70,19 @@ class Member(ServerProcess):
         except TransientError:
             return None
 
+    def is_ready(self) -> bool:
+        """A live member with a mount is ready only once that is mounted."""
+        if "--mount" not in self.command:
+            return True
+        return urllib3.request("GET", f"{self.url}/readyz", retries=False).status == 200
+
     def wait_for_state(self, state: str, timeout: float = 90) -> MemberStatus:
         def get_matching_status() -> MemberStatus | None:
             self.require_running()
             status = self.poll_status()
-            return status if status and status.state == state else None
+            if not status or status.state != state:
+                return None
+            return status if state != "live" or self.is_ready() else None
 
         return wait_until(get_matching_status, f"{self} is {state}", timeout=timeout, interval=0.02)
 
@@ -89,6 +103,7 @@ class Member(ServerProcess):
 
     def close(self) -> None:
         super().close()
+        detach_mount(self.mount)
         self._gateway_port.close()
         self.client.close()
         self._status_client.close()

@@ -189,12 +189,22 @@ void ChunkPipeline::record_status(Status status) {
   if (status_) status_ = std::move(status);
 }
 
-Task<Result<Pack>> ChunkPipeline::drain_chunks() {
+Task<> ChunkPipeline::finish_batches() {
   start_batch();
   co_await progress_.wait_until([this] { return finished_batch_count_ == started_batch_count_; });
   // The last file's remainder joins the last pack, which has to be uploaded anyway.
   file_stream_.sealed_bytes = 0;
   close_file_stream();
+}
+
+Task<Status> ChunkPipeline::flush_chunks() {
+  co_await finish_batches();
+  seal_pack(mixed_stream_);
+  co_return status_;
+}
+
+Task<Result<Pack>> ChunkPipeline::drain_chunks() {
+  co_await finish_batches();
   CO_RETURN_IF_ERROR(status_);
   co_return take_pack(mixed_stream_);
 }

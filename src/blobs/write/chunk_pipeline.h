@@ -31,6 +31,8 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   /// Returns the first error of any batch or upload.
   [[nodiscard]] const Status& get_status() const { return status_; }
 
+  /// Starts the upload of every chunk so far.
+  Task<Status> flush_chunks();
   /// Waits until every chunk has a location, and returns the pack that is still open.
   Task<Result<Pack>> drain_chunks();
   /// A location in the pack that drain_chunks() returned has a default-constructed blob key.
@@ -58,6 +60,8 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   };
 
   void start_batch();
+  /// Moves every chunk that is in no pack to the mixed stream.
+  Task<> finish_batches();
   Task<> process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index);
   void assign_location(PendingChunk pending, const std::optional<ChunkLocation>& stored_location);
   [[nodiscard]] std::uint64_t get_target_size(const PackStream& stream) const;

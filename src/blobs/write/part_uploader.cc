@@ -52,8 +52,7 @@ class StreamingPartUploader final : public PartUploader {
                         kMaxFilesPerPart);
     }
     RETURN_IF_ERROR(check_path_is_free(path));
-    end_chunk();
-    current_file_ = &files_[std::move(path)];
+    select_file(files_[std::move(path)]);
     return {};
   }
 
@@ -97,13 +96,30 @@ class StreamingPartUploader final : public PartUploader {
     co_return append_chunks(file->second);
   }
 
+  void select_scratch_file(std::uint64_t id) override {
+    select_file(scratch_files_[id]);
+    unused_scratch_ids_.insert(id);
+  }
+
+  Status append_scratch_file(std::uint64_t id) override {
+    RETURN_IF_ERROR(check_writable());
+    unused_scratch_ids_.erase(id);
+    return append_chunks(scratch_files_[id]);
+  }
+
+  Task<Status> flush_chunks() override {
+    end_chunk();
+    bulk_memory_ = {};
+    return pipeline_->flush_chunks();
+  }
+
   void end_chunk() override {
     is_chunk_reserved_ = false;
     const std::size_t size = buffer_.get_size();
     if (size == 0) return;
     ++chunk_count_;
     current_file_->push_back(
-        pipeline_->add_chunk(files_.size(), buffer_.take_content(), bulk_memory_.split(size)));
+        pipeline_->add_chunk(file_index_, buffer_.take_content(), bulk_memory_.split(size)));
   }
 
   [[nodiscard]] bool has_file(std::string_view path) const override {
@@ -114,6 +130,8 @@ class StreamingPartUploader final : public PartUploader {
     if (std::exchange(is_finished_, true)) co_return make_finished_error();
     end_chunk();
     bulk_memory_ = {};
+    // The manifest's own pack must end with a chunk that the manifest names.
+    if (!unused_scratch_ids_.empty()) CO_RETURN_IF_ERROR(co_await pipeline_->flush_chunks());
     const Semaphore::Permit small_memory = std::exchange(small_memory_, {}).split(written_bytes_);
     CO_ASSIGN_OR_RETURN(Pack last_pack, co_await pipeline_->drain_chunks());
 
@@ -134,6 +152,11 @@ class StreamingPartUploader final : public PartUploader {
 
  private:
   using ChunkList = std::vector<std::shared_ptr<const Chunk>>;
+
+  void select_file(ChunkList& file) {
+    end_chunk();
+    if (std::exchange(current_file_, &file) != &file) ++file_index_;
+  }
 
   [[nodiscard]] Status check_writable() const {
     if (is_finished_) return make_finished_error();
@@ -267,7 +290,11 @@ class StreamingPartUploader final : public PartUploader {
   std::shared_ptr<ChunkPipeline> pipeline_;
 
   std::map<std::string, ChunkList, std::less<>> files_;
+  std::map<std::uint64_t, ChunkList> scratch_files_;
+  std::set<std::uint64_t> unused_scratch_ids_;
   ChunkList* current_file_ = nullptr;
+  /// Counts the changes of `current_file_`.
+  std::size_t file_index_ = 0;
   ChunkBuffer buffer_;
   std::uint64_t written_bytes_ = 0;
   std::size_t chunk_count_ = 0;

@@ -70,6 +70,9 @@ Result<server::DaemonOptions> resolve_options(ServeArguments& arguments) {
     const char* scheme = options.listener.tls_key_file.empty() ? "http://" : "https://";
     options.member.advertised_url = address.contains("://") ? address : scheme + address;
   }
+  if (!options.mount_directory.empty()) {
+    options.mount_directory = std::filesystem::absolute(options.mount_directory).lexically_normal();
+  }
   RETURN_IF_ERROR(options.validate());
   return options;
 }
@@ -92,6 +95,7 @@ json::value describe_options(const server::DaemonOptions& options) {
           {"member", options.member.name},
           {"listen", options.listener.listen_address},
           {"gateway_listen", options.gateway_listen_address},
+          {"mount", options.mount_directory.string()},
           {"state_directory", options.member.state_directory.string()},
           {"follow", json::value_from(server::format_follow_rules(options.member.follow_rules))},
           {"cache_size", options.member.cache_size},
@@ -148,6 +152,10 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
   command.add_option("--follow", arguments.follows, "Replicate another member (repeatable)")
       ->type_name("MEMBER[:TABLE_GLOB]")
       ->allow_extra_args(false);
+  command
+      .add_option("--mount", arguments.daemon.mount_directory,
+                  "Serve the tables as a FUSE file system there")
+      ->type_name("DIR");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
   command.add_flag("--no-gc", arguments.is_gc_disabled, "Never become the pool's collector");

@@ -43,5 +43,8 @@ std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uu
 
 /// Percent-encodes every byte but ASCII letters, digits and "_", as ClickHouse does.
 std::string escape_file_name(std::string_view name);
+std::string unescape_file_name(std::string_view file_name);
+
+std::string derive_uuid(std::string_view seed);
 
 }  // namespace blobpool::filesystem

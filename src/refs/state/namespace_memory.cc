@@ -29,6 +29,7 @@ void NamespaceMemory::apply_relink(PendingRelink relink) {
         state_.summary.find_cursor(cursor->source).value_or(FollowCursor{cursor->source});
   }
   state_.apply_transaction(relink.transaction);
+  observe_transaction_(&relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
   if (relink.transaction.has_effect()) relinks_.push_relink(std::move(relink));
   changed_.notify_all();
@@ -67,6 +68,9 @@ bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
   sent_batch_.reset();
   relinks_.pop_relinks(relink_count);
   state_.apply_batch(batch, encoded, relink_count);
+  for (const Transaction& transaction : batch.transactions | std::views::drop(relink_count)) {
+    observe_transaction_(&transaction);
+  }
   recent_log_.append_batch(state_.sequence, encoded);
   changed_.notify_all();
   return true;
@@ -98,6 +102,7 @@ void NamespaceMemory::replace_state(NamespaceState state) {
   relinks_ = {};
   sent_batch_.reset();
   recent_log_.reset(state_.sequence);
+  observe_transaction_(nullptr);
 }
 
 }  // namespace blobpool

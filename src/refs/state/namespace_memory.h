@@ -33,6 +33,12 @@ class NamespaceMemory {
   /// HandoverSet::check_write() for this namespace, whose id is `id`.
   [[nodiscard]] Status check_table_writer(const std::string& table, NamespaceId id) const;
 
+  /// `observer` gets each transaction that has become visible, and nullptr when the whole state has
+  /// been replaced.
+  void set_transaction_observer(std::function<void(const Transaction*)> observer) {
+    observe_transaction_ = std::move(observer);
+  }
+
   /// Makes a follower's transaction visible. One that changes nothing only moves its cursor.
   void apply_relink(PendingRelink relink);
 
@@ -69,6 +75,7 @@ class NamespaceMemory {
   RelinkQueue relinks_;
   std::optional<std::set<NamespaceId>> followed_sources_;
   std::optional<SentBatch> sent_batch_;
+  std::function<void(const Transaction*)> observe_transaction_ = [](const Transaction*) {};
   RecentLog recent_log_;
   DeferredUploads deferred_uploads_;
 };

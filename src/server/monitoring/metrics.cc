@@ -184,4 +184,38 @@ MetricFamilies make_member_metrics(const MemberObservation& observation) {
   return metrics.take_families();
 }
 
+MetricFamilies make_mount_metrics(const fuse::MountStatus& mount) {
+  const filesystem::FileSystemStatistics& tree = mount.file_system;
+  FamilyBuilder metrics;
+  metrics.add_sample("mount_up", "1 if the directory is mounted.", mount.is_mounted);
+  metrics.add_sample("mount_nodes", "Files and directories in memory.", tree.node_count);
+  metrics.add_sample("mount_open_nodes", "Open files and directories.", tree.open_node_count);
+  metrics.add_sample("mount_hidden_refs", "Parts that have no path.", tree.hidden_ref_count);
+  for (const auto& [medium, size] :
+       {std::pair("memory", tree.staged_memory_bytes), std::pair("disk", tree.staged_disk_bytes)}) {
+    metrics.add_sample("mount_staged_bytes", "Written bytes that are not committed.", size,
+                       {{"medium", medium}});
+  }
+  metrics.add_sample("mount_transactions_total", "Committed transactions of the mount.",
+                     tree.committed_transaction_count);
+  metrics.add_sample("mount_pending_transactions",
+                     "Transactions of the mount that are not durable.",
+                     tree.pending_transaction_count);
+  metrics.add_sample("mount_commit_lag_seconds", "The age of the oldest pending transaction.",
+                     tree.commit_lag);
+  metrics.add_sample("mount_refused_calls_total", "Calls that were refused because of an outage.",
+                     tree.refused_call_count);
+  const auto add_by_call = [&](const char* name, const char* help, auto field) {
+    for (const auto& [call, statistics] : mount.calls) {
+      metrics.add_sample(name, help, statistics.*field, {{"call", std::string(call)}});
+    }
+  };
+  add_by_call("mount_calls_total", "Finished file system calls.", &fuse::CallStatistics::count);
+  add_by_call("mount_call_errors_total", "Calls that failed, other than with ENOENT.",
+              &fuse::CallStatistics::error_count);
+  add_by_call("mount_call_seconds_total", "The time that calls took.",
+              &fuse::CallStatistics::total_duration);
+  return metrics.take_families();
+}
+
 }  // namespace blobpool::server

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "blobpool/member.h"
+#include "fuse/mount.h"
 
 namespace blobpool::server {
 
@@ -46,5 +47,6 @@ struct MemberObservation {
 Task<MemberObservation> observe_member(Member& member);
 
 MetricFamilies make_member_metrics(const MemberObservation& observation);
+MetricFamilies make_mount_metrics(const fuse::MountStatus& mount);
 
 }  // namespace blobpool::server

@@ -50,15 +50,21 @@ Task<ApiResult> check_health(const ApiRequest& /*request*/) {
   co_return make_text_response("ok\n");
 }
 
-Task<ApiResult> check_readiness(Member& member, const DrainGate& gate) {
+Task<ApiResult> check_readiness(Member& member, const DrainGate& gate, fuse::Mount* mount) {
   if (gate.is_closed()) co_return make_error(ErrorCode::not_mounted, "the member is shutting down");
   const MemberState state = (co_await member.get_status()).state;
-  if (state == MemberState::live) co_return make_text_response("ok\n");
-  co_return make_error(ErrorCode::not_mounted, "state={}", get_member_state_name(state));
+  if (state != MemberState::live) {
+    co_return make_error(ErrorCode::not_mounted, "state={}", get_member_state_name(state));
+  }
+  if (mount != nullptr && !(co_await mount->get_status()).is_mounted) {
+    co_return make_error(ErrorCode::not_mounted, "the directory of --mount is not mounted");
+  }
+  co_return make_text_response("ok\n");
 }
 
-Task<ApiResult> get_metrics(Member& member, const RequestMetrics& metrics) {
+Task<ApiResult> get_metrics(Member& member, const RequestMetrics& metrics, fuse::Mount* mount) {
   MetricFamilies families = make_member_metrics(co_await observe_member(member));
+  if (mount != nullptr) families.append_range(make_mount_metrics(co_await mount->get_status()));
   families.append_range(metrics.collect_families());
   co_return make_response("text/plain; version=0.0.4; charset=utf-8",
                           Bytes(prometheus::TextSerializer().Serialize(families)));
@@ -66,19 +72,21 @@ Task<ApiResult> get_metrics(Member& member, const RequestMetrics& metrics) {
 
 }  // namespace
 
-void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate) {
+void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate,
+                           fuse::Mount* mount) {
   router.add_route({"GET", "/v1/status", get_status});
-  router.add_route({"GET", "/metrics", [&metrics](const ApiRequest& request) {
-                      return get_metrics(request.member, metrics);
+  router.add_route({"GET", "/metrics", [&metrics, mount](const ApiRequest& request) {
+                      return get_metrics(request.member, metrics, mount);
                     }});
   router.add_route(
       {.method = "GET", .pattern = "/healthz", .handler = check_health, .is_public = true});
-  router.add_route(
-      {.method = "GET",
-       .pattern = "/readyz",
-       .handler =
-           [&gate](const ApiRequest& request) { return check_readiness(request.member, gate); },
-       .is_public = true});
+  router.add_route({.method = "GET",
+                    .pattern = "/readyz",
+                    .handler =
+                        [&gate, mount](const ApiRequest& request) {
+                          return check_readiness(request.member, gate, mount);
+                        },
+                    .is_public = true});
 }
 
 }  // namespace blobpool::server

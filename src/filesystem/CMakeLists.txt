@@ -1,0 +1,1 @@
+blobpool_add_module(filesystem blobpool_gateway blobpool_member)

@@ -1,0 +1,232 @@
+#include "filesystem/clickhouse/clickhouse_policy.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <array>
+
+#include "filesystem/clickhouse/part_names.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+constexpr std::string_view kMergePrefix = "tmp_merge_";
+constexpr auto kMutationPrefixes = std::to_array<std::string_view>({"tmp_mut_", "tmp_clone_"});
+constexpr auto kGroupPrefixes = std::to_array<std::string_view>(
+    {"tmp_empty_", "tmp_replace_from_", "tmp_move_from_", "attaching_"});
+constexpr std::string_view kDeduplicationLogDirectory = "deduplication_logs";
+constexpr std::string_view kSchemaMutationLabel = "schema_mutation";
+// The schema agent drops tables only in this database.
+constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
+// Bounds the wait of a statement's first parts, if it fails before it publishes the last.
+constexpr Duration kMaxGroupHold = 1s;
+// Above ClickHouse's max_query_size by a factor of 64.
+constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
+
+std::string_view find_prefix(std::string_view name, std::span<const std::string_view> prefixes) {
+  const auto prefix = std::ranges::find_if(
+      prefixes, [&](std::string_view candidate) { return name.starts_with(candidate); });
+  return prefix == prefixes.end() ? "" : *prefix;
+}
+
+bool is_schema_mutation(std::string_view text) {
+  constexpr std::string_view kField = "commands: ";
+  const std::size_t position = text.find(kField);
+  if (position == std::string_view::npos) return false;
+  std::string_view commands = text.substr(position + kField.size());
+  if (commands.starts_with('(')) commands.remove_prefix(1);
+  return !commands.starts_with("UPDATE") && !commands.starts_with("DELETE") &&
+         (commands.contains("RENAME COLUMN") || commands.contains("DROP COLUMN"));
+}
+
+Durability to_durability(bool is_immediate) {
+  return is_immediate ? Durability::immediate : Durability::deferred;
+}
+
+}  // namespace
+
+std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,
+                                                        std::string_view name,
+                                                        std::string_view label) const {
+  if (layout_.is_definition(directory, name)) {
+    return layout_.locate_definition(directory, name, label).transform([](const RefLocation& ref) {
+      return ref.name.first;
+    });
+  }
+  Path path = directory.get_path();
+  path.push_back(name);
+  return layout_.find_table(path);
+}
+
+Task<> ClickHousePolicy::recover_units(std::vector<NodePointer> units) {
+  std::map<Inode, std::vector<NodePointer>> inserts_by_directory;
+  for (const NodePointer& unit : units) {
+    if (unit->is_directory() && unit->name.starts_with(kInsertPrefix)) {
+      runtime_.record_probe("mount_insert_recovered");
+      inserts_by_directory[unit->parent->inode].push_back(unit);
+    }
+  }
+  for (const auto& [inode, inserts] : inserts_by_directory) {
+    publish_committed_inserts(tree_, *inserts.front()->parent, inserts);
+  }
+  for (const NodePointer& unit : units) {
+    if (!unit->is_linked() || !unit->ref || unit->ref->name.second != kDefinitionRef) continue;
+    const std::optional<RefLocation> location = locate_ref(*unit);
+    if (location && location->tag != unit->ref->value.attributes.tag) {
+      co_await recover_definition(unit);
+    }
+  }
+}
+
+// The table is a copy of another, so its definition and its refs get the new UUID.
+Task<> ClickHousePolicy::recover_definition(NodePointer definition) {
+  const auto text = co_await contents_.read_text(*definition->content, kMaxStatementSize);
+  if (!text || !definition->is_linked()) co_return;
+  definition->content = std::make_shared<FileContent>(
+      absl::StrReplaceAll(*text, {{parse_definition_uuid(*text), definition->label}}));
+  definition->version.reset();
+  tree_.mark_dirty(*definition);
+  if (Node* directory = layout_.find_uuid_directory(definition->label)) {
+    tree_.mark_subtree_dirty(*directory);
+  }
+}
+
+DirectoryRole ClickHousePolicy::get_directory_role(const Path& path) const {
+  // .clickhouse/[shadow/BACKUP/]store/abc/UUID/PART, or data/DATABASE/TABLE in place of store/...
+  if (path.size() < 5 || (path[1] == "shadow" && path.size() < 7)) return DirectoryRole::plain;
+  const std::string_view name = path.back();
+  if (name.starts_with("delete_tmp_") || name.starts_with("deleting_")) {
+    return DirectoryRole::discarded;
+  }
+  if (name.starts_with("tmp_") || name.starts_with("tmp-") || path[path.size() - 2] == "moving") {
+    return DirectoryRole::staging;
+  }
+  return is_part_name(name) ? DirectoryRole::part : DirectoryRole::plain;
+}
+
+bool ClickHousePolicy::is_refused_in_outage(std::string_view name) const {
+  return name.starts_with(kInsertPrefix);
+}
+
+// The block number of a patch part is in its data, and a deduplication log names the part.
+bool ClickHousePolicy::is_committed_at_sync(const Node& staging) const {
+  const Node* checksums = staging.find_child("checksums.txt");
+  return staging.name.starts_with(kInsertPrefix) && !staging.name.contains("_patch-") &&
+         checksums != nullptr && !checksums->is_directory() && checksums->content->get_size() > 0 &&
+         staging.parent->find_child(kDeduplicationLogDirectory) == nullptr;
+}
+
+// A merge holds no lock then. Later commits would otherwise wait for the end of its upload.
+bool ClickHousePolicy::is_uploaded_at_set_time(const Node& staging) const {
+  return staging.name.starts_with(kMergePrefix);
+}
+
+Durability ClickHousePolicy::observe_creation(Node& unit, ThreadId thread) {
+  add_to_group(unit, thread);
+  return to_durability(unit.name.ends_with(".sql.detached") && locate_ref(unit));
+}
+
+Durability ClickHousePolicy::observe_removal(Node& unit) {
+  if (&unit == layout_.find_uuid_directory(unit.name)) layout_.unbind_directory(unit);
+  return to_durability(unit.ref && (unit.name.contains(".sql") || unit.is_committed_early));
+}
+
+// A record of type 1 adds a block. Without its part, it would make ClickHouse discard the retry.
+void ClickHousePolicy::observe_write(Node& unit, std::string_view bytes) {
+  if (unit.parent->name != kDeduplicationLogDirectory) return;
+  if (bytes.starts_with("1\t")) unit.held_until = kNoDeadline;
+  tree_.mark_dirty(unit);
+}
+
+Durability ClickHousePolicy::observe_sync(Node& unit) {
+  if (unit.is_directory()) return to_durability(unit.label == kMergePrefix && locate_ref(unit));
+  return to_durability(unit.held_until != kNoDeadline && locate_ref(unit));
+}
+
+Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
+                                                  std::string new_name) {
+  if (node->metadata.type != NodeType::file) co_return FileStatus();
+  if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
+  const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");
+  if (!node->label.empty() || !(is_mutation || layout_.is_definition(*new_parent, new_name))) {
+    co_return FileStatus();
+  }
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await contents_.read_text(*node->content, kMaxStatementSize));
+  if (!is_mutation) node->label = parse_definition_uuid(text);
+  if (is_mutation && is_schema_mutation(text)) node->label = kSchemaMutationLabel;
+  co_return FileStatus();
+}
+
+Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
+  Node& node = rename.node;
+  if (node.is_directory()) return observe_part_rename(rename);
+  if (node.label == kSchemaMutationLabel) {
+    node.held_until = kNoDeadline;
+    return Durability::deferred;
+  }
+  if (!node.label.empty()) {
+    layout_.rebind_definition(node);
+    release_entries(layout_.find_uuid_directory(node.label));
+  }
+  return to_durability(node.ref || locate_ref(node));
+}
+
+Durability ClickHousePolicy::observe_part_rename(const CompletedRename& rename) {
+  Node& part = rename.node;
+  if (part.is_plain_directory()) return Durability::immediate;
+  part.label.clear();
+  if (part.role != DirectoryRole::part) return to_durability(rename.was_committed_early);
+  add_to_group(part, rename.thread);
+  if (rename.old_name.starts_with(kMergePrefix)) {
+    part.label = kMergePrefix;
+    return Durability::deferred;
+  }
+  if (!find_prefix(rename.old_name, kMutationPrefixes).empty()) {
+    const std::uint64_t version = parse_mutation_version(part.name).value_or(0);
+    Node* mutation = part.parent->find_child(fmt::format("mutation_{}.txt", version));
+    if (mutation != nullptr) mutation->held_until = TimePoint::min();
+    return Durability::deferred;
+  }
+  release_entries(part.parent->find_child(kDeduplicationLogDirectory));
+  if (rename.was_committed_early || !locate_ref(part)) return Durability::deferred;
+  part.label = find_prefix(rename.old_name, kGroupPrefixes);
+  return part.label.empty() ? Durability::immediate : publish_from_group(part, rename.thread);
+}
+
+void ClickHousePolicy::add_to_group(Node& part, ThreadId thread) {
+  if (!part.is_directory() || thread == 0 || find_prefix(part.name, kGroupPrefixes).empty()) return;
+  std::erase_if(groups_, [&](const auto& entry) {
+    return (entry.first == thread && entry.second.is_publishing) ||
+           std::ranges::all_of(entry.second.parts, &std::weak_ptr<Node>::expired);
+  });
+  groups_[thread].parts.push_back(part.weak_from_this());
+}
+
+Durability ClickHousePolicy::publish_from_group(Node& part, ThreadId thread) {
+  const auto group = groups_.find(thread);
+  if (group == groups_.end()) return Durability::immediate;
+  group->second.is_publishing = true;
+  std::vector<NodePointer> published{part.shared_from_this()};
+  bool is_complete = true;
+  for (const std::weak_ptr<Node>& member : group->second.parts) {
+    const NodePointer node = member.lock();
+    if (!node || !node->is_linked()) continue;
+    if (node->name.starts_with(part.label)) is_complete = false;
+    if (node->label == part.label) published.push_back(node);
+  }
+  const TimePoint hold_end = is_complete ? TimePoint::min() : runtime_.get_time() + kMaxGroupHold;
+  for (const NodePointer& node : published) node->held_until = hold_end;
+  if (is_complete) groups_.erase(group);
+  return to_durability(is_complete);
+}
+
+void ClickHousePolicy::release_entries(Node* directory) {
+  if (directory == nullptr) return;
+  for (const auto& [name, child] : directory->children) {
+    if (child->held_until != kNoDeadline) continue;
+    child->held_until = TimePoint::min();
+    tree_.mark_dirty(*child);
+  }
+}
+
+}  // namespace blobpool::filesystem

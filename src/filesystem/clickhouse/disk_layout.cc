@@ -1,0 +1,219 @@
+#include "filesystem/clickhouse/disk_layout.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
+
+namespace blobpool::filesystem {
+namespace {
+
+constexpr std::string_view kMetadataDirectory = "metadata";
+constexpr std::string_view kStoreDirectory = "store";
+constexpr std::string_view kDefinitionSuffix = ".sql";
+constexpr std::string_view kDetachedSuffix = ".detached";
+// .clickhouse/store/abc/UUID
+constexpr std::size_t kUuidPathSize = 4;
+constexpr std::size_t kUuidSize = 36;
+
+bool is_local_uuid(std::string_view uuid) { return uuid.starts_with(kLocalUuidPrefix); }
+
+/// Every server has its own.
+bool is_system_database(std::string_view name) {
+  return name == "system" || name == "information_schema" || name == "INFORMATION_SCHEMA";
+}
+
+bool is_in_uuid_directory(const Path& path) {
+  return path.size() > kUuidPathSize && path[1] == kStoreDirectory;
+}
+
+std::string format_uuid_path(std::string_view uuid) {
+  return fmt::format("{}/{}/{:.3}/{}", kClickHouseDisk, kStoreDirectory, uuid, uuid);
+}
+
+std::string format_database_path(std::string_view database) {
+  return fmt::format("{}/{}/{}{}", kClickHouseDisk, kMetadataDirectory, escape_file_name(database),
+                     kDefinitionSuffix);
+}
+
+/// Removes the extensions. A dot in a name is escaped.
+std::string_view get_stem(std::string_view file_name) {
+  return file_name.substr(0, file_name.find('.'));
+}
+
+}  // namespace
+
+std::string parse_definition_uuid(std::string_view statement) {
+  constexpr std::string_view kKeyword = " UUID '";
+  const std::string_view line = statement.substr(0, statement.find('\n'));
+  const std::size_t position = line.find(kKeyword);
+  if (position == std::string_view::npos) return {};
+  return std::string(line.substr(position + kKeyword.size(), kUuidSize));
+}
+
+DiskLayout::DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs,
+                       const std::string& private_table)
+    : runtime_(runtime),
+      tree_(tree),
+      refs_(refs),
+      private_table_(private_table),
+      disk_(*tree.add_directories(tree.get_root(), {&kClickHouseDisk, 1}, tree.get_time())) {}
+
+const Node* DiskLayout::find_database(std::string_view uuid) const {
+  const Node* directory = disk_.find_child(kMetadataDirectory);
+  if (directory == nullptr) return nullptr;
+  for (const auto& [name, node] : directory->children) {
+    if (node->label == uuid && name.ends_with(kDefinitionSuffix)) return node.get();
+  }
+  return nullptr;
+}
+
+Node* DiskLayout::find_uuid_directory(std::string_view uuid) const {
+  return tree_.find_path(Path{kClickHouseDisk, kStoreDirectory, uuid.substr(0, 3), uuid});
+}
+
+bool DiskLayout::is_in_table_directory(const Node& node) const {
+  const Path path = node.get_path();
+  return path.size() >= kUuidPathSize && bindings_.contains(path[kUuidPathSize - 1]);
+}
+
+bool DiskLayout::is_definition(const Node& directory, std::string_view name) const {
+  return name.ends_with(kDefinitionSuffix) && (&directory == disk_.find_child(kMetadataDirectory) ||
+                                               find_database(directory.name) != nullptr);
+}
+
+std::optional<std::string> DiskLayout::find_table(const Path& path) const {
+  if (path.size() <= 2 || path[1] == "metadata_dropped") return std::nullopt;
+  if (path[1] == kMetadataDirectory && path.size() == 3) return std::nullopt;
+  if (path[1] != kStoreDirectory) {
+    return path.size() <= kUuidPathSize && path[1] == "data" ? std::nullopt
+                                                             : std::optional(private_table_);
+  }
+  if (!is_in_uuid_directory(path)) return std::nullopt;
+  const std::string_view uuid = path[kUuidPathSize - 1];
+  if (const auto binding = bindings_.find(uuid); binding != bindings_.end()) return binding->second;
+  if (is_local_uuid(uuid) || find_database(uuid) != nullptr) return std::nullopt;
+  // CREATE TABLE writes these before the definition, with which they are committed.
+  const bool is_being_created = path.back() == "format_version.txt" || path.back() == "detached";
+  if (is_being_created && disk_.find_child(kMetadataDirectory) != nullptr) return std::nullopt;
+  return private_table_;
+}
+
+std::optional<RefLocation> DiskLayout::locate_ref(const Node& unit) const {
+  // ClickHouse creates its directories and symlinks again when it loads a table.
+  if (unit.is_plain_directory() || unit.metadata.type == NodeType::symlink ||
+      unit.name.ends_with(".tmp") || unit.name.starts_with("tmp_mutation_")) {
+    return std::nullopt;
+  }
+  if (!unit.is_directory()) {
+    const std::string_view name = absl::StripSuffix(unit.name, kDetachedSuffix);
+    const Node* definition = unit.parent->find_child(name);
+    if (definition != nullptr && is_definition(*unit.parent, name)) {
+      return locate_definition(*unit.parent, unit.name, definition->label);
+    }
+  }
+  const Path path = unit.get_path();
+  const std::optional<std::string> table = find_table(path);
+  if (!table) return std::nullopt;
+  if (*table == private_table_) return RefLocation{{*table, absl::StrJoin(path, "/")}};
+  return RefLocation{
+      {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
+      make_clickhouse_tag(*table, path[kUuidPathSize - 1], unit.label == "tmp_replace_from_"),
+      unit.name == "format_version.txt" || unit.name.starts_with("mutation_")};
+}
+
+std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
+                                                         std::string_view name,
+                                                         std::string_view uuid) const {
+  const Node* database = find_database(directory.name);
+  const std::string_view database_name = get_stem(database != nullptr ? database->name : name);
+  if (is_local_uuid(uuid) || is_system_database(database_name)) return std::nullopt;
+  RefName ref_name;
+  if (database != nullptr) {
+    ref_name = {make_pool_table_name(database_name, get_stem(name)),
+                std::string(name.ends_with(kDetachedSuffix) ? kDetachedFlagRef : kDefinitionRef)};
+  } else if (database_name != "default") {
+    // The name differs between writers that have each created the database.
+    ref_name = {make_pool_table_name(database_name, ""),
+                fmt::format("{}{}", uuid.empty() ? private_table_ : uuid, kDefinitionSuffix)};
+  } else {
+    return std::nullopt;
+  }
+  return RefLocation{ref_name, make_clickhouse_tag(ref_name.first, uuid, false), true};
+}
+
+void DiskLayout::rebind_definition(Node& definition) {
+  Node* directory = find_uuid_directory(definition.label);
+  if (definition.parent == disk_.find_child(kMetadataDirectory)) {
+    if (directory == nullptr) return;
+    for (const auto& [name, child] : directory->children) {
+      if (is_definition(*directory, name)) rebind_definition(*child);
+    }
+  } else if (!definition.name.ends_with(kDefinitionSuffix) || is_local_uuid(definition.label)) {
+    return;
+  } else {
+    const std::optional<std::string> table =
+        locate_ref(definition).transform([](const RefLocation& ref) { return ref.name.first; });
+    const auto [binding, is_new] = bindings_.try_emplace(definition.label, table);
+    if (!is_new && std::exchange(binding->second, table) == table) return;
+  }
+  if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
+}
+
+// A restored table can have the UUID of a table that has been renamed since, or of a dropped one
+// whose directory ClickHouse is yet to remove.
+std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string uuid) const {
+  while (true) {
+    const auto binding = bindings_.find(uuid);
+    if (binding == bindings_.end() || binding->second == pool_table) break;
+    if (const std::optional<std::string>& table = binding->second) {
+      const Node* definition = refs_.find_node({*table, std::string(kDefinitionRef)});
+      if (definition == nullptr || definition->label != uuid) break;
+    }
+    uuid = derive_uuid(uuid + pool_table);
+  }
+  return uuid;
+}
+
+std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
+  const std::string& pool_table = change.part->get_table();
+  const std::string& name = change.part->get_info().name;
+  const ClickHouseRef ref = parse_clickhouse_ref(pool_table, change.part->get_info()).value();
+  if (ref.table.empty()) return change.is_own ? find_database_path(ref) : std::nullopt;
+
+  const std::string uuid = resolve_uuid(pool_table, ref.uuid);
+  bindings_[uuid] = pool_table;
+  const std::string label = name == kDefinitionRef ? uuid : "";
+  if (!change.is_own || (name != kDefinitionRef && name != kDetachedFlagRef)) {
+    return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name), label};
+  }
+  return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
+                             escape_file_name(ref.table), name.substr(name.find('.'))),
+                 label};
+}
+
+std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) {
+  const std::string path = format_database_path(ref.database);
+  const Node* existing = tree_.find_path(split_path(path));
+  if (existing != nullptr && existing->label != ref.uuid) return std::nullopt;
+  if (!ref.uuid.empty()) {
+    const std::string directory = format_uuid_path(ref.uuid);
+    tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
+  }
+  return RefPath{path, ref.uuid};
+}
+
+std::string DiskLayout::ensure_database(const std::string& database) {
+  const std::string text = format_database_path(database);
+  const Path path = split_path(text);
+  if (path.empty()) return {};
+  if (const Node* existing = tree_.find_path(path)) return existing->label;
+  Node* directory = tree_.add_directories(disk_, {&kMetadataDirectory, 1}, tree_.get_time());
+  if (directory == nullptr) return {};
+  Node& definition = tree_.add_node(*directory, path.back(), {.modified_at = tree_.get_time()});
+  definition.label = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
+                         .replace(0, kLocalUuidPrefix.size(), kLocalUuidPrefix);
+  *definition.content =
+      FileContent(fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", definition.label));
+  return definition.label;
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "filesystem/clickhouse/ref_names.h"
+#include "filesystem/policy/policy.h"
+#include "filesystem/tree/ref_index.h"
+#include "filesystem/tree/tree.h"
+
+namespace blobpool::filesystem {
+
+/// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
+/// in SQL.
+///
+///     metadata/d.sql                  d.    DATABASE_UUID.sql
+///     store/abc/DATABASE_UUID/t.sql   d.t   table.sql
+///     store/def/TABLE_UUID/NAME       d.t   NAME
+///
+/// The label of a *definition*, a `.sql` file, is the UUID in it. A definition *binds* that UUID's
+/// directory to its pool table, so that one transaction renames or drops both.
+class DiskLayout {
+ public:
+  DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, const std::string& private_table);
+
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const;
+  [[nodiscard]] std::optional<std::string> find_table(const Path& path) const;
+  std::optional<RefPath> find_ref_path(const VisibleChange& change);
+
+  /// Whether the entry `name` of `directory` would be a definition.
+  [[nodiscard]] bool is_definition(const Node& directory, std::string_view name) const;
+  /// The ref of such an entry with `uuid` in it, or of its flag of DETACH PERMANENTLY.
+  [[nodiscard]] std::optional<RefLocation> locate_definition(const Node& directory,
+                                                             std::string_view name,
+                                                             std::string_view uuid) const;
+  /// Call it after a node with a UUID as its label has moved.
+  void rebind_definition(Node& definition);
+  /// Returns nullptr if there is none.
+  [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
+  /// True for a table's directory too.
+  [[nodiscard]] bool is_in_table_directory(const Node& node) const;
+  void unbind_directory(const Node& directory) { bindings_.erase(directory.name); }
+
+ private:
+  /// Returns the definition of the database with that UUID, or nullptr.
+  [[nodiscard]] const Node* find_database(std::string_view uuid) const;
+  /// The UUID under which the refs of `pool_table` are shown, if they were written under `uuid`.
+  [[nodiscard]] std::string resolve_uuid(const std::string& pool_table, std::string uuid) const;
+  /// Returns the database's UUID. Its definition is a local one if the pool has none.
+  std::string ensure_database(const std::string& database);
+  std::optional<RefPath> find_database_path(const ClickHouseRef& ref);
+
+  Runtime& runtime_;
+  Tree& tree_;
+  RefIndex& refs_;
+  const std::string& private_table_;
+  Node& disk_;
+  /// The pool table of each UUID. nullopt keeps the directory in memory.
+  std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
+};
+
+/// Returns the UUID in the first line of a definition, or an empty string.
+std::string parse_definition_uuid(std::string_view statement);
+
+}  // namespace blobpool::filesystem

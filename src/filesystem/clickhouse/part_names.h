@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "filesystem/tree/tree.h"
+
+namespace blobpool::filesystem {
+
+inline constexpr std::string_view kInsertPrefix = "tmp_insert_";
+
+/// [PREFIX_]PARTITION_MIN_MAX_LEVEL[_MUTATION], or a name that ClickHouse derives from that.
+bool is_part_name(std::string_view name);
+
+/// Publishes the committed `tmp_insert_*` parts of a table's directory, in their order, with block
+/// numbers above every block and mutation. Their INSERTs may have been acknowledged.
+void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts);
+
+/// Returns N for the name of a part that mutation N has produced.
+std::optional<std::uint64_t> parse_mutation_version(std::string_view part_name);
+
+}  // namespace blobpool::filesystem

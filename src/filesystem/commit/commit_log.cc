@@ -1,0 +1,158 @@
+#include "filesystem/commit/commit_log.h"
+
+#include <ranges>
+
+#include "filesystem/content/retry.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// Further transactions wait for the next commit, so that one commit stays short.
+constexpr std::size_t kMaxMergedUpdateCount = 10'000;
+
+auto get_versions(const RefUpdates& updates) {
+  return updates | std::views::values |
+         std::views::filter([](const auto& value) { return value.has_value(); }) |
+         std::views::transform([](const auto& value) { return value->version.get(); });
+}
+
+bool is_staged(PartVersion* version) { return version->start_staging().is_ready(); }
+
+}  // namespace
+
+CommitLog::CommitLog(Runtime& runtime, Member& member, PartFeed& feed, Observer observer)
+    : runtime_(runtime),
+      member_(member),
+      feed_(feed),
+      observer_(std::move(observer)),
+      appended_(runtime),
+      committed_(runtime),
+      key_prefix_(fmt::format("mount-{:x}", runtime.get_random().generate_bits())) {
+  runtime.spawn(run_commits());
+}
+
+// A transaction above the member's limit is committed in pieces. Its drops come last, so that a
+// crash in between loses nothing.
+void CommitLog::append_transaction(RefUpdates updates) {
+  if (updates.empty()) return;
+  for (PartVersion* version : get_versions(updates)) version->start_staging();
+  for (const bool is_put : {true, false}) {
+    for (auto entry = updates.begin();
+         entry != updates.end() && updates.size() > kMaxOperationsPerCommit;) {
+      RefUpdates& piece = transactions_.emplace_back(RefUpdates(), runtime_.get_time()).updates;
+      while (entry != updates.end() && piece.size() < kMaxOperationsPerCommit) {
+        const auto current = entry++;
+        if (current->second.has_value() == is_put) piece.insert(updates.extract(current));
+      }
+    }
+  }
+  transactions_.emplace_back(std::move(updates), runtime_.get_time());
+  appended_.notify_all();
+}
+
+Task<Status> CommitLog::wait_until_durable() {
+  const std::uint64_t count = committed_count_ + transactions_.size();
+  co_await committed_.wait_until([&] { return committed_count_ >= count || !status_; });
+  co_return status_;
+}
+
+void CommitLog::set_failure(Error error) {
+  if (!status_) return;
+  // A transient error ends the log only if the member is stopping.
+  log_event(error.is_transient() ? LogLevel::debug : LogLevel::error, "mount_stopped", "{}", error);
+  status_ = std::unexpected(std::move(error));
+  committed_.notify_all();
+}
+
+Duration CommitLog::get_lag() const {
+  return transactions_.empty() ? 0s : runtime_.get_time() - transactions_.front().appended_at;
+}
+
+Task<> CommitLog::run_commits() {
+  while (status_) {
+    co_await appended_.wait_until([this] { return !transactions_.empty(); });
+    for (PartVersion* version : get_versions(transactions_.front().updates)) {
+      co_await version->start_staging().wait();
+    }
+    std::size_t count = 1;
+    for (std::size_t update_count = transactions_.front().updates.size();
+         count < transactions_.size(); ++count) {
+      const RefUpdates& updates = transactions_[count].updates;
+      update_count += updates.size();
+      if (update_count > kMaxMergedUpdateCount) break;
+      if (!std::ranges::all_of(get_versions(updates), is_staged)) break;
+    }
+    Result<Commit> commit = co_await commit_transactions(count);
+    if (!commit) co_return set_failure(commit.error());
+    transactions_.erase(transactions_.begin(),
+                        transactions_.begin() + static_cast<std::ptrdiff_t>(count));
+    committed_count_ += count;
+    committed_.notify_all();
+    if (const Status status = co_await observer_(*std::move(commit)); !status)
+      set_failure(status.error());
+  }
+}
+
+Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count) {
+  Commit commit;
+  RefUpdates updates;
+  for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
+    for (const auto& [name, value] : transaction.updates) {
+      commit.names.push_back(name);
+      updates[name] = value;
+    }
+  }
+  const std::string key = fmt::format("{}-{}", key_prefix_, committed_count_);
+  bool needs_restaging = false;
+  CO_RETURN_IF_ERROR(
+      co_await retry_while_transient(runtime_, "mount_commit_failed", [&]() -> Task<Status> {
+        if (needs_restaging) {
+          CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
+          if (is_committed) co_return Status();
+        }
+        const Status status = co_await try_commit(updates, key, commit);
+        needs_restaging = has_error(status, ErrorCode::not_mounted);
+        co_return status;
+      }));
+  for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
+    for (PartVersion* version : get_versions(transaction.updates)) version->discard_staging();
+  }
+  co_return commit;
+}
+
+Task<Status> CommitLog::try_commit(const RefUpdates& updates, std::string idempotency_key,
+                                   Commit& commit) {
+  CommitRequest request{.idempotency_key = std::move(idempotency_key)};
+  for (const auto& [name, value] : updates) {
+    if (!value) {
+      request.operations.emplace_back(DropOperation{name.first, name.second});
+      continue;
+    }
+    const PartVersion::Staging staging = value->version->start_staging();
+    co_await staging.wait();
+    CO_ASSIGN_OR_RETURN(const auto part, auto(staging.get_value()));
+    commit.parts[name] = {value->version, part->get_content_hash()};
+    request.operations.emplace_back(InsertOperation{
+        name.first, name.second, part,
+        encode_attributes(value->attributes, part->get_content_hash()), /*is_overwrite=*/true});
+  }
+  CO_RETURN_IF_ERROR(status_);
+  CO_RETURN_IF_ERROR(co_await feed_.commit(std::move(request)));
+  co_return Status();
+}
+
+Task<Result<bool>> CommitLog::resolve_lapse(std::string idempotency_key) {
+  const Result<CommitResult> found = co_await member_.find_commit(std::move(idempotency_key));
+  if (!found && !has_error(found, ErrorCode::not_found)) co_return std::unexpected(found.error());
+  if (found) co_return true;
+  runtime_.record_probe("mount_uploads_again");
+  for (const PendingTransaction& transaction : transactions_) {
+    for (PartVersion* version : get_versions(transaction.updates)) {
+      if (is_staged(version)) version->discard_staging();
+      version->start_staging();
+    }
+  }
+  co_return false;
+}
+
+}  // namespace blobpool::filesystem

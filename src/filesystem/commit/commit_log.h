@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "filesystem/commit/part_version.h"
+#include "filesystem/ref_attributes.h"
+#include "format/log.h"
+
+namespace blobpool::filesystem {
+
+struct RefValue {
+  RefAttributes attributes;
+  std::shared_ptr<PartVersion> version;
+};
+
+/// What each name gets. nullopt drops it.
+using RefUpdates = std::map<RefName, std::optional<RefValue>>;
+
+/// Commits transactions in the order in which they were appended, exactly once, through outages and
+/// lapses. So the pool always has a prefix of them.
+///
+/// All transactions upload in parallel. One commit is in flight, and the next takes every
+/// transaction whose uploads, and those of its predecessors, have finished meanwhile.
+class CommitLog {
+ public:
+  struct CommittedPart {
+    std::shared_ptr<PartVersion> version;
+    Hash content_hash;
+  };
+  /// One commit. `names` has each name once for every transaction that updated it.
+  struct Commit {
+    std::vector<RefName> names;
+    std::map<RefName, CommittedPart> parts;
+  };
+  /// Awaited after each commit, before the next.
+  using Observer = std::function<Task<Status>(Commit)>;
+
+  CommitLog(Runtime& runtime, Member& member, PartFeed& feed, Observer observer);
+
+  void append_transaction(RefUpdates updates);
+  /// Returns once every appended transaction is durable, or the log has failed.
+  Task<Status> wait_until_durable();
+
+  /// Ends the log for good. Only the first error is kept.
+  void set_failure(Error error);
+  [[nodiscard]] const Status& get_status() const { return status_; }
+
+  [[nodiscard]] std::size_t get_pending_count() const { return transactions_.size(); }
+  [[nodiscard]] std::uint64_t get_committed_count() const { return committed_count_; }
+  /// The age of the oldest transaction that is not durable.
+  [[nodiscard]] Duration get_lag() const;
+
+ private:
+  struct PendingTransaction {
+    RefUpdates updates;
+    TimePoint appended_at;
+  };
+
+  Task<> run_commits();
+  Task<Result<Commit>> commit_transactions(std::size_t count);
+  Task<Status> try_commit(const RefUpdates& updates, std::string idempotency_key, Commit& commit);
+  /// Returns true if the commit took effect before the lapse. Otherwise uploads the parts again.
+  Task<Result<bool>> resolve_lapse(std::string idempotency_key);
+
+  Runtime& runtime_;
+  Member& member_;
+  PartFeed& feed_;
+  Observer observer_;
+  Condition appended_;
+  Condition committed_;
+  std::deque<PendingTransaction> transactions_;
+  std::uint64_t committed_count_ = 0;
+  std::string key_prefix_;
+  Status status_;
+};
+
+}  // namespace blobpool::filesystem

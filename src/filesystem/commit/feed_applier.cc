@@ -1,0 +1,166 @@
+#include "filesystem/commit/feed_applier.h"
+
+#include <set>
+
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+RefName get_ref_name(const VisibleChange& change) {
+  return {change.part->get_table(), change.part->get_info().name};
+}
+
+}  // namespace
+
+Task<Status> FeedApplier::apply_transactions(Duration timeout) {
+  CO_ASSIGN_OR_RETURN(auto transactions, co_await feed_->read_transactions(timeout));
+  for (VisibleTransaction& changes : transactions) {
+    std::erase_if(changes, [this](const VisibleChange& change) {
+      const auto pending = pending_names_.find(get_ref_name(change));
+      if (pending != pending_names_.end()) pending->second.latest_change = change;
+      return pending != pending_names_.end();
+    });
+    apply_changes(std::move(changes));
+  }
+  co_await recover_units();
+  co_return Status();
+}
+
+void FeedApplier::expect_updates(const RefUpdates& updates) {
+  for (const auto& [name, value] : updates) ++pending_names_[name].update_count;
+}
+
+Task<Status> FeedApplier::confirm_commit(CommitLog::Commit commit) {
+  CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
+  for (const auto& [name, part] : commit.parts) {
+    const std::optional<VisibleChange>& change = pending_names_.at(name).latest_change;
+    if (change && change->part->get_info().content_hash == part.content_hash) {
+      part.version->adopt_handle(change->part);
+    }
+    Node* node = state_.refs.find_node(name);
+    if (node != nullptr && node->role == DirectoryRole::part) state_.loader.record_part(*node);
+  }
+  VisibleTransaction changes;
+  for (const RefName& name : commit.names) {
+    PendingName& pending = pending_names_.at(name);
+    if (--pending.update_count > 0) continue;
+    if (pending.latest_change) changes.push_back(*std::move(pending.latest_change));
+    pending_names_.erase(name);
+  }
+  apply_changes(std::move(changes));
+  co_return Status();
+}
+
+void FeedApplier::apply_changes(VisibleTransaction changes) {
+  std::set<std::string> tables_with_drops;
+  std::erase_if(changes, [&](const VisibleChange& change) {
+    const RefName name = get_ref_name(change);
+    if (!change.is_own) state_.access.invalidate_table(name.first);
+    if (change.is_dropped) tables_with_drops.insert(name.first);
+    hidden_refs_.erase(name);
+    return update_node(name, change) || change.is_dropped;
+  });
+  for (const std::string& table : tables_with_drops) {
+    for (auto hidden = hidden_refs_.lower_bound({table, ""});
+         hidden != hidden_refs_.end() && hidden->first.first == table;
+         hidden = hidden_refs_.erase(hidden)) {
+      changes.push_back(std::move(hidden->second));
+    }
+  }
+  for (VisibleChange& change : changes) {
+    RefName name = get_ref_name(change);
+    if (!add_node(name, change)) hidden_refs_.emplace(std::move(name), std::move(change));
+  }
+}
+
+bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) {
+  Node* node = state_.refs.find_node(name);
+  if (node == nullptr) return false;
+  const PartInfo& info = change.part->get_info();
+  const RefValue& value = node->ref->value;
+  const std::shared_ptr<StoredPart>& stored = value.version->get_stored_part();
+  bool is_current = !change.is_dropped && stored &&
+                    (stored->handle == change.part ||
+                     (stored->handle->get_info().content_hash == info.content_hash &&
+                      value.attributes == decode_attributes(info)));
+  if (is_current && node->is_followed == change.is_own) {
+    const std::optional<RefPath> path = state_.policies.find_ref_path(change);
+    is_current = path && state_.tree.find_path(split_path(path->path)) == node;
+    node->is_followed = !change.is_own;
+    if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());
+  }
+  is_current ? value.version->adopt_handle(change.part) : remove_node(*node);
+  return is_current;
+}
+
+void FeedApplier::remove_node(Node& node) {
+  state_.refs.unbind_ref(node);
+  Tree& tree = state_.tree;
+  Node* directory = &node;
+  if (node.is_plain_directory()) {
+    node.version.reset();
+    node.has_explicit_metadata = node.is_followed = false;
+  } else if (node.is_linked()) {
+    if (&node.get_unit() != &node) return;
+    directory = node.parent;
+    if (!directory->ref) directory->metadata.modified_at = tree.get_time();
+    tree.remove_node(node);
+  }
+  while (directory->parent != nullptr && directory->children.empty() && !directory->ref &&
+         !tree.get_dirty_nodes().contains(directory->inode) &&
+         state_.policies.find_policy(*directory)->is_implied_directory(*directory)) {
+    tree.remove_node(*std::exchange(directory, directory->parent));
+  }
+}
+
+bool FeedApplier::add_node(const RefName& name, const VisibleChange& change) {
+  std::optional<RefPath> location = state_.policies.find_ref_path(change);
+  if (!location) return false;
+  const Path path = split_path(location->path);
+  if (path.empty()) return false;
+  Tree& tree = state_.tree;
+  const PartInfo& info = change.part->get_info();
+  Node* parent = tree.add_directories(tree.get_root(), std::span(path).first(path.size() - 1),
+                                      info.modified_at);
+  if (parent == nullptr) return false;
+
+  const RefValue value{decode_attributes(info),
+                       std::make_shared<PartVersion>(context_, change.part)};
+  Node* node = parent->find_child(path.back());
+  if (node != nullptr && node->ref) return false;
+  if (node != nullptr && node->is_plain_directory() && value.attributes.is_marker) {
+    node->metadata = value.attributes.metadata;
+    node->version = value.version;
+    node->has_explicit_metadata = true;
+  } else {
+    if (node != nullptr && !node->children.empty()) return false;
+    if (node != nullptr) tree.remove_node(*node);
+    node = &add_stored_node(tree, *parent, path.back(), value);
+  }
+  node->label = std::move(location->label);
+  node->is_followed = !change.is_own;
+  state_.refs.bind_ref(*node, {name, value});
+  FileTime& parent_time = parent->metadata.modified_at;
+  if (!parent->ref) parent_time = std::max<FileTime>(parent_time, info.modified_at);
+  if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());
+  return true;
+}
+
+Task<> FeedApplier::recover_units() {
+  while (!unrecovered_units_.empty()) {
+    std::erase_if(unrecovered_units_, [](const NodePointer& unit) {
+      return !unit->is_linked() || !unit->ref || unit->is_followed;
+    });
+    if (unrecovered_units_.empty()) break;
+    Policy* policy = state_.policies.find_policy(*unrecovered_units_.front());
+    const auto others = std::ranges::stable_partition(
+        unrecovered_units_,
+        [&](const NodePointer& unit) { return state_.policies.find_policy(*unit) == policy; });
+    std::vector<NodePointer> units(unrecovered_units_.begin(), others.begin());
+    unrecovered_units_.erase(unrecovered_units_.begin(), others.begin());
+    co_await policy->recover_units(std::move(units));
+  }
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "filesystem/tree_state.h"
+
+namespace blobpool::filesystem {
+
+/// Applies the member's visible changes to the tree, whoever has made them.
+///
+/// While a name has updates in the commit log, the tree is ahead of the feed, so only the name's
+/// latest change is applied, after the last of those has committed.
+class FeedApplier {
+ public:
+  FeedApplier(UploadContext& context, TreeState& state, std::shared_ptr<PartFeed> feed)
+      : context_(context), state_(state), feed_(std::move(feed)) {}
+
+  /// Applies the transactions that are visible, and waits up to `timeout` for the first.
+  Task<Status> apply_transactions(Duration timeout);
+
+  /// Call it with each transaction that enters the commit log, and with each commit.
+  void expect_updates(const RefUpdates& updates);
+  Task<Status> confirm_commit(CommitLog::Commit commit);
+
+  [[nodiscard]] std::size_t get_hidden_ref_count() const { return hidden_refs_.size(); }
+
+ private:
+  struct PendingName {
+    std::size_t update_count = 0;
+    std::optional<VisibleChange> latest_change;
+  };
+
+  void apply_changes(VisibleTransaction changes);
+  /// Returns true if the node of the ref already shows `change`. Otherwise removes that node.
+  bool update_node(const RefName& name, const VisibleChange& change);
+  void remove_node(Node& node);
+  bool add_node(const RefName& name, const VisibleChange& change);
+  Task<> recover_units();
+
+  UploadContext& context_;
+  TreeState& state_;
+  std::shared_ptr<PartFeed> feed_;
+  std::map<RefName, PendingName> pending_names_;
+  /// Refs that have no valid path, or whose path another node has.
+  std::map<RefName, VisibleChange> hidden_refs_;
+  std::vector<NodePointer> unrecovered_units_;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,127 @@
+#include "filesystem/commit/part_upload.h"
+
+#include "base/log.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// A multiple of the chunk size, so that a streamed file has the same chunks as any other.
+constexpr std::uint64_t kPieceSize = 4 * kMiB;
+// Streaming less would save under a millisecond.
+constexpr std::uint64_t kMinStreamedTailSize = 64 * kKiB;
+constexpr std::uint64_t kMaxBacklogSize = 64 * kMiB;
+// After this, a stream uploads its unfilled pack, which frees the member's upload memory.
+constexpr Duration kIdleTimeout = 1s;
+
+}  // namespace
+
+void PartUpload::stream_file(FileContent& content, bool is_complete) {
+  if (has_stream_failed_ || is_finishing_ || !content.is_sequential() ||
+      spool_account_.written_bytes < kPieceSize) {
+    return;
+  }
+  StreamedPrefix& streamed = content.streamed;
+  if (streamed.upload_id != id_) streamed = {id_, scratch_file_count_++};
+  for (; streamed.body_size + kPieceSize <= content.get_size(); streamed.body_size += kPieceSize) {
+    queue_piece(streamed.body_id, content, {streamed.body_size, kPieceSize});
+  }
+  const std::uint64_t tail_size = content.get_size() - streamed.body_size;
+  if (is_complete && !streamed.tail_id && tail_size >= kMinStreamedTailSize) {
+    streamed.tail_id = scratch_file_count_++;
+    queue_piece(*streamed.tail_id, content, {streamed.body_size, tail_size});
+  }
+}
+
+void PartUpload::queue_piece(std::uint64_t scratch_id, const FileContent& content,
+                             ByteRange range) {
+  pieces_.push_back({scratch_id, content.get_extents(range), range.length});
+  backlog_size_ += range.length;
+  progress_.notify_all();
+  if (std::exchange(is_stream_running_, true)) return;
+  context_.runtime.spawn([self = shared_from_this()] { return self->run_stream(); });
+}
+
+Task<> PartUpload::wait_for_backlog() {
+  co_await progress_.wait_until([this] { return backlog_size_ <= kMaxBacklogSize; });
+}
+
+Task<> PartUpload::run_stream() {
+  while (!pieces_.empty()) {
+    if (const Status status = co_await send_pieces(); !status) {
+      log_event(LogLevel::debug, "mount_stream_failed", "{}", status.error());
+      has_stream_failed_ = true;
+      writer_.reset();
+      pieces_.clear();
+      backlog_size_ = 0;
+    }
+  }
+  is_stream_running_ = false;
+  progress_.notify_all();
+}
+
+Task<bool> PartUpload::wait_for_work() {
+  const auto has_work = [this] { return !pieces_.empty() || is_finishing_; };
+  const std::optional<Semaphore::Permit> slot = context_.idle_slots.try_acquire(1);
+  if (!slot) co_return has_work();
+  co_return co_await progress_.wait_until(has_work, context_.runtime.get_time() + kIdleTimeout);
+}
+
+Task<Status> PartUpload::send_pieces() {
+  if (!writer_) {
+    CO_ASSIGN_OR_RETURN(writer_, co_await context_.member.begin_part());
+  }
+  while (co_await wait_for_work()) {
+    if (pieces_.empty()) co_return Status();
+    Piece piece = std::move(pieces_.front());
+    pieces_.pop_front();
+    CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                        co_await context_.contents.read_extents(std::move(piece.extents)));
+    CO_RETURN_IF_ERROR(co_await writer_->write_scratch_file(piece.scratch_id, bytes));
+    backlog_size_ -= piece.size;
+    progress_.notify_all();
+  }
+  co_return co_await writer_->flush_chunks();
+}
+
+Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<PartFile> files) {
+  is_finishing_ = true;
+  progress_.notify_all();
+  co_await progress_.wait_until([this] { return !is_stream_running_; });
+  std::shared_ptr<PartWriter> writer = std::exchange(writer_, nullptr);
+  const bool has_scratch_files = writer != nullptr;
+  if (!writer) {
+    CO_ASSIGN_OR_RETURN(writer, co_await context_.member.begin_part());
+  }
+  for (const PartFile& file : files) {
+    const bool is_streamed = has_scratch_files && file.content->streamed.upload_id == id_;
+    CO_RETURN_IF_ERROR(co_await write_file(*writer, file, is_streamed));
+  }
+  co_return co_await writer->finish();
+}
+
+Task<Status> PartUpload::write_file(PartWriter& writer, const PartFile& file, bool is_streamed) {
+  // A commit of an earlier version may replace the extents of `file.content` meanwhile.
+  const FileContent content = *file.content;
+  CO_RETURN_IF_ERROR(co_await writer.begin_file(file.path));
+  std::uint64_t offset = 0;
+  const StoredFile* prefix = content.find_stored_prefix();
+  if (is_streamed) {
+    const StreamedPrefix& streamed = content.streamed;
+    CO_RETURN_IF_ERROR(co_await writer.append_scratch_file(streamed.body_id));
+    if (streamed.tail_id) co_return co_await writer.append_scratch_file(*streamed.tail_id);
+    offset = streamed.body_size;
+  } else if (prefix != nullptr && prefix->size >= std::min(kPieceSize, content.get_size())) {
+    CO_RETURN_IF_ERROR(co_await writer.append_part_file(prefix->part->handle, prefix->path));
+    offset = prefix->size;
+  }
+  for (; offset < content.get_size(); offset += kPieceSize) {
+    CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await context_.contents.read_extents(
+                                                   content.get_extents({offset, kPieceSize})));
+    for (const Bytes& segment : bytes.get_segments()) {
+      CO_RETURN_IF_ERROR(co_await writer.append_bytes(segment));
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace blobpool::filesystem

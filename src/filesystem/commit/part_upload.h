@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "blobpool/member.h"
+#include "filesystem/content/content_store.h"
+
+namespace blobpool::filesystem {
+
+struct UploadContext {
+  Runtime& runtime;
+  Member& member;
+  ContentStore& contents;
+  /// Bounds the streams that hold the member's upload memory while they wait for their writers.
+  Semaphore idle_slots;
+  /// Keeps the parts that are being staged below the member's limit of uploads.
+  Semaphore staging_slots;
+  std::uint64_t upload_count = 0;
+};
+
+struct PartFile {
+  std::string path;
+  std::shared_ptr<FileContent> content;
+};
+
+/// Uploads the files of one part while they are written.
+///
+/// That is only an optimization: the files keep their bytes, and finish() uploads whatever was not
+/// streamed, has changed since, or was lost in a failure.
+class PartUpload : public std::enable_shared_from_this<PartUpload> {
+ public:
+  explicit PartUpload(UploadContext& context)
+      : context_(context), id_(++context.upload_count), progress_(context.runtime) {}
+
+  SpoolAccount& get_spool_account() { return spool_account_; }
+
+  /// Starts the upload of the file's new whole chunks, and of the rest too if `is_complete`.
+  void stream_file(FileContent& content, bool is_complete);
+  /// Slows a writer to the speed of the upload.
+  Task<> wait_for_backlog();
+
+  /// Makes one attempt, and may be repeated.
+  Task<Result<std::shared_ptr<const StagedPart>>> finish(std::vector<PartFile> files);
+
+ private:
+  struct Piece {
+    std::uint64_t scratch_id = 0;
+    std::vector<Extent> extents;
+    std::uint64_t size = 0;
+  };
+
+  void queue_piece(std::uint64_t scratch_id, const FileContent& content, ByteRange range);
+  Task<> run_stream();
+  /// Returns false if the stream must give up its memory first.
+  Task<bool> wait_for_work();
+  Task<Status> send_pieces();
+  Task<Status> write_file(PartWriter& writer, const PartFile& file, bool is_streamed);
+
+  UploadContext& context_;
+  std::uint64_t id_;
+  SpoolAccount spool_account_;
+  Condition progress_;
+  std::shared_ptr<PartWriter> writer_;
+  std::deque<Piece> pieces_;
+  std::uint64_t backlog_size_ = 0;
+  std::uint64_t scratch_file_count_ = 0;
+  bool is_stream_running_ = false;
+  bool has_stream_failed_ = false;
+  bool is_finishing_ = false;
+};
+
+}  // namespace blobpool::filesystem

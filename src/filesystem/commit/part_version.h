@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "filesystem/commit/part_upload.h"
+
+namespace blobpool::filesystem {
+
+/// The immutable content of one ref. It holds the files' bytes until the part is committed, and a
+/// handle afterwards, so it can be staged again at any time.
+class PartVersion : public std::enable_shared_from_this<PartVersion> {
+ public:
+  /// `upload` has streamed some of `files`, or is null.
+  PartVersion(UploadContext& context, std::vector<PartFile> files,
+              std::shared_ptr<PartUpload> upload);
+  PartVersion(UploadContext& context, std::shared_ptr<PartHandle> handle);
+
+  /// Null until the part is committed.
+  [[nodiscard]] const std::shared_ptr<StoredPart>& get_stored_part() const { return stored_; }
+
+  using Staging = Future<Result<std::shared_ptr<const StagedPart>>>;
+  /// Stages the part in the background, unless that has begun. An error is permanent.
+  Staging start_staging();
+  /// Call it after a commit, and when the lease under which the part was staged has lapsed.
+  void discard_staging() { staging_.reset(); }
+
+  /// Records a committed ref with this content. The files then refer to it instead of their bytes.
+  void adopt_handle(std::shared_ptr<PartHandle> handle);
+
+ private:
+  static Task<> run_staging(std::shared_ptr<PartVersion> version, Staging staging);
+
+  UploadContext& context_;
+  std::vector<PartFile> files_;
+  std::shared_ptr<PartUpload> upload_;
+  std::shared_ptr<StoredPart> stored_;
+  std::optional<Staging> staging_;
+};
+
+}  // namespace blobpool::filesystem

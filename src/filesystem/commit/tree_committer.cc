@@ -1,0 +1,126 @@
+#include "filesystem/commit/tree_committer.h"
+
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// Longer than the gap between one client's INSERTs, whose commits then carry these changes.
+constexpr Duration kCommitDelay = 100ms;
+// Each change of a part rewrites its manifest, so a directory that has become a part without a
+// staging name stays one only up to this size.
+constexpr std::size_t kMaxImplicitPartSize = 1000;
+
+bool needs_marker(const Node& directory) {
+  return directory.has_explicit_metadata ||
+         std::ranges::none_of(directory.children, [](const auto& entry) {
+           return entry.second->ref || entry.second->is_plain_directory();
+         });
+}
+
+std::optional<std::string> get_inline_content(const Node& node) {
+  if (!node.content || node.content->get_size() > kMaxInlineContentSize) return std::nullopt;
+  if (node.ref && node.ref->value.version == node.version) {
+    return node.ref->value.attributes.inline_content;
+  }
+  return node.content->find_in_memory().transform(
+      [](const ByteChain& bytes) { return std::string(bytes.flatten().get_view()); });
+}
+
+}  // namespace
+
+TreeCommitter::TreeCommitter(UploadContext& context, TreeState& state, FeedApplier& feed,
+                             CommitLog& log)
+    : context_(context), state_(state), feed_(feed), log_(log) {
+  context.runtime.spawn(run_timer());
+}
+
+Task<FileStatus> TreeCommitter::commit_changes() {
+  seal_transaction();
+  if (!co_await log_.wait_until_durable()) co_return make_errno(EIO);
+  co_return FileStatus();
+}
+
+Task<> TreeCommitter::run_timer() {
+  Tree& tree = state_.tree;
+  while (true) {
+    co_await tree.get_dirty_condition().wait_until([&] { return !tree.get_dirty_nodes().empty(); });
+    const TimePoint commit_time = tree.get_dirty_time() + kCommitDelay;
+    if (context_.runtime.get_time() >= commit_time) seal_transaction();
+    co_await context_.runtime.sleep_until(commit_time);
+  }
+}
+
+void TreeCommitter::seal_transaction() {
+  split_large_parts();
+  const TimePoint now = context_.runtime.get_time();
+  const Tree::DirtyNodes nodes = state_.tree.take_dirty_nodes();
+  RefUpdates updates;
+  // Whether a directory needs a marker depends on the refs of its entries.
+  for (const bool is_directory_pass : {false, true}) {
+    for (const auto& [inode, node] : nodes) {
+      if (node->is_plain_directory() != is_directory_pass || node->is_followed) continue;
+      node->held_until > now ? state_.tree.mark_dirty(*node) : add_update(*node, updates);
+    }
+  }
+  feed_.expect_updates(updates);
+  log_.append_transaction(std::move(updates));
+}
+
+void TreeCommitter::split_large_parts() {
+  std::vector<Node*> parts;
+  for (const auto& [inode, node] : state_.tree.get_dirty_nodes()) {
+    if (node->role == DirectoryRole::plain || node->version ||
+        node->held_until > context_.runtime.get_time()) {
+      continue;
+    }
+    std::size_t node_count = 0;
+    node->visit_subtree([&](const Node& /*inner*/) { return ++node_count > 0; });
+    if (node_count > (node->is_new ? kMaxImplicitPartSize : kMaxFilesPerPart)) {
+      parts.push_back(node.get());
+    }
+  }
+  for (Node* part : parts) {
+    part->role = DirectoryRole::plain;
+    part->is_new = false;
+    part->upload.reset();
+    state_.tree.mark_subtree_dirty(*part);
+  }
+}
+
+std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
+  if (!node.is_linked() || &node.get_unit() != &node) return std::nullopt;
+  const Policy* policy = state_.policies.find_policy(node);
+  if (policy == nullptr || node.role == DirectoryRole::discarded ||
+      (node.is_plain_directory() && !needs_marker(node))) {
+    return std::nullopt;
+  }
+  if (node.role == DirectoryRole::staging && !node.is_committed_early &&
+      !policy->keeps_abandoned_staging()) {
+    return std::nullopt;
+  }
+  return policy->locate_ref(node);
+}
+
+void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
+  std::optional<RefLocation> location = locate_ref(node);
+  const bool has_same_name = node.ref && location && node.ref->name == location->name;
+  if (node.ref && !has_same_name) updates[node.ref->name] = std::nullopt;
+  if (!location) {
+    state_.refs.unbind_ref(node);
+    return;
+  }
+  RefValue value{{node.metadata, node.is_plain_directory(), std::move(location->tag)}};
+  if (location->is_inlined || node.metadata.type == NodeType::symlink) {
+    value.attributes.inline_content = get_inline_content(node);
+  }
+  value.version = get_current_version(context_, node);
+  if (has_same_name && node.ref->value.version == value.version &&
+      node.ref->value.attributes == value.attributes) {
+    return;
+  }
+  updates[location->name] = value;
+  state_.refs.bind_ref(node, {std::move(location->name), std::move(value)});
+}
+
+}  // namespace blobpool::filesystem

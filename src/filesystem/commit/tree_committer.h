@@ -1,0 +1,30 @@
+#pragma once
+
+#include "filesystem/commit/feed_applier.h"
+
+namespace blobpool::filesystem {
+
+/// Turns the tree's dirty nodes into transactions. Each has every change since the previous one,
+/// except those of staging directories and held units.
+class TreeCommitter {
+ public:
+  TreeCommitter(UploadContext& context, TreeState& state, FeedApplier& feed, CommitLog& log);
+
+  /// Appends the changes so far to the log, and returns once they are durable. Fails with EIO if
+  /// the mount has stopped.
+  Task<FileStatus> commit_changes();
+
+ private:
+  Task<> run_timer();
+  void seal_transaction();
+  void split_large_parts();
+  void add_update(Node& node, RefUpdates& updates);
+  std::optional<RefLocation> locate_ref(Node& node);
+
+  UploadContext& context_;
+  TreeState& state_;
+  FeedApplier& feed_;
+  CommitLog& log_;
+};
+
+}  // namespace blobpool::filesystem

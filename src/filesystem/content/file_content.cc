@@ -1,0 +1,96 @@
+#include "filesystem/content/file_content.h"
+
+namespace blobpool::filesystem {
+
+FileContent::FileContent(StoredFile file) {
+  const ByteRange range{0, file.size};
+  write_extent(0, {std::make_shared<const StoredFile>(std::move(file)), range});
+  is_sequential_ = size_ == 0;
+}
+
+FileContent::FileContent(std::string text) {
+  const ByteRange range{0, text.size()};
+  write_extent(0, {std::make_shared<const MemoryBlock>(Bytes(std::move(text))), range});
+}
+
+std::vector<Extent> FileContent::get_extents(ByteRange range) const {
+  std::vector<Extent> result;
+  const std::uint64_t end = std::min(range.get_end(), size_);
+  std::uint64_t position = range.offset;
+  auto entry = extents_.upper_bound(position);
+  if (entry != extents_.begin()) --entry;
+  for (; entry != extents_.end() && entry->first < end && position < end; ++entry) {
+    const auto& [offset, extent] = *entry;
+    const std::uint64_t extent_end = std::min(end, offset + extent.range.length);
+    if (extent_end <= position) continue;
+    if (offset > position) result.push_back({.range = {0, offset - position}});
+    position = std::max(position, offset);
+    result.push_back(
+        {extent.source, {extent.range.offset + position - offset, extent_end - position}});
+    position = extent_end;
+  }
+  if (position < end) result.push_back({.range = {0, end - position}});
+  return result;
+}
+
+const StoredFile* FileContent::find_stored_prefix() const {
+  const auto first = extents_.find(0);
+  if (first == extents_.end()) return nullptr;
+  const auto* file = first->second.get_source<const StoredFile>();
+  return file != nullptr && first->second.range == ByteRange{0, file->size} ? file : nullptr;
+}
+
+std::optional<ByteChain> FileContent::find_in_memory() const {
+  ByteChain chain;
+  for (const auto& [offset, extent] : extents_) {
+    const auto* block = extent.get_source<const MemoryBlock>();
+    if (block == nullptr) return std::nullopt;
+    chain.append(block->bytes.get_slice(extent.range.offset, extent.range.length));
+  }
+  return chain.size() == size_ ? std::optional(std::move(chain)) : std::nullopt;
+}
+
+void FileContent::write_extent(std::uint64_t offset, Extent extent) {
+  if (extent.range.length == 0) return;
+  const std::uint64_t end = offset + extent.range.length;
+  streamed.tail_id.reset();
+  if (offset != size_) {
+    is_sequential_ = false;
+    streamed = {};
+    split_extent(offset);
+    split_extent(end);
+    extents_.erase(extents_.lower_bound(offset), extents_.lower_bound(end));
+  }
+  size_ = std::max(size_, end);
+  if (!extents_.empty()) {
+    auto& [last_offset, last] = *extents_.rbegin();
+    if (last.source == extent.source && last_offset + last.range.length == offset &&
+        last.range.get_end() == extent.range.offset) {
+      last.range.length += extent.range.length;
+      return;
+    }
+  }
+  extents_.emplace(offset, std::move(extent));
+}
+
+void FileContent::set_size(std::uint64_t size) {
+  if (size == size_) return;
+  split_extent(size);
+  extents_.erase(extents_.lower_bound(size), extents_.end());
+  size_ = size;
+  is_sequential_ = size == 0;
+  streamed = {};
+}
+
+void FileContent::split_extent(std::uint64_t offset) {
+  const auto next = extents_.lower_bound(offset);
+  if (next == extents_.begin()) return;
+  auto& [start, extent] = *std::prev(next);
+  const std::uint64_t length = offset - start;
+  if (length >= extent.range.length) return;
+  extents_.emplace(
+      offset, Extent{extent.source, {extent.range.offset + length, extent.range.length - length}});
+  extent.range.length = length;
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/concurrency.h"
+#include "blobpool/part_feed.h"
+
+namespace blobpool::filesystem {
+
+class SpoolFile;
+
+/// A committed part. Its handle is replaced when the ref is renamed, so that the old name pins
+/// nothing.
+struct StoredPart {
+  std::shared_ptr<PartHandle> handle;
+};
+
+struct StoredFile {
+  std::shared_ptr<StoredPart> part;
+  std::string path;
+  std::uint64_t size = 0;
+};
+
+struct MemoryBlock {
+  Bytes bytes;
+  Semaphore::Permit memory;
+};
+
+/// A range of an immutable source. std::monostate is a hole, which reads as zeros.
+struct Extent {
+  std::variant<std::monostate, std::shared_ptr<const MemoryBlock>, std::shared_ptr<SpoolFile>,
+               std::shared_ptr<const StoredFile>>
+      source;
+  ByteRange range;
+
+  template <typename Source>
+  [[nodiscard]] Source* get_source() const {
+    const auto* pointer = std::get_if<std::shared_ptr<Source>>(&source);
+    return pointer == nullptr ? nullptr : pointer->get();
+  }
+};
+
+/// How much of a file a PartUpload has taken before the commit.
+struct StreamedPrefix {
+  /// Zero if none has.
+  std::uint64_t upload_id = 0;
+  /// The scratch file with the first `body_size` bytes, which are whole chunks.
+  std::uint64_t body_id = 0;
+  std::uint64_t body_size = 0;
+  /// The scratch file with all the other bytes.
+  std::optional<std::uint64_t> tail_id;
+};
+
+/// The bytes of a file, as a piece table. A copy shares the sources, and is a snapshot.
+class FileContent {
+ public:
+  FileContent() = default;
+  explicit FileContent(StoredFile file);
+  explicit FileContent(std::string text);
+
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  /// Returns the extents, holes included, of the part of `range` that is inside the file.
+  [[nodiscard]] std::vector<Extent> get_extents(ByteRange range) const;
+  /// Returns the stored file with all of which this one begins, or nullptr.
+  [[nodiscard]] const StoredFile* find_stored_prefix() const;
+  /// Returns nullopt unless every byte is in memory.
+  [[nodiscard]] std::optional<ByteChain> find_in_memory() const;
+  /// True if the file was empty once, and has only been appended to since.
+  [[nodiscard]] bool is_sequential() const { return is_sequential_; }
+
+  void write_extent(std::uint64_t offset, Extent extent);
+  void set_size(std::uint64_t size);
+
+  /// A change resets what it invalidates.
+  StreamedPrefix streamed;
+
+ private:
+  void split_extent(std::uint64_t offset);
+
+  /// By offset. They do not overlap, and holes are omitted.
+  std::map<std::uint64_t, Extent> extents_;
+  std::uint64_t size_ = 0;
+  bool is_sequential_ = true;
+};
+
+}  // namespace blobpool::filesystem

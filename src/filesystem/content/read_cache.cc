@@ -1,0 +1,147 @@
+#include "filesystem/content/read_cache.h"
+
+#include "filesystem/content/retry.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// The unit in which the member fetches and verifies a full chunk.
+constexpr std::uint64_t kBlockSize = 256 * kKiB;
+// One GET of 4 MiB.
+constexpr std::uint64_t kMaxFetchBlockCount = 16;
+// The read-ahead is this multiple of what a stream has read: 0.5, 3, 15 and 32 MiB in its first
+// round trips.
+constexpr std::uint64_t kReadAheadFactor = 4;
+constexpr std::uint64_t kMaxReadAheadBlockCount = 128;
+// A shorter run may be one small read that crosses a block boundary.
+constexpr std::uint64_t kMinSequentialRunLength = 3;
+// 1 GiB of recent reads.
+constexpr std::uint64_t kMaxRunLengthCount = 4096;
+constexpr std::uint64_t kBlockOverhead = 512;
+
+std::uint64_t get_block_count(const StoredFile& file) {
+  return (file.size + kBlockSize - 1) / kBlockSize;
+}
+
+}  // namespace
+
+Task<Result<ByteChain>> read_part_file(std::shared_ptr<PartHandle> part, std::string path,
+                                       ByteRange range) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await part->open_part());
+  CO_ASSIGN_OR_RETURN(const auto source, reader->read_file(path, range));
+  co_return co_await read_all(*source, range.length);
+}
+
+ReadCache::ReadCache(Runtime& runtime, std::uint64_t memory_limit)
+    : runtime_(runtime),
+      memory_limit_(memory_limit),
+      blocks_(memory_limit),
+      run_lengths_(kMaxRunLengthCount) {}
+
+ReadCache::BlockKey ReadCache::make_key(const StoredFile& file, std::uint64_t block_index) {
+  return {file.part->handle->get_info().content_hash, file.path, block_index};
+}
+
+Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> file,
+                                              ByteRange range) {
+  BLOBPOOL_ASSERT(range.length > 0 && range.get_end() <= file->size);
+  const std::uint64_t begin = range.offset / kBlockSize;
+  const std::uint64_t end = ((range.get_end() - 1) / kBlockSize) + 1;
+  BlockList blocks;
+  while (begin + blocks.size() < end) {
+    const std::uint64_t index = begin + blocks.size();
+    if (const auto* block = blocks_.find_value(make_key(*file, index))) {
+      blocks.push_back(*block);
+    } else {
+      blocks.append_range(start_fetch(file, index, end + 1));
+    }
+  }
+  std::uint64_t read_ahead_count = 0;
+  for (std::uint64_t index = begin; index < end; ++index) {
+    read_ahead_count = record_access(*file, index);
+  }
+  start_read_ahead(file, end, read_ahead_count);
+
+  ByteChain content;
+  for (std::uint64_t index = begin; index < end; ++index) {
+    Block& block = *blocks[index - begin];
+    co_await block.content.wait();
+    const Result<ByteChain>& bytes = block.content.get_value();
+    const std::uint64_t offset = range.offset + content.size() - (index * kBlockSize);
+    const std::uint64_t length = std::min(kBlockSize - offset, range.length - content.size());
+    block.unread_size -= std::min(block.unread_size, length);
+    if (!bytes || block.unread_size == 0) blocks_.erase_value(make_key(*file, index));
+    CO_RETURN_IF_ERROR(bytes);
+    content.append(bytes->get_slice(offset, length));
+  }
+  co_return content;
+}
+
+void ReadCache::add_file(const StoredFile& file, const ByteChain& content) {
+  for (std::uint64_t index = 0; index < get_block_count(file); ++index) {
+    const std::shared_ptr<Block> block = add_block(file, index);
+    block->content.set_value(content.get_slice(index * kBlockSize, block->unread_size));
+  }
+}
+
+std::shared_ptr<ReadCache::Block> ReadCache::add_block(const StoredFile& file,
+                                                       std::uint64_t block_index) {
+  const std::uint64_t size = std::min(kBlockSize, file.size - (block_index * kBlockSize));
+  auto block = std::make_shared<Block>(Future<Result<ByteChain>>(runtime_), size);
+  blocks_.insert_value(make_key(file, block_index), block, size + kBlockOverhead);
+  return block;
+}
+
+std::uint64_t ReadCache::record_access(const StoredFile& file, std::uint64_t block_index) {
+  const std::uint64_t* previous = run_lengths_.find_value(make_key(file, block_index - 1));
+  const std::uint64_t run_length = previous == nullptr ? 1 : *previous + 1;
+  run_lengths_.insert_value(make_key(file, block_index), run_length, 1);
+  if (run_length < kMinSequentialRunLength) return 0;
+  return std::min({run_length * kReadAheadFactor, kMaxReadAheadBlockCount,
+                   memory_limit_ / kBlockSize / kReadAheadFactor});
+}
+
+ReadCache::BlockList ReadCache::start_fetch(const std::shared_ptr<const StoredFile>& file,
+                                            std::uint64_t begin, std::uint64_t end) {
+  end = std::min(
+      {end, get_block_count(*file), (begin / kMaxFetchBlockCount + 1) * kMaxFetchBlockCount});
+  BlockList blocks;
+  ByteRange range{begin * kBlockSize, 0};
+  for (std::uint64_t index = begin;
+       index < end && blocks_.find_value(make_key(*file, index)) == nullptr; ++index) {
+    range.length += blocks.emplace_back(add_block(*file, index))->unread_size;
+  }
+  fetching_bytes_ += range.length;
+  runtime_.spawn(fetch_blocks(file, range, blocks));
+  return blocks;
+}
+
+void ReadCache::start_read_ahead(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
+                                 std::uint64_t block_count) {
+  const std::uint64_t end = std::min(begin + block_count, get_block_count(*file));
+  BlockKey key = make_key(*file, begin);
+  for (auto& index = std::get<std::uint64_t>(key);
+       index < end && fetching_bytes_ < memory_limit_ / 2; ++index) {
+    // A recently read block is in the kernel's cache: another stream of the same scan began there.
+    if (blocks_.find_value(key) == nullptr && run_lengths_.find_value(key) == nullptr) {
+      start_fetch(file, index, index + kMaxFetchBlockCount);
+    }
+  }
+}
+
+Task<> ReadCache::fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange range,
+                               BlockList blocks) {
+  const Result<ByteChain> content = co_await retry_while_transient(
+      runtime_, "mount_read_failed",
+      [&] { return read_part_file(file->part->handle, file->path, range); });
+  fetching_bytes_ -= range.length;
+  std::uint64_t offset = 0;
+  for (const std::shared_ptr<Block>& block : blocks) {
+    block->content.set_value(content.transform([&](const ByteChain& bytes) {
+      return bytes.get_slice(offset, std::min(kBlockSize, range.length - offset));
+    }));
+    offset += kBlockSize;
+  }
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <tuple>
+
+#include "blobs/cache/lru_cache.h"
+#include "filesystem/content/file_content.h"
+
+namespace blobpool::filesystem {
+
+/// Reads stored files, with read-ahead for any number of sequential streams in each.
+///
+/// It keeps a block only until it has been read once, because the kernel then caches it. Blocks
+/// belong to no reader, so those of a stalled one are simply evicted.
+class ReadCache {
+ public:
+  ReadCache(Runtime& runtime, std::uint64_t memory_limit);
+
+  /// Waits through outages, so an error is permanent.
+  Task<Result<ByteChain>> read_range(std::shared_ptr<const StoredFile> file, ByteRange range);
+  /// Keeps the bytes of a file that has just been committed.
+  void add_file(const StoredFile& file, const ByteChain& content);
+
+ private:
+  /// The part's content hash, the file's path, and the block's index.
+  using BlockKey = std::tuple<Hash, std::string, std::uint64_t>;
+  struct Block {
+    Future<Result<ByteChain>> content;
+    std::uint64_t unread_size = 0;
+  };
+  using BlockList = std::vector<std::shared_ptr<Block>>;
+
+  static BlockKey make_key(const StoredFile& file, std::uint64_t block_index);
+  std::shared_ptr<Block> add_block(const StoredFile& file, std::uint64_t block_index);
+  /// Returns the number of blocks to read ahead after this one.
+  std::uint64_t record_access(const StoredFile& file, std::uint64_t block_index);
+  /// Fetches the absent blocks from `begin` up to the first present one, and at most to `end`.
+  BlockList start_fetch(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
+                        std::uint64_t end);
+  void start_read_ahead(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
+                        std::uint64_t block_count);
+  Task<> fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange range, BlockList blocks);
+
+  Runtime& runtime_;
+  std::uint64_t memory_limit_;
+  LruCache<BlockKey, std::shared_ptr<Block>> blocks_;
+  /// For each recently read block, how many consecutive blocks were read up to it.
+  LruCache<BlockKey, std::uint64_t> run_lengths_;
+  std::uint64_t fetching_bytes_ = 0;
+};
+
+/// Reads a range of a file of a part, in one attempt.
+Task<Result<ByteChain>> read_part_file(std::shared_ptr<PartHandle> part, std::string path,
+                                       ByteRange range);
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,167 @@
+// The calls of FileSystem on one node.
+
+#include "filesystem/file_system.h"
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// A quarter of the member's limit for a whole part.
+constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
+// As long as the member tries a commit.
+constexpr Duration kOutageCheckInterval = 10s;
+
+}  // namespace
+
+FileResult<NodeStatus> FileSystem::get_node_status(Inode inode) {
+  return tree_.find_node(inode).transform([](const auto& node) { return describe_node(*node); });
+}
+
+Task<FileStatus> FileSystem::check_write_access(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (node->is_plain_directory()) co_return co_await check_writable({{node}});
+  co_return co_await check_node_writable(node);
+}
+
+Task<FileResult<NodeStatus>> FileSystem::set_attributes(Inode inode, AttributeChange change) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (change.size && node->is_directory()) co_return make_errno(EISDIR);
+  if (change.size > kMaxFileSize) co_return make_errno(EFBIG);
+  if (state_.policies.find_policy(*node) == nullptr) co_return make_errno(EROFS);
+  CO_RETURN_IF_ERROR(co_await check_node_writable(node));
+  CO_RETURN_IF_ERROR(tree_.find_node(inode));
+
+  const Policy& policy = get_policy(*node);
+  const bool is_unit = &node->get_unit() == node.get();
+  const bool is_resized = change.size && *change.size != node->content->get_size();
+  const bool is_stored =
+      (change.mode || change.modified_at) && (is_unit || policy.stores_entry_metadata());
+  if (is_resized) {
+    node->get_mutable_content().set_size(*change.size);
+    node->metadata.modified_at = tree_.get_time();
+  }
+  node->metadata.mode = change.mode.value_or(node->metadata.mode);
+  node->metadata.modified_at = change.modified_at.value_or(node->metadata.modified_at);
+  node->has_explicit_metadata = node->has_explicit_metadata || is_stored;
+  const Durability durability =
+      is_resized || (is_stored && !is_unit) ? invalidate_version(*node) : Durability::deferred;
+  // A file that is being rewritten is committed when it is closed.
+  if (is_resized && change.is_open_for_writing) node->has_unflushed_writes = true;
+  if ((is_resized || is_stored) && !node->has_unflushed_writes) tree_.mark_dirty(*node);
+
+  if (change.modified_at && node->role == DirectoryRole::staging &&
+      policy.is_uploaded_at_set_time(*node) && policy.locate_ref(*node)) {
+    const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
+    co_await version->start_staging().wait();
+  }
+  CO_RETURN_IF_ERROR(co_await finish_call(durability));
+  co_return describe_node(*node);
+}
+
+Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await check_node_writable(node));
+  // The kernel may have resolved the path from its cache, and now looks it up again.
+  if (!node->is_linked()) co_return make_errno(ESTALE);
+  ++node->open_count;
+  open_nodes_.emplace(inode, node);
+  co_return describe_node(*node);
+}
+
+void FileSystem::close_node(Inode inode, OpenMode mode) {
+  const NodePointer node = open_nodes_.at(inode);
+  if (mode == OpenMode::write) flush_writes(*node);
+  tree_.close_node(*node);
+  if (node->open_count == 0) open_nodes_.erase(inode);
+}
+
+void FileSystem::flush_writes(Node& file) {
+  if (!std::exchange(file.has_unflushed_writes, false) || !file.is_linked()) return;
+  Node& unit = file.get_unit();
+  if (unit.upload && &unit != &file) {
+    unit.upload->stream_file(file.get_mutable_content(), /*is_complete=*/true);
+  }
+  tree_.mark_dirty(unit);
+}
+
+Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (node->is_directory()) co_return make_errno(EISDIR);
+  Result<ByteChain> bytes = co_await contents_.read_extents(node->content->get_extents(range));
+  co_return std::move(bytes).transform_error([](const Error& /*error*/) { return EIO; });
+}
+
+Task<FileStatus> FileSystem::write_file(Inode inode, std::uint64_t offset, Bytes bytes) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  BLOBPOOL_ASSERT(node->content && node->open_count > 0);
+  const FileStatus status = co_await try_write(node, offset, std::move(bytes));
+  if (!status && node->get_unit().write_error == 0) node->get_unit().write_error = status.error();
+  co_return status;
+}
+
+Task<FileStatus> FileSystem::try_write(NodePointer file, std::uint64_t offset, Bytes bytes) {
+  if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
+  std::shared_ptr<PartUpload> upload = get_upload(file->get_unit());
+  CO_ASSIGN_OR_RETURN(Extent extent,
+                      co_await contents_.spool.store_bytes(upload->get_spool_account(), bytes));
+  CO_RETURN_IF_ERROR(co_await check_node_writable(file));
+
+  const Durability durability = invalidate_version(*file);
+  FileContent& content = file->get_mutable_content();
+  content.write_extent(offset, std::move(extent));
+  file->metadata.modified_at = tree_.get_time();
+  file->has_unflushed_writes = true;
+  if (!file->is_linked()) co_return FileStatus();
+  if (&file->get_unit() == file.get()) get_policy(*file).observe_write(*file, bytes.get_view());
+  upload = get_upload(file->get_unit());
+  upload->stream_file(content, /*is_complete=*/false);
+  co_await upload->wait_for_backlog();
+  co_return co_await finish_call(durability);
+}
+
+std::shared_ptr<PartUpload> FileSystem::get_upload(Node& unit) {
+  if (!unit.upload) unit.upload = std::make_shared<PartUpload>(uploads_);
+  return unit.upload;
+}
+
+Task<FileStatus> FileSystem::sync_node(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (node->is_new && co_await check_node_writable(node)) convert_to_part(*node);
+  Policy* policy = state_.policies.find_policy(*node);
+  Node& unit = node->get_unit();
+  if (policy == nullptr || !node->is_linked()) co_return FileStatus();
+  if (unit.write_error != 0) co_return make_errno(unit.write_error);
+  flush_writes(*node);
+  if (unit.role == DirectoryRole::plain || unit.role == DirectoryRole::part) {
+    co_return co_await finish_call(policy->observe_sync(unit));
+  }
+  if (node->role == DirectoryRole::staging && policy->is_committed_at_sync(unit) &&
+      policy->locate_ref(unit)) {
+    const FileStatus status = co_await commit_staging(node);
+    // The engine may ignore the error of a directory's fsync.
+    if (!status) node->write_error = status.error();
+    co_return status;
+  }
+  co_return FileStatus();
+}
+
+// The upload comes before the transaction, so a large part delays no other.
+Task<FileStatus> FileSystem::commit_staging(NodePointer staging) {
+  const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
+  const PartVersion::Staging upload = version->start_staging();
+  while (!co_await upload.wait(runtime_.get_time() + kOutageCheckInterval)) {
+    if (!co_await is_in_outage()) continue;
+    ++refused_call_count_;
+    co_return make_errno(EAGAIN);
+  }
+  if (!upload.get_value()) co_return make_errno(EIO);
+  CO_RETURN_IF_ERROR(co_await check_node_writable(staging));
+  if (staging->version != version || staging->role != DirectoryRole::staging) {
+    co_return FileStatus();
+  }
+  staging->is_committed_early = true;
+  tree_.mark_dirty(*staging);
+  co_return co_await committer_.commit_changes();
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "filesystem/policy/policy.h"
+
+namespace blobpool::filesystem {
+
+/// What belongs to no table, such as a file in the mount's root, is in the member's *private table*
+/// under its whole path. That table is named by this prefix and the member.
+inline constexpr std::string_view kPrivateTablePrefix = ".mount.";
+
+/// The table that a directory of the mount's root shows.
+std::string get_table_name(std::string_view directory_name);
+
+/// The path TABLE/NAME is the ref NAME of table TABLE, where NAME may have several components.
+class DefaultPolicy final : public Policy {
+ public:
+  explicit DefaultPolicy(const std::string& private_table) : private_table_(private_table) {}
+
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const override;
+  [[nodiscard]] std::optional<std::string> find_table(const Node& directory, std::string_view name,
+                                                      std::string_view label) const override;
+  std::optional<RefPath> find_ref_path(const VisibleChange& change) override;
+  [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
+  [[nodiscard]] bool can_become_part(const Node& directory) const override;
+
+ private:
+  const std::string& private_table_;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "filesystem/tree/node.h"
+
+namespace blobpool::filesystem {
+
+/// The ref that a unit should have.
+struct RefLocation {
+  RefName name;
+  std::string tag;
+  /// A small file's content is copied into the ref's attributes.
+  bool is_inlined = false;
+};
+
+/// The node that a ref from the pool gets.
+struct RefPath {
+  std::string path;
+  std::string label;
+};
+
+/// Whether a call returns only once it, and every earlier change, is committed.
+enum class Durability : bool { deferred, immediate };
+
+struct CompletedRename {
+  Node& node;
+  std::string_view old_name;
+  bool was_committed_early = false;
+  ThreadId thread = 0;
+};
+
+/// The rules that depend on what an engine means by its names. One policy covers one subtree of
+/// the mount. The defaults of the hooks suit any program.
+class Policy {
+ public:
+  virtual ~Policy() = default;
+
+  /// Returns nullopt if the unit stays in memory.
+  [[nodiscard]] virtual std::optional<RefLocation> locate_ref(const Node& unit) const = 0;
+  /// The pool table of a node with `label` that is the entry `name` of `directory`, if it has one.
+  [[nodiscard]] virtual std::optional<std::string> find_table(const Node& directory,
+                                                              std::string_view name,
+                                                              std::string_view label) const = 0;
+  /// Returns the path of a ref from the pool, or nullopt if it is not shown.
+  virtual std::optional<RefPath> find_ref_path(const VisibleChange& change) = 0;
+  /// `units` are own refs that have appeared other than through this mount: at its start, or by a
+  /// promotion or a restore.
+  virtual Task<> recover_units(std::vector<NodePointer> /*units*/) { co_return; }
+
+  /// The role of a directory that is created at `path`, outside any other unit.
+  [[nodiscard]] virtual DirectoryRole get_directory_role(const Path& path) const = 0;
+  /// Whether a directory without a marker disappears with the last ref under it.
+  [[nodiscard]] virtual bool is_implied_directory(const Node& /*directory*/) const { return true; }
+  /// Whether a new directory becomes a part when it is renamed, synchronized or linked into.
+  [[nodiscard]] virtual bool can_become_part(const Node& /*directory*/) const { return false; }
+  /// Whether a part stores the modes and times of its entries.
+  [[nodiscard]] virtual bool stores_entry_metadata() const { return true; }
+  /// Whether a staging directory is committed as it is, once it has been idle for long.
+  [[nodiscard]] virtual bool keeps_abandoned_staging() const { return true; }
+
+  /// Whether the engine reports a failure to create this entry to its client, and nothing else.
+  [[nodiscard]] virtual bool is_refused_in_outage(std::string_view /*name*/) const { return false; }
+  /// Whether the fsync of a staging directory commits it under its staging name.
+  [[nodiscard]] virtual bool is_committed_at_sync(const Node& /*staging*/) const { return false; }
+  /// Whether setting the time of a staging directory waits for its upload.
+  [[nodiscard]] virtual bool is_uploaded_at_set_time(const Node& /*staging*/) const {
+    return false;
+  }
+
+  virtual Durability observe_creation(Node& /*unit*/, ThreadId /*thread*/) {
+    return Durability::deferred;
+  }
+  /// Called before `unit` is removed.
+  virtual Durability observe_removal(Node& /*unit*/) { return Durability::deferred; }
+  virtual void observe_write(Node& /*unit*/, std::string_view /*bytes*/) {}
+  virtual Durability observe_sync(Node& /*unit*/) { return Durability::immediate; }
+  /// May read `node`, and refuse its rename.
+  virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,
+                                          std::string /*new_name*/) {
+    co_return FileStatus();
+  }
+  virtual Durability observe_rename(const CompletedRename& /*rename*/) {
+    return Durability::immediate;
+  }
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,64 @@
+#include "filesystem/ref_attributes.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/strip.h>
+
+#include "gateway/object_mapping.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// The description is "fs1 MODE NANOSECONDS TAG". An object has it in a field that no S3 client can
+// set, because only standard and x-amz-meta-* fields are stored.
+constexpr std::string_view kDescriptionPrefix = "fs1 ";
+constexpr std::string_view kDescriptionField = "Blobpool-File";
+constexpr std::string_view kContentField = "Blobpool-Content";
+
+void decode_description(std::string_view description, RefAttributes& attributes) {
+  if (!absl::ConsumePrefix(&description, kDescriptionPrefix)) return;
+  const auto decoded = decode_metadata(description);
+  // A rename through another interface can add or remove the final "/" of a marker.
+  if (decoded && decoded->first.is_directory() == attributes.metadata.is_directory()) {
+    std::tie(attributes.metadata, attributes.tag) = *decoded;
+  }
+}
+
+}  // namespace
+
+std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash) {
+  const Metadata& metadata = attributes.metadata;
+  std::string description =
+      std::string(kDescriptionPrefix) + encode_metadata(metadata, attributes.tag);
+  if (metadata.type == NodeType::directory && !attributes.is_marker) return description;
+
+  s3::ObjectInfo object;
+  object.etag = gateway::make_opaque_etag(content_hash);
+  object.last_modified =
+      std::max(WallTime(), std::chrono::floor<WallTime::duration>(metadata.modified_at));
+  object.metadata.emplace_back(kDescriptionField, std::move(description));
+  if (attributes.inline_content) {
+    object.metadata.emplace_back(kContentField, absl::Base64Escape(*attributes.inline_content));
+  }
+  return gateway::encode_attributes(object);
+}
+
+RefAttributes decode_attributes(const PartInfo& part) {
+  RefAttributes attributes{{NodeType::directory, kDefaultDirectoryMode, part.modified_at}};
+  if (!gateway::is_object_part(part)) {
+    decode_description(part.attributes, attributes);
+    return attributes;
+  }
+  attributes.is_marker = part.name.ends_with('/');
+  if (!attributes.is_marker) attributes.metadata = {.modified_at = part.modified_at};
+  for (const auto& [name, value] :
+       gateway::describe_object(part).value_or(s3::ObjectInfo()).metadata) {
+    std::string content;
+    if (name == kDescriptionField) decode_description(value, attributes);
+    if (name == kContentField && !part.is_conflicted && absl::Base64Unescape(value, &content)) {
+      attributes.inline_content = std::move(content);
+    }
+  }
+  return attributes;
+}
+
+}  // namespace blobpool::filesystem

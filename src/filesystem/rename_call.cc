@@ -1,0 +1,157 @@
+// FileSystem::rename_entry().
+
+#include "filesystem/file_system.h"
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+NodePointer find_entry_node(const Node& directory, std::string_view name) {
+  Node* node = directory.find_child(name);
+  return node == nullptr ? nullptr : node->shared_from_this();
+}
+
+/// The size of the longest path under `node`.
+std::size_t get_suffix_size(const Node& node) {
+  std::size_t size = 0;
+  for (const auto& [name, child] : node.children) {
+    size = std::max(size, 1 + name.size() + get_suffix_size(*child));
+  }
+  return size;
+}
+
+FileStatus check_move(Node& node, const Node& directory, std::string_view name) {
+  for (const Node* ancestor = &directory; ancestor != nullptr; ancestor = ancestor->parent) {
+    if (ancestor == &node) return make_errno(EINVAL);
+  }
+  if (node.parent->inode == kRootInode && PolicySet::is_reserved_name(node.name)) {
+    return make_errno(EPERM);
+  }
+  bool is_followed = false;
+  node.visit_subtree([&](const Node& inner) {
+    is_followed = is_followed || inner.is_followed;
+    return inner.is_plain_directory();
+  });
+  if (is_followed) return make_errno(EROFS);
+  return check_entry_name(directory, name, get_suffix_size(node));
+}
+
+FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode mode) {
+  if (mode == RenameMode::exchange) return replaced == nullptr ? make_errno(ENOENT) : FileStatus();
+  if (replaced == nullptr) return {};
+  if (mode == RenameMode::no_replace) return make_errno(EEXIST);
+  if (node.is_directory() != replaced->is_directory()) {
+    return make_errno(node.is_directory() ? ENOTDIR : EISDIR);
+  }
+  const bool is_empty = replaced->is_loaded && replaced->children.empty();
+  return is_empty || replaced == &node ? FileStatus() : make_errno(ENOTEMPTY);
+}
+
+}  // namespace
+
+Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
+                                          ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer old_parent, co_await load_directory(source.directory));
+  CO_ASSIGN_OR_RETURN(const NodePointer new_parent, co_await load_directory(target.directory));
+  const NodePointer node = find_entry_node(*old_parent, source.name);
+  const NodePointer replaced = find_entry_node(*new_parent, target.name);
+  if (!node) co_return make_errno(ENOENT);
+  CO_RETURN_IF_ERROR(check_replacement(*node, replaced.get(), mode));
+  if (node == replaced) co_return FileStatus();
+
+  std::vector<ChangedEntry> moves{{new_parent, target.name, node}};
+  if (mode == RenameMode::exchange) moves.emplace_back(old_parent, source.name, replaced);
+  std::vector<ChangedEntry> entries;
+  if (replaced) entries.emplace_back(new_parent, target.name, replaced);
+  for (const ChangedEntry& move : moves) CO_RETURN_IF_ERROR(co_await prepare_move(move, entries));
+  CO_RETURN_IF_ERROR(co_await check_writable(std::move(entries)));
+  if (node != find_entry_node(*old_parent, source.name) ||
+      replaced != find_entry_node(*new_parent, target.name)) {
+    co_return make_errno(ESTALE);
+  }
+  CO_RETURN_IF_ERROR(check_replacement(*node, replaced.get(), mode));
+  for (const ChangedEntry& move : moves) {
+    CO_RETURN_IF_ERROR(check_move(*move.node, *move.directory, move.name));
+    if (move.node->write_error != 0 && get_role_at(move) != DirectoryRole::discarded) {
+      co_return make_errno(move.node->write_error);
+    }
+    if (is_merged_by_move(move) && !PartLoader::list_unloaded_parts(*move.node).empty()) {
+      co_return make_errno(ESTALE);
+    }
+  }
+
+  if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
+  for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
+  for (const ChangedEntry& move : moves) Tree::link_node(*move.directory, move.name, move.node);
+  Durability durability = finish_move(*node, source.name, thread);
+  if (mode == RenameMode::exchange) {
+    durability = std::max(durability, finish_move(*replaced, target.name, thread));
+  }
+  for (const NodePointer& parent : {old_parent, new_parent}) {
+    durability = std::max(durability, record_entry_change(*parent));
+  }
+  co_return co_await finish_call(durability);
+}
+
+Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries) {
+  const auto& [directory, name, node] = move;
+  if (!node->is_linked()) co_return make_errno(ESTALE);
+  Policy* policy = state_.policies.find_policy(*directory);
+  if (policy == nullptr || state_.policies.find_policy(*node) == nullptr) {
+    co_return make_errno(EROFS);
+  }
+  if (policy != state_.policies.find_policy(*node->parent)) co_return make_errno(EXDEV);
+  entries.emplace_back(node->parent->shared_from_this(), node->name, node);
+  entries.push_back(move);
+  if (is_merged_by_move(move)) {
+    CO_RETURN_IF_ERROR(co_await state_.loader.load_subtree(node));
+  } else if (get_role_at(move) != DirectoryRole::discarded) {
+    // The commit needs the manifest, and cannot report that it is damaged.
+    CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));
+  }
+  co_return co_await policy->prepare_rename(node, directory, name);
+}
+
+DirectoryRole FileSystem::get_role_at(const ChangedEntry& entry) {
+  Path path = entry.directory->get_path();
+  path.emplace_back(entry.name);
+  return get_policy(*entry.directory).get_directory_role(path);
+}
+
+bool FileSystem::is_merged_by_move(const ChangedEntry& move) {
+  return !move.directory->get_unit().is_plain_directory() ||
+         (move.node->is_plain_directory() && (get_role_at(move) == DirectoryRole::part ||
+                                              get_role_at(move) == DirectoryRole::discarded));
+}
+
+Durability FileSystem::finish_move(Node& node, std::string_view old_name, ThreadId thread) {
+  const bool was_committed_early = std::exchange(node.is_committed_early, false);
+  const ChangedEntry entry{node.parent->shared_from_this(), node.name, node.shared_from_this()};
+  Policy& policy = get_policy(node);
+  const TimePoint held_until = std::exchange(node.held_until, TimePoint::min());
+  if (const Node& unit = node.parent->get_unit(); !unit.is_plain_directory()) {
+    tree_.merge_subtree(node, DirectoryRole::plain);
+    return unit.role == DirectoryRole::part ? Durability::immediate : Durability::deferred;
+  }
+  const DirectoryRole role = node.is_directory() ? get_role_at(entry) : DirectoryRole::plain;
+  if (is_merged_by_move(entry)) {
+    tree_.merge_subtree(node, role);
+  } else if (node.role == DirectoryRole::plain) {
+    convert_to_part(node);
+  } else if (role == DirectoryRole::staging && node.role == role) {
+    node.held_until = held_until;
+  } else {
+    // A part that gets a staging name keeps its ref.
+    node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;
+  }
+  tree_.mark_subtree_dirty(node);
+  const Durability durability =
+      policy.observe_rename({node, old_name, was_committed_early, thread});
+  if (durability == Durability::deferred && node.role == DirectoryRole::part && !node.version &&
+      policy.locate_ref(node)) {
+    get_current_version(uploads_, node)->start_staging();
+  }
+  return durability;
+}
+
+}  // namespace blobpool::filesystem

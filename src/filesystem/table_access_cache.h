@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <string>
+
+#include "base/runtime.h"
+#include "blobpool/member.h"
+
+namespace blobpool::filesystem {
+
+/// Remembers Member::get_table_access(), so that a call checks it without a suspension.
+class TableAccessCache {
+ public:
+  TableAccessCache(Runtime& runtime, Member& member) : runtime_(runtime), member_(member) {}
+
+  [[nodiscard]] std::optional<bool> find_writability(const std::string& table) const;
+  /// Waits through outages.
+  Task<bool> fetch_writability(std::string table);
+
+  void invalidate_table(const std::string& table);
+  void invalidate_tables();
+
+ private:
+  Runtime& runtime_;
+  Member& member_;
+  absl::flat_hash_map<std::string, bool> is_writable_;
+  std::uint64_t invalidation_count_ = 0;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,31 @@
+#include "filesystem/tree/node.h"
+
+namespace blobpool::filesystem {
+
+Node* Node::find_child(std::string_view child_name) const {
+  const auto entry = children.find(child_name);
+  return entry == children.end() ? nullptr : entry->second.get();
+}
+
+Node& Node::get_unit() {
+  for (Node* node = this; node != nullptr; node = node->parent) {
+    if (node->role != DirectoryRole::plain) return *node;
+  }
+  return *this;
+}
+
+Path Node::get_path() const {
+  Path path;
+  for (const Node* node = this; node->parent != nullptr; node = node->parent) {
+    path.emplace_back(node->name);
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+FileContent& Node::get_mutable_content() {
+  if (content.use_count() > 1) content = std::make_shared<FileContent>(*content);
+  return *content;
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "filesystem/commit/commit_log.h"
+
+namespace blobpool::filesystem {
+
+enum class DirectoryRole : std::uint8_t {
+  /// Its entries are separate refs, unless it is inside a directory of another role.
+  plain,
+  /// One ref, with its subtree.
+  part,
+  /// A part under construction, which is not committed.
+  staging,
+  /// A part that is being removed. Its ref is dropped.
+  discarded,
+};
+
+/// The ref that a node has once the commit log has drained.
+struct BoundRef {
+  RefName name;
+  RefValue value;
+};
+
+struct Node;
+using NodePointer = std::shared_ptr<Node>;
+/// From the root, which is not included. Valid until the tree changes.
+using Path = std::vector<std::string_view>;
+
+/// A file, directory or symlink.
+///
+/// A *unit* is a node that can be a ref: one that has only plain directories above it.
+struct Node : std::enable_shared_from_this<Node> {
+  [[nodiscard]] bool is_directory() const { return metadata.is_directory(); }
+  [[nodiscard]] bool is_plain_directory() const {
+    return is_directory() && role == DirectoryRole::plain;
+  }
+  [[nodiscard]] bool is_linked() const { return parent != nullptr || inode == kRootInode; }
+  /// Returns nullptr if there is no such entry, or if the node is a part that is not loaded.
+  [[nodiscard]] Node* find_child(std::string_view child_name) const;
+  /// The unit that this node is, or is inside.
+  Node& get_unit();
+  [[nodiscard]] Path get_path() const;
+  /// Copies the content first if a PartVersion shares it.
+  FileContent& get_mutable_content();
+
+  /// Calls `visit` for this node, and then for the subtree of each node for which it returns true.
+  void visit_subtree(const auto& visit) {
+    if (!visit(*this)) return;
+    for (const auto& [child_name, child] : children) child->visit_subtree(visit);
+  }
+
+  Inode inode = 0;
+  Metadata metadata;
+  Node* parent = nullptr;
+  std::string name;
+  /// A key is a view of the child's name.
+  absl::btree_map<std::string_view, NodePointer> children;
+  /// Of a file, and the target of a symlink.
+  std::shared_ptr<FileContent> content;
+  std::uint32_t open_count = 0;
+  bool is_listed = true;
+  /// Its mode or time was set by a call, so it must be stored.
+  bool has_explicit_metadata = false;
+  /// Written since it was last marked dirty.
+  bool has_unflushed_writes = false;
+
+  // The rest applies only to units.
+  DirectoryRole role = DirectoryRole::plain;
+  /// False while a committed part's entries are only in its manifest.
+  bool is_loaded = true;
+  /// A plain directory that this process has made, and which may therefore become a part.
+  bool is_new = false;
+  /// Another member writes its ref.
+  bool is_followed = false;
+  /// A staging directory that is committed under its staging name.
+  bool is_committed_early = false;
+  /// The errno of the first failed write, with which its rename and fsync fail.
+  int write_error = 0;
+  /// Until then its changes stay out of transactions.
+  TimePoint held_until = TimePoint::min();
+  /// Belongs to the Policy.
+  std::string label;
+  /// Its current content, or null if that has changed since the last version.
+  std::shared_ptr<PartVersion> version;
+  /// Streams the changes for the next version.
+  std::shared_ptr<PartUpload> upload;
+  std::unique_ptr<BoundRef> ref;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,101 @@
+#include "filesystem/tree/part_layout.h"
+
+#include <absl/strings/str_split.h>
+
+#include "gateway/object_mapping.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// Each record of the metadata file is "MODE NANOSECONDS PATH", and ends with NUL.
+void collect_files(const Node& directory, const std::string& prefix, std::vector<PartFile>& files,
+                   std::string& metadata_text) {
+  for (const auto& [name, child] : directory.children) {
+    const std::string path = prefix + child->name;
+    const Metadata& metadata = child->metadata;
+    if (child->has_explicit_metadata || metadata.type == NodeType::symlink ||
+        (child->is_directory() && child->children.empty())) {
+      metadata_text += encode_metadata(metadata, path) + '\0';
+    }
+    if (child->is_directory()) {
+      collect_files(*child, path + "/", files, metadata_text);
+    } else {
+      files.push_back({path, child->content});
+    }
+  }
+}
+
+/// Returns the entry `path` of `part`, which it creates if it is absent. Returns nullptr for a path
+/// that no file system can have.
+Node* add_entry(Tree& tree, Node& part, std::string_view path, const Metadata& metadata) {
+  const Path names = split_path(path);
+  if (names.empty()) return nullptr;
+  Node* parent = tree.add_directories(part, std::span(names).first(names.size() - 1),
+                                      part.metadata.modified_at);
+  if (parent == nullptr) return nullptr;
+  Node* existing = parent->find_child(names.back());
+  return existing != nullptr ? existing : &tree.add_node(*parent, names.back(), metadata);
+}
+
+}  // namespace
+
+std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& unit) {
+  if (unit.version) return unit.version;
+  BLOBPOOL_ASSERT(unit.is_loaded);
+  std::vector<PartFile> files;
+  if (unit.role == DirectoryRole::plain) {
+    files.emplace_back(std::string(gateway::kObjectPath),
+                       unit.content ? unit.content : std::make_shared<FileContent>());
+  } else {
+    std::string metadata_text;
+    collect_files(unit, "", files, metadata_text);
+    if (!metadata_text.empty()) {
+      files.emplace_back(std::string(kMetadataFileName),
+                         std::make_shared<FileContent>(std::move(metadata_text)));
+    }
+  }
+  unit.version =
+      std::make_shared<PartVersion>(context, std::move(files), std::exchange(unit.upload, nullptr));
+  return unit.version;
+}
+
+void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,
+                      std::string_view metadata_text) {
+  for (const FileInfo& file : files) {
+    if (file.path == kMetadataFileName) continue;
+    if (Node* node = add_entry(tree, part, file.path, {.modified_at = part.metadata.modified_at})) {
+      *node->content =
+          FileContent(StoredFile{part.version->get_stored_part(), file.path, file.size});
+    }
+  }
+  for (const std::string_view record : absl::StrSplit(metadata_text, '\0', absl::SkipEmpty())) {
+    const auto decoded = decode_metadata(record);
+    if (!decoded) continue;
+    const auto& [metadata, path] = *decoded;
+    Node* node = add_entry(tree, part, path, metadata);
+    if (node == nullptr || node->is_directory() != metadata.is_directory()) continue;
+    node->metadata = metadata;
+    node->has_explicit_metadata = true;
+  }
+  part.is_loaded = true;
+}
+
+Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const RefValue& value) {
+  const RefAttributes& attributes = value.attributes;
+  Node& node = tree.add_node(parent, name, attributes.metadata);
+  node.version = value.version;
+  node.has_explicit_metadata = true;
+  if (node.is_directory() && !attributes.is_marker) {
+    node.role = DirectoryRole::part;
+    node.is_loaded = false;
+  } else if (!node.is_directory()) {
+    const std::shared_ptr<StoredPart>& part = value.version->get_stored_part();
+    *node.content = attributes.inline_content
+                        ? FileContent(*attributes.inline_content)
+                        : FileContent(StoredFile{part, std::string(gateway::kObjectPath),
+                                                 part->handle->get_info().byte_count});
+  }
+  return node;
+}
+
+}  // namespace blobpool::filesystem

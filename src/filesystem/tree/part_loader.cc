@@ -1,0 +1,111 @@
+#include "filesystem/tree/part_loader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "filesystem/content/retry.h"
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// A node with its content, extent and entries in two maps.
+constexpr std::uint64_t kMemoryPerNode = 700;
+// However large they are, this many recently used parts stay loaded.
+constexpr std::uint64_t kMinLoadedPartCount = 64;
+constexpr std::size_t kMaxConcurrentLoadCount = 32;
+
+struct PartListing {
+  std::vector<FileInfo> files;
+  Bytes metadata_text;
+};
+
+Task<Result<PartListing>> read_listing(std::shared_ptr<PartHandle> handle) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await handle->open_part());
+  PartListing listing{reader->list_files()};
+  if (const Result<FileInfo> file = reader->find_file(kMetadataFileName)) {
+    CO_ASSIGN_OR_RETURN(const ByteChain text,
+                        co_await read_part_file(handle, file->path, {0, file->size}));
+    listing.metadata_text = text.flatten();
+  }
+  co_return listing;
+}
+
+}  // namespace
+
+PartLoader::PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit)
+    : runtime_(runtime),
+      tree_(tree),
+      max_node_count_(memory_limit / kMemoryPerNode),
+      loaded_parts_(std::numeric_limits<std::uint64_t>::max()) {}
+
+Task<FileStatus> PartLoader::load_part(NodePointer node) {
+  Node& part = node->get_unit();
+  if (part.is_loaded) {
+    if (part.role == DirectoryRole::part && loaded_parts_.find_value(part.inode) == nullptr) {
+      record_part(part);
+    }
+    co_return FileStatus();
+  }
+  const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
+  const Result<PartListing> listing = co_await retry_while_transient(
+      runtime_, "mount_read_failed", [&] { return read_listing(stored->handle); });
+  if (!part.is_linked()) co_return make_errno(ESTALE);
+  if (!listing) co_return make_errno(EIO);
+  if (part.is_loaded) co_return FileStatus();
+  if (part.version->get_stored_part() != stored) co_return co_await load_part(std::move(node));
+  add_part_entries(tree_, part, listing->files, listing->metadata_text.get_view());
+  record_part(part);
+  co_return FileStatus();
+}
+
+Task<FileStatus> PartLoader::load_subtree(NodePointer node) {
+  ++subtree_load_count_;
+  const absl::Cleanup end_load = [this] { --subtree_load_count_; };
+  while (true) {
+    const std::vector<NodePointer> parts = list_unloaded_parts(*node);
+    if (parts.empty()) co_return FileStatus();
+    FileStatus status;
+    std::ignore = co_await run_in_parallel(
+        runtime_, parts.size(), kMaxConcurrentLoadCount, [&](std::size_t index) -> Task<Status> {
+          const FileStatus part_status = co_await load_part(parts[index]);
+          if (status) status = part_status;
+          co_return Status();
+        });
+    CO_RETURN_IF_ERROR(status);
+  }
+}
+
+std::vector<NodePointer> PartLoader::list_unloaded_parts(Node& subtree) {
+  std::vector<NodePointer> parts;
+  subtree.visit_subtree([&](Node& inner) {
+    if (!inner.is_loaded) parts.push_back(inner.shared_from_this());
+    return inner.is_plain_directory();
+  });
+  return parts;
+}
+
+void PartLoader::record_part(Node& part) {
+  std::uint64_t node_count = 0;
+  part.visit_subtree([&](const Node& /*inner*/) { return ++node_count > 0; });
+  loaded_parts_.insert_value(part.inode, {},
+                             std::min(node_count, max_node_count_ / kMinLoadedPartCount));
+  if (subtree_load_count_ > 0) return;
+  loaded_parts_.shrink_to(max_node_count_, [this](Inode inode) { unload_part(inode); });
+}
+
+// A part that is in use is recorded again by its next lookup or commit.
+void PartLoader::unload_part(Inode inode) {
+  const NodePointer part = tree_.find_node(inode).value_or(nullptr);
+  if (!part || part->role != DirectoryRole::part) return;
+  bool is_in_use = !part->version || !part->version->get_stored_part();
+  part->visit_subtree([&](const Node& inner) {
+    is_in_use = is_in_use || inner.open_count > 0;
+    return !is_in_use;
+  });
+  if (is_in_use) return;
+  runtime_.record_probe("mount_part_unloaded");
+  tree_.remove_children(*part);
+  part->is_loaded = false;
+}
+
+}  // namespace blobpool::filesystem

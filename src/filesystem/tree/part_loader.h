@@ -1,0 +1,33 @@
+#pragma once
+
+#include "blobs/cache/lru_cache.h"
+#include "filesystem/tree/tree.h"
+
+namespace blobpool::filesystem {
+
+/// Creates the nodes inside a committed part on first use, and removes those of the least recently
+/// used parts. The kernel looks a path up again after the ESTALE of a removed node.
+class PartLoader {
+ public:
+  PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit);
+
+  /// Loads the unit of `node`, and waits through outages. Fails with EIO if the part is damaged,
+  /// and with ESTALE if it is removed meanwhile.
+  Task<FileStatus> load_part(NodePointer node);
+  /// Loads every part in the subtree of `node`. They stay loaded until the caller suspends.
+  Task<FileStatus> load_subtree(NodePointer node);
+  static std::vector<NodePointer> list_unloaded_parts(Node& subtree);
+  /// Accounts for the nodes of a part that has just been loaded or committed.
+  void record_part(Node& part);
+
+ private:
+  void unload_part(Inode inode);
+
+  Runtime& runtime_;
+  Tree& tree_;
+  std::uint64_t max_node_count_;
+  LruCache<Inode, std::monostate> loaded_parts_;
+  std::size_t subtree_load_count_ = 0;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,121 @@
+#include "filesystem/tree/tree.h"
+
+#include <absl/strings/str_split.h>
+
+#include <climits>
+
+namespace blobpool::filesystem {
+
+Tree::Tree(Runtime& runtime)
+    : runtime_(runtime), root_(std::make_shared<Node>()), became_dirty_(runtime) {
+  root_->inode = kRootInode;
+  root_->metadata = {NodeType::directory, kDefaultDirectoryMode, get_time()};
+  nodes_.emplace(kRootInode, root_.get());
+}
+
+FileResult<NodePointer> Tree::find_node(Inode inode) const {
+  const auto entry = nodes_.find(inode);
+  if (entry == nodes_.end()) return make_errno(ESTALE);
+  return entry->second->shared_from_this();
+}
+
+Node* Tree::find_path(std::span<const std::string_view> path) const {
+  Node* node = root_.get();
+  for (const std::string_view name : path) {
+    if (node != nullptr) node = node->find_child(name);
+  }
+  return node;
+}
+
+Node& Tree::add_node(Node& parent, std::string_view name, Metadata metadata) {
+  const auto node = std::make_shared<Node>();
+  node->inode = ++last_inode_;
+  node->metadata = metadata;
+  if (!node->is_directory()) node->content = std::make_shared<FileContent>();
+  nodes_.emplace(node->inode, node.get());
+  link_node(parent, name, node);
+  return *node;
+}
+
+Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, FileTime time) {
+  Node* node = &base;
+  for (const std::string_view name : path) {
+    Node* child = node->find_child(name);
+    if (child != nullptr && !child->is_plain_directory()) return nullptr;
+    node = child != nullptr
+               ? child
+               : &add_node(*node, name, {NodeType::directory, kDefaultDirectoryMode, time});
+  }
+  return node;
+}
+
+void Tree::remove_node(Node& node) {
+  remove_children(node);
+  const NodePointer removed = unlink_node(node);
+  node.held_until = TimePoint::min();
+  if (node.ref) add_dirty_node(node);
+  if (node.open_count == 0) nodes_.erase(node.inode);
+}
+
+void Tree::remove_children(Node& node) {
+  while (!node.children.empty()) remove_node(*node.children.rbegin()->second);
+}
+
+void Tree::close_node(Node& node) {
+  BLOBPOOL_ASSERT(node.open_count > 0);
+  if (--node.open_count == 0 && !node.is_linked()) nodes_.erase(node.inode);
+}
+
+NodePointer Tree::unlink_node(Node& node) {
+  NodePointer unlinked = node.shared_from_this();
+  std::exchange(node.parent, nullptr)->children.erase(node.name);
+  return unlinked;
+}
+
+void Tree::link_node(Node& parent, std::string_view name, NodePointer node) {
+  node->parent = &parent;
+  node->name = name;
+  const std::string_view key = node->name;
+  BLOBPOOL_ASSERT(parent.is_directory() && parent.children.emplace(key, std::move(node)).second);
+}
+
+void Tree::mark_dirty(Node& node) { add_dirty_node(node.get_unit()); }
+
+void Tree::mark_subtree_dirty(Node& node) {
+  node.get_unit().visit_subtree([this](Node& unit) {
+    add_dirty_node(unit);
+    return unit.is_plain_directory();
+  });
+}
+
+void Tree::merge_subtree(Node& node, DirectoryRole role) {
+  node.visit_subtree([this](Node& inner) {
+    BLOBPOOL_ASSERT(inner.is_loaded);
+    if (inner.ref) add_dirty_node(inner);
+    inner.role = DirectoryRole::plain;
+    inner.is_committed_early = false;
+    inner.version.reset();
+    inner.upload.reset();
+    return true;
+  });
+  node.role = role;
+  mark_dirty(node);
+}
+
+void Tree::add_dirty_node(Node& node) {
+  if (dirty_nodes_.empty()) {
+    dirty_since_ = runtime_.get_time();
+    became_dirty_.notify_all();
+  }
+  dirty_nodes_.try_emplace(node.inode, node.shared_from_this());
+}
+
+Path split_path(std::string_view path) {
+  Path names = absl::StrSplit(path, '/');
+  const bool is_valid = std::ranges::none_of(names, [](std::string_view name) {
+    return name.empty() || name == "." || name == ".." || name.size() > NAME_MAX;
+  });
+  return is_valid ? names : Path();
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+
+#include "filesystem/tree/node.h"
+
+namespace blobpool::filesystem {
+
+/// The nodes, and which of them may differ from their refs.
+///
+/// Invariant: a directory whose role is not plain has only plain directories above and below it.
+class Tree {
+ public:
+  explicit Tree(Runtime& runtime);
+
+  [[nodiscard]] Node& get_root() const { return *root_; }
+  [[nodiscard]] FileTime get_time() const { return runtime_.get_wall_time(); }
+  [[nodiscard]] std::size_t get_node_count() const { return nodes_.size(); }
+  /// Finds a node that is linked or open. Fails with ESTALE.
+  [[nodiscard]] FileResult<NodePointer> find_node(Inode inode) const;
+  /// Returns nullptr if `path` is absent, or is inside a part that is not loaded.
+  [[nodiscard]] Node* find_path(std::span<const std::string_view> path) const;
+
+  /// `name` must be free.
+  Node& add_node(Node& parent, std::string_view name, Metadata metadata);
+  /// Creates the missing directories of `path`. Returns nullptr if one of its nodes is not a plain
+  /// directory.
+  Node* add_directories(Node& base, std::span<const std::string_view> path, FileTime time);
+  /// Removes `node` and its subtree. Open nodes live on, unlinked.
+  void remove_node(Node& node);
+  void remove_children(Node& node);
+  void close_node(Node& node);
+
+  /// The two halves of a rename.
+  static NodePointer unlink_node(Node& node);
+  static void link_node(Node& parent, std::string_view name, NodePointer node);
+
+  /// Makes the next transaction compare the unit of `node` with its ref.
+  void mark_dirty(Node& node);
+  /// The same for every unit in the subtree of `node`.
+  void mark_subtree_dirty(Node& node);
+  /// Makes a directory one unit with `role`, or part of the enclosing unit if that is `plain`.
+  /// Parts inside it must be loaded.
+  void merge_subtree(Node& node, DirectoryRole role);
+
+  /// By inode.
+  using DirtyNodes = std::map<Inode, NodePointer>;
+  [[nodiscard]] const DirtyNodes& get_dirty_nodes() const { return dirty_nodes_; }
+  DirtyNodes take_dirty_nodes() { return std::exchange(dirty_nodes_, {}); }
+  /// When the oldest of them became dirty.
+  [[nodiscard]] TimePoint get_dirty_time() const { return dirty_since_; }
+  Condition& get_dirty_condition() { return became_dirty_; }
+
+ private:
+  void add_dirty_node(Node& node);
+
+  Runtime& runtime_;
+  NodePointer root_;
+  absl::flat_hash_map<Inode, Node*> nodes_;
+  Inode last_inode_ = kRootInode;
+  DirtyNodes dirty_nodes_;
+  TimePoint dirty_since_;
+  Condition became_dirty_;
+};
+
+/// Splits a relative path. Returns an empty path if a component is empty, "." or "..", or too long.
+Path split_path(std::string_view path);
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "filesystem/policy/policy_set.h"
+#include "filesystem/table_access_cache.h"
+#include "filesystem/tree/part_loader.h"
+#include "filesystem/tree/ref_index.h"
+
+namespace blobpool::filesystem {
+
+/// The tree, and how it corresponds to the pool. Calls and the feed both change it.
+struct TreeState {
+  TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit)
+      : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
+        tree(context.runtime),
+        loader(context.runtime, tree, node_memory_limit),
+        access(context.runtime, context.member),
+        policies(context.runtime, tree, refs, context.contents, private_table) {}
+
+  std::string private_table;
+  Tree tree;
+  RefIndex refs;
+  PartLoader loader;
+  TableAccessCache access;
+  PolicySet policies;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cerrno>
+#include <chrono>
+#include <cstdint>
+#include <expected>
+#include <optional>
+#include <string>
+
+namespace blobpool::filesystem {
+
+/// Never reused. A call with the number of a node that is gone fails with ESTALE.
+using Inode = std::uint64_t;
+inline constexpr Inode kRootInode = 1;
+
+/// The calling thread.
+using ThreadId = std::int64_t;
+
+using FileTime = std::chrono::sys_time<std::chrono::nanoseconds>;
+
+enum class NodeType : std::uint8_t { file, directory, symlink };
+
+inline constexpr std::uint16_t kDefaultFileMode = 0644;
+inline constexpr std::uint16_t kDefaultDirectoryMode = 0755;
+
+struct Metadata {
+  NodeType type = NodeType::file;
+  /// The permission bits. They are stored, but not enforced.
+  std::uint16_t mode = kDefaultFileMode;
+  FileTime modified_at;
+
+  [[nodiscard]] bool is_directory() const { return type == NodeType::directory; }
+  /// The type and the permission bits, as in `st_mode`.
+  [[nodiscard]] std::uint32_t get_posix_mode() const;
+
+  friend bool operator==(const Metadata&, const Metadata&) = default;
+};
+
+/// Returns "MODE NANOSECONDS TEXT".
+std::string encode_metadata(const Metadata& metadata, std::string_view text);
+std::optional<std::pair<Metadata, std::string_view>> decode_metadata(std::string_view encoded);
+
+/// The error is an errno value.
+template <typename T>
+using FileResult = std::expected<T, int>;
+using FileStatus = FileResult<void>;
+
+inline std::unexpected<int> make_errno(int error_number) { return std::unexpected(error_number); }
+
+}  // namespace blobpool::filesystem

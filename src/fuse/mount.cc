@@ -1,0 +1,142 @@
+#include "fuse/mount.h"
+
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_future.hpp>
+
+#include "base/io_threads.h"
+#include "base/log.h"
+#include "fuse/mount_point.h"
+#include "fuse/session.h"
+
+namespace blobpool::fuse {
+namespace {
+
+// Each copies about 2 GB/s to the page cache or the spool.
+constexpr std::size_t kWorkerCount = 6;
+
+/// Blocks the calling thread until the runtime's tasks have ended.
+void stop_runtime(Runtime& runtime) {
+  const auto stop_and_count_tasks = [&]() -> Task<std::size_t> {
+    runtime.stop();
+    co_return runtime.get_task_count();
+  };
+  while (asio::co_spawn(runtime.get_executor(), stop_and_count_tasks, asio::use_future).get() > 0) {
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+class ThreadedMount final : public Mount, public HandoverListener {
+ public:
+  ThreadedMount(Member& member, MountOptions options)
+      : member_(member),
+        options_(std::move(options)),
+        clock_(make_system_clock(thread_.get_next_executor())),
+        runtime_(thread_.get_next_executor(), *clock_, random_, workers_.get_executor()),
+        mounted_(runtime_) {
+    asio::post(runtime_.get_executor(), [this] {
+      runtime_.spawn([this]() -> Task<> { mounted_.set_value(co_await mount_directory()); });
+    });
+  }
+
+  ThreadedMount(const ThreadedMount&) = delete;
+  ThreadedMount& operator=(const ThreadedMount&) = delete;
+  ~ThreadedMount() override {
+    asio::post(runtime_.get_executor(), [this] {
+      if (session_) session_->stop_receiving();
+    });
+    stop_runtime(runtime_);
+    workers_.join();
+    thread_.stop();
+  }
+
+  Task<MountStatus> get_status() override {
+    const auto describe = [this]() -> Task<MountStatus> {
+      if (!mounted_.is_ready()) co_return MountStatus();
+      if (!mounted_.get_value()) co_return MountStatus{.failure = mounted_.get_value()};
+      const Status status =
+          file_system_->get_status().and_then([&] { return session_->get_status(); });
+      co_return MountStatus{status.has_value(), status, file_system_->get_statistics(),
+                            session_->get_call_statistics()};
+    };
+    co_return co_await run_on(runtime_.get_executor(), describe());
+  }
+
+  Task<Status> drain(Duration timeout) override {
+    const auto drain_in_time = [&]() -> Task<Status> {
+      if (!session_) co_return Status();
+      session_->stop_receiving();
+      const Future<Status> drained(runtime_);
+      runtime_.spawn([this, drained]() -> Task<> {
+        drained.set_value(co_await file_system_->drain_tables(std::nullopt));
+      });
+      if (co_await drained.wait(runtime_.get_time() + timeout)) co_return drained.get_value();
+      co_return make_error(ErrorCode::storage_unavailable,
+                           "transaction_count={} of mount={} are not committed after {} s",
+                           file_system_->get_statistics().pending_transaction_count,
+                           options_.directory.native(), to_seconds(timeout));
+    };
+    co_return co_await runtime_.call(drain_in_time());
+  }
+
+  Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
+    co_return co_await call_when_mounted(
+        [&]() -> Task<Status> { co_return file_system_->set_view_entries(entries); });
+  }
+
+  Task<Status> drain_tables(std::vector<std::string> tables) override {
+    co_return co_await call_when_mounted([&] { return file_system_->drain_tables(tables); });
+  }
+
+  Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
+    co_return co_await call_when_mounted([&] { return file_system_->recover_tables(); });
+  }
+
+  void notify_access_changed() override {
+    asio::post(runtime_.get_executor(), [this] {
+      if (file_system_) file_system_->refresh_access();
+    });
+  }
+
+ private:
+  Task<Status> mount_directory() {
+    while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
+    // The member is released before this object is destroyed, so the pointer need not own it.
+    CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
+    CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
+        runtime_, member_, {options_.spool_directory, options_.memory_limit}, file_system_));
+    co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
+    session_ = std::make_unique<Session>(runtime_, *file_system_, options_);
+    CO_RETURN_IF_ERROR(session_->mount_directory());
+    log_event(LogLevel::info, "directory_mounted", "mount={}", options_.directory.native());
+    co_return Status();
+  }
+
+  Task<Status> call_when_mounted(std::function<Task<Status>()> function) {
+    const auto wait_and_call = [&]() -> Task<Status> {
+      co_await mounted_.wait();
+      CO_RETURN_IF_ERROR(mounted_.get_value());
+      co_return co_await function();
+    };
+    co_return co_await runtime_.call(wait_and_call());
+  }
+
+  Member& member_;
+  MountOptions options_;
+  IoThreads thread_{1, "mount"};
+  asio::thread_pool workers_{kWorkerCount};
+  std::unique_ptr<Clock> clock_;
+  SystemRandomGenerator random_;
+  Runtime runtime_;
+  Future<Status> mounted_;
+  std::unique_ptr<filesystem::FileSystem> file_system_;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Mount>> Mount::start(Member& member, MountOptions options) {
+  RETURN_IF_ERROR(prepare_mount_point(options.directory));
+  return std::make_unique<ThreadedMount>(member, std::move(options));
+}
+
+}  // namespace blobpool::fuse

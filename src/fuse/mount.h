@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string_view>
+
+#include "blobpool/member.h"
+#include "filesystem/statistics.h"
+#include "filesystem/view_host.h"
+
+namespace blobpool::fuse {
+
+struct MountOptions {
+  std::filesystem::path directory;
+  /// See FileSystemOptions.
+  std::filesystem::path spool_directory;
+  std::uint64_t memory_limit = 0;
+};
+
+struct CallStatistics {
+  std::uint64_t count = 0;
+  /// Other than ENOENT.
+  std::uint64_t error_count = 0;
+  Duration total_duration{};
+};
+
+struct MountStatus {
+  bool is_mounted = false;
+  /// Why the mount has stopped for good.
+  Status failure;
+  filesystem::FileSystemStatistics file_system;
+  std::map<std::string_view, CallStatistics> calls;
+};
+
+/// Serves a member's tables through FUSE, on threads of its own. Thread-safe.
+class Mount : public filesystem::ViewHost {
+ public:
+  /// Returns at once, and mounts the directory when the member is live. Release the member before
+  /// destroying the mount, and destroy it afterwards.
+  static Result<std::unique_ptr<Mount>> start(Member& member, MountOptions options);
+
+  filesystem::ViewHost& get_view_host() { return *this; }
+  virtual Task<MountStatus> get_status() = 0;
+  /// Accepts no further call, and commits what has been written.
+  virtual Task<Status> drain(Duration timeout) = 0;
+};
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,92 @@
+#include "fuse/mount_point.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "filesystem/clickhouse/ref_names.h"
+#include "filesystem/view_host.h"
+
+namespace blobpool::fuse {
+namespace {
+
+constexpr mode_t kReadOnlyMode = 0555;
+constexpr auto kFuseMagic = 0x65735546;
+
+/// Only root may unmount directly.
+bool detach_mount(const std::filesystem::path& directory) {
+  if (::geteuid() == 0) return ::umount2(directory.c_str(), MNT_DETACH) == 0;
+  std::array<std::string, 4> words{"fusermount3", "-uzq", "--", directory.native()};
+  const std::array<char*, 5> arguments{words[0].data(), words[1].data(), words[2].data(),
+                                       words[3].data(), nullptr};
+  pid_t child = 0;
+  int exit_status = 0;
+  return ::posix_spawnp(&child, arguments[0], nullptr, nullptr, arguments.data(), environ) == 0 &&
+         ::waitpid(child, &exit_status, 0) == child && exit_status == 0;
+}
+
+Status detach_stale_mounts(const std::filesystem::path& directory) {
+  struct statfs status{};
+  while (::statfs(directory.c_str(), &status) != 0) {
+    if (errno != ENOTCONN && errno != ECONNABORTED) return {};
+    if (!detach_mount(directory)) {
+      return make_error(ErrorCode::invalid_argument,
+                        "cannot detach the stale mount={0}; run `fusermount3 -uz {0}`",
+                        directory.native());
+    }
+    log_event(LogLevel::info, "stale_mount_detached", "mount={}", directory.native());
+  }
+  if (status.f_type != kFuseMagic) return {};
+  return make_error(ErrorCode::conflict, "mount={} is in use by a running FUSE file system",
+                    directory.native());
+}
+
+}  // namespace
+
+Status prepare_mount_point(const std::filesystem::path& directory) {
+  if (::access("/dev/fuse", F_OK) != 0) {
+    return make_error(ErrorCode::unsupported,
+                      "--mount needs /dev/fuse: run `modprobe fuse`, or give the container "
+                      "`--device /dev/fuse --cap-add SYS_ADMIN`. --gateway-listen needs neither");
+  }
+  RETURN_IF_ERROR(detach_stale_mounts(directory));
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  const std::array blocked_names{filesystem::kClickHouseDisk, filesystem::kViewDirectory};
+  for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (entry->is_symlink() && std::ranges::contains(blocked_names, name)) continue;
+    return make_error(ErrorCode::invalid_argument, "mount={} has entry={:?}, which it would hide",
+                      directory.native(), name);
+  }
+  // Permissions do not stop root, but no path resolves through a symlink to itself.
+  for (const std::string_view name : blocked_names) {
+    if (error || std::filesystem::is_symlink(directory / name)) continue;
+    const MountPointGuard guard(directory);
+    std::filesystem::create_symlink(name, directory / name, error);
+  }
+  if (!error) return {};
+  return make_error(ErrorCode::invalid_argument, "cannot prepare mount={}: {}", directory.native(),
+                    error.message());
+}
+
+MountPointGuard::MountPointGuard(const std::filesystem::path& directory)
+    : descriptor_(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
+  ::fchmod(descriptor_, kReadOnlyMode | S_IWUSR);
+}
+
+MountPointGuard::~MountPointGuard() {
+  ::fchmod(descriptor_, kReadOnlyMode);
+  ::close(descriptor_);
+}
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+
+#include "blobpool/result.h"
+
+namespace blobpool::fuse {
+
+/// Makes `directory` ready for a mount: detaches that of a process that has died, creates the
+/// directory, and blocks the paths under it that an engine would write to while nothing is mounted.
+/// Fails if another file system is mounted there, or if FUSE is not available.
+Status prepare_mount_point(const std::filesystem::path& directory);
+
+/// Makes the directory writable for its lifetime, because fusermount3 requires that. Afterwards the
+/// directory is read-only, also if a mount now covers it.
+class MountPointGuard {
+ public:
+  explicit MountPointGuard(const std::filesystem::path& directory);
+  MountPointGuard(const MountPointGuard&) = delete;
+  MountPointGuard& operator=(const MountPointGuard&) = delete;
+  ~MountPointGuard();
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,92 @@
+#include "fuse/replies.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <unistd.h>
+
+namespace blobpool::fuse {
+namespace {
+
+// How long the kernel may use a name and its attributes without asking. Only `stat` can be stale:
+// an open or a listing of a node that has been replaced gets ESTALE, and is then repeated.
+constexpr double kCacheSeconds = 1;
+constexpr double kStableCacheSeconds = 86'400;
+constexpr std::uint64_t kSectorSize = 512;
+// A smaller write would waste over an eighth of the receive buffer.
+constexpr std::size_t kMinSharedSize = kMaxTransferSize / 8 * 7;
+constexpr std::size_t kMaxSegmentCount = 256;
+
+Task<> run_call(fuse_req_t request, CallStatistics& statistics, Task<filesystem::FileStatus> task) {
+  const Runtime& runtime = get_context(request).runtime;
+  const TimePoint start_time = runtime.get_time();
+  filesystem::FileStatus status = filesystem::make_errno(ENOTCONN);
+  const absl::Cleanup finish_call = [&] {
+    if (!status) fuse_reply_err(request, status.error());
+    ++statistics.count;
+    statistics.total_duration += runtime.get_time() - start_time;
+    if (!status && status.error() != ENOENT) ++statistics.error_count;
+  };
+  status = co_await std::move(task);
+}
+
+}  // namespace
+
+Bytes take_request_bytes(fuse_req_t request, std::string_view data) {
+  MutableBuffer& received = get_context(request).receive_buffer;
+  if (data.size() >= kMinSharedSize) {
+    const std::size_t offset = data.data() - received.data();
+    return std::exchange(received, {}).share_range(offset, data.size());
+  }
+  const MutableBuffer copy(data.size());
+  std::ranges::copy(data, copy.data());
+  return copy.share_range(0, data.size());
+}
+
+fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
+  static const uid_t user = ::geteuid();
+  static const gid_t group = ::getegid();
+  const auto time = status.metadata.modified_at.time_since_epoch();
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  fuse_entry_param entry{.ino = status.inode};
+  entry.attr_timeout = entry.entry_timeout = status.is_stable ? kStableCacheSeconds : kCacheSeconds;
+  struct stat& attributes = entry.attr;
+  attributes.st_ino = status.inode;
+  attributes.st_mode = status.metadata.get_posix_mode();
+  attributes.st_nlink = 1;
+  attributes.st_uid = user;
+  attributes.st_gid = group;
+  attributes.st_size = static_cast<off_t>(status.size);
+  attributes.st_blksize = kMaxTransferSize;
+  attributes.st_blocks = static_cast<blkcnt_t>((status.size + kSectorSize - 1) / kSectorSize);
+  attributes.st_mtim = {seconds.count(), (time - seconds).count()};
+  attributes.st_atim = attributes.st_ctim = attributes.st_mtim;
+  return entry;
+}
+
+void reply_success(fuse_req_t request) { fuse_reply_err(request, 0); }
+
+void reply_entry(fuse_req_t request, const filesystem::NodeStatus& status) {
+  const fuse_entry_param entry = make_entry(status);
+  fuse_reply_entry(request, &entry);
+}
+
+void reply_attributes(fuse_req_t request, const filesystem::NodeStatus& status) {
+  const fuse_entry_param entry = make_entry(status);
+  fuse_reply_attr(request, &entry.attr, entry.attr_timeout);
+}
+
+void reply_bytes(fuse_req_t request, const ByteChain& bytes) {
+  const ByteChain sent = bytes.get_segments().size() > kMaxSegmentCount ? bytes.flatten() : bytes;
+  std::vector<iovec> vectors;
+  for (const Bytes& segment : sent.get_segments()) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): writev() does not modify the bytes.
+    vectors.push_back({const_cast<char*>(segment.data()), segment.size()});
+  }
+  fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+}
+
+void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem::FileStatus> task) {
+  RequestContext& context = get_context(request);
+  context.runtime.spawn(run_call(request, context.calls[call_name], std::move(task)));
+}
+
+}  // namespace blobpool::fuse

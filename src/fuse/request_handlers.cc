@@ -1,0 +1,276 @@
+#include "fuse/request_handlers.h"
+
+#include <climits>
+#include <cstdio>
+
+#include "fuse/replies.h"
+
+namespace blobpool::fuse {
+namespace {
+
+using filesystem::FileStatus;
+using filesystem::FileSystem;
+using filesystem::NodeStatus;
+using filesystem::NodeType;
+using filesystem::OpenMode;
+
+// Reads that wait for the store must not use up the requests that the kernel keeps in flight.
+constexpr unsigned kMaxBackgroundRequestCount = 4096;
+// The kernel copies a reply during the call, which above this size is worth a thread switch.
+constexpr std::size_t kMaxInlineReplySize = 64 * kKiB;
+
+filesystem::ThreadId get_thread(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
+
+OpenMode get_open_mode(const fuse_file_info& file) {
+  return (file.flags & O_ACCMODE) == O_RDONLY ? OpenMode::read : OpenMode::write;
+}
+
+void configure_connection(void* /*context*/, fuse_conn_info* connection) {
+  connection->max_write = kMaxTransferSize;
+  connection->max_background = connection->congestion_threshold = kMaxBackgroundRequestCount;
+  // The content of an inode changes only through the kernel.
+  fuse_unset_feature_flag(connection, FUSE_CAP_AUTO_INVAL_DATA);
+  fuse_set_feature_flag(connection, FUSE_CAP_PARALLEL_DIROPS);
+  fuse_set_feature_flag(connection, FUSE_CAP_CACHE_SYMLINKS);
+}
+
+/// `mode` is how the node was opened, and goes back to close_node().
+void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info file, OpenMode mode,
+                bool is_created) {
+  FileSystem& file_system = get_file_system(request);
+  file.fh = static_cast<std::uint64_t>(mode);
+  file.keep_cache = file.noflush = 1;
+  // A new file then costs no copy in the page cache.
+  file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0 ? 1 : 0;
+  const fuse_entry_param entry = make_entry(status);
+  const int result =
+      is_created ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
+  if (result != 0) file_system.close_node(status.inode, mode);
+}
+
+Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
+  FileSystem& file_system = get_file_system(request);
+  const bool is_truncated = (file.flags & O_TRUNC) != 0;
+  const OpenMode mode = is_truncated ? OpenMode::write : get_open_mode(file);
+  auto status = co_await file_system.open_node(inode, mode);
+  if (status && is_truncated) {
+    status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true});
+    if (!status) file_system.close_node(inode, mode);
+  }
+  CO_RETURN_IF_ERROR(status);
+  reply_open(request, *status, file, mode, /*is_created=*/false);
+  co_return FileStatus();
+}
+
+Task<FileStatus> close_node(fuse_req_t request, fuse_ino_t inode, OpenMode mode) {
+  get_file_system(request).close_node(inode, mode);
+  reply_success(request);
+  co_return FileStatus();
+}
+
+Task<FileStatus> get_attributes(fuse_req_t request, fuse_ino_t inode) {
+  CO_ASSIGN_OR_RETURN(const NodeStatus status, get_file_system(request).get_node_status(inode));
+  reply_attributes(request, status);
+  co_return FileStatus();
+}
+
+// Owners and access times are accepted, and not stored.
+void set_attributes(fuse_req_t request, fuse_ino_t inode, struct stat* attributes, int fields,
+                    fuse_file_info* file) {
+  filesystem::AttributeChange change{.is_open_for_writing = file != nullptr};
+  if ((fields & FUSE_SET_ATTR_MODE) != 0) change.mode = attributes->st_mode & ALLPERMS;
+  if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
+    change.size = attributes->st_size;
+  } else if ((fields & FUSE_SET_ATTR_MTIME_NOW) != 0) {
+    change.modified_at = get_context(request).runtime.get_wall_time();
+  } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    constexpr auto kLimit = std::chrono::floor<std::chrono::seconds>(Duration::max()) - 1s;
+    const std::chrono::seconds seconds(attributes->st_mtim.tv_sec);
+    change.modified_at = filesystem::FileTime(std::clamp(seconds, -kLimit, kLimit) +
+                                              Duration(attributes->st_mtim.tv_nsec));
+  }
+  start_call(request, "setattr", get_file_system(request).set_attributes(inode, change),
+             reply_attributes);
+}
+
+Task<FileStatus> read_file(fuse_req_t request, fuse_ino_t inode, ByteRange range) {
+  RequestContext& context = get_context(request);
+  CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await context.file_system.read_file(inode, range));
+  if (bytes.size() <= kMaxInlineReplySize) {
+    reply_bytes(request, bytes);
+  } else {
+    co_await context.runtime.offload([&] { reply_bytes(request, bytes); });
+  }
+  co_return FileStatus();
+}
+
+Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
+  RequestContext& context = get_context(request);
+  CO_RETURN_IF_ERROR(co_await context.file_system.open_node(inode, OpenMode::read));
+  file.fh = ++context.directory_handle_count;
+  if (fuse_reply_open(request, &file) != 0) context.file_system.close_node(inode, OpenMode::read);
+  co_return FileStatus();
+}
+
+/// `range` is the index of the first entry, and the size of the reply in bytes. One pass through a
+/// directory sees one state of it.
+Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint64_t handle,
+                                ByteRange range) {
+  RequestContext& context = get_context(request);
+  if (range.offset == 0 || !context.listings.contains(handle)) {
+    CO_ASSIGN_OR_RETURN(auto listing, co_await context.file_system.list_directory(inode));
+    context.listings[handle] = std::move(listing);
+  }
+  const std::vector<filesystem::DirectoryEntry>& entries = context.listings.at(handle);
+  const MutableBuffer buffer(range.length);
+  std::size_t size = 0;
+  for (std::size_t index = range.offset; index < entries.size(); ++index) {
+    // The kernel caches the attributes, so they must be current. Inode 0 gives it none.
+    const auto status = context.file_system.get_node_status(entries[index].status.inode);
+    fuse_entry_param entry = make_entry(status.value_or(entries[index].status));
+    if (!context.file_system.has_entry({inode, entries[index].name}, entry.ino)) entry.ino = 0;
+    const std::size_t entry_size =
+        fuse_add_direntry_plus(request, buffer.data() + size, buffer.size() - size,
+                               entries[index].name.c_str(), &entry, static_cast<off_t>(index + 1));
+    if (entry_size > buffer.size() - size) break;
+    size += entry_size;
+  }
+  fuse_reply_buf(request, buffer.data(), size);
+  co_return FileStatus();
+}
+
+void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
+                  fuse_ino_t new_directory, const char* new_name, unsigned flags) {
+  using enum filesystem::RenameMode;
+  if (flags != 0 && flags != RENAME_NOREPLACE && flags != RENAME_EXCHANGE) {
+    fuse_reply_err(request, EINVAL);
+    return;
+  }
+  const auto flagged_mode = flags == RENAME_EXCHANGE ? exchange : no_replace;
+  start_call(request, "rename",
+             get_file_system(request).rename_entry({directory, name}, {new_directory, new_name},
+                                                   flags == 0 ? replace : flagged_mode,
+                                                   get_thread(request)),
+             reply_success);
+}
+
+// A part must fit in the spool until its commit, so the spool's free space is what limits a merge.
+Task<FileStatus> get_space(fuse_req_t request) {
+  RequestContext& context = get_context(request);
+  struct statvfs space{};
+  if (::statvfs(context.options.spool_directory.c_str(), &space) != 0) {
+    co_return filesystem::make_errno(errno);
+  }
+  space.f_namemax = NAME_MAX;
+  fuse_reply_statfs(request, &space);
+  co_return FileStatus();
+}
+
+auto create_entry(fuse_req_t request, filesystem::EntryName entry, NodeType type, mode_t mode,
+                  std::string target = {}) {
+  return get_file_system(request).create_entry(std::move(entry), type, mode & ALLPERMS,
+                                               get_thread(request), std::move(target));
+}
+
+void add_directory_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.lookup = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    start_call(request, "lookup", get_file_system(request).find_entry({directory, name}),
+               reply_entry);
+  };
+  handlers.mkdir = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
+    start_call(request, "mkdir",
+               create_entry(request, {directory, name}, NodeType::directory, mode), reply_entry);
+  };
+  handlers.symlink = [](fuse_req_t request, const char* target, fuse_ino_t directory,
+                        const char* name) {
+    start_call(request, "symlink",
+               create_entry(request, {directory, name}, NodeType::symlink, ACCESSPERMS, target),
+               reply_entry);
+  };
+  handlers.create = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
+                       fuse_file_info* file) {
+    start_call(request, "create", create_entry(request, {directory, name}, NodeType::file, mode),
+               [info = *file](fuse_req_t pending, const NodeStatus& status) {
+                 reply_open(pending, status, info, OpenMode::write, /*is_created=*/true);
+               });
+  };
+  handlers.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
+    start_call(request, "link", get_file_system(request).link_entry(inode, {directory, name}),
+               reply_entry);
+  };
+  handlers.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    start_call(request, "unlink", get_file_system(request).remove_entry({directory, name}, false),
+               reply_success);
+  };
+  handlers.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
+    start_call(request, "rmdir", get_file_system(request).remove_entry({directory, name}, true),
+               reply_success);
+  };
+  handlers.rename = rename_entry;
+  handlers.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    start_call(request, "opendir", open_directory(request, inode, *file));
+  };
+  handlers.readdirplus = [](fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
+                            fuse_file_info* file) {
+    start_call(
+        request, "readdir",
+        read_directory(request, inode, file->fh, {static_cast<std::uint64_t>(offset), size}));
+  };
+  handlers.releasedir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    get_context(request).listings.erase(file->fh);
+    start_call(request, "releasedir", close_node(request, inode, OpenMode::read));
+  };
+}
+
+void add_node_handlers(fuse_lowlevel_ops& handlers) {
+  handlers.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+    start_call(request, "getattr", get_attributes(request, inode));
+  };
+  handlers.setattr = set_attributes;
+  handlers.access = [](fuse_req_t request, fuse_ino_t inode, int mask) {
+    (mask & W_OK) == 0
+        ? reply_success(request)
+        : start_call(request, "access", get_file_system(request).check_write_access(inode),
+                     reply_success);
+  };
+  handlers.readlink = [](fuse_req_t request, fuse_ino_t inode) {
+    start_call(request, "readlink", get_file_system(request).read_file(inode, {0, PATH_MAX - 1}),
+               reply_bytes);
+  };
+  handlers.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    start_call(request, "open", open_file(request, inode, *file));
+  };
+  handlers.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
+    start_call(request, "release", close_node(request, inode, static_cast<OpenMode>(file->fh)));
+  };
+  handlers.read = [](fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
+                     fuse_file_info* /*file*/) {
+    start_call(request, "read",
+               read_file(request, inode, {static_cast<std::uint64_t>(offset), size}));
+  };
+  handlers.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, std::size_t size,
+                      off_t offset, fuse_file_info* /*file*/) {
+    start_call(request, "write",
+               get_file_system(request).write_file(inode, offset,
+                                                   take_request_bytes(request, {data, size})),
+               [size](fuse_req_t pending) { fuse_reply_write(pending, size); });
+  };
+  handlers.fsync = handlers.fsyncdir = [](fuse_req_t request, fuse_ino_t inode,
+                                          int /*is_data_only*/, fuse_file_info* /*file*/) {
+    start_call(request, "fsync", get_file_system(request).sync_node(inode), reply_success);
+  };
+}
+
+}  // namespace
+
+fuse_lowlevel_ops make_request_handlers() {
+  fuse_lowlevel_ops handlers{.init = configure_connection};
+  handlers.statfs = [](fuse_req_t request, fuse_ino_t /*inode*/) {
+    start_call(request, "statfs", get_space(request));
+  };
+  add_directory_handlers(handlers);
+  add_node_handlers(handlers);
+  return handlers;
+}
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,75 @@
+#include "fuse/session.h"
+
+#include <unistd.h>
+
+#include <array>
+
+#include "fuse/mount_point.h"
+
+namespace blobpool::fuse {
+namespace {
+
+// For the headers before the data of a write.
+constexpr std::size_t kRequestHeaderSize = 4 * kKiB;
+
+}  // namespace
+
+Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options)
+    : context_{runtime, file_system, options}, device_(runtime.get_executor()) {}
+
+Session::~Session() {
+  stop_receiving();
+  if (session_) fuse_session_unmount(session_.get());
+}
+
+Status Session::mount_directory() {
+  const std::filesystem::path& directory = context_.options.directory;
+  std::string program = "blobpool";
+  std::string mount_options = "-ofsname=blobpool,subtype=blobpool,noatime";
+  std::array words{program.data(), mount_options.data()};
+  fuse_args arguments{words.size(), words.data(), 0};
+  const fuse_lowlevel_ops handlers = make_request_handlers();
+  session_.reset(fuse_session_new(&arguments, &handlers, sizeof(handlers), &context_));
+  fuse_opt_free_args(&arguments);
+  const MountPointGuard guard(directory);
+  if (!session_ || fuse_session_mount(session_.get(), directory.c_str()) != 0) {
+    return make_error(ErrorCode::unsupported,
+                      "cannot mount FUSE at mount={}; that needs root with CAP_SYS_ADMIN, or "
+                      "fusermount3 and access to /dev/fuse",
+                      directory.native());
+  }
+  device_.assign(fuse_session_fd(session_.get()));
+  device_.non_blocking(true);
+  receive_request();
+  return {};
+}
+
+void Session::stop_receiving() {
+  if (device_.is_open()) device_.release();
+}
+
+void Session::receive_request() {
+  if (!device_.is_open()) return;
+  MutableBuffer& buffer = context_.receive_buffer;
+  if (buffer.size() == 0) buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize);
+  const ssize_t size = ::read(device_.native_handle(), buffer.data(), buffer.size());
+  if (size < 0 && errno == EAGAIN) {
+    device_.async_wait(asio::posix::descriptor_base::wait_read,
+                       [this](const boost::system::error_code& /*error*/) { receive_request(); });
+    return;
+  }
+  // ENOENT is a request that was interrupted before it was read.
+  if (size < 0 && errno != EINTR && errno != ENOENT) {
+    status_ = make_error(ErrorCode::internal, "mount={} was unmounted by another process",
+                         context_.options.directory.native());
+    return;
+  }
+  if (size > 0) {
+    const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = buffer.data()};
+    fuse_session_process_buf(session_.get(), &request);
+  }
+  // The call, which has been posted, runs first.
+  asio::post(device_.get_executor(), [this] { receive_request(); });
+}
+
+}  // namespace blobpool::fuse

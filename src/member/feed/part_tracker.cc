@@ -1,0 +1,230 @@
+#include "member/feed/part_tracker.h"
+
+#include "member/catalog.h"
+#include "member/commit.h"
+#include "member/conflicts.h"
+#include "member/runtime_pointer.h"
+
+namespace blobpool {
+namespace {
+
+// Evidence lasts for two grace windows, and most handles are released long before the next check.
+constexpr int kPinChecksPerGraceWindow = 4;
+constexpr Duration kMaxPinCheckInterval = 5s;
+
+}  // namespace
+
+class PartTracker::Feed final : public PartFeed {
+ public:
+  explicit Feed(Services& services)
+      : services_(services), other_holder_count_(services.own_namespace.get_other_holder_count()) {}
+
+  void add_transaction(VisibleTransaction transaction) {
+    transactions_.push_back(std::move(transaction));
+  }
+
+  Task<Result<std::vector<VisibleTransaction>>> read_transactions(Duration timeout) override {
+    return services_.runtime.call(take_transactions(timeout));
+  }
+
+  Task<Result<CommitResult>> commit(CommitRequest request) override {
+    const auto check_and_commit = [&]() -> Task<Result<CommitResult>> {
+      CO_RETURN_IF_ERROR(check_holder());
+      co_return co_await commit_request(services_, std::move(request));
+    };
+    co_return co_await services_.runtime.call(check_and_commit(), ErrorCode::outcome_unknown);
+  }
+
+ private:
+  [[nodiscard]] Status check_holder() const {
+    if (services_.own_namespace.get_other_holder_count() == other_holder_count_) return {};
+    return make_error(ErrorCode::conflict, "another process has held the member's lease");
+  }
+
+  Task<Result<std::vector<VisibleTransaction>>> take_transactions(Duration timeout) {
+    if (timeout > 0s) {
+      co_await services_.own_namespace.get_memory().get_changed().wait_until(
+          [this] { return !transactions_.empty() || !check_holder(); },
+          services_.runtime.get_time() + timeout);
+    }
+    CO_RETURN_IF_ERROR(check_holder());
+    co_return std::exchange(transactions_, {});
+  }
+
+  Services& services_;
+  std::uint64_t other_holder_count_;
+  std::vector<VisibleTransaction> transactions_;
+};
+
+PartTracker::PartTracker(Services& services) : services_(services) {
+  NamespaceMemory& memory = services.own_namespace.get_memory();
+  memory.set_transaction_observer([this](const Transaction* transaction) {
+    if (transaction != nullptr) {
+      if (!is_stale_) apply_transaction(*transaction);
+    } else if (!std::exchange(is_stale_, true)) {
+      services_.runtime.spawn([this]() -> Task<> {
+        Namespace& own_namespace = services_.own_namespace;
+        co_await own_namespace.get_memory().get_changed().wait_until(
+            [&] { return services_.get_live_state().has_value(); });
+        reconcile_with_state();
+        own_namespace.get_memory().get_changed().notify_all();
+      });
+    }
+  });
+  services.runtime.spawn(maintain_pins());
+}
+
+std::shared_ptr<PartFeed> PartTracker::open_feed() {
+  reconcile_with_state();
+  const auto feed = make_shared_on<Feed>(services_.runtime, services_);
+  VisibleTransaction transaction;
+  for (const PartPointer& part : parts_) {
+    if (part->is_visible) transaction.push_back({part, false, part->is_own});
+  }
+  feed->add_transaction(std::move(transaction));
+  feeds_.push_back(feed);
+  return feed;
+}
+
+void PartTracker::apply_transaction(const Transaction& transaction) {
+  ChangedNames changed;
+  for (const NamedRef& drop : transaction.drops) {
+    if (const PartPointer part = find_part(drop.get_name(), drop.ref.version))
+      drop_part(part, changed);
+  }
+  for (const NamedRef& put : transaction.puts) put_part(put.get_name(), put.ref, changed);
+  for (const Relocation& relocation : transaction.relocations) {
+    put_part(relocation.previous.get_name(), relocation.get_result().ref, changed);
+  }
+  if (!transaction.handovers.empty()) add_ownership_changes(changed);
+  publish_changes(changed);
+}
+
+void PartTracker::reconcile_with_state() {
+  if (!std::exchange(is_stale_, false)) return;
+  const RefTable& refs = services_.get_live_state().value()->refs;
+  ChangedNames changed;
+  for (const PartPointer& part : std::vector(parts_.begin(), parts_.end())) {
+    if (!std::ranges::contains(refs.get_refs(part->get_table(), part->get_info().name),
+                               part->get_version(), &Ref::version)) {
+      drop_part(part, changed);
+    }
+  }
+  for (const auto& [table_name, table] : refs.get_tables()) {
+    for (const PartEntry& entry : table.parts) {
+      const RefName name(table_name, entry.get_name());
+      for (const Ref& ref : entry.get_refs()) put_part(name, ref, changed);
+    }
+  }
+  evidence_ = services_.own_namespace.get_commit_queue()->get_lease().get_head().generation;
+  add_ownership_changes(changed);
+  publish_changes(changed);
+}
+
+PartTracker::PartPointer PartTracker::find_part(const RefName& name, Version version) const {
+  const auto [begin, end] = parts_.equal_range(name);
+  const auto part = std::ranges::find(begin, end, version, &TrackedPart::get_version);
+  return part == end ? nullptr : *part;
+}
+
+void PartTracker::put_part(const RefName& name, const Ref& ref, ChangedNames& changed) {
+  if (is_hidden_table(name.first)) return;
+  if (const PartPointer part = find_part(name, ref.version)) {
+    part->set_manifest(ref.manifest);
+    return;
+  }
+  parts_.insert(make_shared_on<TrackedPart>(services_.runtime, services_, name.first,
+                                            make_part_info(name.second, ref), ref));
+  changed.try_emplace(name);
+}
+
+void PartTracker::drop_part(const PartPointer& part, ChangedNames& changed) {
+  const auto [begin, end] = parts_.equal_range(part);
+  parts_.erase(std::find(begin, end, part));
+  part->mark_dropped(evidence_);
+  dropped_parts_.push_back(part);
+  PartPointer& previous = changed[part->get_name()];
+  if (part->is_visible) previous = part;
+}
+
+void PartTracker::add_ownership_changes(ChangedNames& changed) const {
+  const TableWriters writers = services_.follower.get_table_writers();
+  std::map<std::pair<std::string_view, NamespaceId>, bool> is_own;
+  for (const PartPointer& part : parts_) {
+    const NamespaceId origin = part->get_version().origin;
+    const auto [entry, is_new] = is_own.try_emplace({part->get_table(), origin});
+    if (is_new) entry->second = writers.is_own_origin(part->get_table(), origin);
+    if (entry->second != part->is_own) changed.try_emplace(part->get_name());
+  }
+}
+
+// The member's own ref hides any other. A conflict of others is a part without a version, which
+// cannot be opened.
+std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& name,
+                                                              PartPointer previous) {
+  const TableWriters writers = services_.follower.get_table_writers();
+  RefList refs;
+  PartPointer selected;
+  for (auto entry = parts_.lower_bound(name);
+       entry != parts_.end() && !NameOrder()(name, *entry);) {
+    const PartPointer part = *entry;
+    if (std::exchange(part->is_visible, false)) previous = part;
+    entry = part->get_info().is_conflicted ? parts_.erase(entry) : std::next(entry);
+    if (part->get_info().is_conflicted) continue;
+    refs.push_back({.content_hash = part->get_info().content_hash, .version = part->get_version()});
+    if (writers.is_own_origin(name.first, part->get_version().origin)) selected = part;
+  }
+  if (refs.empty()) {
+    return previous ? std::optional(VisibleChange{previous, true, previous->is_own}) : std::nullopt;
+  }
+  const bool is_own = selected != nullptr;
+  refs = select_live_refs(writers, name.first, std::move(refs));
+  if (!is_own) selected = find_part(name, get_visible_ref(refs).version);
+  if (!is_own && is_divergent(refs)) {
+    PartInfo info = selected->get_info();
+    info.is_conflicted = true;
+    info.content_hash = {};
+    selected = *parts_.insert(
+        make_shared_on<TrackedPart>(services_.runtime, services_, name.first, info, Ref()));
+  }
+  selected->is_visible = true;
+  if (std::exchange(selected->is_own, is_own) == is_own && selected == previous)
+    return std::nullopt;
+  return VisibleChange{selected, false, is_own};
+}
+
+void PartTracker::publish_changes(const ChangedNames& changed) {
+  VisibleTransaction transaction;
+  for (const auto& [name, previous] : changed) {
+    if (auto change = select_visible_part(name, previous))
+      transaction.push_back(*std::move(change));
+  }
+  std::erase_if(feeds_, [&](const std::weak_ptr<Feed>& weak_feed) {
+    const std::shared_ptr<Feed> feed = weak_feed.lock();
+    if (feed && !transaction.empty()) feed->add_transaction(transaction);
+    return !feed;
+  });
+}
+
+Task<> PartTracker::maintain_pins() {
+  while (true) {
+    co_await services_.runtime.sleep_for(std::min(
+        services_.pool->get_config().gc_grace / kPinChecksPerGraceWindow, kMaxPinCheckInterval));
+    const auto queue = services_.follower.get_live_commit_queue();
+    if (!queue || is_stale_) continue;
+    evidence_ = (*queue)->get_lease().get_head().generation;
+    std::erase_if(dropped_parts_, [](const std::weak_ptr<TrackedPart>& weak_part) {
+      const PartPointer part = weak_part.lock();
+      if (part) part->renew_pin();
+      return !part;
+    });
+  }
+}
+
+Result<std::shared_ptr<PartFeed>> open_part_feed(Services& services) {
+  RETURN_IF_ERROR(services.get_live_state());
+  if (!services.part_tracker) services.part_tracker = std::make_shared<PartTracker>(services);
+  return services.part_tracker->open_feed();
+}
+
+}  // namespace blobpool

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "member/feed/tracked_part.h"
+
+namespace blobpool {
+
+/// Keeps a handle for every ref, tells the feeds what becomes visible, and pins the dropped parts
+/// whose handles are still held. It exists from the first feed until the member stops.
+class PartTracker {
+ public:
+  explicit PartTracker(Services& services);
+
+  /// The member must be live.
+  std::shared_ptr<PartFeed> open_feed();
+  /// Catches up if the namespace's state has been replaced. The member must be live.
+  void reconcile_with_state();
+
+ private:
+  class Feed;
+  using PartPointer = std::shared_ptr<TrackedPart>;
+  struct NameOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    using NameView = std::pair<std::string_view, std::string_view>;
+
+    bool operator()(const auto& left, const auto& right) const {
+      return to_name(left) < to_name(right);
+    }
+    static NameView to_name(const PartPointer& part) {
+      return {part->get_table(), part->get_info().name};
+    }
+    static NameView to_name(const RefName& name) { return name; }
+  };
+  /// The names that a transaction has changed, each with its visible part if that was removed.
+  using ChangedNames = std::map<RefName, PartPointer>;
+
+  void apply_transaction(const Transaction& transaction);
+  [[nodiscard]] PartPointer find_part(const RefName& name, Version version) const;
+  void put_part(const RefName& name, const Ref& ref, ChangedNames& changed);
+  void drop_part(const PartPointer& part, ChangedNames& changed);
+  void add_ownership_changes(ChangedNames& changed) const;
+  std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);
+  void publish_changes(const ChangedNames& changed);
+  Task<> maintain_pins();
+
+  Services& services_;
+  absl::btree_multiset<PartPointer, NameOrder> parts_;
+  std::vector<std::weak_ptr<TrackedPart>> dropped_parts_;
+  std::vector<std::weak_ptr<Feed>> feeds_;
+  /// Every ref of `parts_` was in the namespace in this generation or later.
+  Generation evidence_ = 0;
+  bool is_stale_ = true;
+};
+
+Result<std::shared_ptr<PartFeed>> open_part_feed(Services& services);
+
+}  // namespace blobpool

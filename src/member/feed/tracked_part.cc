@@ -1,0 +1,104 @@
+#include "member/feed/tracked_part.h"
+
+#include "member/catalog.h"
+#include "member/feed/part_tracker.h"
+#include "member/part_writer.h"
+
+namespace blobpool {
+
+Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
+  const auto open_reader =
+      [self = shared_from_this()]() -> Task<Result<std::shared_ptr<const PartReader>>> {
+    CO_ASSIGN_OR_RETURN(LoadedManifest manifest, co_await self->load_manifest());
+    const auto relocate = [self](ManifestId id, Error error) -> Task<Result<LoadedManifest>> {
+      if (id == self->manifest_id_) co_return std::unexpected(self->explain_missing_blob(error));
+      co_return co_await self->load_manifest();
+    };
+    co_return make_part_reader(self->services_, self->table_, self->info_, std::move(manifest),
+                               relocate);
+  };
+  co_return co_await services_.runtime.call(open_reader());
+}
+
+Task<Result<std::shared_ptr<const StagedPart>>> TrackedPart::stage_part() {
+  const auto stage = [self =
+                          shared_from_this()]() -> Task<Result<std::shared_ptr<const StagedPart>>> {
+    CO_ASSIGN_OR_RETURN(UploadedPart part, co_await self->pin_for_commit());
+    co_return make_staged_part(self->services_, std::move(part));
+  };
+  co_return co_await services_.runtime.call(stage());
+}
+
+Task<Result<LoadedManifest>> TrackedPart::load_manifest() {
+  if (info_.is_conflicted) {
+    co_return make_error(ErrorCode::conflict,
+                         "several origins have given table={} part={} different content", table_,
+                         info_.name);
+  }
+  while (true) {
+    const ManifestId id = manifest_id_;
+    auto manifest = co_await services_.blobs->load_manifest(id);
+    if (manifest) co_return LoadedManifest{id, *std::move(manifest)};
+    if (!has_error(manifest, ErrorCode::not_found)) co_return std::unexpected(manifest.error());
+    if (id == manifest_id_) co_return std::unexpected(explain_missing_blob(manifest.error()));
+  }
+}
+
+// A member that is not live may not have seen a relocation yet.
+Error TrackedPart::explain_missing_blob(const Error& error) const {
+  if (const auto queue = services_.follower.get_live_commit_queue(); !queue) return queue.error();
+  if (dropped_evidence_) return make_part_not_found(get_name()).error();
+  return make_missing_blob_error(get_name(), error).error();
+}
+
+Task<Result<UploadedPart>> TrackedPart::pin_for_commit() {
+  CO_ASSIGN_OR_RETURN(const auto queue, services_.follower.get_live_commit_queue());
+  services_.part_tracker->reconcile_with_state();
+  // A dropped replica may never have been committed here, so it is no evidence.
+  if (dropped_evidence_ && !is_own) co_return make_part_not_found(get_name());
+  const Generation evidence = dropped_evidence_.value_or(queue->get_lease().get_head().generation);
+  Result<UploadedPart> part = co_await pin_blobs(evidence);
+  if (has_error(part, ErrorCode::unproven) && dropped_evidence_ == evidence) {
+    co_return make_part_not_found(get_name());
+  }
+  // Makes a pending relink or relocation of the ref durable, which the evidence assumes.
+  CO_RETURN_IF_ERROR(co_await queue->find_committed_ref(get_name()));
+  co_return part;
+}
+
+Task<Result<UploadedPart>> TrackedPart::pin_blobs(Generation evidence) {
+  CO_ASSIGN_OR_RETURN(LoadedManifest loaded, co_await load_manifest());
+  CO_ASSIGN_OR_RETURN(const auto queue, services_.follower.get_live_commit_queue());
+  PinSet& pins = queue->get_pins();
+  if (pin_ && pin_->check_lease()) evidence = std::max(evidence, pins.get_pinned_evidence());
+  const std::shared_ptr<Pin> pin = pins.create_pin();
+  pin->mark_queued();  // No commit should wait for it, as for a write that has just begun.
+  bool is_pinned = pin->add_blob(loaded.id.blob, evidence);
+  for (const ManifestFile& file : loaded.manifest->files) {
+    for (const Chunk& chunk : file.chunks) {
+      is_pinned = is_pinned && pin->add_blob(chunk.location.blob, evidence);
+    }
+  }
+  if (!is_pinned) co_return make_error(ErrorCode::unproven, "evidence={} is too old", evidence);
+  co_return UploadedPart{loaded.id, std::move(loaded.manifest), info_.content_hash,
+                         info_.byte_count, pin};
+}
+
+void TrackedPart::renew_pin() {
+  if (pin_ && pin_->check_lease()) {
+    const Generation generation = pin_->get_generation();
+    mark_dropped(
+        std::max(dropped_evidence_.value(), generation - std::min(generation, kEvidenceWindow)));
+  } else if (!std::exchange(is_pinning_, true)) {
+    services_.runtime.spawn([self = shared_from_this()]() -> Task<> {
+      const Result<UploadedPart> part = co_await self->pin_blobs(self->dropped_evidence_.value());
+      self->pin_ = part ? part->pin : nullptr;
+      if (part) self->services_.runtime.record_probe("dropped_part_pinned");
+      // Evidence does not get newer, so only an outage is worth another attempt.
+      self->is_pinning_ =
+          !part && (!part.error().is_transient() || has_error(part, ErrorCode::unproven));
+    });
+  }
+}
+
+}  // namespace blobpool

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "blobpool/part_feed.h"
+#include "member/part_reader.h"
+
+namespace blobpool {
+
+/// The PartHandle of one ref. Except for that interface, use it on the runtime's executor.
+class TrackedPart final : public PartHandle, public std::enable_shared_from_this<TrackedPart> {
+ public:
+  TrackedPart(Services& services, std::string table, PartInfo info, const Ref& ref)
+      : services_(services),
+        table_(std::move(table)),
+        info_(std::move(info)),
+        version_(ref.version),
+        manifest_id_(ref.manifest) {}
+
+  [[nodiscard]] const std::string& get_table() const override { return table_; }
+  [[nodiscard]] const PartInfo& get_info() const override { return info_; }
+  Task<Result<std::shared_ptr<const PartReader>>> open_part() override;
+  Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
+
+  [[nodiscard]] const Services& get_services() const { return services_; }
+  [[nodiscard]] RefName get_name() const { return {table_, info_.name}; }
+  [[nodiscard]] Version get_version() const { return version_; }
+  void set_manifest(const ManifestId& id) { manifest_id_ = id; }
+
+  /// Returns the part with a new pin of all its blobs, so that a ref may name them.
+  Task<Result<UploadedPart>> pin_for_commit();
+
+  /// The namespace had the ref in generation `evidence` or later.
+  void mark_dropped(Generation evidence) { dropped_evidence_ = evidence; }
+  /// Pins a dropped part, unless it is pinned in this epoch. Call it in every generation.
+  void renew_pin();
+
+  /// What the feeds have last been told of it.
+  bool is_visible = false;
+  bool is_own = false;
+
+ private:
+  Task<Result<LoadedManifest>> load_manifest();
+  [[nodiscard]] Error explain_missing_blob(const Error& error) const;
+  Task<Result<UploadedPart>> pin_blobs(Generation evidence);
+
+  Services& services_;
+  std::string table_;
+  PartInfo info_;
+  Version version_;
+  ManifestId manifest_id_;
+  std::optional<Generation> dropped_evidence_;
+  std::shared_ptr<WritePin> pin_;
+  bool is_pinning_ = false;
+};
+
+}  // namespace blobpool

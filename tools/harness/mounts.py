@@ -1,0 +1,15 @@
+"""FUSE mounts of members."""
+
+import subprocess
+from pathlib import Path
+
+
+def is_mounted(directory: Path) -> bool:
+    """True for the stale mount of a dead process too."""
+    lines = Path("/proc/self/mounts").read_text().splitlines()
+    return any(line.split()[1] == str(directory) for line in lines)
+
+
+def detach_mount(directory: Path) -> None:
+    while is_mounted(directory):
+        subprocess.run(["fusermount3", "-uz", directory], check=True)
