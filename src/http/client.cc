@@ -37,17 +37,19 @@ class Exchange final : public ByteSource {
 
   [[nodiscard]] const Executor& get_executor() const { return executor_; }
 
-  Task<Status> connect_to_server(HostPort address, TlsContext tls_context, TimePoint deadline) {
+  Task<Status> connect_to_server(AddressPool& addresses, std::string host, TlsContext tls_context,
+                                 TimePoint deadline) {
     if (get_boot_time() >= deadline) {
-      pooled_->is_reusable = pooled_->is_connected;
+      pooled_->is_reusable = pooled_->address != nullptr;
       co_return make_error(ErrorCode::storage_unavailable, "host={}: timeout before sending",
                            authority_);
     }
     get_connection().set_deadline(deadline);
-    if (std::exchange(pooled_->is_connected, true)) co_return Status();
-    const Status status =
-        co_await get_connection().connect_to_server(std::move(address), std::move(tls_context));
-    if (!status) co_return make_host_error(ErrorCode::storage_unavailable, status.error());
+    if (pooled_->address) co_return Status();
+    auto address = co_await get_connection().connect_to_server(addresses, std::move(host),
+                                                               std::move(tls_context));
+    if (!address) co_return make_host_error(address.error().code, address.error());
+    pooled_->address = *std::move(address);
     co_return Status();
   }
 
@@ -57,7 +59,11 @@ class Exchange final : public ByteSource {
     Result<MessageHeader> reply = co_await (write_request(std::move(header), std::move(body)) &&
                                             read_response_header(is_head_request));
     if (!reply && body_error_) co_return std::unexpected(*body_error_);
-    if (!reply) co_return make_host_error(ErrorCode::outcome_unknown, reply.error());
+    if (!reply) {
+      pooled_->address->record_failure();
+      co_return make_host_error(ErrorCode::outcome_unknown, reply.error());
+    }
+    pooled_->address->record_reply();
     is_keep_alive_ = is_keep_alive_ && reply->is_keep_alive;
     co_return ClientResponse{.status = reply->status, .headers = std::move(reply->headers)};
   }
@@ -124,8 +130,12 @@ class Exchange final : public ByteSource {
 
 class PoolingClient final : public Client {
  public:
-  PoolingClient(std::shared_ptr<ConnectionPool> pool, Origin origin, TlsContext tls_context)
-      : pool_(std::move(pool)), origin_(std::move(origin)), tls_context_(std::move(tls_context)) {}
+  PoolingClient(std::shared_ptr<ConnectionPool> pool, std::shared_ptr<AddressPool> addresses,
+                Origin origin, TlsContext tls_context)
+      : pool_(std::move(pool)),
+        addresses_(std::move(addresses)),
+        origin_(std::move(origin)),
+        tls_context_(std::move(tls_context)) {}
 
   Task<Result<ClientResponse>> send(ClientRequest request) override {
     return start_exchange(std::move(request), false);
@@ -159,8 +169,8 @@ class PoolingClient final : public Client {
   /// The caller keeps `request`, so that its body stream is destroyed on the caller's executor.
   Task<Result<ClientResponse>> run_exchange(std::shared_ptr<Exchange> exchange, Bytes header,
                                             const ClientRequest& request, bool is_streaming) {
-    CO_RETURN_IF_ERROR(
-        co_await exchange->connect_to_server(origin_.address, tls_context_, request.deadline));
+    CO_RETURN_IF_ERROR(co_await exchange->connect_to_server(*addresses_, origin_.address.host,
+                                                            tls_context_, request.deadline));
     CO_ASSIGN_OR_RETURN(
         ClientResponse response,
         co_await exchange->send_request(std::move(header), request.body, request.method == "HEAD"));
@@ -174,6 +184,7 @@ class PoolingClient final : public Client {
   }
 
   std::shared_ptr<ConnectionPool> pool_;
+  std::shared_ptr<AddressPool> addresses_;
   Origin origin_;
   TlsContext tls_context_;
 };
@@ -186,9 +197,11 @@ Result<std::shared_ptr<Client>> Client::create(IoThreads& threads, const ClientO
   if (origin.is_tls) {
     ASSIGN_OR_RETURN(tls_context, create_client_tls_context(options.tls_ca_file));
   }
+  auto addresses =
+      options.addresses ? options.addresses : std::make_shared<AddressPool>(origin.address);
   return std::make_shared<PoolingClient>(
-      std::make_shared<ConnectionPool>(threads, options.max_connection_count), std::move(origin),
-      std::move(tls_context));
+      std::make_shared<ConnectionPool>(threads, options.max_connection_count), std::move(addresses),
+      std::move(origin), std::move(tls_context));
 }
 
 }  // namespace blobpool::http

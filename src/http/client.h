@@ -9,6 +9,8 @@
 
 namespace blobpool::http {
 
+class AddressPool;
+
 struct ClientRequest {
   std::string method = "GET";
   /// Path and query, percent-encoded.
@@ -37,6 +39,8 @@ struct ClientOptions {
   std::string tls_ca_file;
   /// Further requests wait for a connection until their deadline.
   std::size_t max_connection_count = 1024;
+  /// The addresses of `origin`, if clients share them. By default the system resolves its host.
+  std::shared_ptr<AddressPool> addresses;
 };
 
 /// An HTTP/1.1 client with a pool of connections to one origin. Thread-safe: a call may be awaited
@@ -45,7 +49,7 @@ struct ClientOptions {
 /// Errors: `storage_unavailable` if the request was not sent (no connection); `outcome_unknown`
 /// for every failure after that, a timeout and a truncated reply included. A failure of the
 /// request's body stream is passed on unchanged. A reply that arrives before the whole request has
-/// been sent ends the sending.
+/// been sent ends the sending. An untrusted certificate is `access_denied`.
 class Client {
  public:
   /// `threads` must outlive the client.

@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include <boost/asio/as_tuple.hpp>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/container/static_vector.hpp>
 
@@ -94,47 +93,23 @@ struct Connection::TlsStream {
 };
 
 Connection::Connection(Tcp::socket socket)
-    : executor_(socket.get_executor()),
-      socket_(std::move(socket)),
-      resolve_timer_(executor_),
-      deadline_timer_(executor_) {}
+    : executor_(socket.get_executor()), socket_(std::move(socket)), deadline_timer_(executor_) {}
 
 Connection::~Connection() = default;
 
-// getaddrinfo cannot be interrupted, so this waits on a timer that an abort can cancel.
-Task<Result<std::vector<Tcp::endpoint>>> Connection::resolve_address(HostPort address) {
-  if (const auto ip_address = parse_ip_address(address.host)) {
-    co_return std::vector{Tcp::endpoint(*ip_address, address.port)};
-  }
-  struct Resolution {
-    Tcp::resolver resolver;
-    error_code error = asio::error::operation_aborted;
-    Tcp::resolver::results_type entries;
-  };
-  const auto resolution = std::make_shared<Resolution>(Tcp::resolver(executor_));
-  resolve_timer_.expires_at(asio::steady_timer::time_point::max());
-  resolution->resolver.async_resolve(
-      address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
-      [resolution, weak_self = weak_from_this()](error_code error, auto entries) {
-        resolution->error = error;
-        resolution->entries = std::move(entries);
-        if (const auto self = weak_self.lock()) self->resolve_timer_.cancel();
-      });
-  co_await resolve_timer_.async_wait(kAsTuple);
-  if (resolution->error || !abort_reason_.empty()) {
-    resolution->resolver.cancel();
-    co_return make_io_error("name resolution", resolution->error);
-  }
-  co_return std::vector<Tcp::endpoint>(resolution->entries.begin(), resolution->entries.end());
-}
-
-Task<Status> Connection::connect_to_server(HostPort address, TlsContext tls_context) {
+Task<Result<std::unique_ptr<AddressPool::Selection>>> Connection::connect_to_server(
+    AddressPool& addresses, std::string host, TlsContext tls_context) {
   if (!abort_reason_.empty()) co_return make_io_error("connect", {});
-  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await resolve_address(address));
-  auto [error, endpoint] = co_await asio::async_connect(socket_, endpoints, kAsTuple);
-  if (!error) error = socket_.set_option(Tcp::no_delay(true), error);
-  if (error) co_return make_io_error("connect", error);
-  co_return co_await start_tls(std::move(tls_context), std::move(address.host));
+  const auto connector = std::make_shared<Connector>(executor_);
+  connector_ = connector;
+  CO_ASSIGN_OR_RETURN(Connector::Attempt attempt, co_await connector->connect_to_any(addresses));
+  socket_ = std::move(attempt.socket);
+  error_code error;
+  if (socket_.set_option(Tcp::no_delay(true), error)) co_return make_io_error("connect", error);
+  const Status status = co_await start_tls(std::move(tls_context), std::move(host));
+  if (status) co_return std::move(attempt.address);
+  attempt.address->record_failure();
+  co_return std::unexpected(status.error());
 }
 
 Task<Status> Connection::accept_client(TlsContext tls_context) {
@@ -152,7 +127,7 @@ Task<Status> Connection::start_tls(TlsContext context, std::optional<std::string
   if (!error) co_return Status();
   const auto verification = SSL_get_verify_result(tls_->stream.native_handle());
   if (verification == X509_V_OK) co_return make_io_error("TLS handshake", error);
-  co_return make_error(ErrorCode::storage_unavailable, "TLS certificate verification failed: {}",
+  co_return make_error(ErrorCode::access_denied, "TLS certificate verification failed: {}",
                        X509_verify_cert_error_string(verification));
 }
 
@@ -225,7 +200,7 @@ void Connection::shut_down_sending() { ::shutdown(socket_.native_handle(), SHUT_
 
 void Connection::abort_operations(std::string_view reason) {
   if (abort_reason_.empty()) abort_reason_ = reason;
-  resolve_timer_.cancel();
+  if (const auto connector = connector_.lock()) connector->abort_attempts(abort_reason_);
   error_code error;
   std::ignore = socket_.close(error);
 }

@@ -8,7 +8,7 @@
 
 #include "blobpool/bytes.h"
 #include "blobpool/time.h"
-#include "http/url.h"
+#include "http/connector.h"
 
 namespace boost::asio::ssl {
 class context;
@@ -25,7 +25,7 @@ Result<TlsContext> create_server_tls_context(const std::string& certificate_file
                                              const std::string& key_file);
 
 /// A TCP connection, with or without TLS. One read and one write may be pending. Use it on its
-/// executor, through a shared_ptr. Every failure is `storage_unavailable`.
+/// executor, through a shared_ptr. An I/O failure is `storage_unavailable`.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   explicit Connection(Tcp::socket socket);
@@ -33,8 +33,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   [[nodiscard]] const Executor& get_executor() const { return executor_; }
 
-  /// Verifies that the server's certificate names `address.host` if `tls_context` is not null.
-  Task<Status> connect_to_server(HostPort address, TlsContext tls_context);
+  /// Returns the address that it has connected to. If `tls_context` is not null, it fails with
+  /// `access_denied` unless the server has a trusted certificate for `host`.
+  Task<Result<std::unique_ptr<AddressPool::Selection>>> connect_to_server(AddressPool& addresses,
+                                                                          std::string host,
+                                                                          TlsContext tls_context);
   Task<Status> accept_client(TlsContext tls_context);
 
   /// Returns 0 at the end of the stream.
@@ -57,7 +60,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   struct TlsStream;
 
-  Task<Result<std::vector<Tcp::endpoint>>> resolve_address(HostPort address);
   Task<Status> start_tls(TlsContext context, std::optional<std::string> server_name);
   void start_idle_timeout();
   void stop_idle_timeout();
@@ -68,7 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Executor executor_;
   Tcp::socket socket_;
   std::unique_ptr<TlsStream> tls_;
-  asio::steady_timer resolve_timer_;
+  std::weak_ptr<Connector> connector_;
   // The timer is restarted only for an earlier deadline, so most operations do not touch it.
   asio::steady_timer deadline_timer_;
   TimePoint timer_expiry_ = kNoDeadline;

@@ -9,8 +9,8 @@ namespace blobpool::http {
 namespace {
 
 // A request that races the server's closing of an idle connection has an unknown outcome, so the
-// client closes first. Amazon S3 closes after about 20 s.
-constexpr Duration kMaxIdleTime = 15s;
+// client closes first. Amazon S3 is reported to close after as little as 5 s.
+constexpr Duration kMaxIdleTime = 4s;
 
 constexpr std::string_view kClosedReason = "the client is closed";
 
@@ -73,7 +73,7 @@ std::unique_ptr<PooledConnection> ConnectionPool::take_idle_connection() {
   while (!idle_connections_.empty()) {
     std::unique_ptr<PooledConnection> pooled = std::move(idle_connections_.back());
     idle_connections_.pop_back();
-    if (!pooled->connection->is_stale()) return pooled;
+    if (!pooled->connection->is_stale() && !pooled->address->should_avoid()) return pooled;
   }
   return nullptr;
 }

@@ -20,7 +20,8 @@ struct PooledConnection {
 
   std::shared_ptr<Connection> connection;
   MessageReader reader;
-  bool is_connected = false;
+  /// Null until it is connected.
+  std::unique_ptr<AddressPool::Selection> address;
   /// Set by the borrower once its exchange has ended cleanly. Otherwise the return closes it.
   bool is_reusable = false;
   TimePoint returned_at;

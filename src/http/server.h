@@ -50,6 +50,9 @@ struct ServerOptions {
   std::set<std::string> unlimited_targets;
   /// Closes a connection on which a pending read or write makes no progress for this long.
   Duration idle_timeout = 120s;
+  /// Replaces `idle_timeout` for the wait for a request's header.
+  std::optional<Duration> keep_alive_timeout;
+  std::uint64_t max_requests_per_connection = UINT64_MAX;
   /// Gives the headers and body of the server's own error replies: `overloaded` (503),
   /// `invalid_argument` (400), `too_large` (431) and `internal` (500). Plain text by default.
   std::function<ServerResponse(const Error&)> format_error;

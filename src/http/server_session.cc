@@ -46,7 +46,8 @@ Task<> ServerSession::serve_requests() {
   while (!is_draining_) {
     // One deadline for the whole header, so that a slow sender cannot hold the connection.
     connection_->set_idle_timeout(std::nullopt);
-    connection_->set_deadline(get_boot_time() + idle_timeout);
+    connection_->set_deadline(get_boot_time() +
+                              context_.options.keep_alive_timeout.value_or(idle_timeout));
     Result<MessageHeader> header = co_await reader_.read_request_header();
     if (has_error(header, ErrorCode::storage_unavailable)) co_return;
     connection_->set_deadline(kNoDeadline);
@@ -95,7 +96,8 @@ Task<Result<Bytes>> ServerSession::read_next() {
 
 Task<bool> ServerSession::serve_request(MessageHeader header) {
   const bool is_head_request = header.method == "HEAD";
-  const bool is_keep_alive = header.is_keep_alive;
+  const bool is_keep_alive =
+      header.is_keep_alive && ++request_count_ < context_.options.max_requests_per_connection;
   is_continue_expected_ =
       absl::EqualsIgnoreCase(header.headers.find("Expect").value_or(""), "100-continue");
   ServerResponse response = co_await call_handler(std::move(header));

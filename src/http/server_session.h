@@ -47,6 +47,7 @@ class ServerSession final : private ByteSource {
   bool is_from_loopback_;
   std::shared_ptr<Connection> connection_;
   MessageReader reader_;
+  std::uint64_t request_count_ = 0;
   bool has_request_ = false;
   bool is_draining_ = false;
   bool is_continue_expected_ = false;

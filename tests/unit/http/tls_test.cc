@@ -1,8 +1,6 @@
-#include <openssl/pem.h>
-#include <openssl/x509.h>
-
 #include <filesystem>
 
+#include "http/certificate.h"
 #include "http_fixture.h"
 
 namespace blobpool::http {
@@ -10,27 +8,9 @@ namespace {
 
 using ::testing::HasSubstr;
 
-/// Writes a self-signed certificate for "localhost", and its key, to one file.
-void write_certificate(const std::string& path) {
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(X509_new(), X509_free);
-  X509_NAME* name = X509_get_subject_name(certificate.get());
-  const auto* host = reinterpret_cast<const unsigned char*>("localhost");
-  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, host, -1, -1, 0);
-  X509_set_issuer_name(certificate.get(), name);
-  X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
-  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
-  X509_set_pubkey(certificate.get(), key.get());
-  ASSERT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
-  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "w"), BIO_free);
-  PEM_write_bio_X509(file.get(), certificate.get());
-  PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-}
-
 class TlsTest : public HttpFixture {
  protected:
-  void SetUp() override { write_certificate(pem_file_); }
+  void SetUp() override { ASSERT_TRUE(write_self_signed_certificate(pem_file_, "DNS:localhost")); }
   void TearDown() override { std::filesystem::remove(pem_file_); }
 
   void start_tls_server(Handler handler) {
@@ -66,6 +46,7 @@ TEST_F(TlsTest, RefusesUntrustedCertificateAndOtherHost) {
   start_tls_server(echo_body);
   select_host("localhost", "");
   EXPECT_THAT(send_get().error().message, HasSubstr("self-signed"));
+  EXPECT_FALSE(send_get().error().is_transient());
   select_host("127.0.0.1", pem_file_);
   EXPECT_THAT(send_get().error().message, HasSubstr("mismatch"));
 }
