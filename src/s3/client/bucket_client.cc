@@ -3,7 +3,9 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/hashing.h"
+#include "http/address_pool.h"
 #include "http/fields.h"
+#include "s3/client/aws_environment.h"
 
 namespace blobpool::s3 {
 namespace {
@@ -16,11 +18,13 @@ constexpr std::size_t kMaxConnectionCount = 4096;
 
 Result<std::unique_ptr<BucketClient>> BucketClient::create(IoThreads& threads,
                                                            StoreOptions options) {
-  options = apply_aws_environment(std::move(options));
+  ASSIGN_OR_RETURN(options, apply_aws_environment(std::move(options)));
   ASSIGN_OR_RETURN(BucketAddress address, resolve_bucket_address(options));
-  const http::ClientOptions client_options{.origin = address.origin.to_string(),
-                                           .tls_ca_file = options.tls_ca_file,
-                                           .max_connection_count = kMaxConnectionCount};
+  const http::ClientOptions client_options{
+      .origin = address.origin.to_string(),
+      .tls_ca_file = options.tls_ca_file,
+      .max_connection_count = kMaxConnectionCount,
+      .addresses = std::make_shared<http::AddressPool>(address.origin.address)};
   std::unique_ptr<BucketClient> client(new BucketClient(threads, options, std::move(address)));
   ASSIGN_OR_RETURN(client->shared_client_, http::Client::create(threads, client_options));
   ASSIGN_OR_RETURN(client->reserved_client_,
@@ -32,7 +36,7 @@ BucketClient::BucketClient(IoThreads& threads, const StoreOptions& options, Buck
     : threads_(threads),
       address_(std::move(address)),
       region_(options.region),
-      credentials_(std::bind_front(fetch_credentials, is_instance_metadata_allowed(options))) {}
+      credentials_(std::bind_front(fetch_credentials, options)) {}
 
 Executor BucketClient::get_executor(bool is_reserved) {
   return (is_reserved ? reserved_thread_ : threads_).get_next_executor();
@@ -45,11 +49,16 @@ Task<Result<http::ClientResponse>> BucketClient::send_request(SignedRequest requ
   Result<http::ClientResponse> response = co_await client.send(std::move(request.request));
   if (has_error(response, ErrorCode::outcome_unknown)) {
     response.error().code = get_lost_reply_code(kind);
+  } else if (has_error(response, ErrorCode::access_denied)) {
+    response.error().message +=
+        "; --endpoint-ca-file or AWS_CA_BUNDLE sets the trusted certificates";
   }
   if (!response || response->status == 200 || response->status == 206) co_return response;
   const ErrorReply error = ErrorReply::parse_response(*response);
   correct_signing_inputs(error, *response);
-  co_return std::unexpected(error.to_error(kind));
+  Error classified = error.to_error(kind);
+  if (request.reports_conflict && error.status == 409) classified.code = ErrorCode::conflict;
+  co_return std::unexpected(std::move(classified));
 }
 
 void BucketClient::close_connections() {

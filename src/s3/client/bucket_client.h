@@ -15,6 +15,8 @@ struct SignedRequest {
   std::string payload_hash;
   /// Uses the reserved connections.
   bool is_reserved = false;
+  /// Status 409 gives `conflict`.
+  bool reports_conflict = false;
 };
 
 /// Signs and sends single requests to one bucket, and classifies their failures. Thread-safe.

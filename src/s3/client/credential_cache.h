@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "s3/client/aws_environment.h"
+#include "s3/client/credential_source.h"
 
 namespace blobpool::s3 {
 

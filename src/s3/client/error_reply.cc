@@ -1,5 +1,7 @@
 #include "s3/client/error_reply.h"
 
+#include <absl/strings/match.h>
+
 #include <pugixml.hpp>
 
 #include "base/errors.h"
@@ -14,6 +16,8 @@ std::optional<ErrorCode> classify_code(std::string_view code) {
   static const std::map<std::string_view, ErrorCode> kClasses = {
       {"NoSuchKey", ErrorCode::not_found},
       {"NoSuchLifecycleConfiguration", ErrorCode::not_found},
+      {"ObjectLockConfigurationNotFoundError", ErrorCode::not_found},
+      {"NoSuchObjectLockConfiguration", ErrorCode::not_found},
       {"NoSuchBucket", ErrorCode::access_denied},
       {"EntityTooLarge", ErrorCode::too_large},
       {"KMS.ThrottlingException", ErrorCode::throttled},
@@ -88,6 +92,9 @@ Error ErrorReply::to_error(RequestKind kind) const {
   if (!code.empty()) error.message += fmt::format(" code={}: {}", code, message);
   if (error.code == ErrorCode::access_denied && !bucket_region.empty()) {
     error.message += fmt::format(" (the bucket is in region={})", bucket_region);
+  }
+  if (absl::StrContainsIgnoreCase(message, "Object Lock")) {
+    error.message += " (a pool cannot use a bucket with a default Object Lock retention)";
   }
   if (!location.empty()) error.message += fmt::format(" (redirected to location={})", location);
   return error;

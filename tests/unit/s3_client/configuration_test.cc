@@ -3,6 +3,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <fstream>
 
+#include "s3/client/aws_environment.h"
 #include "s3/client/bucket_address.h"
 #include "s3/client/credential_cache.h"
 #include "support/loopback_server.h"
@@ -68,7 +69,7 @@ class AwsEnvironmentTest : public ::testing::Test {
     setenv(name.c_str(), value.c_str(), 1);
   }
   static Result<ExpiringCredentials> fetch_local_credentials() {
-    return fetch_credentials(false, {});
+    return fetch_credentials({.region = "us-east-1"}, {});
   }
 
   const std::string config_file_ = fmt::format("{}/aws_config_{}", ::testing::TempDir(), getpid());
@@ -80,13 +81,13 @@ TEST_F(AwsEnvironmentTest, VariablesPrecedeTheSelectedProfile) {
   std::ofstream(config_file_) << "[profile p]\nregion = eu-north-1\n"
                                  "aws_access_key_id = profile-key\naws_secret_access_key = s\n";
   set_variable("AWS_PROFILE", "p");
-  EXPECT_EQ(apply_aws_environment({}).region, "eu-north-1");
+  EXPECT_EQ(apply_aws_environment({})->region, "eu-north-1");
   EXPECT_EQ(fetch_local_credentials().value().credentials.access_key_id, "profile-key");
 
   set_variable("AWS_REGION", "ap-south-1");
   set_variable("AWS_ACCESS_KEY_ID", "variable-key");
   set_variable("AWS_SECRET_ACCESS_KEY", "s");
-  EXPECT_EQ(apply_aws_environment({}).region, "ap-south-1");
+  EXPECT_EQ(apply_aws_environment({})->region, "ap-south-1");
   EXPECT_EQ(fetch_local_credentials().value().credentials.access_key_id, "variable-key");
 }
 
@@ -97,6 +98,59 @@ credential_process = echo '{"Version":1,"AccessKeyId":"process-key","SecretAcces
   const ExpiringCredentials fetched = fetch_local_credentials().value();
   EXPECT_EQ(fetched.credentials.session_token, "token");
   EXPECT_EQ(fetched.expires_at, WallTime(std::chrono::sys_days(std::chrono::year(2100) / 1 / 1)));
+}
+
+TEST_F(AwsEnvironmentTest, ReadsEveryCredentialsFileSyntaxOfTheAwsCli) {
+  set_variable("AWS_SHARED_CREDENTIALS_FILE", config_file_);
+  set_variable("AWS_CONFIG_FILE", "/dev/null");
+  set_variable("AWS_PROFILE", "équipe data");
+  for (const char* text : {
+           "[équipe data]\n  aws_access_key_id = key\n  aws_secret_access_key = a:b=\n",
+           "[équipe data]\nAWS_ACCESS_KEY_ID=key\nAws_Secret_Access_Key=a:b=",
+           "[équipe data]\naws_access_key_id: key\n; comment\naws_secret_access_key : a:b=\n",
+           "\xEF\xBB\xBF[équipe data] # comment\r\naws_access_key_id = key # comment\r\n\r\n"
+           "aws_secret_access_key\t=\ta:b=\r\n",
+           "[DEFAULT]\naws_access_key_id = key\n  [équipe data]\naws_secret_access_key = a:b=\n",
+       }) {
+    std::ofstream(config_file_) << text;
+    const Result<ExpiringCredentials> fetched = fetch_local_credentials();
+    ASSERT_TRUE(fetched) << text << fetched.error().message;
+    EXPECT_THAT(fetched->credentials, ::testing::FieldsAre("key", "a:b=", "")) << text;
+  }
+}
+
+TEST_F(AwsEnvironmentTest, MalformedFileIsNamedWithoutItsContent) {
+  std::ofstream(config_file_) << "[default]\naws_secret_access_key hidden\n";
+  const std::string message = apply_aws_environment({}).error().message;
+  EXPECT_THAT(message, ::testing::HasSubstr(fmt::format("file={:?} line=2", config_file_)));
+  EXPECT_FALSE(message.contains("hidden"));
+}
+
+TEST_F(AwsEnvironmentTest, ReadsEndpointAndCaBundle) {
+  std::ofstream(config_file_) << "[profile \"a b\"]\nca_bundle = profile.pem\nservices = local\n"
+                                 "endpoint_url = http://127.0.0.1:1\n"
+                                 "[services local]\ns3 =\n  endpoint_url = http://127.0.0.1:2\n";
+  set_variable("AWS_DEFAULT_PROFILE", "a b");
+  EXPECT_EQ(apply_aws_environment({})->endpoint, "http://127.0.0.1:2");
+  EXPECT_EQ(apply_aws_environment({})->tls_ca_file, "profile.pem");
+  set_variable("AWS_CA_BUNDLE", "variable.pem");
+  EXPECT_EQ(apply_aws_environment({})->tls_ca_file, "variable.pem");
+  EXPECT_EQ(apply_aws_environment({.tls_ca_file = "flag.pem"})->tls_ca_file, "flag.pem");
+}
+
+// The library creates no web identity provider without a region. Selection sends no request.
+TEST_F(AwsEnvironmentTest, WebIdentityUsesTheRegionOption) {
+  set_variable("AWS_WEB_IDENTITY_TOKEN_FILE", "/dev/null");
+  set_variable("AWS_ROLE_ARN", "arn:aws:iam::000000000000:role/member");
+  EXPECT_EQ(select_credential_source({.region = "eu-west-1"}).value().name, "web_identity");
+  EXPECT_FALSE(select_credential_source({}));
+}
+
+TEST_F(AwsEnvironmentTest, SelectsRoleWithSourceProfile) {
+  std::ofstream(config_file_) << "[default]\nrole_arn = arn:aws:iam::000000000000:role/member\n"
+                                 "source_profile = a b\n[profile 'a b']\n"
+                                 "aws_access_key_id = key\naws_secret_access_key = s\n";
+  EXPECT_EQ(select_credential_source({.region = "eu-west-1"}).value().name, "profile");
 }
 
 /// Adds a container credentials endpoint on a loopback port.
@@ -128,6 +182,31 @@ TEST_F(ContainerCredentialsTest, FailedSourceIsNotReplacedByTheNextIdentity) {
   EXPECT_EQ(fetch_local_credentials().value().credentials.access_key_id, "container-key");
   std::ofstream(config_file_) << "[default]\ncredential_process = false\n";
   EXPECT_TRUE(has_error(fetch_local_credentials(), ErrorCode::storage_unavailable));
+}
+
+TEST_F(ContainerCredentialsTest, AbsentProfileIsNotReplacedByTheNextIdentity) {
+  set_variable("AWS_PROFILE", "absent");
+  EXPECT_TRUE(has_error(apply_aws_environment({}), ErrorCode::invalid_argument));
+  EXPECT_THAT(fetch_local_credentials().error_or(Error{}).message,
+              ::testing::HasSubstr("profile=\"absent\""));
+}
+
+TEST_F(ContainerCredentialsTest, IncompleteSourceIsNotReplacedByTheNextIdentity) {
+  const auto get_error_message = [] {
+    return select_credential_source({.region = "us-east-1"}).error_or(Error{}).message;
+  };
+  for (const auto& [properties, expected] : std::map<std::string, std::string>{
+           {"aws_access_key_id = key", "without aws_secret_access_key"},
+           {"role_arn = role", "source=profile"},
+           {"role_arn = role\nsource_profile = absent", "source=profile"},
+           {"web_identity_token_file = /dev/null", "without AWS_ROLE_ARN"},
+           {"role_arn = role\nweb_identity_token_file = /dev/null/absent", "is not readable"},
+           {"sso_account_id = 1", "source=sso"}}) {
+    std::ofstream(config_file_) << "[default]\n" << properties;
+    EXPECT_THAT(get_error_message(), ::testing::HasSubstr(expected)) << properties;
+  }
+  set_variable("AWS_SECRET_ACCESS_KEY", "s");
+  EXPECT_THAT(get_error_message(), ::testing::HasSubstr("without AWS_ACCESS_KEY_ID"));
 }
 
 TEST_F(ContainerCredentialsTest, StalledSourceTimesOutAndIsQueriedAgain) {
