@@ -1,26 +1,11 @@
-#include "base/concurrency.h"
 #include "blobpool/pool.h"
 #include "member/host.h"
 #include "pool/pool.h"
+#include "store/retry.h"
 #include "store/scheduler/request_scheduler.h"
 #include "store/store_probe.h"
 
 namespace blobpool {
-namespace {
-
-/// These requests bypass the scheduler, and so its retries.
-Task<Result<std::vector<std::string>>> check_bucket_settings(Runtime& runtime, S3Store& store,
-                                                             TimePoint deadline) {
-  Backoff backoff = make_recovery_backoff(runtime);
-  while (true) {
-    auto warnings = co_await store.check_bucket_settings(deadline);
-    if (warnings || !warnings.error().is_transient()) co_return warnings;
-    co_await backoff.wait(deadline);
-    if (runtime.get_time() >= deadline) co_return warnings;
-  }
-}
-
-}  // namespace
 
 Result<PoolDescription> initialize_pool(const StoreOptions& store_options,
                                         const PoolSettings& settings, Duration timeout) {
@@ -30,7 +15,9 @@ Result<PoolDescription> initialize_pool(const StoreOptions& store_options,
     Runtime& runtime = host->get_runtime();
     S3Store& store = host->get_store();
     const TimePoint deadline = runtime.get_time() + timeout;
-    CO_ASSIGN_OR_RETURN(auto warnings, co_await check_bucket_settings(runtime, store, deadline));
+    const auto check_settings = [&] { return store.check_bucket_settings(deadline); };
+    CO_ASSIGN_OR_RETURN(auto warnings,
+                        co_await retry_until_deadline(runtime, deadline, check_settings));
     scheduler = RequestScheduler::create(runtime, store);
     CO_RETURN_IF_ERROR(
         co_await probe_concurrent_writes(runtime, *scheduler, {.deadline = deadline}));

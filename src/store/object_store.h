@@ -60,6 +60,8 @@ struct PutRequest {
   bool if_absent = false;
   /// The CRC-32C of `body`, which the store verifies instead of a SHA-256.
   std::optional<std::uint32_t> body_crc32c;
+  /// Report 409, the refusal of a write that overlaps another, as `conflict`.
+  bool reports_conflict = false;
 
   [[nodiscard]] bool is_conditional() const { return if_absent || if_match.has_value(); }
 };
@@ -103,9 +105,8 @@ struct DeleteReply {
 /// Errors:
 /// - `throttled`, `storage_unavailable`, `overloaded`: the request had no effect and never will.
 /// - `outcome_unknown`: a write timed out, lost its reply, or got 409 or a 5xx other than SlowDown.
-/// It
-///   may have been applied, or may be applied at any later time. Reads report such failures, and a
-///   truncated body, as `storage_unavailable`.
+///   It may have been applied, or may be applied at any later time. Reads report such failures, and
+///   a truncated body, as `storage_unavailable`.
 /// - `not_found` (get_object only), `precondition_failed`, `invalid_range`, `access_denied`.
 ///
 /// A store that talks to a bucket makes one attempt per call. RequestScheduler adds the retries.
@@ -120,6 +121,10 @@ class ObjectStore {
   /// Deletes at most kMaxDeleteKeyCount keys. An absent key counts as deleted.
   virtual Task<Result<DeleteReply>> delete_objects(std::vector<std::string> keys,
                                                    RequestOptions options) = 0;
+
+  /// True if the store has recently refused a conditional PUT because it overlapped another. A
+  /// hedge of such a PUT then only costs money. Only a RequestScheduler tracks this.
+  [[nodiscard]] virtual bool rejects_overlapping_writes() const { return false; }
 };
 
 }  // namespace blobpool

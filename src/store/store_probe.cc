@@ -1,71 +1,77 @@
 #include "store/store_probe.h"
 
-#include "base/concurrency.h"
+#include "store/retry.h"
 
 namespace blobpool {
 namespace {
 
-// Members that start together probe the same key, and S3 may answer overlapping writes with 409.
-constexpr int kMaxAttemptCount = 4;
-constexpr Duration kRetryDelay = 100ms;
-constexpr std::size_t kConcurrentWriteCount = 8;
+constexpr std::size_t kMinRacingWriteCount = 2;
+constexpr std::size_t kMaxRacingWriteCount = 8;
+// SeaweedFS queues the writers of one key on a lock, for seconds each, so it gets no larger race.
+constexpr Duration kMaxFastProbeDuration = 1500ms;
 
 std::string_view get_condition_name(const PutRequest& request) {
   return request.if_absent ? "If-None-Match" : "If-Match";
 }
 
-Task<Status> expect_refusal(Runtime& runtime, ObjectStore& store, PutRequest request,
-                            RequestOptions options) {
-  Backoff backoff(runtime, kRetryDelay, kRetryDelay);
-  for (int attempt_count = 1;; ++attempt_count) {
-    const Result<PutReply> reply = co_await store.put_object(request, options);
-    if (has_error(reply, ErrorCode::precondition_failed)) co_return Status();
-    if (reply || has_error(reply, ErrorCode::unsupported)) {
-      co_return make_error(
-          ErrorCode::unsupported, "the store {} {} on PUT key={}, so it cannot hold a pool",
-          reply ? "ignores" : "does not implement", get_condition_name(request), request.key);
-    }
-    if (!has_error(reply, ErrorCode::outcome_unknown) || attempt_count == kMaxAttemptCount ||
-        runtime.get_time() >= options.deadline) {
-      co_return std::unexpected(reply.error());
-    }
-    co_await backoff.wait(options.deadline);
+// Members that start together probe the same key. A store gives them 409 only because it evaluates
+// the condition, so they need not wait for each other.
+Task<Status> expect_refusal(ObjectStore& store, PutRequest request, RequestOptions options) {
+  request.reports_conflict = true;
+  const Result<PutReply> reply = co_await store.put_object(request, options);
+  if (has_error(reply, ErrorCode::precondition_failed) || has_error(reply, ErrorCode::conflict)) {
+    co_return Status();
   }
+  if (!reply && !has_error(reply, ErrorCode::unsupported)) co_return std::unexpected(reply.error());
+  co_return make_error(
+      ErrorCode::unsupported, "the store {} {} on PUT key={}, so it cannot hold a pool",
+      reply ? "ignores" : "does not implement", get_condition_name(request), request.key);
 }
 
-/// Sends `request`, whose condition holds, with several bodies at once. Returns the new ETag.
+/// Sends `request`, whose condition holds, with `write_count` bodies at once. Returns the new ETag.
 Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& store,
-                                             PutRequest request, RequestOptions options) {
+                                             PutRequest request, std::size_t write_count,
+                                             RequestOptions options) {
+  request.reports_conflict = true;
   std::vector<std::string> etags;
-  const Status status = co_await run_in_parallel(
-      runtime, kConcurrentWriteCount, kConcurrentWriteCount,
-      [&](std::size_t index) -> Task<Status> {
-        PutRequest attempt = request;
-        attempt.body = Bytes(fmt::format("{} {}", get_condition_name(request), index));
-        const Result<PutReply> reply = co_await store.put_object(std::move(attempt), options);
-        if (reply) etags.push_back(reply->etag);
-        if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
-        co_return std::unexpected(reply.error());
+  Status unknown_outcome;
+  const auto send_write = [&](std::size_t index) -> Task<Status> {
+    PutRequest attempt = request;
+    attempt.body = Bytes(fmt::format("{} {}", get_condition_name(request), index));
+    const Result<PutReply> reply = co_await store.put_object(std::move(attempt), options);
+    if (reply) etags.push_back(reply->etag);
+    if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
+    Error error = reply.error();
+    if (error.code == ErrorCode::outcome_unknown) unknown_outcome = std::unexpected(error);
+    if (error.code == ErrorCode::conflict) error.code = ErrorCode::throttled;
+    co_return std::unexpected(error);
+  };
+  // A race without effect is repeated on the same key, which a store may limit to 1 write/s.
+  const Status status =
+      co_await retry_until_deadline(runtime, options.deadline, [&]() -> Task<Status> {
+        const Status race = co_await run_in_parallel(runtime, write_count, write_count, send_write);
+        co_return etags.empty() && unknown_outcome ? race : Status();
       });
   if (etags.size() == 1) co_return etags.front();
-  if (etags.empty()) CO_RETURN_IF_ERROR(status);
+  if (etags.empty()) CO_RETURN_IF_ERROR(status ? unknown_outcome : status);
   co_return make_error(
       ErrorCode::unsupported,
       "the store applied {} of {} concurrent PUTs with {} instead of 1, so it cannot hold a pool",
-      etags.size(), kConcurrentWriteCount, get_condition_name(request));
+      etags.size(), write_count, get_condition_name(request));
 }
 
-Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, RequestOptions options) {
+Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, std::size_t write_count,
+                           RequestOptions options) {
   const std::string key = fmt::format("pool/probe-{:016x}", runtime.get_random().generate_bits());
-  Result<std::string> etag =
-      co_await expect_one_success(runtime, store, {.key = key, .if_absent = true}, options);
+  Result<std::string> etag = co_await expect_one_success(
+      runtime, store, {.key = key, .if_absent = true}, write_count, options);
   if (etag) {
-    etag = co_await expect_one_success(runtime, store, {.key = key, .if_match = *etag}, options);
+    etag = co_await expect_one_success(runtime, store, {.key = key, .if_match = *etag}, write_count,
+                                       options);
   }
-  const Result<DeleteReply> deleted = co_await store.delete_objects({key}, options);
+  const Status deleted = co_await delete_all_keys(runtime, store, {key}, options);
   CO_RETURN_IF_ERROR(etag);
-  CO_RETURN_IF_ERROR(deleted);
-  co_return Status();
+  co_return deleted;
 }
 
 }  // namespace
@@ -77,18 +83,22 @@ Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string 
                             PutRequest{.key = key, .body = existing.body, .if_match = other_etag}};
   co_return co_await run_in_parallel(
       runtime, requests.size(), requests.size(), [&](std::size_t index) {
-        return expect_refusal(runtime, store, requests.at(index), options);
+        return retry_until_deadline(runtime, options.deadline, [&, index] {
+          return expect_refusal(store, requests.at(index), options);
+        });
       });
 }
 
 Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options) {
-  Backoff backoff = make_recovery_backoff(runtime);
-  while (true) {
-    const Status status = co_await probe_new_key(runtime, store, options);
-    if (status || !status.error().is_transient()) co_return status;
-    co_await backoff.wait(options.deadline);
-    if (runtime.get_time() >= options.deadline) co_return status;
+  for (const std::size_t write_count : {kMinRacingWriteCount, kMaxRacingWriteCount}) {
+    TimePoint start_time;
+    CO_RETURN_IF_ERROR(co_await retry_until_deadline(runtime, options.deadline, [&] {
+      start_time = runtime.get_time();
+      return probe_new_key(runtime, store, write_count, options);
+    }));
+    if (runtime.get_time() - start_time > kMaxFastProbeDuration) break;
   }
+  co_return Status();
 }
 
 }  // namespace blobpool

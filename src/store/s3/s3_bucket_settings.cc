@@ -90,6 +90,17 @@ Task<Result<Warnings>> check_s3_bucket_settings(s3::BucketClient& client, TimePo
         "each member at the default lease), which can make the store throttle. Suspend versioning, "
         "or add a NoncurrentVersionExpiration rule of 1 day");
   }
+  pugi::xml_document object_lock;
+  CO_RETURN_IF_ERROR(co_await read_setting(client, "object-lock", "ObjectLockConfiguration",
+                                           deadline, object_lock, warnings));
+  if (const auto retention =
+          object_lock.document_element().child("Rule").child("DefaultRetention")) {
+    co_return make_error(ErrorCode::unsupported,
+                         "the bucket has a default Object Lock retention with mode={}, which would "
+                         "keep every collected blob and every version of a head stored and billed; "
+                         "remove the default retention, or use another bucket",
+                         retention.child_value("Mode"));
+  }
   co_return warnings;
 }
 

@@ -4,8 +4,10 @@
 #include <openssl/evp.h>
 #include <openssl/md5.h>
 
+#include <boost/asio/steady_timer.hpp>
 #include <boost/endian/buffers.hpp>
 
+#include "base/hashing.h"
 #include "base/runtime.h"
 #include "http/fields.h"
 #include "s3/client/bucket_client.h"
@@ -57,6 +59,21 @@ s3::SignedRequest make_request(std::string method, std::string target,
           .is_reserved = is_reserved(options)};
 }
 
+class DelayedSource final : public ByteSource {
+ public:
+  DelayedSource(Bytes bytes, Duration delay) : bytes_(std::move(bytes)), delay_(delay) {}
+
+  Task<Result<Bytes>> read_next() override {
+    asio::steady_timer timer(co_await asio::this_coro::executor, std::exchange(delay_, {}));
+    co_await timer.async_wait(asio::use_awaitable);
+    co_return std::exchange(bytes_, {});
+  }
+
+ private:
+  Bytes bytes_;
+  Duration delay_;
+};
+
 class HttpS3Store final : public S3Store {
  public:
   HttpS3Store(std::unique_ptr<s3::BucketClient> client, http::Headers encryption_headers)
@@ -91,9 +108,25 @@ class HttpS3Store final : public S3Store {
     return run_on(client_->get_executor(false), check_s3_bucket_settings(*client_, deadline));
   }
 
+  Task<Result<PutReply>> put_object_with_pause(std::string key, Bytes body, Duration pause,
+                                               TimePoint deadline) override {
+    s3::SignedRequest request =
+        make_request("PUT", address_.get_object_target(key), {.deadline = deadline});
+    request.payload_hash = compute_hash(body).to_hex();
+    request.request.headers = encryption_headers_;
+    request.request.body = {
+        body.get_slice(0, body.size() - 1),
+        std::make_shared<DelayedSource>(body.get_slice(body.size() - 1, 1), pause), body.size()};
+    const TimePoint sent_at = get_boot_time();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await client_->send_request(std::move(request)));
+    co_return decode_put_reply(response, sent_at);
+  }
+
   void close() override { client_->close_connections(); }
 
  private:
+  enum class EtagForm : std::uint8_t { unknown, quoted, unquoted };
+
   /// Keeps hashing, signing and XML off the caller's thread.
   template <typename Reply>
   Task<Result<Reply>> run_request(std::string description, RequestOptions options,
@@ -117,8 +150,34 @@ class HttpS3Store final : public S3Store {
     co_return decode_get_reply(response, get.range, sent_at);
   }
 
+  // HTTP and some stores require a quoted ETag in If-Match, but Ceph RGW matches only an unquoted
+  // one. Until either form has succeeded, a refused PUT is repeated without the quotes. So is the
+  // false condition of the startup probe, which thus shows that the store ignores neither form.
   Task<Result<PutReply>> send_put(PutRequest put, RequestOptions options) {
+    const std::string etag = put.if_match.value_or("");
+    if (!etag.starts_with('"')) co_return co_await send_put_once(std::move(put), options);
+    const EtagForm form = etag_form_;
+    Result<PutReply> quoted_reply;
+    if (form != EtagForm::unquoted) {
+      quoted_reply = co_await send_put_once(put, options);
+      if (quoted_reply) etag_form_ = EtagForm::quoted;
+      if (form == EtagForm::quoted || !has_error(quoted_reply, ErrorCode::precondition_failed)) {
+        co_return quoted_reply;
+      }
+    }
+    put.if_match = etag.substr(1, etag.size() - 2);
+    Result<PutReply> reply = co_await send_put_once(std::move(put), options);
+    if (reply) etag_form_ = EtagForm::unquoted;
+    // A store may reject the form, or a second request for the key within a second.
+    const bool is_refused = has_error(reply, ErrorCode::access_denied) ||
+                            has_error(reply, ErrorCode::unsupported) ||
+                            has_error(reply, ErrorCode::throttled);
+    co_return form == EtagForm::unknown&& is_refused ? quoted_reply : reply;
+  }
+
+  Task<Result<PutReply>> send_put_once(PutRequest put, RequestOptions options) {
     s3::SignedRequest request = make_request("PUT", address_.get_object_target(put.key), options);
+    request.reports_conflict = put.reports_conflict;
     request.request.body.bytes = std::move(put.body);
     http::Headers& headers = request.request.headers = encryption_headers_;
     if (put.if_match) headers.add("If-Match", *put.if_match);
@@ -174,6 +233,7 @@ class HttpS3Store final : public S3Store {
   const std::unique_ptr<s3::BucketClient> client_;
   const s3::BucketAddress& address_;
   const http::Headers encryption_headers_;
+  std::atomic<EtagForm> etag_form_ = EtagForm::unknown;
 };
 
 }  // namespace

@@ -18,9 +18,15 @@ class S3Store : public ObjectStore {
   /// The canonical s3://BUCKET/PREFIX.
   [[nodiscard]] virtual std::string get_location() const = 0;
 
-  /// Refuses a bucket with a lifecycle rule that would expire or archive the pool's objects.
-  /// Returns warnings for the operator, such as the cost of versioning.
+  /// Refuses a bucket with a lifecycle rule that would expire or archive the pool's objects, or
+  /// with a default Object Lock retention. Returns warnings for the operator, such as the cost of
+  /// versioning.
   virtual Task<Result<std::vector<std::string>>> check_bucket_settings(TimePoint deadline) = 0;
+
+  /// An unconditional PUT that pauses before the last byte of `body`, which shows whether the store
+  /// stamps an object when its request begins or when it is applied.
+  virtual Task<Result<PutReply>> put_object_with_pause(std::string key, Bytes body, Duration pause,
+                                                       TimePoint deadline) = 0;
 
   /// Fails every pending and future call at once.
   virtual void close() = 0;

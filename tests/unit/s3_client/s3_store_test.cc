@@ -47,8 +47,8 @@ class S3StoreTest : public ::testing::Test {
     co_await read_all(*request.body, kMiB);
     const std::scoped_lock lock(mutex_);
     last_request_ = request;
-    ServerResponse reply = std::move(replies_.front());
-    replies_.pop_front();
+    ServerResponse reply = replies_.front();
+    if (replies_.size() > 1) replies_.pop_front();
     co_return reply;
   }
 
@@ -75,13 +75,16 @@ class S3StoreTest : public ::testing::Test {
     return run_with_replies({make_reply(200, std::move(body))},
                             store_->delete_objects({"a", "b"}, {}));
   }
-  auto check_rule(std::string_view rule, std::string_view versioning = "") {
+  auto check_rule(std::string_view rule, std::string_view versioning = "",
+                  std::string_view object_lock = "") {
     return run_with_replies(
         {make_reply(200, fmt::format("<LifecycleConfiguration><Rule><ID>rule</ID><Status>Enabled"
                                      "</Status>{}</Rule></LifecycleConfiguration>",
                                      rule)),
-         make_reply(200, fmt::format("<VersioningConfiguration>{}</VersioningConfiguration>",
-                                     versioning))},
+         make_reply(
+             200, fmt::format("<VersioningConfiguration>{}</VersioningConfiguration>", versioning)),
+         make_reply(200, fmt::format("<ObjectLockConfiguration>{}</ObjectLockConfiguration>",
+                                     object_lock))},
         store_->check_bucket_settings(kNoDeadline));
   }
   std::string get_request_header(std::string_view name) {
@@ -161,6 +164,35 @@ TEST_F(S3StoreTest, SendsChecksumAndEncryptionHeaders) {
   EXPECT_EQ(get_request_header("x-amz-content-sha256"), "UNSIGNED-PAYLOAD");
   EXPECT_EQ(get_request_header("x-amz-server-side-encryption-aws-kms-key-id"), "alias/pool");
   EXPECT_THAT(get_request_header("Authorization"), HasSubstr("x-amz-checksum-crc32c;"));
+}
+
+TEST_F(S3StoreTest, AdoptsTheEtagFormThatTheStoreMatches) {
+  const PutRequest request{.key = "key", .if_match = "\"old\""};
+  const ServerResponse refusal = make_error_reply(412, "PreconditionFailed");
+  EXPECT_TRUE(has_error(run_with_replies({refusal, make_error_reply(400, "InvalidArgument")},
+                                         store_->put_object(request, {})),
+                        ErrorCode::precondition_failed));
+  EXPECT_TRUE(run_with_replies({refusal, make_reply(200, "")}, store_->put_object(request, {})));
+  EXPECT_TRUE(put_object(make_reply(200, "")));
+  EXPECT_EQ(get_request_header("If-Match"), "old");
+
+  create_store({});
+  EXPECT_TRUE(put_object(make_reply(200, "")));
+  EXPECT_FALSE(put_object(refusal));
+  EXPECT_EQ(get_request_header("If-Match"), "\"old\"");
+}
+
+TEST_F(S3StoreTest, ReportsConflictOnRequest) {
+  EXPECT_TRUE(has_error(put_object(make_error_reply(409, "ConditionalRequestConflict"),
+                                   {.key = "key", .if_absent = true, .reports_conflict = true}),
+                        ErrorCode::conflict));
+}
+
+TEST_F(S3StoreTest, RefusesOnlyADefaultObjectLockRetention) {
+  EXPECT_TRUE(check_rule("", "", "<ObjectLockEnabled>Enabled</ObjectLockEnabled>"));
+  const auto refused = check_rule(
+      "", "", "<Rule><DefaultRetention><Mode>COMPLIANCE</Mode></DefaultRetention></Rule>");
+  EXPECT_THAT(refused.error().message, HasSubstr("Object Lock retention with mode=COMPLIANCE"));
 }
 
 TEST_F(S3StoreTest, AdoptsTheStoreClockAfterASkewError) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/concurrency.h"
 #include "support/store_fixture.h"
 
 namespace blobpool {
@@ -51,7 +52,7 @@ Status run_probe(std::function<void(PutRequest&)> modify,
 TEST(StoreProbeTest, AcceptsASoundStoreDespiteConflicts) {
   emulator::FaultRule conflict{.kind = emulator::FaultKind::error};
   conflict.status = 409;
-  conflict.max_count = 3;
+  conflict.operations = {emulator::FaultOperation::conditional_put};
   EXPECT_TRUE(run_probe([](PutRequest& /*request*/) {}, conflict));
 }
 
@@ -89,13 +90,63 @@ TEST(StoreProbeTest, RefusesAStoreWhoseConditionIsNotAtomic) {
   EXPECT_THAT(status.error().message, HasSubstr("concurrent PUTs with If-None-Match"));
 }
 
+/// Admits one PUT per `interval`, and queues or throttles the others.
+class SerializingStore final : public ModifyingStore {
+ public:
+  SerializingStore(testing::StoreFixture& fixture, Duration interval, bool is_queueing)
+      : ModifyingStore(fixture.store, [](PutRequest& /*request*/) {}),
+        runtime_(fixture.runtime),
+        interval_(interval),
+        is_queueing_(is_queueing) {}
+
+  Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
+    const TimePoint admission_time = std::max(runtime_.get_time(), next_admission_time_);
+    if (!is_queueing_ && admission_time > runtime_.get_time()) {
+      co_return make_error(ErrorCode::throttled, "status=429");
+    }
+    next_admission_time_ = admission_time + interval_;
+    co_await runtime_.sleep_until(admission_time);
+    co_return co_await ModifyingStore::put_object(std::move(request), options);
+  }
+
+ private:
+  Runtime& runtime_;
+  Duration interval_;
+  bool is_queueing_;
+  TimePoint next_admission_time_;
+};
+
+TEST(StoreProbeTest, AcceptsStoresThatLimitTheWritesOfOneKey) {
+  for (const bool is_queueing : {false, true}) {
+    testing::StoreFixture fixture(1);
+    SerializingStore store(fixture, 2s, is_queueing);
+    const RequestOptions options{.deadline = fixture.time.get_time() + 20s};
+    EXPECT_TRUE(fixture.time.run(probe_concurrent_writes(fixture.runtime, store, options)));
+    EXPECT_THAT(fixture.bucket.list_keys(), ::testing::IsEmpty());
+    fixture.bucket.put_body("key", {});
+    EXPECT_TRUE(fixture.time.run(probe_conditions(fixture.runtime, store, "key", {}, options)));
+  }
+}
+
+TEST(StoreProbeTest, MembersThatStartTogetherDoNotRepeatConflictingProbes) {
+  constexpr std::size_t kMemberCount = 24;
+  testing::StoreFixture fixture(1, {.latency = emulator::LatencyProfile::make_s3_strict()});
+  fixture.bucket.put_body("key", {});
+  EXPECT_TRUE(fixture.time.run(
+      run_in_parallel(fixture.runtime, kMemberCount, kMemberCount, [&](std::size_t) {
+        return probe_conditions(fixture.runtime, fixture.store, "key", {}, {});
+      })));
+  EXPECT_EQ(fixture.bucket.get_report().total.get_total_count(), 2 * kMemberCount);
+  EXPECT_TRUE(fixture.time.run(probe_concurrent_writes(fixture.runtime, fixture.store, {})));
+}
+
 TEST(StoreProbeTest, RefusesAStoreThatMatchesNoEtag) {
   testing::StoreFixture fixture(1);
   ModifyingStore store(fixture.store, [](PutRequest& request) {
     if (request.if_match) request.if_match = "other";
   });
   const Status status = fixture.time.run(probe_concurrent_writes(fixture.runtime, store, {}));
-  EXPECT_THAT(status.error().message, HasSubstr("applied 0 of 8 concurrent PUTs with If-Match"));
+  EXPECT_THAT(status.error().message, HasSubstr("applied 0 of 2 concurrent PUTs with If-Match"));
 }
 
 }  // namespace
