@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "blobpool/time.h"
@@ -19,10 +20,31 @@ struct RequestClassStatistics {
   std::uint64_t queued_count = 0;
 };
 
+/// What a member's recent requests show of the store.
+enum class StoreState : std::uint8_t {
+  healthy,
+  throttled,    ///< Some requests fail.
+  unavailable,  ///< Every request fails.
+  stalled,      ///< No request is answered in time.
+  recovering,   ///< Requests succeed again, after `unavailable` or `stalled`.
+};
+
+/// Returns the enumerator's name.
+std::string_view get_store_state_name(StoreState state);
+
+struct StoreHealthStatus {
+  StoreState state = StoreState::healthy;
+  /// Time since the state began.
+  Duration state_age{};
+  /// Empty while the store is healthy.
+  std::string last_error;
+};
+
 struct StoreStatistics {
   std::vector<RequestClassStatistics> classes;
   std::uint64_t bytes_sent = 0;
   std::uint64_t bytes_received = 0;
+  StoreHealthStatus health;
 };
 
 struct BlobStatistics {

@@ -13,6 +13,10 @@ namespace {
 constexpr Duration kLateHedgeDelay = 500ms;
 // Timer and scheduling noise must not cause hedges on a store with sub-millisecond latency.
 constexpr Duration kMinHedgeDelay = 20ms;
+// Multiples of the median latency, measured in journal/small-part-latency.md. For a part whose blob
+// is carried, the head write is the whole latency, so a second PUT for each is worth its price.
+constexpr double kHedgeLatencyFactor = 1.5;
+constexpr double kCarryingHedgeLatencyFactor = 1.0 / 3;
 constexpr Duration kStampProbeTimeout = 500ms;
 constexpr double kLatencyEstimateStep = 1.05;
 
@@ -57,11 +61,16 @@ BatchStatus Lease::get_write_status(std::uint64_t write_id) const {
 Task<Status> Lease::write_head(Head next, bool is_urgent) {
   CO_RETURN_IF_ERROR(check_validity());
   if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
-  // For a part whose blob is carried, this write is the whole latency, so it is hedged sooner.
-  const Duration urgent_delay = next.carried_blobs.empty() ? write_latency_ : write_latency_ / 3;
-  const Duration hedge_delay =
-      is_urgent ? std::clamp(urgent_delay, kMinHedgeDelay, kLateHedgeDelay) : kLateHedgeDelay;
+  const Duration hedge_delay = is_urgent ? get_urgent_hedge_delay(next) : kLateHedgeDelay;
   co_return co_await renew(std::move(next), expiry_time_, hedge_delay);
+}
+
+Duration Lease::get_urgent_hedge_delay(const Head& next) const {
+  if (pool_.get_store().rejects_overlapping_writes()) return kLateHedgeDelay;
+  const double factor =
+      next.carried_blobs.empty() ? kHedgeLatencyFactor : kCarryingHedgeLatencyFactor;
+  return std::clamp(from_seconds(factor * to_seconds(write_latency_)), kMinHedgeDelay,
+                    kLateHedgeDelay);
 }
 
 Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {

@@ -47,6 +47,7 @@ class Lease {
   Task<Status> release(TimePoint deadline, bool is_drained);
 
  private:
+  [[nodiscard]] Duration get_urgent_hedge_delay(const Head& next) const;
   /// Writes `next` with a new lease.
   Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
   /// The store's clock showed `send_date` or later when the newest write was sent.

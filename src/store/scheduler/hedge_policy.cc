@@ -11,9 +11,6 @@ namespace {
 // Five samples lie above the 98th percentile.
 constexpr std::size_t kMaxSampleCount = 256;
 constexpr std::size_t kSampleCountPerUpdate = 32;
-// On a faster store, the tail is this process's own scheduling, which a hedge only lengthens.
-constexpr Duration kMinDelay = 20ms;
-constexpr double kMaxBudget = 10;
 // Transfer time matters from about this size; each further size class doubles it.
 constexpr std::uint64_t kFirstSizeClassLimit = 512 * kKiB;
 
@@ -26,7 +23,7 @@ std::size_t HedgePolicy::get_size_class_index(std::uint64_t transfer_size) {
 }
 
 void HedgePolicy::record_success(std::uint64_t transfer_size, Duration latency) {
-  budget_ = std::min(budget_ + (2 * hedged_fraction_), kMaxBudget);
+  budget_ = std::min(budget_ + (2 * hedged_fraction_), tuning_.max_budget);
   SizeClass& size_class = size_classes_.at(get_size_class_index(transfer_size));
   if (size_class.latencies.size() < kMaxSampleCount) size_class.latencies.emplace_back();
   size_class.latencies[size_class.sample_count % kMaxSampleCount] = latency;
@@ -37,7 +34,7 @@ void HedgePolicy::record_success(std::uint64_t transfer_size, Duration latency) 
       latencies.begin() +
       static_cast<std::ptrdiff_t>(static_cast<double>(latencies.size()) * (1 - hedged_fraction_));
   std::ranges::nth_element(latencies, quantile);
-  size_class.delay = std::max(*quantile, kMinDelay);
+  size_class.delay = std::max(*quantile, tuning_.min_delay);
 }
 
 std::optional<Duration> HedgePolicy::get_delay(std::uint64_t transfer_size) const {

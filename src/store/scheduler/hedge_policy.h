@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "blobpool/time.h"
+#include "store/scheduler/scheduler_tuning.h"
 
 namespace blobpool {
 
@@ -14,7 +14,8 @@ namespace blobpool {
 class HedgePolicy {
  public:
   /// About `hedged_fraction` of the attempts are hedged, and never more than twice that.
-  explicit HedgePolicy(double hedged_fraction) : hedged_fraction_(hedged_fraction) {}
+  HedgePolicy(const SchedulerTuning::Hedges& tuning, double hedged_fraction)
+      : tuning_(tuning), hedged_fraction_(hedged_fraction) {}
 
   void record_success(std::uint64_t transfer_size, Duration latency);
   /// Returns nullopt until enough transfers of this size have been measured.
@@ -33,6 +34,7 @@ class HedgePolicy {
 
   static std::size_t get_size_class_index(std::uint64_t transfer_size);
 
+  SchedulerTuning::Hedges tuning_;
   double hedged_fraction_;
   double budget_ = 0;
   std::array<SizeClass, kSizeClassCount> size_classes_;

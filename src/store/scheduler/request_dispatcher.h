@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,9 +12,11 @@
 #include "store/object_store.h"
 #include "store/scheduler/hedge_policy.h"
 #include "store/scheduler/request_limiter.h"
-#include "store/scheduler/stall_detector.h"
+#include "store/scheduler/store_health.h"
 
 namespace blobpool {
+
+enum class StoreOperation : std::uint8_t { get, list, put, conditional_put, remove };
 
 /// A request of any operation, as the dispatcher needs to know it.
 struct DispatchedRequest {
@@ -29,28 +31,28 @@ struct DispatchedRequest {
   std::uint64_t transfer_size = 0;
   /// How much longer than other requests the store works on this one.
   Duration processing_time{};
-  bool is_write = false;
-  bool is_conditional = false;
+  StoreOperation operation = StoreOperation::get;
   HedgePolicy* hedge_policy = nullptr;
 };
 
 /// Decides when each request is attempted, retried, hedged and abandoned.
 class RequestDispatcher {
  public:
-  RequestDispatcher(Runtime& runtime, ObjectStore& store);
+  /// `tuning` must outlive the dispatcher.
+  RequestDispatcher(Runtime& runtime, ObjectStore& store, const SchedulerTuning& tuning);
 
   Task<Status> dispatch_request(DispatchedRequest request, RequestOptions options);
   [[nodiscard]] std::vector<RequestClassStatistics> get_statistics() const;
+  [[nodiscard]] StoreHealthStatus get_health() const { return health_.get_status(); }
 
  private:
   struct RequestClassState {
-    RequestLimiter small_limiter;
-    RequestLimiter large_limiter;
+    /// By operation, and whether the transfer is large. A store throttles or delays each kind
+    /// separately, so with shared credits a slow kind would starve the others.
+    std::map<std::pair<StoreOperation, bool>, RequestLimiter> limiters;
     RequestClassStatistics statistics;
 
-    [[nodiscard]] std::size_t get_queued_count() const {
-      return small_limiter.get_waiter_count() + large_limiter.get_waiter_count();
-    }
+    [[nodiscard]] std::size_t get_queued_count() const;
   };
   struct Call;
 
@@ -65,21 +67,20 @@ class RequestDispatcher {
   Task<> run_attempt(std::shared_ptr<Call> call, RequestLimiter::Permit permit, int attempt_index);
   void record_attempt(Call& call, const Status& status, TimePoint sent_at, TimePoint deadline,
                       const RequestLimiter::Permit& permit);
-  void detect_recovery(AttemptOutcome outcome);
+  RequestLimiter& get_limiter(const DispatchedRequest& request, RequestClass request_class);
+  void reset_after_stall();
+  void restore_credits();
   void record_renewal_failure(bool is_overdue);
   void record_renewal_success();
 
   Runtime& runtime_;
-  StallDetector stall_detector_;
-  std::deque<RequestClassState> classes_;
-  /// Both limiters of every class.
+  const SchedulerTuning& tuning_;
+  StoreHealth health_;
+  std::array<RequestClassState, kRequestClassCount> classes_;
+  /// The limiters of every class.
   std::vector<RequestLimiter*> limiters_;
   TimePoint repeat_penalty_ends_at_;
   int renewal_failure_count_ = 0;
-  /// Over all classes.
-  std::uint64_t consecutive_failure_count_ = 0;
-  std::uint64_t consecutive_success_count_ = 0;
-  TimePoint credits_restored_at_ = TimePoint::min();
 };
 
 }  // namespace blobpool

@@ -4,33 +4,11 @@
 #include <list>
 
 #include "base/runtime.h"
-#include "blobpool/bytes.h"
+#include "store/scheduler/byte_limiter.h"
 
 namespace blobpool {
 
-/// Larger transfers are limited by bytes too, and by their own limiter, so they delay no smaller.
-inline constexpr std::uint64_t kMaxSmallTransferSize = 512 * kKiB;
-
-struct RequestLimits {
-  double max_concurrency = 0;
-  /// Credits per second that accrue without any success: the attempt rate in an outage.
-  double refill_rate = 0;
-  /// Credits that a success earns. The limit falls once more than gain / (1 + gain) of the attempts
-  /// fail, so on a saturated store a class with a higher gain displaces one with a lower gain.
-  double success_gain = 0;
-};
-
-enum class AttemptOutcome : std::uint8_t {
-  succeeded,       ///< The store answered, possibly with a permanent error.
-  succeeded_late,  ///< The same, after the attempt had become overdue.
-  congested,       ///< A late success of a small transfer, while the store answers others in time.
-  failed,          ///< A transient error, before the attempt had become overdue.
-  timed_out,       ///< A transient error, after the attempt had become overdue.
-  inconclusive,    ///< It says nothing about the store's capacity.
-};
-
-/// The rate limit, concurrency limit, in-flight byte limit and retry budget of the small or of the
-/// large transfers of one request class.
+/// The rate limit, concurrency limit and retry budget of one kind of request.
 ///
 /// An attempt takes a credit. A success returns it with a gain; a failure keeps it and halves the
 /// unused credits. So the failure rate never exceeds refill_rate + success_gain * success rate,
@@ -45,11 +23,11 @@ class RequestLimiter {
   /// What an attempt has taken.
   struct Permit {
     double credit_count = 1;
-    double byte_count = 0;
     std::uint64_t reset_count = 0;
     TimePoint acquired_at;
-    /// No other large transfer was in flight.
+    /// No other attempt was in flight.
     bool is_alone = false;
+    std::optional<ByteLimiter::Transfer> large_transfer;
     /// A large transfer joined others on the assumption that the bandwidth is ample.
     bool is_bandwidth_assumed = false;
   };
@@ -57,8 +35,8 @@ class RequestLimiter {
   /// A position in the queue, held until destruction.
   class Waiter {
    public:
-    /// `condition` is notified when this waiter may be the next. An urgent one skips the queue.
-    Waiter(RequestLimiter& limiter, Condition& condition, bool is_urgent, TimePoint deadline);
+    /// `condition` is notified when this waiter may be the next.
+    Waiter(RequestLimiter& limiter, Condition& condition, TimePoint deadline);
     Waiter(const Waiter&) = delete;
     Waiter& operator=(const Waiter&) = delete;
     ~Waiter();
@@ -71,18 +49,18 @@ class RequestLimiter {
     RequestLimiter& limiter_;
     Condition& condition_;
     TimePoint stale_at_;
-    std::list<Waiter*>& queue_;
     std::list<Waiter*>::iterator position_;
   };
 
-  RequestLimiter(Runtime& runtime, RequestLimits limits);
+  /// `tuning` must outlive the limiter.
+  RequestLimiter(Runtime& runtime, const SchedulerTuning& tuning, RequestLimits limits);
 
   /// True if nothing is queued and credits are plentiful.
   [[nodiscard]] bool has_spare_capacity() const;
   [[nodiscard]] double get_credit_count() const;
-  [[nodiscard]] std::size_t get_waiter_count() const;
+  [[nodiscard]] std::size_t get_waiter_count() const { return queue_.size(); }
   /// True if the last large transfer that ended was overdue.
-  [[nodiscard]] bool is_bandwidth_limited() const { return is_bandwidth_limited_; }
+  [[nodiscard]] bool is_bandwidth_limited() const { return bytes_.is_bandwidth_limited(); }
 
   Permit acquire(double credit_count, std::uint64_t transfer_size);
   void release(const Permit& permit, AttemptOutcome outcome);
@@ -100,29 +78,27 @@ class RequestLimiter {
  private:
   [[nodiscard]] double get_refill_rate() const;
   void refill_credits();
-  void release_credits(double credit_count, AttemptOutcome outcome);
-  void release_bytes(const Permit& permit, AttemptOutcome outcome);
-  [[nodiscard]] bool has_byte_credits() const;
+  void release_credits(const Permit& permit, AttemptOutcome outcome);
+  bool detect_congestion(const Permit& permit);
   [[nodiscard]] Waiter* find_next_waiter() const;
   void notify_next_waiter();
 
   Runtime& runtime_;
+  const SchedulerTuning& tuning_;
   RequestLimits limits_;
+  ByteLimiter bytes_{tuning_};
   double credit_count_;
   double in_flight_credit_count_ = 0;
-  double byte_credit_count_;
-  double in_flight_byte_count_ = 0;
   TimePoint refilled_at_;
   TimePoint growth_resumes_at_;
   std::uint64_t consecutive_success_count_ = 0;
   std::uint64_t reset_count_ = 0;
   bool is_congested_ = false;
-  bool is_bandwidth_limited_ = false;
-  /// Of the last large transfer that began alone.
-  double baseline_seconds_per_byte_ = 0;
+  /// Of the last overtaken attempt that began alone.
+  Duration baseline_latency_{};
+  TimePoint baseline_expires_at_;
   /// Updated only with a notification, so that the next waiter never changes unnoticed.
   bool is_lifo_ = false;
-  std::list<Waiter*> urgent_queue_;
   std::list<Waiter*> queue_;
 };
 

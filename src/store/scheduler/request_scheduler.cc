@@ -8,20 +8,11 @@
 namespace blobpool {
 namespace {
 
-// A PUT costs 12.5 times as much as a GET, so fewer are hedged.
-constexpr double kHedgedGetFraction = 0.05;
-constexpr double kHedgedPutFraction = 0.02;
-// The store counts each key of a batch delete against its request rate. With this weight, 16 full
-// batches can be in flight.
-constexpr double kDeleteKeyCountPerCredit = 64;
-// Amazon S3 takes up to a few seconds for 1,000 keys.
-constexpr Duration kDeleteTimePerKey = 3ms;
-
 /// Describes each operation to the dispatcher.
 class DispatchingScheduler final : public RequestScheduler {
  public:
-  DispatchingScheduler(Runtime& runtime, ObjectStore& store)
-      : store_(store), dispatcher_(runtime, store) {}
+  DispatchingScheduler(Runtime& runtime, ObjectStore& store, const SchedulerTuning& tuning)
+      : runtime_(runtime), store_(store), tuning_(tuning), dispatcher_(runtime, store, tuning_) {}
 
   Task<Result<GetReply>> get_object(GetRequest request, RequestOptions options) override {
     DispatchedRequest dispatched{.description = "GET " + request.key,
@@ -39,18 +30,19 @@ class DispatchingScheduler final : public RequestScheduler {
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
     DispatchedRequest dispatched{.description = "PUT " + request.key,
                                  .transfer_size = request.body.size(),
-                                 .is_write = true,
-                                 .is_conditional = request.is_conditional(),
+                                 .operation = request.is_conditional()
+                                                  ? StoreOperation::conditional_put
+                                                  : StoreOperation::put,
                                  .hedge_policy = options.is_hedged ? &put_hedge_policy_ : nullptr};
     return dispatch<PutReply>(std::move(dispatched), options,
                               [this, request = std::move(request)](RequestOptions attempt) {
-                                bytes_sent_ += request.body.size();
-                                return store_.put_object(request, attempt);
+                                return send_put(request, attempt);
                               });
   }
 
   Task<Result<ListReply>> list_objects(ListRequest request, RequestOptions options) override {
-    DispatchedRequest dispatched{.description = "LIST " + request.prefix};
+    DispatchedRequest dispatched{.description = "LIST " + request.prefix,
+                                 .operation = StoreOperation::list};
     return dispatch<ListReply>(std::move(dispatched), options,
                                [this, request = std::move(request)](RequestOptions attempt) {
                                  return store_.list_objects(request, attempt);
@@ -79,8 +71,12 @@ class DispatchingScheduler final : public RequestScheduler {
     co_return reply;
   }
 
+  [[nodiscard]] bool rejects_overlapping_writes() const override {
+    return runtime_.get_time() < conflict_seen_at_ + tuning_.hedges.conflict_retention;
+  }
+
   [[nodiscard]] StoreStatistics get_statistics() const override {
-    return {dispatcher_.get_statistics(), bytes_sent_, bytes_received_};
+    return {dispatcher_.get_statistics(), bytes_sent_, bytes_received_, dispatcher_.get_health()};
   }
 
  private:
@@ -95,22 +91,33 @@ class DispatchingScheduler final : public RequestScheduler {
     return count;
   }
 
+  Task<Result<PutReply>> send_put(PutRequest request, RequestOptions options) {
+    bytes_sent_ += request.body.size();
+    const bool reports_conflict = std::exchange(request.reports_conflict, request.is_conditional());
+    Result<PutReply> reply = co_await store_.put_object(std::move(request), options);
+    if (has_error(reply, ErrorCode::conflict)) {
+      conflict_seen_at_ = runtime_.get_time();
+      if (!reports_conflict) reply.error().code = ErrorCode::outcome_unknown;
+    }
+    co_return reply;
+  }
+
   /// Deletes as many of `keys` as the credits and recent replies allow: a throttled store would
   /// refuse a full batch for ever, or spend on it the capacity that renewals need.
   Task<Result<DeletedBatch>> delete_first_keys(std::vector<std::string> keys,
                                                RequestOptions options) {
     const auto batch_size = std::make_shared<std::size_t>();
     const auto plan_attempt = [this, batch_size, key_count = keys.size()](double credit_count) {
-      const auto covered_key_count =
-          static_cast<std::size_t>(std::max(1.0, credit_count) * kDeleteKeyCountPerCredit);
+      const auto covered_key_count = static_cast<std::size_t>(std::max(1.0, credit_count) *
+                                                              tuning_.deletes.key_count_per_credit);
       *batch_size = std::min({key_count, covered_key_count, max_delete_batch_size_});
-      return std::max(1.0, static_cast<double>(*batch_size) / kDeleteKeyCountPerCredit);
+      return std::max(1.0, static_cast<double>(*batch_size) / tuning_.deletes.key_count_per_credit);
     };
     DispatchedRequest dispatched{
         .plan_attempt = plan_attempt,
         .description = "DELETE " + keys.front(),
-        .processing_time = kDeleteTimePerKey * static_cast<std::int64_t>(keys.size()),
-        .is_write = true};
+        .processing_time = tuning_.deletes.time_per_key * static_cast<std::int64_t>(keys.size()),
+        .operation = StoreOperation::remove};
     return dispatch<DeletedBatch>(
         std::move(dispatched), options,
         [this, batch_size,
@@ -145,19 +152,23 @@ class DispatchingScheduler final : public RequestScheduler {
     co_return std::move(*first_reply).value();
   }
 
+  Runtime& runtime_;
   ObjectStore& store_;
+  const SchedulerTuning tuning_;
   RequestDispatcher dispatcher_;
-  HedgePolicy get_hedge_policy_{kHedgedGetFraction};
-  HedgePolicy put_hedge_policy_{kHedgedPutFraction};
+  HedgePolicy get_hedge_policy_{tuning_.hedges, tuning_.hedges.get_fraction};
+  HedgePolicy put_hedge_policy_{tuning_.hedges, tuning_.hedges.put_fraction};
   std::size_t max_delete_batch_size_ = kMaxDeleteKeyCount;
+  TimePoint conflict_seen_at_ = TimePoint::min();
   std::uint64_t bytes_sent_ = 0;
   std::uint64_t bytes_received_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<RequestScheduler> RequestScheduler::create(Runtime& runtime, ObjectStore& store) {
-  return std::make_unique<DispatchingScheduler>(runtime, store);
+std::unique_ptr<RequestScheduler> RequestScheduler::create(Runtime& runtime, ObjectStore& store,
+                                                           const SchedulerTuning& tuning) {
+  return std::make_unique<DispatchingScheduler>(runtime, store, tuning);
 }
 
 }  // namespace blobpool

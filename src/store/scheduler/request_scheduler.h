@@ -4,12 +4,12 @@
 
 #include "base/runtime.h"
 #include "blobpool/statistics.h"
-#include "store/object_store.h"
+#include "store/scheduler/scheduler_tuning.h"
 
 namespace blobpool {
 
 /// The one path from a member to the store: priorities, an adaptive rate and concurrency limit,
-/// per-attempt timeouts, hedging, and the only retry layer. Use it from the runtime's executor.
+/// per-attempt timeouts, hedging, and retries. Use it from the runtime's executor.
 ///
 /// - Reads, lists, deletes and unconditional PUTs are retried, within the retry budget, until they
 ///   succeed, fail permanently or reach their deadline (60 s if they have none). An unconditional
@@ -26,7 +26,8 @@ namespace blobpool {
 class RequestScheduler : public ObjectStore {
  public:
   /// `store` must outlive the runtime's tasks.
-  static std::unique_ptr<RequestScheduler> create(Runtime& runtime, ObjectStore& store);
+  static std::unique_ptr<RequestScheduler> create(Runtime& runtime, ObjectStore& store,
+                                                  const SchedulerTuning& tuning = {});
 
   [[nodiscard]] virtual StoreStatistics get_statistics() const = 0;
 };
