@@ -26,7 +26,9 @@ Result<std::shared_ptr<const StoredObject>> Bucket::put_object(const std::string
   std::shared_ptr<const StoredObject> replaced;
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(evaluate_condition(key, condition));
-  if (!options_.has_arrival_stamps) request_age = {};
+  // The clock is truncated too.
+  request_age =
+      options_.has_arrival_stamps ? std::chrono::floor<WallTime::duration>(request_age) : 0ms;
   stamp = std::chrono::floor<std::chrono::seconds>(
       stamp == WallTime() ? clock_() - request_age + options_.stamp_offset : stamp);
   erase_key(key, replaced);

@@ -6,8 +6,6 @@
 namespace blobpool::emulator {
 namespace {
 
-constexpr int kSlowDownStatus = 503;
-
 bool is_kind_applicable(FaultKind fault, RequestKind request) {
   switch (fault) {
     case FaultKind::truncate_body:
@@ -41,8 +39,7 @@ bool matches_request(const FaultRule& rule, const RequestInfo& request) {
 
 FaultId FaultEngine::add_rule(FaultRule rule, TimePoint now) {
   ActiveRule active{.end_time = rule.duration ? now + *rule.duration : kNoDeadline,
-                    .token_count = rule.max_requests_per_second.value_or(0),
-                    .refill_time = now};
+                    .tokens = {rule.max_requests_per_second.value_or(0), now}};
   if (rule.kind == FaultKind::bandwidth) {
     active.link = std::make_shared<SharedLink>(rule.bytes_per_second, active.end_time);
   }
@@ -78,6 +75,11 @@ void FaultEngine::set_latency(const LatencyProfile& latency) {
   latency_ = latency;
 }
 
+RefusalCounts FaultEngine::get_refusal_counts() const {
+  const std::scoped_lock lock(mutex_);
+  return limits_.get_refusal_counts();
+}
+
 RequestPlan FaultEngine::plan_request(const RequestInfo& request, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   RequestPlan plan{.connection_bytes_per_second = latency_.bytes_per_second};
@@ -93,6 +95,14 @@ RequestPlan FaultEngine::plan_request(const RequestInfo& request, TimePoint now)
     ++affected_count;
     add_fault(active, plan);
   }
+  if (latency_.is_strict && plan.is_applied) {
+    // The delay of a fault does not count, or one stalled write would block its key for as long.
+    const Duration duration = plan.get_transfer_time(request.body_size) + latency;
+    if (const std::optional<int> status = limits_.admit_request(request, now, duration)) {
+      plan.error_status = status;
+      plan.is_applied = false;
+    }
+  }
   return plan;
 }
 
@@ -101,21 +111,10 @@ bool FaultEngine::is_triggered(ActiveRule& active, const RequestInfo& request, T
   if (!matches_request(rule, request) || ++active.match_count <= rule.skip_count) return false;
   if (random_.generate_fraction() >= rule.probability) return false;
   if (rule.kind != FaultKind::throttle || !rule.max_requests_per_second) return true;
-  return !active.take_tokens(std::max<std::size_t>(request.keys.size(), 1), now);
-}
-
-// A batch above the capacity passes once the token bucket is full, and leaves a deficit.
-bool FaultEngine::ActiveRule::take_tokens(std::size_t count, TimePoint now) {
-  const double rate = rule.max_requests_per_second.value_or(0);
-  const double capacity = std::max(rate, 1.0);
-  if (now > refill_time) {
-    token_count = std::min(capacity, token_count + (rate * to_seconds(now - refill_time)));
-    refill_time = now;
-  }
-  const auto cost = static_cast<double>(count);
-  if (token_count < std::min(cost, capacity)) return false;
-  token_count -= cost;
-  return true;
+  const std::size_t cost = std::max<std::size_t>(request.keys.size(), 1);
+  if (!active.tokens.has_tokens(cost, now)) return true;
+  active.tokens.charge_tokens(cost);
+  return false;
 }
 
 void FaultEngine::add_fault(const ActiveRule& active, RequestPlan& plan) {

@@ -6,6 +6,7 @@
 #include "emulator/fault_rule.h"
 #include "emulator/latency_profile.h"
 #include "emulator/request_plan.h"
+#include "emulator/service_limits.h"
 
 namespace blobpool::emulator {
 
@@ -22,6 +23,7 @@ class FaultEngine {
   /// Also for a rule that has ended. Returns nullopt if no rule ever had this id.
   [[nodiscard]] std::optional<std::uint64_t> get_affected_count(FaultId id) const;
   void set_latency(const LatencyProfile& latency);
+  [[nodiscard]] RefusalCounts get_refusal_counts() const;
 
   RequestPlan plan_request(const RequestInfo& request, TimePoint now);
 
@@ -30,12 +32,8 @@ class FaultEngine {
     FaultRule rule;
     TimePoint end_time;
     std::uint64_t match_count = 0;
-    /// The token bucket of a rate limit holds one second of requests.
-    double token_count = 0;
-    TimePoint refill_time;
+    TokenBucket tokens;
     std::shared_ptr<SharedLink> link;
-
-    bool take_tokens(std::size_t count, TimePoint now);
   };
 
   bool is_triggered(ActiveRule& active, const RequestInfo& request, TimePoint now);
@@ -43,6 +41,7 @@ class FaultEngine {
 
   mutable std::mutex mutex_;
   LatencyProfile latency_;
+  ServiceLimits limits_;
   SeededRandomGenerator random_;
   std::map<FaultId, ActiveRule> rules_;
   /// For every rule that was ever added.

@@ -4,6 +4,16 @@
 
 namespace blobpool::emulator {
 
+LatencyProfile LatencyProfile::make_s3_strict() {
+  LatencyProfile profile = make_s3();
+  profile.is_strict = true;
+  return profile;
+}
+
+std::map<std::string, LatencyProfile> LatencyProfile::make_named_profiles() {
+  return {{"none", {}}, {"s3", make_s3()}, {"s3-strict", make_s3_strict()}};
+}
+
 Duration LatencyProfile::sample_latency(RequestKind kind, RandomGenerator& random) const {
   constexpr double kStandardNormalP99 = 2.3263;
   Percentiles percentiles = write;

@@ -9,8 +9,6 @@
 namespace blobpool::emulator {
 namespace {
 
-bool is_write(RequestKind kind) { return kind == RequestKind::put || kind == RequestKind::remove; }
-
 bool matches_crc32c(const ByteChain& body, std::uint32_t expected) {
   absl::crc32c_t actual{0};
   for (const Bytes& segment : body.get_segments())
@@ -22,11 +20,18 @@ std::unexpected<Error> make_status_error(RequestKind kind, int status) {
   const std::string cause = fmt::format("the store answered status={}", status);
   if (status == 503 || status == 429) return make_error(ErrorCode::throttled, "{}", cause);
   if (status == 401 || status == 403) return make_error(ErrorCode::access_denied, "{}", cause);
+  if (status == kConflictStatus && kind == RequestKind::put)
+    return make_error(ErrorCode::conflict, "{}", cause);
   if (status == 412) return make_error(ErrorCode::precondition_failed, "{}", cause);
   if (status == 404 && kind == RequestKind::get) {
     return make_error(ErrorCode::not_found, "{}", cause);
   }
   return make_no_reply_error(is_write(kind), cause);
+}
+
+BucketOptions make_bucket_options(SimulatedBucketOptions options) {
+  options.bucket.has_arrival_stamps |= options.latency.is_strict;
+  return options.bucket;
 }
 
 }  // namespace
@@ -39,7 +44,7 @@ std::unexpected<Error> make_no_reply_error(bool is_write, std::string_view cause
 SimulatedBucket::SimulatedBucket(Runtime& runtime, const SimulatedBucketOptions& options)
     : runtime_(runtime),
       has_random_etags_(options.has_random_etags),
-      bucket_([&runtime] { return runtime.get_wall_time(); }, options.bucket),
+      bucket_([&runtime] { return runtime.get_wall_time(); }, make_bucket_options(options)),
       faults_(options.latency, runtime.get_random().generate_bits()) {}
 
 std::optional<Bytes> SimulatedBucket::find_body(std::string_view key) const {
@@ -65,13 +70,13 @@ void SimulatedBucket::delete_key(const std::string& key) {
 
 template <typename Reply>
 Task<Result<Reply>> SimulatedBucket::execute_request(
-    const Caller& caller, const RequestInfo& request, std::uint64_t upload_size,
+    const Caller& caller, const RequestInfo& request,
     std::function<Result<Reply>(const RequestPlan&)> apply) {
   const RequestPlan plan = faults_.plan_request(request, get_time());
   statistics_.record_request(request, plan.has_fault);
-  statistics_.record_bytes(request, upload_size, 0);
+  statistics_.record_bytes(request, request.body_size, 0);
   if (plan.has_fault) ++faulted_request_count_;
-  const bool is_uploaded = co_await transfer_bytes(caller, plan, upload_size);
+  const bool is_uploaded = co_await transfer_bytes(caller, plan, request.body_size);
   if (is_uploaded) co_await sleep_for(plan.request_delay);
   if (plan.has_fault) --faulted_request_count_;
   if (!is_uploaded) {
@@ -108,16 +113,23 @@ Task<bool> SimulatedBucket::transfer_bytes(const Caller& caller, const RequestPl
 Task<Result<GetReply>> SimulatedBucket::serve_get(Caller caller, GetRequest request) {
   const RequestInfo info{RequestKind::get, caller.access_key, {request.key}};
   co_return co_await execute_request<GetReply>(
-      caller, info, 0, [&](const RequestPlan& plan) { return apply_get(request, plan); });
+      caller, info, [&](const RequestPlan& plan) { return apply_get(request, plan); });
 }
 
 Task<Result<PutReply>> SimulatedBucket::serve_put(Caller caller, PutRequest request) {
-  const RequestInfo info{
-      RequestKind::put, caller.access_key, {request.key}, request.is_conditional()};
+  const RequestInfo info{RequestKind::put,
+                         caller.access_key,
+                         {request.key},
+                         request.is_conditional(),
+                         request.body.size()};
   const TimePoint arrival_time = get_time();
-  co_return co_await execute_request<PutReply>(
-      caller, info, request.body.size(),
+  Result<PutReply> reply = co_await execute_request<PutReply>(
+      caller, info,
       [&](const RequestPlan&) { return apply_put(caller.access_key, request, arrival_time); });
+  if (has_error(reply, ErrorCode::conflict) && !request.reports_conflict) {
+    reply.error().code = ErrorCode::outcome_unknown;
+  }
+  co_return reply;
 }
 
 Task<Result<ListReply>> SimulatedBucket::serve_list(Caller caller, ListRequest request) {
@@ -131,7 +143,7 @@ Task<Result<ListReply>> SimulatedBucket::serve_list(Caller caller, ListRequest r
                          ? request.continuation_token.substr(kTokenMarker.size())
                          : request.start_after,
       .max_key_count = std::min<std::size_t>(request.max_key_count, s3::kMaxListKeyCount)};
-  co_return co_await execute_request<ListReply>(caller, info, 0, [&](const RequestPlan& plan) {
+  co_return co_await execute_request<ListReply>(caller, info, [&](const RequestPlan& plan) {
     s3::ListPage page = plan.omit_keys(bucket_.list_objects(plan.shorten_query(query)));
     ListReply reply{.common_prefixes = std::move(page.common_prefixes)};
     for (s3::ListEntry& entry : page.objects) {
@@ -147,7 +159,7 @@ Task<Result<DeleteReply>> SimulatedBucket::serve_delete(Caller caller,
                                                         std::vector<std::string> keys) {
   BLOBPOOL_ASSERT(keys.size() <= kMaxDeleteKeyCount);
   const RequestInfo info{RequestKind::remove, caller.access_key, std::move(keys)};
-  co_return co_await execute_request<DeleteReply>(caller, info, 0, [&](const RequestPlan& plan) {
+  co_return co_await execute_request<DeleteReply>(caller, info, [&](const RequestPlan& plan) {
     DeleteReply reply;
     for (std::size_t index = 0; index < info.keys.size(); ++index) {
       const std::string& key = info.keys[index];

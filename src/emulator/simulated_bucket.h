@@ -81,7 +81,6 @@ class SimulatedBucket final : private Timer {
   /// Calls `apply` as the request's plan says. An error is the plan's, or that of `apply`.
   template <typename Reply>
   Task<Result<Reply>> execute_request(const Caller& caller, const RequestInfo& request,
-                                      std::uint64_t upload_size,
                                       std::function<Result<Reply>(const RequestPlan&)> apply);
   Task<bool> transfer_bytes(const Caller& caller, const RequestPlan& plan,
                             std::uint64_t byte_count);

@@ -3,18 +3,36 @@
 import os
 import shutil
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
 from harness import Cluster, make_environment
+from harness.cluster import EmulatorRequiredError
 from harness.s3_endpoint import S3Endpoint
+from harness.third_party_stores import THIRD_PARTY_STORES
 
 # Short enough that takeover and collection take seconds, long enough for a loaded machine.
 TEST_POOL_SETTINGS = {"lease_ttl": "10s", "gc_grace": "1s"}
 
+STORE_SPECIFIC_OPTIONS = {
+    "store",
+    "latency",
+    "has_store_tls",
+    "is_persistent",
+    "emulator_arguments",
+}
+
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--store",
+        choices=list(THIRD_PARTY_STORES),
+        help="run the tests that start a cluster on this store, unless they need the emulator",
+    )
 
 
 def pytest_configure():
@@ -33,9 +51,17 @@ def pytest_collection_modifyitems(items):
         items.insert(2 * index, item)
 
 
+def pytest_runtest_setup(item):
+    if item.config.getoption("store") and "start_cluster" not in item.fixturenames:
+        pytest.skip("uses no store")
+
+
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport(item):
+def pytest_runtest_makereport(item, call):
     report = yield
+    needs_emulator = call.excinfo and call.excinfo.errisinstance(EmulatorRequiredError)
+    if needs_emulator and item.config.getoption("store"):
+        report.outcome, report.longrepr = "skipped", (__file__, 0, "needs the emulator")
     # After the teardown, pytest has removed the logs if the test itself passed.
     if report.failed and report.when != "teardown":
         for cluster in item.stash.get(CLUSTERS_KEY, []):
@@ -43,13 +69,30 @@ def pytest_runtest_makereport(item):
     return report
 
 
+@pytest.fixture(scope="session")
+def selected_store(request, tmp_path_factory):
+    """The running store of --store, which the tests of one worker use in turn, or None."""
+    if not (name := request.config.getoption("store")):
+        yield None
+        return
+    directory = tmp_path_factory.mktemp(name)
+    with closing(THIRD_PARTY_STORES[name](directory / "store.log", directory / "store")) as store:
+        store.start()
+        yield store
+
+
 @pytest.fixture
-def start_cluster(request, tmp_path):
+def start_cluster(request, tmp_path, selected_store):
     """A function that takes the options of Cluster, and returns a started one with no members."""
     clusters = request.node.stash.setdefault(CLUSTERS_KEY, [])
     with ExitStack() as stack:
 
         def start(**options):
+            if selected_store and not clusters:
+                if options.keys() & STORE_SPECIFIC_OPTIONS:
+                    pytest.skip("needs another store")
+                selected_store.delete_all_objects()
+                options["store"] = selected_store
             directory = tmp_path / f"cluster-{len(clusters)}"
             clusters.append(Cluster(directory, **(TEST_POOL_SETTINGS | options)))
             return stack.enter_context(clusters[-1])
@@ -63,10 +106,10 @@ def cluster(start_cluster):
     return start_cluster()
 
 
-@pytest.fixture(params=["emulator", "minio"])
+@pytest.fixture(params=[{}, {"store": "minio"}], ids=["default", "minio"])
 def any_store_cluster(request, start_cluster):
     """An initialized pool on each store in turn."""
-    return start_cluster(store=request.param)
+    return start_cluster(**request.param)
 
 
 @pytest.fixture

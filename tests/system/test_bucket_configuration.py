@@ -6,7 +6,6 @@ import json
 import boto3
 import pytest
 
-from certificates import create_certificate
 from harness import (
     ADMIN_ACCESS_KEY,
     BUCKET,
@@ -17,6 +16,7 @@ from harness import (
     ServerProcess,
     make_part_files,
 )
+from harness.certificates import create_certificate
 from pool_checks import assert_all_blobs_are_collected
 
 FILES = make_part_files("bucket", size=3 * 2**20)
@@ -68,7 +68,7 @@ def test_iam_policy_allows_every_request(cluster):
     assert run_init(cluster, environment=assume_role(cluster, policy)).stderr == ""
     policy["Statement"] = [item for item in policy["Statement"] if item["Sid"] != "InitOnly"]
     credentials = assume_role(cluster, policy)
-    assert run_init(cluster, environment=credentials).stderr.count("was not checked") == 2
+    assert run_init(cluster, environment=credentials).stderr.count("was not checked") == 3
 
     writer = insert_and_verify_part(cluster, environment=credentials)
 
@@ -122,8 +122,8 @@ def test_store_behind_tls_needs_a_trusted_certificate(cluster):
 
     insert_and_verify_part(cluster)
 
-    refused = cluster.run_cli("init", *untrusted_arguments, "--timeout", "3s", check=False)
-    assert refused.returncode != 0 and "certificate" in refused.stderr
+    refused = cluster.run_cli("init", *untrusted_arguments, check=False)
+    assert refused.returncode == 1 and "certificate" in refused.stderr
 
 
 def test_init_refuses_only_a_lifecycle_rule_that_expires_pool_objects(cluster):
@@ -140,6 +140,21 @@ def test_init_refuses_only_a_lifecycle_rule_that_expires_pool_objects(cluster):
     assert cluster.store.list_objects() == {}
     set_expiration_rule(f"{POOL_PREFIX}-logs/")
     assert run_init(cluster).stderr == ""
+
+
+def test_init_refuses_a_default_object_lock_retention(cluster):
+    store = cluster.store.make_s3_client()
+    store.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
+    rule = {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}
+    store.put_object_lock_configuration(
+        Bucket="locked", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled", "Rule": rule}
+    )
+    cluster.pool_arguments = ["--pool", "s3://locked/pool", "--endpoint", cluster.store.url]
+
+    result = run_init(cluster, check=False)
+
+    assert result.returncode == 1 and "Object Lock retention with mode=GOVERNANCE" in result.stderr
+    assert "Versions" not in store.list_object_versions(Bucket="locked")
 
 
 def test_versioned_bucket_works_and_init_states_its_cost(cluster):

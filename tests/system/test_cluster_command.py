@@ -19,9 +19,9 @@ def make_command(directory, *arguments):
 
 
 @contextmanager
-def run_cluster(directory):
+def run_cluster(directory, *arguments):
     """Yields the process, the cluster's description and the child processes."""
-    command = make_command(directory, "--writers", "2", "--readers", "1")
+    command = make_command(directory, "--writers", "2", "--readers", "1", *arguments)
     with subprocess.Popen(command, env=make_environment({}), stdout=subprocess.PIPE) as process:
         try:
             description = json.loads(process.stdout.readline())
@@ -39,6 +39,16 @@ def have_exited(processes):
             return True
 
     return all(map(has_exited, processes))
+
+
+def test_bench_drives_a_cluster_with_the_strict_profile_over_tls(tmp_path):
+    with run_cluster(tmp_path, "--latency", "s3-strict", "--store-tls") as (_, description, _):
+        assert description["endpoint"].startswith("https://")
+        command = [BIN_DIRECTORY / "blobpool", "bench", "small", "--cluster", tmp_path]
+        output = subprocess.check_output(
+            [*command, "--duration", "1s", "--json"], env=make_environment({})
+        )
+    assert json.loads(output)["store"]["cost_usd"] > 0
 
 
 def test_cluster_replicates_stops_cleanly_and_keeps_its_data(tmp_path):

@@ -6,8 +6,8 @@ import boto3
 import pytest
 
 from blobpool import Client, TransientError
-from certificates import create_certificate
 from harness import GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY, SECRET_KEY, wait_until
+from harness.certificates import create_certificate
 from raw_api import PART_PATH, assert_error, make_tar, send_request
 
 TOKEN = "full-access-token"

@@ -1,43 +1,19 @@
 """`init` and `serve` refuse a store that ignores the conditions of a PUT."""
 
-from contextlib import contextmanager
-
 import pytest
-import urllib3
-from botocore.auth import S3SigV4Auth
-from botocore.awsrequest import AWSRequest
-from botocore.credentials import Credentials
 
-from harness import ADMIN_ACCESS_KEY, POOL_PREFIX, POOL_URL, SECRET_KEY
-from stub_server import run_stub_server
+from harness import POOL_PREFIX, POOL_URL
+from store_proxy import run_store_proxy
 
 CONDITION_HEADERS = ["If-Match", "If-None-Match"]
 
 
-@contextmanager
 def run_proxy(store_url, removed_header):
-    """Yields the URL of a proxy that forwards each PUT without `removed_header`."""
-    signer = S3SigV4Auth(Credentials(ADMIN_ACCESS_KEY, SECRET_KEY), "s3", "us-east-1")
+    def remove_header(request):
+        if removed_header:
+            del request.headers[removed_header]
 
-    def forward_request(handler):
-        headers = {
-            name: handler.headers[name]
-            for name in (*CONDITION_HEADERS, "Range", "Content-MD5")
-            if name in handler.headers and (handler.command, name) != ("PUT", removed_header)
-        }
-        request = AWSRequest(
-            handler.command, store_url + handler.path, headers, handler.read_body()
-        )
-        signer.add_auth(request)
-        response = urllib3.request(
-            request.method, request.url, body=request.data, headers=dict(request.headers)
-        )
-        names = ("ETag", "Last-Modified", "Content-Range", "Content-Length")
-        reply_headers = {name: response.headers[name] for name in names if name in response.headers}
-        handler.send_reply(response.status, response.data, reply_headers)
-
-    with run_stub_server(forward_request) as url:
-        yield url
+    return run_store_proxy(store_url, remove_header)
 
 
 def test_init_accepts_the_proxy_when_it_forwards_both_conditions(start_cluster):

@@ -26,10 +26,10 @@ from harness.stores import (
     SECRET_KEY,
     Emulator,
     EmulatorControl,
-    Minio,
     Store,
     make_s3_client,
 )
+from harness.third_party_stores import Minio
 from harness.waiting import map_in_parallel, wait_until
 
 __all__ = [

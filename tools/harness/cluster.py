@@ -1,5 +1,6 @@
 """A store, a pool in it and its members, each a separate process."""
 
+import os
 import subprocess
 import sys
 from collections.abc import Iterable, Mapping, Sequence
@@ -8,11 +9,16 @@ from typing import Literal
 
 from harness.member import Member
 from harness.process import BIN_DIRECTORY, ServerProcess, make_environment
-from harness.stores import BUCKET, Emulator, Minio, Store
+from harness.stores import BUCKET, Emulator, Store
+from harness.third_party_stores import THIRD_PARTY_STORES
 
 POOL_PREFIX = "pool"
 POOL_URL = f"s3://{BUCKET}/{POOL_PREFIX}"
 BLOB_PREFIX = f"{POOL_PREFIX}/blobs/"
+
+
+class EmulatorRequiredError(TypeError):
+    """The cluster's store is not the emulator."""
 
 
 class Cluster:
@@ -21,14 +27,18 @@ class Cluster:
     On exit it kills every process that it started, prints the logs if the block raised, and raises
     if a process crashed or a sanitizer reported. `lease_ttl` and `gc_grace` are durations such as
     "5s", or None for the pool's defaults. `is_persistent` lets the emulator survive a restart.
+    `store` is "emulator", a key of THIRD_PARTY_STORES, or a running store, which stays running.
+
+    $BLOBPOOL_STORE_LATENCY overrides `latency`, and $BLOBPOOL_STORE_TLS=1 sets `has_store_tls`.
     """
 
     def __init__(
         self,
         directory: Path,
         *,
-        store: Literal["emulator", "minio"] = "emulator",
-        latency: Literal["none", "s3"] = "none",
+        store: str | Store = "emulator",
+        latency: Literal["none", "s3", "s3-strict"] = "none",
+        has_store_tls: bool = bool(os.environ.get("BLOBPOOL_STORE_TLS")),
         lease_ttl: str | None = None,
         gc_grace: str | None = None,
         is_persistent: bool = False,
@@ -39,12 +49,16 @@ class Cluster:
         self.directory = directory
         self.members: list[Member] = []
         self.store: Store
-        if store == "minio":
-            self.store = Minio(directory / "store.log", directory / "store")
+        self._owns_store = isinstance(store, str)
+        if isinstance(store, Store):
+            self.store = store
+        elif store != "emulator":
+            self.store = THIRD_PARTY_STORES[store](directory / "store.log", directory / "store")
         else:
             self.store = Emulator(
                 directory / "store.log",
-                latency=latency,
+                latency=os.environ.get("BLOBPOOL_STORE_LATENCY", latency),
+                has_tls=has_store_tls,
                 data_directory=directory / "store" if is_persistent else None,
                 arguments=emulator_arguments,
             )
@@ -57,17 +71,17 @@ class Cluster:
 
     def __enter__(self) -> "Cluster":
         try:
-            self.store.start()
+            if self._owns_store:
+                self.store.start()
             if self._should_initialize:
                 self.initialize_pool()
         except BaseException:
-            self.store.close()
+            self._close_processes()
             raise
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        for process in self._list_processes():
-            process.close()
+        self._close_processes()
         if exception_type and issubclass(exception_type, Exception):
             print(self.format_logs(), file=sys.stderr)
         reports = [process.find_crash_report() for process in self._list_processes()]
@@ -77,7 +91,7 @@ class Cluster:
     @property
     def emulator(self) -> Emulator:
         if not isinstance(self.store, Emulator):
-            raise TypeError("faults and statistics require store='emulator'")
+            raise EmulatorRequiredError("faults and statistics require store='emulator'")
         return self.store
 
     def initialize_pool(self) -> None:
@@ -183,6 +197,11 @@ class Cluster:
 
     def format_logs(self) -> str:
         return "\n".join(process.format_log_tail() for process in self._list_processes())
+
+    def _close_processes(self) -> None:
+        for process in self._list_processes():
+            if self._owns_store or process is not self.store:
+                process.close()
 
     def _list_processes(self) -> list[ServerProcess]:
         return [*self.members, self.store]

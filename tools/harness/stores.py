@@ -9,6 +9,7 @@ from typing import Any
 
 import urllib3
 
+from harness.certificates import create_certificate
 from harness.process import BIN_DIRECTORY, ServerProcess
 from harness.waiting import wait_until
 
@@ -17,7 +18,9 @@ SECRET_KEY = "test-secret-key"
 ADMIN_ACCESS_KEY = "admin"
 
 
-def make_s3_client(url: str, access_key: str, secret_key: str, **config: Any) -> Any:
+def make_s3_client(
+    url: str, access_key: str, secret_key: str, ca_file: str | None = None, **config: Any
+) -> Any:
     """Returns a path-style boto3 client without retries. `config` overrides botocore's Config."""
     # Imported here because the demo runs without boto3.
     import boto3
@@ -25,18 +28,25 @@ def make_s3_client(url: str, access_key: str, secret_key: str, **config: Any) ->
 
     defaults = {"s3": {"addressing_style": "path"}, "retries": {"max_attempts": 0}, "proxies": {}}
     session = boto3.Session(access_key, secret_key, region_name="us-east-1")
-    return session.client("s3", endpoint_url=url, config=Config(**(defaults | config)))
+    return session.client(
+        "s3", endpoint_url=url, verify=ca_file, config=Config(**(defaults | config))
+    )
 
 
 class Store(ServerProcess):
     """An S3 server with the bucket BUCKET."""
 
+    ca_file: str | None = None
+
     def get_credentials(self, access_key: str = ADMIN_ACCESS_KEY) -> dict[str, str]:
         """Returns the environment variables of a client."""
-        return {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
+        variables = {"AWS_ACCESS_KEY_ID": access_key, "AWS_SECRET_ACCESS_KEY": SECRET_KEY}
+        if self.ca_file:
+            variables |= {"AWS_CA_BUNDLE": self.ca_file, "SSL_CERT_FILE": self.ca_file}
+        return variables
 
     def make_s3_client(self, **config: Any) -> Any:
-        return make_s3_client(self.url, ADMIN_ACCESS_KEY, SECRET_KEY, **config)
+        return make_s3_client(self.url, ADMIN_ACCESS_KEY, SECRET_KEY, self.ca_file, **config)
 
     def list_objects(self, prefix: str = "") -> dict[str, int]:
         """Returns each object's size by key."""
@@ -44,12 +54,19 @@ class Store(ServerProcess):
         pages = paginator.paginate(Bucket=BUCKET, Prefix=prefix)
         return {item["Key"]: item["Size"] for page in pages for item in page.get("Contents", [])}
 
+    def delete_all_objects(self) -> None:
+        client = self.make_s3_client()
+        while objects := client.list_objects_v2(Bucket=BUCKET).get("Contents"):
+            keys = [{"Key": item["Key"]} for item in objects]
+            client.delete_objects(Bucket=BUCKET, Delete={"Objects": keys})
+
 
 class EmulatorControl:
     """The control API of the s3-emulator at `url`."""
 
-    def __init__(self, url: str, secret_key: str) -> None:
+    def __init__(self, url: str, secret_key: str, ca_file: str | None = None) -> None:
         self.url = url
+        self.ca_file = ca_file
         self._secret_key = secret_key
 
     def add_fault(self, kind: str, **rule: object) -> str:
@@ -81,7 +98,9 @@ class EmulatorControl:
     def request_admin(self, method: str, path: str, **options: Any) -> Any:
         headers = {"Authorization": f"Bearer {self._secret_key}"}
         url = f"{self.url}/_admin/{path}"
-        response = urllib3.request(method, url, headers=headers, timeout=60, **options)
+        # A new connection, because the profile s3-strict closes idle ones.
+        with urllib3.PoolManager(ca_certs=self.ca_file) as connections:
+            response = connections.request(method, url, headers=headers, timeout=60, **options)
         if response.status >= 300:
             raise RuntimeError(f"{method} /_admin/{path}: {response.status} {response.data!r}")
         return json.loads(response.data or "null")
@@ -95,11 +114,16 @@ class Emulator(Store, EmulatorControl):
         log_path: Path,
         *,
         latency: str = "none",
+        has_tls: bool = False,
         data_directory: Path | None = None,
         arguments: Sequence[str] = (),
     ) -> None:
         Store.__init__(self, log_path)
-        EmulatorControl.__init__(self, self.url, SECRET_KEY)
+        if has_tls:
+            self.ca_file, key_file = create_certificate(log_path.with_name("emulator-certificate"))
+            self.url = f"https://{self.port.address}"
+            arguments = ["--tls-certificate", self.ca_file, "--tls-key", key_file, *arguments]
+        EmulatorControl.__init__(self, self.url, SECRET_KEY, self.ca_file)
         self.command = [
             BIN_DIRECTORY / "s3-emulator",
             *("--listen", self.port.address),
@@ -122,35 +146,3 @@ class Emulator(Store, EmulatorControl):
         yield
         self.send_signal(signal.SIGUSR2)
         self.wait_until_listening()
-
-
-class Minio(Store):
-    """MinIO, which must be in PATH. All clients share one access key."""
-
-    def __init__(self, log_path: Path, data_directory: Path) -> None:
-        super().__init__(log_path)
-        self.command = [
-            *("minio", "server", "--address", self.port.address),
-            *("--certs-dir", data_directory.with_name("minio-certs")),
-            data_directory,
-        ]
-        self.environment = {
-            "MINIO_ROOT_USER": ADMIN_ACCESS_KEY,
-            "MINIO_ROOT_PASSWORD": SECRET_KEY,
-            "MINIO_UPDATE": "off",
-            "MINIO_BROWSER": "off",
-            "MINIO_CALLHOME_ENABLE": "off",
-        }
-
-    def get_credentials(self, access_key: str = ADMIN_ACCESS_KEY) -> dict[str, str]:
-        return super().get_credentials(ADMIN_ACCESS_KEY)
-
-    def start(self) -> None:
-        """Returns when the bucket accepts requests."""
-        super().start()
-        self.wait_until_listening()
-        health_url = f"{self.url}/minio/health/cluster"
-        wait_until(lambda: urllib3.request("GET", health_url).status == 200, "MinIO is ready")
-        client = self.make_s3_client(retries={"max_attempts": 8})
-        if not client.list_buckets()["Buckets"]:
-            client.create_bucket(Bucket=BUCKET)

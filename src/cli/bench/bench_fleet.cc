@@ -23,9 +23,10 @@ BOOST_DESCRIBE_STRUCT(ClusterMember, (), (role, url))
 
 struct ClusterDescription {
   std::string endpoint;
+  std::map<std::string, std::string> environment;
   std::vector<ClusterMember> members;
 };
-BOOST_DESCRIBE_STRUCT(ClusterDescription, (), (endpoint, members))
+BOOST_DESCRIBE_STRUCT(ClusterDescription, (), (endpoint, environment, members))
 
 Status add_cluster_urls(BenchFleetOptions& options) {
   std::ifstream file(options.cluster_directory / "cluster.json");
@@ -34,11 +35,12 @@ Status add_cluster_urls(BenchFleetOptions& options) {
                       options.cluster_directory.string());
   }
   const std::string text(std::istreambuf_iterator<char>(file), {});
-  ASSIGN_OR_RETURN(const auto cluster, api::parse_document<ClusterDescription>(text));
+  ASSIGN_OR_RETURN(auto cluster, api::parse_document<ClusterDescription>(text));
   for (const auto& [role, url] : cluster.members) {
     (role == "writer" ? options.writer_urls : options.reader_urls).push_back(url);
   }
   options.emulator_url = cluster.endpoint;
+  options.store.tls_ca_file = cluster.environment["AWS_CA_BUNDLE"];
   return {};
 }
 
@@ -46,6 +48,9 @@ Status add_cluster_urls(BenchFleetOptions& options) {
 
 Task<Status> BenchFleet::connect_members(BenchFleetOptions options) {
   raise_open_file_limit();
+  if (options.store.tls_ca_file.empty()) {
+    options.store.tls_ca_file = get_environment_variable("AWS_CA_BUNDLE");
+  }
   if (!options.cluster_directory.empty()) CO_RETURN_IF_ERROR(add_cluster_urls(options));
   if (options.writer_urls.empty() && options.embedded_writer_names.empty()) {
     options.writer_urls.push_back(options.client.server_url);
@@ -68,6 +73,7 @@ Task<Status> BenchFleet::connect_members(BenchFleetOptions options) {
         emulator_,
         api::Client::create(threads_, {.server_url = options.emulator_url,
                                        .token = get_environment_variable("AWS_SECRET_ACCESS_KEY"),
+                                       .tls_ca_file = options.store.tls_ca_file,
                                        .request_timeout = kStatisticsTimeout}));
   }
   co_return Status();

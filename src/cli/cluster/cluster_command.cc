@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <fmt/os.h>
 
 #include <boost/interprocess/sync/file_lock.hpp>
@@ -24,7 +25,11 @@ void publish_file(const fs::path& path, std::string_view content) {
 std::string format_shell_exports(const json::object& environment) {
   std::string script;
   for (const auto& [name, value] : environment) {
-    script += fmt::format("export {}={}\n", std::string_view(name), value.get_string().c_str());
+    std::string text(value.get_string());
+    // Only a path can have characters that the shell interprets.
+    if (text.starts_with('/'))
+      text = fmt::format("'{}'", absl::StrReplaceAll(text, {{"'", "'\\''"}}));
+    script += fmt::format("export {}={}\n", std::string_view(name), text);
   }
   return script;
 }
@@ -95,8 +100,9 @@ void add_cluster_command(CommandLine& command_line) {
                   "The port of writer-0, which the others follow (default: free ports)")
       ->type_name("PORT");
   command.add_option("--latency", options->latency, "The emulator's latency profile")
-      ->check(CLI::IsMember({"none", "s3"}))
+      ->check(CLI::IsMember({"none", "s3", "s3-strict"}))
       ->capture_default_str();
+  command.add_flag("--store-tls", options->has_store_tls, "Reach the emulator over TLS");
   command.add_flag("--in-memory", options->is_in_memory, "Keep the bucket in memory only");
   command.add_flag("--gateway", options->has_gateways, "Give each member an S3 gateway");
   add_pool_settings_options(command, options->settings);

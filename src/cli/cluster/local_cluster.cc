@@ -8,6 +8,7 @@
 #include "blobpool/pool.h"
 #include "cli/output/output.h"
 #include "cli/output/progress_bar.h"
+#include "http/certificate.h"
 
 namespace blobpool::cli {
 namespace {
@@ -22,14 +23,6 @@ constexpr Duration kSupervisionInterval = 200ms;
 constexpr Duration kProbeTimeout = 5s;
 // Above a member's drain and release timeouts.
 constexpr Duration kStopTimeout = 20s;
-
-std::map<std::string, std::string> make_store_environment(const std::string& access_key) {
-  return {{"AWS_ACCESS_KEY_ID", access_key},
-          {"AWS_SECRET_ACCESS_KEY", kSecretKey},
-          {"AWS_SESSION_TOKEN", ""},
-          {"AWS_REGION", "us-east-1"},
-          {"AWS_EC2_METADATA_DISABLED", "true"}};
-}
 
 std::unexpected<Error> make_exit_error(const LocalCluster::Node& node) {
   std::ifstream log_file(node.specification.log_path);
@@ -71,10 +64,22 @@ LocalCluster::LocalCluster(ClusterOptions options, StopSignals& signals)
       signals_(signals),
       program_path_(std::filesystem::read_symlink("/proc/self/exe")) {
   options_.directory = std::filesystem::absolute(options_.directory);
+  if (options_.has_store_tls) store_certificate_file_ = options_.directory / "s3-emulator.pem";
   // For initialize_pool(), which must not use the user's own credentials.
   for (const auto& [name, value] : make_store_environment(kAdminAccessKey)) {
     setenv(name.c_str(), value.c_str(), 1);
   }
+}
+
+std::map<std::string, std::string> LocalCluster::make_store_environment(
+    const std::string& access_key) const {
+  std::map<std::string, std::string> environment{{"AWS_ACCESS_KEY_ID", access_key},
+                                                 {"AWS_SECRET_ACCESS_KEY", kSecretKey},
+                                                 {"AWS_SESSION_TOKEN", ""},
+                                                 {"AWS_REGION", "us-east-1"},
+                                                 {"AWS_EC2_METADATA_DISABLED", "true"}};
+  if (options_.has_store_tls) environment["AWS_CA_BUNDLE"] = store_certificate_file_;
+  return environment;
 }
 
 Result<std::string> LocalCluster::reserve_address() {
@@ -124,7 +129,7 @@ Status LocalCluster::plan_store() {
   ASSIGN_OR_RETURN(const std::string address, reserve_address());
   store_.name = "s3-emulator";
   store_.role = "store";
-  store_.url = "http://" + address;
+  store_.url = (options_.has_store_tls ? "https://" : "http://") + address;
   std::vector<std::string>& command = store_.specification.command;
   command = {program_path_.parent_path() / store_.name,
              "--listen",
@@ -137,6 +142,11 @@ Status LocalCluster::plan_store() {
              options_.latency};
   if (!options_.is_in_memory) {
     command.insert(command.end(), {"--data-directory", options_.directory / "bucket"});
+  }
+  if (options_.has_store_tls) {
+    RETURN_IF_ERROR(http::write_self_signed_certificate(store_certificate_file_, "IP:127.0.0.1"));
+    command.insert(command.end(), {"--tls-certificate", store_certificate_file_, "--tls-key",
+                                   store_certificate_file_});
   }
   store_.specification.log_path = options_.directory / "s3-emulator.log";
 
@@ -155,9 +165,10 @@ Status LocalCluster::plan_store() {
 }
 
 Task<Status> LocalCluster::wait_until_ready(Node& node, std::vector<std::string> probe_segments) {
-  CO_ASSIGN_OR_RETURN(
-      const api::Client client,
-      api::Client::create(threads_, {.server_url = node.url, .request_timeout = kProbeTimeout}));
+  CO_ASSIGN_OR_RETURN(const api::Client client,
+                      api::Client::create(threads_, {.server_url = node.url,
+                                                     .tls_ca_file = store_certificate_file_,
+                                                     .request_timeout = kProbeTimeout}));
   while (!co_await client.send({.segments = probe_segments})) {
     if (!node.process->is_running()) co_return make_exit_error(node);
     if (!store_.process->is_running()) co_return make_exit_error(store_);

@@ -23,6 +23,7 @@ struct ClusterOptions {
   /// The first member's port; the other listeners follow it. Zero selects free ports.
   std::uint16_t base_port = 0;
   std::string latency = "none";
+  bool has_store_tls = false;
   bool is_in_memory = false;
   bool has_gateways = false;
   PoolSettings settings;
@@ -59,6 +60,8 @@ class LocalCluster {
   [[nodiscard]] json::value describe_cluster() const;
 
  private:
+  [[nodiscard]] std::map<std::string, std::string> make_store_environment(
+      const std::string& access_key) const;
   Result<std::string> reserve_address();
   Status plan_members(const std::string& role, std::size_t count);
   Status plan_store();
@@ -68,6 +71,8 @@ class LocalCluster {
   StopSignals& signals_;
   IoThreads threads_{1, "probe"};
   std::filesystem::path program_path_;
+  /// Empty without TLS.
+  std::string store_certificate_file_;
   /// Bound but not listening, so that only a socket with SO_REUSEADDR can take the port.
   std::vector<asio::ip::tcp::acceptor> reservations_;
   Node store_;

@@ -36,6 +36,9 @@ json::object get_statistics(const EmulatorState& state, std::string_view key_pre
   document["object_count"] = usage.object_count;
   document["stored_bytes"] = usage.stored_bytes;
   document["connection_count"] = connection_count;
+  const RefusalCounts refusals = state.faults.get_refusal_counts();
+  document["conflict_count"] = refusals.conflict_count;
+  document["slow_down_count"] = refusals.slow_down_count;
   json::object& by_access_key = document["by_access_key"].emplace_object();
   for (const auto& [access_key, counts] : report.by_access_key)
     by_access_key[access_key] = encode_counts(counts);
@@ -66,11 +69,12 @@ Result<json::object> serve_fault(EmulatorState& state, std::string_view method,
 
 Result<json::object> set_latency(EmulatorState& state, const Bytes& body) {
   ASSIGN_OR_RETURN(json::object document, parse_document(body));
-  const json::value& profile = document["profile"];
-  if (profile != "none" && profile != "s3")
-    return make_error(ErrorCode::invalid_argument, "profile must be none or s3");
-  state.faults.set_latency(profile == "s3" ? LatencyProfile::make_s3() : LatencyProfile());
-  return json::object();
+  for (const auto& [name, profile] : LatencyProfile::make_named_profiles()) {
+    if (document["profile"] != name.c_str()) continue;
+    state.faults.set_latency(profile);
+    return json::object();
+  }
+  return make_error(ErrorCode::invalid_argument, "profile must be none, s3 or s3-strict");
 }
 
 Result<json::object> add_placeholders(EmulatorState& state, const http::Target& target,

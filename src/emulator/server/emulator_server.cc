@@ -20,6 +20,10 @@ Status EmulatorServer::start_listening() {
   started_server_ = nullptr;
   if (server_) stop_listening();
   http::ServerOptions options = state_.options.server;
+  if (state_.options.latency.is_strict) {
+    options.keep_alive_timeout = 5s;
+    options.max_requests_per_connection = 100;
+  }
   options.format_error = [](const Error& error) { return s3::make_error_response(error); };
   ASSIGN_OR_RETURN(server_,
                    http::Server::start(threads_, options,

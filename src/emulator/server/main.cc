@@ -50,10 +50,12 @@ void add_server_options(CLI::App& app, EmulatorOptions& options) {
   app.add_option_function<std::string>(
          "--latency",
          [&](const std::string& profile) {
-           if (profile == "s3") options.latency = LatencyProfile::make_s3();
+           options.latency = LatencyProfile::make_named_profiles().at(profile);
+           // The callback of --last-modified runs later, so it takes precedence.
+           options.bucket.has_arrival_stamps = options.latency.is_strict;
          },
          "The latency profile (default: none)")
-      ->check(CLI::IsMember({"none", "s3"}));
+      ->check(CLI::IsMember(LatencyProfile::make_named_profiles()));
   app.add_flag("--log-requests", options.is_logging_requests, "Print one line per request");
   app.add_option("--seed", options.seed, "Seeds latencies and faults")->capture_default_str();
   app.add_option("--max-connections", options.server.max_connection_count,

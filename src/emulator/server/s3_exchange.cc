@@ -30,9 +30,12 @@ RequestKind get_request_kind(Action action) {
   }
 }
 
-RequestInfo describe_request(const s3::Request& request) {
-  RequestInfo info{
-      get_request_kind(request.action), request.access_key, {}, request.condition.is_present()};
+RequestInfo describe_request(const s3::Request& request, std::uint64_t body_size) {
+  RequestInfo info{get_request_kind(request.action),
+                   request.access_key,
+                   {},
+                   request.condition.is_present(),
+                   body_size};
   for (const s3::KeyDelete& entry : request.deletes) info.keys.push_back(entry.key);
   if (info.keys.empty()) {
     info.keys.push_back(info.kind == RequestKind::list ? request.get_parameter("prefix")
@@ -174,7 +177,7 @@ class Exchange {
   EmulatorState& state_;
   const http::ServerRequest& http_request_;
   s3::Request request_;
-  const RequestInfo info_ = describe_request(request_);
+  const RequestInfo info_ = describe_request(request_, http_request_.content_length.value_or(0));
   const TimePoint arrival_time_ = state_.timer.get_time();
   const RequestPlan plan_ = state_.faults.plan_request(info_, arrival_time_);
 };

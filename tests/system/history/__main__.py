@@ -32,7 +32,8 @@ def parse_arguments() -> argparse.Namespace:
     local = parser.add_argument_group("members on this machine")
     local.add_argument("--writers", type=int, default=3)
     local.add_argument("--readers", type=int, default=4)
-    local.add_argument("--latency", choices=["none", "s3"], default="s3")
+    local.add_argument("--latency", choices=["none", "s3", "s3-strict"], default="s3")
+    local.add_argument("--store-tls", action="store_true", help="reach the emulator over TLS")
     remote = parser.add_argument_group("members elsewhere", REMOTE_HELP)
     remote.add_argument("--member", action="append", metavar="NAME,URL,GATEWAY_URL")
     remote.add_argument("--emulator", metavar="URL")
@@ -65,6 +66,7 @@ def record_history(arguments: argparse.Namespace) -> History:
     with Cluster(
         arguments.output_directory,
         latency=arguments.latency,
+        has_store_tls=arguments.store_tls,
         lease_ttl=f"{arguments.lease_ttl}s",
         gc_grace="1s",
         is_persistent=True,
