@@ -102,7 +102,10 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
     CO_ASSIGN_OR_RETURN(const EffectiveHead current,
                         co_await read_head(pool_, namespace_id_, make_request_options()));
     const bool is_same_epoch = current.head.epoch == epoch_;
-    if (is_same_epoch && current.head.write_id == options_.replaced_write_id && request_.if_match) {
+    // A reader's confirmation keeps the write id, but so does a fence, whose epoch is also that of
+    // a concurrent mount.
+    if (is_same_epoch && current.head.state == HeadState::mounted &&
+        current.head.write_id == options_.replaced_write_id && request_.if_match) {
       request_.if_match = replaced_etag_ = current.etag;
     }
     if (current.etag == replaced_etag_) {

@@ -51,6 +51,22 @@ struct VerdictFixture {
   MemberFixture::Process* writer = &fixture.start_live_member("writer", {}, "disk");
 };
 
+TEST(DelayedMountTest, MountDoesNotReplaceTheRetiredHead) {
+  MemberFixture fixture;
+  const auto& other = fixture.start_live_member("other");
+  ASSERT_TRUE(fixture.time.run(fixture.start_live_member("writer").member->release(5s)));
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .duration = 8s,
+                            .access_key = "writer",
+                            .key_prefix = "heads/",
+                            .operations = {FaultOperation::put},
+                            .delay = 8s});
+  const auto& writer = fixture.start_process({.name = "writer", .is_gc_enabled = false});
+  drop_member(fixture, other, "writer");
+  EXPECT_FALSE(fixture.time.run(writer.member->wait_until_live(30s)));
+  EXPECT_TRUE(fixture.get_status(writer).has_failed);
+}
+
 /// The parameter selects arrival stamps.
 struct LateWriteVerdictTest : ::testing::TestWithParam<bool>, VerdictFixture {
   LateWriteVerdictTest() : VerdictFixture({.has_arrival_stamps = GetParam()}) {}
