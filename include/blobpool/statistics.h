@@ -85,6 +85,8 @@ struct ReplicationStatistics {
   /// Relinked parts whose name already had other content.
   std::uint64_t conflict_count = 0;
   std::uint64_t resynchronization_count = 0;
+  /// Of the oldest relink that is visible, but not yet in this member's own log.
+  Duration uncommitted_relink_age{};
 };
 
 struct MemberStatistics {

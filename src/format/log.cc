@@ -26,6 +26,17 @@ static TableVersion read_message(const proto::TableVersion& message) {
   return {message.table(), {NamespaceId{message.origin()}, message.sequence()}};
 }
 
+static void write_message(const SkippedVersions& skipped, proto::TableVersion& message) {
+  write_message(TableVersion{skipped.table, skipped.version}, message);
+  if (skipped.previous_sequence) message.set_previous_sequence(*skipped.previous_sequence);
+}
+
+static SkippedVersions read_skipped_versions(const proto::TableVersion& message) {
+  SkippedVersions skipped{message.table(), read_message(message).version};
+  if (message.has_previous_sequence()) skipped.previous_sequence = message.previous_sequence();
+  return skipped;
+}
+
 static void write_message(const IdempotencyRecord& record, proto::IdempotencyRecord& message) {
   message.set_key_high(record.key_high);
   message.set_key_low(record.key_low);
@@ -46,6 +57,7 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   }
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
+  write_refs(transaction.retained_refs, *message.mutable_retained_refs());
   message.set_reissued_sequence(transaction.reissued_sequence);
   write_messages(transaction.handovers, *message.mutable_handovers());
   if (transaction.follow_rules) {
@@ -62,7 +74,8 @@ static Transaction read_message(const proto::Transaction& message) {
       .drops = read_refs(message.drops()),
       .puts = read_refs(message.puts()),
       .touched_blobs = read_messages<BlobKey>(message.touched_blobs(), read_message),
-      .skipped_versions = read_messages<TableVersion>(message.skipped_versions(), read_message)};
+      .skipped_versions = read_messages(message.skipped_versions(), read_skipped_versions),
+      .retained_refs = read_refs(message.retained_refs())};
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
   transaction.reissued_sequence = message.reissued_sequence();

@@ -78,6 +78,15 @@ struct TableVersion {
   Version version;
 };
 
+/// The versions of one origin after `previous_sequence`, up to `version`. Those that the
+/// transaction does not put are dropped.
+struct SkippedVersions {
+  std::string table;
+  Version version;
+  /// Absent in format version 1.
+  std::optional<Sequence> previous_sequence;
+};
+
 /// A transaction of one history. A head that is restored or copied starts another history, which
 /// lacks the transactions after it.
 struct LogCursor {
@@ -128,8 +137,10 @@ struct Transaction {
   std::optional<FollowCursor> cursor;
   /// Set by a comparison with a source's whole state: the version vectors moved up to these, past
   /// refs that the log never puts or drops.
-  std::vector<TableVersion> skipped_versions;
+  std::vector<SkippedVersions> skipped_versions;
   std::vector<Relocation> relocations;
+  /// The other refs of the names that it drops or puts. A name rarely has several.
+  std::vector<NamedRef> retained_refs;
   /// Set after a rollback: no ref of this origin has a version up to this one any longer.
   Sequence reissued_sequence = 0;
   /// Handovers that the namespace makes, accepts or learns of.

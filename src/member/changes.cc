@@ -1,6 +1,6 @@
 #include "member/changes.h"
 
-#include "member/catalog.h"
+#include "member/conflicts.h"
 #include "member/position.h"
 #include "refs/log/log_reader.h"
 
@@ -9,12 +9,49 @@ namespace {
 
 constexpr Duration kLogReadTimeout = 30s;
 
-std::vector<PartChange> make_part_changes(const std::vector<NamedRef>& refs) {
-  std::vector<PartChange> changes;
-  for (const auto& [table, part, ref] : refs) {
-    if (!is_hidden_table(table)) changes.push_back({table, make_part_info(part, ref)});
+/// Returns the transaction's effect on listings, which show one part for all refs of a name.
+CommittedTransaction describe_transaction(const Services& services,
+                                          const Transaction& transaction) {
+  struct NameChange {
+    RefList previous_refs;
+    RefList refs;
+    bool has_retained_ref = false;
+  };
+  std::map<RefName, NameChange> changes;
+  for (const NamedRef& retained : transaction.retained_refs) {
+    NameChange& change = changes[retained.get_name()];
+    change.previous_refs.push_back(retained.ref);
+    change.refs.push_back(retained.ref);
+    change.has_retained_ref = true;
   }
-  return changes;
+  for (const NamedRef& drop : transaction.drops)
+    changes[drop.get_name()].previous_refs.push_back(drop.ref);
+  for (const NamedRef& put : transaction.puts) changes[put.get_name()].refs.push_back(put.ref);
+
+  const TableWriters writers = services.follower.get_table_writers();
+  CommittedTransaction committed{format_position(services, transaction.sequence)};
+  for (const auto& [name, change] : changes) {
+    const auto& [table, part] = name;
+    const auto describe = [&](const RefList& refs) {
+      return refs.empty() ? std::nullopt : std::optional(describe_part(writers, table, part, refs));
+    };
+    if (is_hidden_table(table)) continue;
+    const std::optional<PartInfo> previous = describe(change.previous_refs);
+    const std::optional<PartInfo> current = describe(change.refs);
+    if (change.has_retained_ref && previous.value().content_hash == current.value().content_hash &&
+        previous->origins == current->origins) {
+      continue;
+    }
+    if (previous) committed.drops.push_back({table, *previous});
+    if (current) committed.inserts.push_back({table, *current});
+  }
+  return committed;
+}
+
+std::unexpected<Error> make_position_error(const Services& services, Sequence sequence) {
+  return make_error(ErrorCode::not_found,
+                    "the log no longer has position={}; list the tables instead",
+                    format_position(services, sequence));
 }
 
 /// Returns the next batches that have transactions after `sequence`: from memory, or one segment.
@@ -23,11 +60,7 @@ Task<Result<std::vector<Bytes>>> read_next_batches(Services& services, const Lea
   const RecentLog& recent_log = services.own_namespace.get_memory().get_recent_log();
   if (auto batches = recent_log.read_batches(sequence)) co_return *std::move(batches);
   const Head& head = lease.get_head();
-  if (!head.has_log_after(sequence)) {
-    co_return make_error(ErrorCode::not_found,
-                         "the log no longer reaches back to position={}; list the tables instead",
-                         format_position(services, sequence));
-  }
+  if (!head.has_log_after(sequence)) co_return make_position_error(services, sequence);
   const auto entry = std::ranges::upper_bound(head.log, sequence, {}, &LogEntry::last_sequence);
   const Result<Bytes> segment =
       co_await read_log_object(*services.pool, head.namespace_id, entry->segment,
@@ -48,10 +81,13 @@ Task<Result<ChangeList>> read_changes(Services& services, std::string after_posi
   const NamespaceState& state = memory.get_state();
   if (after_position.empty()) co_return ChangeList{{}, format_position(services, state.sequence)};
   CO_ASSIGN_OR_RETURN(const Version position, parse_position(after_position));
-  if (position.origin != services.own_namespace.get_id() || position.sequence > state.sequence) {
+  if (position.origin != services.own_namespace.get_id() ||
+      position.sequence > std::max(state.sequence, memory.get_reserved_sequence())) {
     co_return make_error(ErrorCode::invalid_argument, "position={} is not from this member",
                          after_position);
   }
+  if (position.sequence > state.sequence)
+    co_return make_position_error(services, position.sequence);
 
   const Lease& lease = commit_queue->get_lease();
   const TimePoint deadline = services.runtime.get_time() + timeout;
@@ -64,12 +100,13 @@ Task<Result<ChangeList>> read_changes(Services& services, std::string after_posi
     CO_ASSIGN_OR_RETURN(const auto batches, co_await read_next_batches(services, lease, sequence));
     for (const Bytes& encoded : batches) {
       CO_ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
+      if (batch.get_last_sequence() <= sequence) continue;
+      if (!continues_cursor(batch, encoded, {sequence}))
+        co_return make_position_error(services, sequence);
       for (const Transaction& transaction : batch.transactions) {
         if (transaction.sequence <= sequence) continue;
         sequence = transaction.sequence;
-        CommittedTransaction committed{format_position(services, sequence),
-                                       make_part_changes(transaction.drops),
-                                       make_part_changes(transaction.puts)};
+        CommittedTransaction committed = describe_transaction(services, transaction);
         if (committed.drops.empty() && committed.inserts.empty()) continue;
         changes.transactions.push_back(std::move(committed));
       }

@@ -61,7 +61,9 @@ class PendingCommit {
     for (const Operation& operation : operations_) {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
-            return apply_operation(typed, {typed.table, typed.part}, builder);
+            return services_.follower.check_table_sources(typed.table, /*is_write=*/true)
+                .and_then(
+                    [&] { return apply_operation(typed, {typed.table, typed.part}, builder); });
           },
           operation));
     }

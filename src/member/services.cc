@@ -16,6 +16,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
           environment.tuning.log_limits),
       follower(*pool, channel, own_namespace, options, replication_statistics),
+      position_tracker(*pool, channel, own_namespace, follower),
+      rollback_recovery(*pool, own_namespace, follower),
       promoter(*pool, channel, own_namespace.get_memory(), follower),
       prover(*pool, channel, replication_statistics),
       collector(Collector::create(
@@ -38,7 +40,11 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .find_carried_blob = find_carried_blob,
        .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
   peer_chunk_locator.serve_chunks(*blobs);
-  serve_proofs(runtime, channel, own_namespace, follower);
+  serve_proofs(runtime, channel, own_namespace, follower, rollback_recovery);
+  channel.set_identity([this] {
+    if (!own_namespace.has_mounted()) return PeerIdentity();
+    return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};
+  });
   runtime.spawn(run_repacker(*this));
 }
 

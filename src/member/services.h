@@ -8,8 +8,10 @@
 #include "refs/namespace.h"
 #include "replication/follower.h"
 #include "replication/peer_chunk_locator.h"
+#include "replication/position_tracker.h"
 #include "replication/promoter.h"
 #include "replication/relink_prover.h"
+#include "replication/rollback_recovery.h"
 
 namespace blobpool {
 
@@ -29,6 +31,8 @@ struct Services {
   PeerChannel channel;
   Namespace own_namespace;
   Follower follower;
+  PositionTracker position_tracker;
+  RollbackRecovery rollback_recovery;
   Promoter promoter;
   RelinkProver prover;
   std::unique_ptr<Collector> collector;

@@ -24,6 +24,7 @@ class Namespace {
   [[nodiscard]] std::uint64_t get_instance_id() const { return holder_.instance_id; }
   /// What this process knows of a batch, as its holder or as a follower.
   [[nodiscard]] BatchStatus get_batch_status(const BatchId& batch) const;
+  [[nodiscard]] bool has_mounted() const { return commit_queue_ || lapse_count_ > 0; }
   /// Its Condition is also notified when a lease begins or ends, after a mount error, and when the
   /// pool's cached state changes.
   NamespaceMemory& get_memory() { return memory_; }

@@ -46,6 +46,24 @@ Sequence Follower::get_applied_sequence(NamespaceId source) const {
   return context_.memory.get_state().summary.find_cursor(source).value_or(FollowCursor()).sequence;
 }
 
+const SourceFollower* Follower::find_source(NamespaceId source) const {
+  const auto entry = sources_.find(source);
+  return entry == sources_.end() ? nullptr : entry->second.get();
+}
+
+Status Follower::check_table_sources(const std::string& table, bool is_write) const {
+  for (const auto& [id, source] : sources_) {
+    if (!source->is_unreadable() || !source->get_filter().matches_table(table)) continue;
+    const bool is_unknown = !get_summary().get_version_vectors().contains(table);
+    if (get_summary().has_table_from(table, id) || (is_unknown && !is_write)) {
+      return make_error(ErrorCode::storage_unavailable,
+                        "table={} depends on source={}, which is unreadable: {}", table,
+                        source->get_statistics().source, source->get_error().value_or({}).message);
+    }
+  }
+  return {};
+}
+
 bool Follower::is_replica(const std::string& table) const {
   const std::set<std::string> writers = get_table_writers().get_writers(table);
   return std::ranges::any_of(sources_, [&](const auto& entry) {
@@ -65,6 +83,10 @@ void Follower::describe_status(MemberStatus& status) const {
       configured_rules_ ? apply_configuration(stored, *configured_rules_).current : stored.current;
   status.unknown_sources = unknown_sources_;
   status.statistics.replication = context_.statistics;
+  if (const auto& relinks = context_.memory.get_relinks().get_relinks(); !relinks.empty()) {
+    status.statistics.replication.uncommitted_relink_age =
+        runtime_.get_time() - relinks.front().applied_at;
+  }
   for (const auto& source : sources_ | std::views::values) {
     status.statistics.replication.sources.push_back(source->get_statistics());
     if (!status.mount_error && !source->has_caught_up()) status.mount_error = source->get_error();
@@ -238,7 +260,10 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
 }
 
 bool Follower::has_caught_up() const {
-  return std::ranges::all_of(sources_ | std::views::values, &SourceFollower::has_caught_up) ||
+  const auto is_decided = [](const auto& source) {
+    return source->has_caught_up() || source->is_unreadable();
+  };
+  return std::ranges::all_of(sources_ | std::views::values, is_decided) ||
          !runtime_.is_enforced(SafetyRule::catch_up_before_live);
 }
 

@@ -29,6 +29,16 @@ class Follower {
     return {get_summary(), pool_.get_cached_state(), own_name_};
   }
 
+  [[nodiscard]] const auto& get_sources() const { return sources_; }
+  /// Returns nullptr unless the member follows `source`.
+  [[nodiscard]] const SourceFollower* find_source(NamespaceId source) const;
+  [[nodiscard]] bool has_unknown_sources() const { return !unknown_sources_.empty(); }
+  /// True if the sources reflect the pool's cached state and every known handover.
+  [[nodiscard]] bool are_sources_current() const;
+  /// Fails if the member may have lost shown changes of `table`, because their source is
+  /// unreadable. A write may create a table that the member has never had.
+  [[nodiscard]] Status check_table_sources(const std::string& table, bool is_write) const;
+
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
   /// True if the member follows `table` on a source from which it has received the table.
@@ -58,7 +68,6 @@ class Follower {
   [[nodiscard]] SourceFilters make_filters() const;
   /// Starts and stops source followers.
   void update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
-  [[nodiscard]] bool are_sources_current() const;
   [[nodiscard]] bool has_caught_up() const;
 
   Pool& pool_;

@@ -1,18 +1,22 @@
 #include "replication/peer_channel.h"
 
+#include <cstring>
 #include <utility>
 
 #include "base/errors.h"
 #include "base/hashing.h"
 
-// A request is: HMAC, protocol version, method, nonce, body.
-// A reply is: HMAC, status, body or error message. Its HMAC also covers the request's.
+// A request is: HMAC, protocol version, method, nonce, sender, body.
+// A reply is: HMAC, status, sender, body or error message. Its HMAC also covers the request's.
 
 namespace blobpool {
 namespace {
 
-constexpr char kProtocolVersion = 1;
-constexpr std::size_t kRequestHeaderSize = 2 + sizeof(std::uint64_t);
+constexpr char kProtocolVersion = 2;
+constexpr std::size_t kRequestHeaderSize = 2 + sizeof(std::uint64_t) + sizeof(PeerIdentity);
+constexpr std::size_t kReplyHeaderSize = 1 + sizeof(PeerIdentity);
+// A caller that waits for less finds the result at its next attempt.
+constexpr Duration kVerificationTimeout = 2s;
 constexpr char kSuccess = 0;  // Any other status is an ErrorCode plus one.
 
 Hash sign_payload(const Pool& pool, std::string_view context, std::string_view payload) {
@@ -43,25 +47,41 @@ std::optional<Bytes> open_message(const Pool& pool, std::string_view context, co
   return payload;
 }
 
+std::string_view get_bytes(const auto& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+/// The sender ends the header.
+PeerIdentity get_sender(const Bytes& payload, std::size_t header_size) {
+  PeerIdentity sender;
+  std::memcpy(&sender, &payload.get_view()[header_size - sizeof(sender)], sizeof(sender));
+  return sender;
+}
+
 }  // namespace
 
 Task<Result<Bytes>> PeerChannel::call_peer(std::string address, PeerMethod method, Bytes request,
                                            TimePoint deadline) {
   const std::uint64_t nonce = pool_.get_runtime().get_random().generate_bits();
   std::string header{kProtocolVersion, static_cast<char>(method)};
-  header.append(reinterpret_cast<const char*>(&nonce), sizeof(nonce));
+  header.append(get_bytes(nonce)).append(get_bytes(get_identity_()));
   const Bytes message = seal_message(pool_, "", header, request.get_view());
   CO_ASSIGN_OR_RETURN(const Bytes reply,
                       co_await transport_.exchange_message(address, message, deadline));
 
-  const std::optional<Bytes> payload = open_message(pool_, get_signature(message), reply, 1);
+  const std::optional<Bytes> payload =
+      open_message(pool_, get_signature(message), reply, kReplyHeaderSize);
   if (!payload) {
     co_return make_error(ErrorCode::storage_unavailable, "peer={} is not in this pool", address);
   }
   const char status = payload->get_view().front();
-  if (status == kSuccess) co_return payload->get_slice(1);
+  if (is_between_holders(method)) {
+    CO_RETURN_IF_ERROR(
+        co_await verifier_.verify_peer(get_sender(*payload, kReplyHeaderSize), deadline));
+  }
+  if (status == kSuccess) co_return payload->get_slice(kReplyHeaderSize);
   const auto code = std::min(static_cast<ErrorCode>(status - 1), ErrorCode::internal);
-  co_return make_error(code, "peer={}: {}", address, payload->get_view().substr(1));
+  co_return make_error(code, "peer={}: {}", address, payload->get_view().substr(kReplyHeaderSize));
 }
 
 Task<Result<Bytes>> PeerChannel::handle_message(Bytes message) {
@@ -73,11 +93,22 @@ Task<Result<Bytes>> PeerChannel::handle_message(Bytes message) {
   const auto handler = handlers_.find(static_cast<PeerMethod>(header[1]));
   Result<Bytes> reply = make_error(ErrorCode::unsupported, "unknown peer protocol or method");
   if (header[0] == kProtocolVersion && handler != handlers_.end()) {
-    reply = co_await handler->second(payload->get_slice(kRequestHeaderSize));
+    Status verified;
+    if (is_between_holders(handler->first)) {
+      verified =
+          co_await verifier_.verify_peer(get_sender(*payload, kRequestHeaderSize),
+                                         pool_.get_runtime().get_time() + kVerificationTimeout);
+    }
+    if (verified) {
+      reply = co_await handler->second(payload->get_slice(kRequestHeaderSize));
+    } else {
+      reply = std::unexpected(verified.error());
+    }
   }
   const char status =
       reply ? kSuccess : static_cast<char>(std::to_underlying(reply.error().code) + 1);
-  co_return seal_message(pool_, get_signature(message), {&status, 1},
+  co_return seal_message(pool_, get_signature(message),
+                         std::string(1, status).append(get_bytes(get_identity_())),
                          reply ? reply->get_view() : reply.error().message);
 }
 

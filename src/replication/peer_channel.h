@@ -3,8 +3,10 @@
 #include <functional>
 #include <map>
 
+#include "base/errors.h"
 #include "pool/pool.h"
 #include "replication/peer_transport.h"
+#include "replication/peer_verifier.h"
 
 namespace blobpool {
 
@@ -13,20 +15,36 @@ enum class PeerMethod : std::uint8_t {
   prove_refs = 2,
   find_chunks = 3,
   hand_over = 4,
+  await_position = 5,
   get_batch_status = 16,
   offer_succession = 17,
   request_promise = 18,
 };
 
+/// The other methods also serve processes without a mount, and name the holder that they concern.
+constexpr bool is_between_holders(PeerMethod method) {
+  return method < PeerMethod::get_batch_status;
+}
+
 /// Remote procedure calls between members. Each request and reply is authenticated with the pool's
-/// peer secret, and a reply is bound to its request. Use it from the runtime's executor.
+/// peer secret, and a reply is bound to its request. Holders also verify each other with a
+/// PeerVerifier. Use it from the runtime's executor.
 class PeerChannel {
  public:
   using Handler = std::function<Task<Result<Bytes>>(Bytes request)>;
 
-  PeerChannel(Pool& pool, PeerTransport& transport) : pool_(pool), transport_(transport) {}
+  PeerChannel(Pool& pool, PeerTransport& transport)
+      : pool_(pool), transport_(transport), verifier_(pool) {}
 
-  void set_handler(PeerMethod method, Handler handler) { handlers_[method] = std::move(handler); }
+  void set_identity(std::function<PeerIdentity()> get_identity) {
+    get_identity_ = std::move(get_identity);
+  }
+  /// See PeerVerifier::add_holder().
+  void add_holder(const Head& head) { verifier_.add_holder(head); }
+
+  void set_handler(PeerMethod method, Handler handler) {
+    BLOBPOOL_ASSERT(handlers_.emplace(method, std::move(handler)).second);
+  }
 
   /// Returns the reply or the error of the handler at `address`, or a transient error.
   Task<Result<Bytes>> call_peer(std::string address, PeerMethod method, Bytes request,
@@ -38,6 +56,8 @@ class PeerChannel {
  private:
   Pool& pool_;
   PeerTransport& transport_;
+  PeerVerifier verifier_;
+  std::function<PeerIdentity()> get_identity_ = [] { return PeerIdentity(); };
   std::map<PeerMethod, Handler> handlers_;
 };
 

@@ -160,6 +160,7 @@ Task<bool> PeerChunkLocator::resolve_address(std::string name, Peer& peer) {
       co_await read_head(pool_, registration->namespace_id,
                          {RequestClass::read, runtime_.get_time() + kHeadReadTimeout});
   if (!current || !peer.address.empty()) co_return true;
+  channel_.add_holder(current->head);
   if (current->has_live_lease()) peer.address = current->head.holder.address;
   // A writer whose lease has lapsed may remount, and would not introduce itself again.
   co_return !peer.address.empty() || (peer.is_writer && current->head.state != HeadState::retired);

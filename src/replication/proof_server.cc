@@ -17,6 +17,7 @@ Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_i
 }
 
 Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_namespace,
+                                           RollbackRecovery& rollback_recovery,
                                            proto::ReadLogRequest request) {
   NamespaceMemory& memory = own_namespace.get_memory();
   const auto has_new_batches = [&] {
@@ -26,6 +27,14 @@ Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_name
   };
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+  rollback_recovery.report_lost_sequence(request.lost_sequence());
+  const NamespaceState& state = memory.get_state();
+  const LogCursor cursor{request.after_sequence(), request.chain_checksum()};
+  // The follower compares an earlier cursor with the first batch.
+  if (request.lost_sequence() > 0 || cursor.sequence > state.sequence ||
+      (cursor.sequence == state.sequence && !cursor.matches_checksum(state.chain_checksum))) {
+    co_return make_error(ErrorCode::conflict, "sequence={} is of another history", cursor.sequence);
+  }
   co_await memory.get_changed().wait_until(has_new_batches, runtime.get_time() + wait);
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
 
@@ -72,9 +81,9 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
 }  // namespace
 
 void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                  const Follower& follower) {
+                  const Follower& follower, RollbackRecovery& rollback_recovery) {
   set_peer_method<proto::ReadLogRequest>(channel, PeerMethod::read_log, [&](auto request) {
-    return read_log(runtime, own_namespace, std::move(request));
+    return read_log(runtime, own_namespace, rollback_recovery, std::move(request));
   });
   set_peer_method<proto::ProveRefsRequest>(channel, PeerMethod::prove_refs, [&](auto request) {
     return prove_refs(runtime, own_namespace, follower, std::move(request));

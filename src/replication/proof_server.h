@@ -3,12 +3,13 @@
 #include "refs/namespace.h"
 #include "replication/follower.h"
 #include "replication/peer_channel.h"
+#include "replication/rollback_recovery.h"
 
 namespace blobpool {
 
 /// Answers other members' requests for this namespace's log and refs. Each answer is a fact about
 /// confirmed batches, so it stays true whatever happens to this member afterwards.
 void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                  const Follower& follower);
+                  const Follower& follower, RollbackRecovery& rollback_recovery);
 
 }  // namespace blobpool

@@ -4,6 +4,7 @@
 #include "refs/head/fence.h"
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
+#include "replication/table_writers.h"
 
 namespace blobpool {
 namespace {
@@ -29,14 +30,28 @@ Task<Status> update_copy(Pool& pool, const Head& head, NamespaceState& state) {
   co_return Status();
 }
 
-RelinkProof make_proof(const RefTable& refs, const std::vector<RefName>& names,
-                       Generation evidence) {
-  RelinkProof proof{.evidence = evidence};
+RelinkProof make_proof(const NamespaceState& state, const std::vector<RefName>& names,
+                       Generation evidence, const SourceFilters& filters) {
+  RelinkProof proof{.evidence = evidence, .filters = filters};
+  const auto& version_vectors = state.summary.get_version_vectors();
   for (const RefName& name : names) {
-    const RefList found = refs.get_refs(name.first, name.second);
+    const RefList found = state.refs.get_refs(name.first, name.second);
     if (!found.empty()) proof.refs.emplace(name, found);
+    if (const auto vector = version_vectors.find(name.first); vector != version_vectors.end()) {
+      proof.version_vectors.insert(*vector);
+    }
   }
   return proof;
+}
+
+SourceFilters make_filters(const Pool& pool, const NamespaceSummary& summary,
+                           const std::string& member) {
+  SourceFilters filters;
+  for (const FollowRule& rule : summary.get_follow_rules().current) {
+    filters[rule.member].add_pattern(rule.table_pattern);
+  }
+  TableWriters(summary, pool.get_cached_state(), member).redirect_filters(filters);
+  return filters;
 }
 
 }  // namespace
@@ -44,6 +59,30 @@ RelinkProof make_proof(const RefTable& refs, const std::vector<RefName>& names,
 Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
                                                    std::vector<RefName> names) {
   statistics_.proof_count += names.size();
+  CO_ASSIGN_OR_RETURN(RelinkProof proof, co_await prove_committed_refs(source_name, names));
+  // A relink that the source shows but has not committed is committed by a member that it follows.
+  for (const auto& [upstream_name, filter] : proof.filters) {
+    std::vector<RefName> absent_names;
+    std::ranges::copy_if(names, std::back_inserter(absent_names), [&](const RefName& name) {
+      return !proof.refs.contains(name) && filter.matches_table(name.first);
+    });
+    if (absent_names.empty()) continue;
+    Result<RelinkProof> upstream = co_await prove_committed_refs(upstream_name, absent_names);
+    if (has_error(upstream, ErrorCode::not_found)) continue;
+    CO_RETURN_IF_ERROR(upstream);
+    for (const auto& [name, refs] : upstream->refs) {
+      for (const Ref& ref : refs) {
+        if (ref.version.sequence <= proof.version_vectors[name.first][ref.version.origin]) continue;
+        proof.refs[name].push_back(ref);
+        proof.evidence = std::min(proof.evidence, upstream->evidence);
+      }
+    }
+  }
+  co_return proof;
+}
+
+Task<Result<RelinkProof>> RelinkProver::prove_committed_refs(std::string source_name,
+                                                             std::vector<RefName> names) {
   const auto known = sources_.find(source_name);
   if (known != sources_.end() && !known->second.address.empty() &&
       runtime_.get_time() >= known->second.peer_retry_time) {
@@ -99,9 +138,12 @@ Task<> RelinkProver::serve_waiters(std::string source_name) {
     const TimePoint next_time = runtime_.get_time() + kMinRefreshInterval;
     if (const auto waiters = std::exchange(source.waiters, {}); !waiters.empty()) {
       const Result<Generation> evidence = co_await refresh_source(source_name, source);
+      const SourceFilters filters = source.is_released
+                                        ? SourceFilters()
+                                        : make_filters(pool_, source.state.summary, source_name);
       for (const auto& [names, proof] : waiters) {
         proof.set_value(evidence.transform([&](Generation generation) {
-          return make_proof(source.state.refs, names, generation);
+          return make_proof(source.state, names, generation, filters);
         }));
       }
       expiry_time = runtime_.get_time() + kCopyLifetime;
@@ -135,6 +177,8 @@ Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_
   if (!current) co_return std::unexpected(current.error());
 
   const Head& head = current->head;
+  channel_.add_holder(head);
+  source.is_released = head.state == HeadState::released;
   source.namespace_id = head.namespace_id;
   source.address = head.state == HeadState::mounted ? head.holder.address : "";
   const Status status = co_await update_copy(pool_, head, source.state);

@@ -8,6 +8,7 @@
 #include "blobpool/statistics.h"
 #include "refs/state/namespace_state.h"
 #include "replication/peer_channel.h"
+#include "replication/table_filter.h"
 
 namespace blobpool {
 
@@ -16,6 +17,10 @@ struct RelinkProof {
   /// Lacks the requested names that the source did not have.
   std::map<RefName, RefList> refs;
   Generation evidence = 0;
+  /// Set if the source may show relinks that the proof lacks: what it follows, and the versions
+  /// that it has committed in the requested tables.
+  SourceFilters filters;
+  std::map<std::string, NamespaceSummary::VersionVector> version_vectors;
 };
 
 /// Fetches the proofs for explicit relinks: from the source if it answers, and otherwise from a
@@ -34,6 +39,7 @@ class RelinkProver {
     NamespaceId namespace_id{};
     std::string address;
     TimePoint peer_retry_time = TimePoint::min();
+    bool is_released = false;
     bool is_refreshing = false;
     /// Kept only while refreshes follow one another.
     NamespaceState state;
@@ -41,6 +47,8 @@ class RelinkProver {
     std::vector<std::pair<std::vector<RefName>, Future<Result<RelinkProof>>>> waiters;
   };
 
+  Task<Result<RelinkProof>> prove_committed_refs(std::string source_name,
+                                                 std::vector<RefName> names);
   Task<Result<RelinkProof>> ask_peer(const Source& source, const std::vector<RefName>& names);
   Task<Result<RelinkProof>> ask_bucket(const std::string& source_name, std::vector<RefName> names);
   Task<> serve_waiters(std::string source_name);

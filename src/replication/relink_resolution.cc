@@ -1,5 +1,7 @@
 #include "replication/relink_resolution.h"
 
+#include <absl/container/btree_set.h>
+
 #include "base/log.h"
 
 namespace blobpool {
@@ -12,6 +14,42 @@ void resolve_manifest(const NamedRef& source_ref, const RefTable& own_refs,
   if (!replica || replica->manifest >= source_ref.ref.manifest) return;
   transaction.relocations.push_back(
       {{source_ref.table, source_ref.part, *replica}, source_ref.ref.manifest});
+}
+
+void skip_versions(const std::string& table, const Version& last, const NamespaceSummary& own,
+                   Transaction& transaction) {
+  const Sequence seen_sequence = own.get_seen_sequence(table, last.origin);
+  if (seen_sequence < last.sequence)
+    transaction.skipped_versions.push_back({table, last, seen_sequence});
+}
+
+using VersionedName = std::tuple<std::string_view, std::string_view, Version>;
+
+absl::btree_set<VersionedName> index_refs(const std::vector<NamedRef>& refs) {
+  absl::btree_set<VersionedName> index;
+  for (const auto& [table, part, ref] : refs) index.emplace(table, part, ref.version);
+  return index;
+}
+
+/// The source logs no drop for a version that it skipped, but this member may have its ref.
+void resolve_skipped_versions(const Transaction& source_transaction, const TableFilter& filter,
+                              const NamespaceState& own, Transaction& transaction) {
+  if (source_transaction.skipped_versions.empty()) return;
+  auto logged_refs = index_refs(source_transaction.puts);
+  logged_refs.merge(index_refs(source_transaction.drops));
+  for (const auto& [table, last, previous_sequence] : source_transaction.skipped_versions) {
+    if (!filter.matches_table(table)) continue;
+    const Version previous{last.origin, previous_sequence.value()};
+    for (const PartEntry& entry : own.refs.get_parts(table)) {
+      for (const Ref& ref : entry.get_refs()) {
+        if (ref.version > previous && ref.version <= last &&
+            !logged_refs.contains({table, entry.get_name(), ref.version})) {
+          transaction.drops.push_back({table, std::string(entry.get_name()), ref});
+        }
+      }
+    }
+    skip_versions(table, last, own.summary, transaction);
+  }
 }
 
 }  // namespace
@@ -42,10 +80,11 @@ Transaction resolve_transaction(const Transaction& source_transaction, const Tab
     if (!filter.matches_table(relocation.previous.table)) continue;
     resolve_manifest(relocation.get_result(), own.refs, transaction);
   }
+  resolve_skipped_versions(source_transaction, filter, own, transaction);
   return transaction;
 }
 
-void resolve_table(const std::string& table, const NamespaceState& source,
+void resolve_table(const std::string& table, const NamespaceState& source, const Version& reissued,
                    const NamespaceState& own, Transaction& transaction) {
   for (const PartEntry& entry : own.refs.get_parts(table)) {
     for (const Ref& ref : entry.get_refs()) {
@@ -53,7 +92,8 @@ void resolve_table(const std::string& table, const NamespaceState& source,
       if (const std::optional<Ref> source_ref = source.refs.find_version(replica)) {
         replica.ref.manifest = source_ref->manifest;
         resolve_manifest(replica, own.refs, transaction);
-      } else if (source.summary.has_seen(table, ref.version)) {
+      } else if (source.summary.has_seen(table, ref.version) ||
+                 (ref.version.origin == reissued.origin && ref.version <= reissued)) {
         transaction.drops.push_back(std::move(replica));
       }
     }
@@ -64,10 +104,23 @@ void resolve_table(const std::string& table, const NamespaceState& source,
       if (!own.summary.has_seen(table, ref.version)) transaction.puts.push_back({table, part, ref});
     }
   }
-  for (const auto& [origin, sequence] : source.summary.get_version_vectors().at(table)) {
-    const Version version{origin, sequence};
-    if (!own.summary.has_seen(table, version)) {
-      transaction.skipped_versions.push_back({table, version});
+  const auto vector = source.summary.get_version_vectors().find(table);
+  if (vector == source.summary.get_version_vectors().end()) return;
+  for (const auto& [origin, sequence] : vector->second) {
+    skip_versions(table, {origin, sequence}, own.summary, transaction);
+  }
+}
+
+void add_retained_refs(Transaction& transaction, const RefTable& own_refs) {
+  const auto dropped_refs = index_refs(transaction.drops);
+  absl::btree_set<std::pair<std::string_view, std::string_view>> names;
+  for (const auto* refs : {&transaction.drops, &transaction.puts}) {
+    for (const NamedRef& named : *refs) names.emplace(named.table, named.part);
+  }
+  for (const auto& [table, part] : names) {
+    for (Ref& ref : own_refs.get_refs(table, part)) {
+      if (dropped_refs.contains({table, part, ref.version})) continue;
+      transaction.retained_refs.push_back({std::string(table), std::string(part), std::move(ref)});
     }
   }
 }

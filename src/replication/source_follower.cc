@@ -3,10 +3,8 @@
 #include "base/log.h"
 #include "format/proto_conversion.h"
 #include "refs/head/fence.h"
-#include "refs/log/log_reader.h"
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
-#include "replication/relink_resolution.h"
 
 namespace blobpool {
 namespace {
@@ -21,6 +19,9 @@ constexpr Duration kFirstBucketPollDelay = 300ms;
 // The interval doubles while the source's log does not grow.
 constexpr Duration kMinBucketPollInterval = 500ms;
 constexpr Duration kMaxBucketPollInterval = 2s;
+// One refusal can be an accident. Two timeouts take a TTL, so an outage of the whole store ends the
+// lease first.
+constexpr std::size_t kMaxFailureCount = 2;
 
 }  // namespace
 
@@ -28,14 +29,12 @@ SourceFollower::SourceFollower(FollowContext context, std::shared_ptr<CommitQueu
                                Registration source, TableFilter filter)
     : context_(context),
       runtime_(context.pool.get_runtime()),
-      commit_queue_(std::move(commit_queue)),
       source_(std::move(source)),
-      filter_(std::move(filter)),
-      filter_checksum_(filter_.get_checksum()),
+      applier_(context, std::move(commit_queue), source_.namespace_id, std::move(filter)),
       synchronized_at_(runtime_.get_time()) {}
 
 FollowStatistics SourceFollower::get_statistics() const {
-  const bool is_current = is_peer_connected_ || is_stopped_;
+  const bool is_current = is_peer_connected_ || is_stopped();
   return {.source = source_.name,
           .lag = is_current ? Duration() : runtime_.get_time() - synchronized_at_,
           .applied_sequence = get_cursor().value_or(0),
@@ -43,9 +42,9 @@ FollowStatistics SourceFollower::get_statistics() const {
 }
 
 Task<> SourceFollower::run() {
-  while (check_active()) {
+  while (applier_.check_active()) {
     if (!is_peer_connected_ && runtime_.get_time() >= bucket_poll_time_) co_await poll_bucket();
-    if (has_read_head_ && !address_.empty() && check_active()) {
+    if (has_read_head_ && !address_.empty() && applier_.check_active()) {
       const Status status = co_await poll_peer();
       is_peer_connected_ = status.has_value();
       if (is_peer_connected_) continue;
@@ -55,23 +54,22 @@ Task<> SourceFollower::run() {
   }
 }
 
-Status SourceFollower::check_active() const {
-  if (is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
-  return commit_queue_->get_lease().check_validity();
+std::optional<Sequence> SourceFollower::get_cursor() const {
+  return applier_.is_cursor_valid() ? std::optional(applier_.get_cursor().sequence) : std::nullopt;
 }
 
-std::optional<Sequence> SourceFollower::get_cursor() const {
-  const auto cursor = context_.memory.get_state().summary.find_cursor(source_.namespace_id);
-  if (!cursor) return 0;
-  if (cursor->filter_checksum != filter_checksum_) return std::nullopt;
-  return cursor->sequence;
+bool SourceFollower::is_unreadable() const {
+  return !has_caught_up() && failure_count_ >= kMaxFailureCount;
 }
 
 Task<Status> SourceFollower::poll_peer() {
   const std::chrono::milliseconds wait = is_peer_connected_ ? kPeerWait : 0ms;
   proto::ReadLogRequest request;
   request.set_namespace_id(std::to_underlying(source_.namespace_id));
-  request.set_after_sequence(get_cursor().value_or(0));
+  const FollowCursor cursor = applier_.get_cursor();
+  request.set_after_sequence(cursor.sequence);
+  request.set_chain_checksum(cursor.chain_checksum);
+  request.set_lost_sequence(cursor.lost_sequence);
   request.set_uploaded_sequence(uploaded_sequence_);
   request.set_wait_ms(wait.count());
   CO_ASSIGN_OR_RETURN(proto::ReadLogReply reply,
@@ -89,7 +87,7 @@ Task<Status> SourceFollower::poll_peer() {
   for (std::string& content : *reply.mutable_batches()) {
     const Bytes encoded(std::move(content));
     CO_ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
-    CO_RETURN_IF_ERROR(co_await apply_batch(std::move(batch), encoded));
+    CO_RETURN_IF_ERROR(co_await applier_.apply_batch(std::move(batch), encoded));
   }
   // A holder has resolved every batch of an earlier write, and sends those that are confirmed.
   if (std::exchange(awaited_write_id_, std::nullopt)) context_.memory.get_changed().notify_all();
@@ -103,14 +101,17 @@ Task<> SourceFollower::poll_bucket() {
   const std::optional<Sequence> previous_cursor = get_cursor();
   const Status status = co_await follow_head();
   error_ = status ? std::nullopt : std::optional(status.error());
+  if (!status && !has_error(status, ErrorCode::unproven)) ++failure_count_;
   has_read_head_ = has_read_head_ || status.has_value();
   context_.memory.get_changed().notify_all();
-  if (!status && check_active()) {
+  if (!status && applier_.check_active()) {
     log_event(LogLevel::warning, "follow_failed", "source={}: {}", source_.name, status.error());
   }
   // A member is not live until it has caught up, so it must not wait long after an outage.
-  if (get_cursor() != previous_cursor || !has_read_head_ || is_head_unresolved_)
+  if (get_cursor() != previous_cursor || !has_read_head_ || is_head_unresolved_ ||
+      applier_.get_cursor().lost_sequence > 0) {
     bucket_poll_interval_ = {};
+  }
   bucket_poll_interval_ =
       std::clamp(2 * bucket_poll_interval_, kMinBucketPollInterval, kMaxBucketPollInterval);
   bucket_poll_time_ = runtime_.get_time() + bucket_poll_interval_;
@@ -137,12 +138,12 @@ Task<Status> SourceFollower::follow_head() {
       EffectiveHead current,
       co_await read_head(pool, source_.namespace_id,
                          {.deadline = start_time + pool.get_config().lease_ttl / 2}));
-  CO_RETURN_IF_ERROR(check_active());
+  CO_RETURN_IF_ERROR(applier_.check_active());
   resolve_head(current);
   const Head& head = current.head;
   // An expired holder will probably remount at the same address.
   address_ = head.state == HeadState::released ? "" : head.holder.address;
-  const std::optional<Sequence> cursor = get_cursor();
+  context_.channel.add_holder(head);
   const Duration check_delay = current.has_live_lease() ? pool.get_config().lease_ttl / 4 : 0s;
   for (const CarriedBlob& blob : head.carried_blobs) {
     context_.source_blobs.add_blob(source_.namespace_id, blob, check_delay);
@@ -150,114 +151,10 @@ Task<Status> SourceFollower::follow_head() {
   uploaded_sequence_ = std::max(uploaded_sequence_, head.get_uploaded_sequence());
   context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
 
-  Status status = make_error(ErrorCode::unproven, "the log does not reach back to the cursor");
-  const bool is_retired = head.state == HeadState::retired;
-  if (is_retired && !commit_queue_->get_pins().accepts_evidence(head.generation)) {
-    status = {};  // The collector may have freed all that it names.
-  } else if (cursor && is_replayable(head, *cursor)) {
-    status = co_await read_batches(pool, head, *cursor, {RequestClass::metadata},
-                                   [&](Batch batch, Bytes encoded) {
-                                     return apply_batch(std::move(batch), std::move(encoded));
-                                   });
-  }
-  if (has_error(status, ErrorCode::unproven)) status = co_await resynchronize(head);
-  CO_RETURN_IF_ERROR(status);
-  synchronized_at_ = start_time;
-  is_stopped_ = is_stopped_ || is_retired;
+  CO_ASSIGN_OR_RETURN(const bool is_current, co_await applier_.apply_head(current));
+  if (is_current) synchronized_at_ = start_time;
+  if (head.state == HeadState::retired) stop();
   co_return Status();
-}
-
-Task<Status> SourceFollower::resynchronize(const Head& head) {
-  runtime_.record_probe("follower_resynchronized");
-  ++context_.statistics.resynchronization_count;
-  const auto permit = co_await context_.source_copies.acquire(get_scan_size(head));
-  CO_ASSIGN_OR_RETURN(const NamespaceState source_state,
-                      co_await load_state(context_.pool, head, {RequestClass::metadata}));
-  const auto& tables = source_state.summary.get_version_vectors();
-  auto first_table = tables.begin();
-  auto end_table = first_table;
-  const auto resolve_tables = [&] {
-    Transaction transaction;
-    for (end_table = first_table;
-         end_table != tables.end() &&
-         transaction.get_change_count() < commit_queue_->get_limits().max_atomic_change_count;
-         ++end_table) {
-      if (!filter_.matches_table(end_table->first)) continue;
-      resolve_table(end_table->first, source_state, context_.memory.get_state(), transaction);
-    }
-    transaction.cursor = make_cursor(head.get_cursor());
-    transaction.cursor->is_partial = end_table != tables.end();
-    transaction.handovers = context_.memory.get_state().summary.get_handover_set().select_unknown(
-        source_state.summary.get_handover_set().get_handovers());
-    if (transaction.cursor->is_partial) runtime_.record_probe("resynchronized_in_steps");
-    return transaction;
-  };
-  do {
-    CO_RETURN_IF_ERROR(co_await apply_relink(head.get_sequence(), head.generation, resolve_tables));
-    first_table = end_table;
-  } while (first_table != tables.end());
-  co_return Status();
-}
-
-FollowCursor SourceFollower::make_cursor(const LogCursor& position) const {
-  return {.source = source_.namespace_id,
-          .sequence = position.sequence,
-          .filter_checksum = filter_checksum_,
-          .chain_checksum = position.chain_checksum};
-}
-
-Task<Status> SourceFollower::apply_batch(Batch batch, Bytes encoded) {
-  const std::uint64_t chain_checksum = get_chain_checksum(encoded);
-  for (const Transaction& transaction : batch.transactions) {
-    CO_RETURN_IF_ERROR(check_active());
-    if (transaction.sequence <= get_cursor()) continue;
-    // The source has no drops for the versions that it skipped, but this member may have their
-    // refs.
-    const auto is_followed = [&](const TableVersion& skipped) {
-      return filter_.matches_table(skipped.table);
-    };
-    if (std::ranges::any_of(transaction.skipped_versions, is_followed)) {
-      co_return make_error(ErrorCode::unproven, "the source has resynchronized");
-    }
-    const auto resolve = [&] {
-      Transaction resolved =
-          resolve_transaction(transaction, filter_, context_.memory.get_state(), runtime_);
-      resolved.cursor = make_cursor({transaction.sequence, chain_checksum});
-      return resolved;
-    };
-    CO_RETURN_IF_ERROR(co_await apply_relink(transaction.sequence, batch.generation, resolve));
-  }
-  co_return Status();
-}
-
-Task<Status> SourceFollower::apply_relink(Sequence sequence, Generation evidence,
-                                          std::function<Transaction()> resolve) {
-  while (true) {
-    // Resolving can be expensive, so it waits until the commit queue accepts at least an empty
-    // relink.
-    while (check_active() && !commit_queue_->can_apply_relink({})) {
-      co_await context_.memory.get_changed().wait();
-    }
-    CO_RETURN_IF_ERROR(check_active());
-    Transaction transaction = resolve();
-    ReplicationStatistics& statistics = context_.statistics;
-    if (transaction.needs_evidence() && !commit_queue_->get_pins().accepts_evidence(evidence)) {
-      runtime_.record_probe("proof_too_old");
-      ++statistics.unproven_count;
-      co_return make_error(ErrorCode::unproven, "the proof of generation={} is too old", evidence);
-    }
-    if (commit_queue_->can_apply_relink(transaction)) {
-      statistics.proof_count += transaction.puts.size();
-      statistics.conflict_count += count_conflicts(transaction, context_.memory.get_state().refs);
-      const auto is_uploaded = [&blobs = context_.source_blobs, source = source_.namespace_id,
-                                sequence] { return blobs.is_uploaded(source, sequence); };
-      commit_queue_->apply_relink(
-          {std::move(transaction), evidence, is_uploaded, runtime_.get_time()});
-      co_return Status();
-    }
-    runtime_.record_probe("relink_waits_for_commit_queue");
-    co_await context_.memory.get_changed().wait();
-  }
 }
 
 }  // namespace blobpool

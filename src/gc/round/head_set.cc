@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gc/round/dropped_sources.h"
 #include "refs/head/fence.h"
 #include "refs/log/log_reader.h"
 
@@ -104,6 +105,7 @@ Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state) {
         job.add_progress(1);
         co_return Status();
       }));
+  CO_RETURN_IF_ERROR(co_await retain_dropped_sources(job, heads, state.generation));
   co_return heads;
 }
 

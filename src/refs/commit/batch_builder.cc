@@ -21,7 +21,9 @@ BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime t
       time_(time),
       batch_{head.generation, head.get_chain_checksum()} {
   BLOBPOOL_ASSERT(memory.get_state().is_at(head));
-  batch_.gap_length = std::max(head.reserved_sequence, head.get_sequence()) - head.get_sequence();
+  batch_.gap_length =
+      std::max({head.reserved_sequence, memory.get_reserved_sequence(), head.get_sequence()}) -
+      head.get_sequence();
   for (const PendingRelink& relink : memory.get_relinks().get_relinks()) {
     if (!relink.is_uploaded()) break;
     append_transaction(relink.transaction);

@@ -23,6 +23,17 @@ constexpr std::uint64_t kTypicalChangeSize = 160;
 constexpr Duration kBurstQuietInterval = 2ms;
 constexpr Duration kMaxBurstDelay = 20ms;
 
+/// The time of the mount in microseconds. No namespace commits a million transactions a second, so
+/// this exceeds every sequence of an earlier mount, even one that a restored head has forgotten.
+Sequence get_mount_sequence(const Pool& pool, const Head& head) {
+  const WallTime date =
+      head.lease_expires_at - std::chrono::floor<WallTime::duration>(pool.get_config().lease_ttl);
+  // The local clock only orders mounts within one second of the store's.
+  const WallTime time =
+      std::clamp(pool.get_runtime().get_wall_time(), date, date + kStampResolution);
+  return std::chrono::microseconds(time.time_since_epoch()).count();
+}
+
 }  // namespace
 
 CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Lease> lease,
@@ -35,7 +46,9 @@ CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Le
       statistics_(statistics),
       pins_(std::make_shared<PinSet>(runtime_, lease_, memory.get_deferred_uploads(), limits)),
       compactor_(std::make_shared<LogCompactor>(pool, lease_, limits)),
-      work_arrived_(runtime_) {}
+      work_arrived_(runtime_) {
+  memory_.reserve_sequences(get_mount_sequence(pool, lease_->get_head()));
+}
 
 Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
   CO_RETURN_IF_ERROR(check_admission(request));
@@ -256,6 +269,7 @@ Task<Status> CommitQueue::write_head() {
     next.log.push_back(*open_batch_->entry);
     memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
   }
+  const bool has_other_sources = memory_.has_other_sources(next);
   next.cursors = memory_.get_durable_cursors(next);
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
   // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
@@ -276,6 +290,7 @@ Task<Status> CommitQueue::write_head() {
     CO_RETURN_IF_ERROR(lease_->check_validity());
     close_batch();
   }
+  if (has_other_sources) memory_.get_changed().notify_all();
   compactor_->start_jobs();
   co_return Status();
 }

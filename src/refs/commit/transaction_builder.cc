@@ -112,10 +112,30 @@ void TransactionBuilder::drop_content(const RefName& name, const Hash& content_h
   refs.erase(removed.begin(), removed.end());
 }
 
+void TransactionBuilder::reissue_refs(const std::string& table,
+                                      const std::set<NamespaceId>& origins,
+                                      Sequence lost_sequence) {
+  const auto is_outdated = [&](const Ref& ref) {
+    return ref.version.origin == version_.origin ? ref.version.sequence <= lost_sequence
+                                                 : origins.contains(ref.version.origin);
+  };
+  for (const RefName& name : list_parts(table)) {
+    RefList& refs = access_refs(name);
+    auto* const ref = std::ranges::find_if(refs, is_outdated);
+    if (ref == refs.end()) continue;
+    ref->version = version_;
+    std::rotate(ref, std::next(ref), refs.end());
+  }
+  skipped_versions_.push_back({table, {version_.origin, lost_sequence}, 0});
+}
+
 Transaction TransactionBuilder::make_transaction() const {
   Transaction transaction{
       .sequence = version_.sequence, .handovers = handovers_, .follow_rules = follow_rules_};
+  transaction.skipped_versions = skipped_versions_;
+  transaction.reissued_sequence = reissued_sequence_;
   for (const auto& [name, refs] : overlay_) {
+    const std::size_t previous_count = transaction.drops.size() + transaction.puts.size();
     for (const Ref& previous : get_previous_refs(name)) {
       const auto* const ref = std::ranges::find(refs, previous.version, &Ref::version);
       if (ref == refs.end()) {
@@ -126,6 +146,11 @@ Transaction TransactionBuilder::make_transaction() const {
     }
     if (!refs.empty() && refs.back().version == version_) {
       transaction.puts.push_back({name.first, name.second, refs.back()});
+    }
+    if (transaction.drops.size() + transaction.puts.size() == previous_count) continue;
+    for (const Ref& ref : refs) {
+      if (ref.version != version_)
+        transaction.retained_refs.push_back({name.first, name.second, ref});
     }
   }
   return transaction;

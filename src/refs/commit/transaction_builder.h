@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,12 @@ class TransactionBuilder {
   /// manifest is the greater.
   bool relocate_ref(const Relocation& relocation);
 
+  /// Gives this transaction's version to the table's refs of `origins`, except its own after
+  /// `lost_sequence`, and records that all its own versions up to there are dropped.
+  void reissue_refs(const std::string& table, const std::set<NamespaceId>& origins,
+                    Sequence lost_sequence);
+  void set_reissued_sequence(Sequence sequence) { reissued_sequence_ = sequence; }
+
   void add_handover(Handover handover) { handovers_.push_back(std::move(handover)); }
   void set_follow_rules(StoredFollowRules rules) { follow_rules_ = std::move(rules); }
 
@@ -79,6 +86,8 @@ class TransactionBuilder {
   WallTime time_;
   RefOverlay overlay_;
   absl::btree_set<std::string> written_tables_;
+  std::vector<SkippedVersions> skipped_versions_;
+  Sequence reissued_sequence_ = 0;
   std::vector<Handover> handovers_;
   std::optional<StoredFollowRules> follow_rules_;
 };

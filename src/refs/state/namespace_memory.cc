@@ -35,26 +35,45 @@ void NamespaceMemory::apply_relink(PendingRelink relink) {
   changed_.notify_all();
 }
 
+void NamespaceMemory::reserve_sequences(Sequence sequence) {
+  reserved_sequence_ = std::max(reserved_sequence_, sequence);
+  if (!load_gap_) load_gap_ = {state_.sequence, reserved_sequence_};
+}
+
 bool NamespaceMemory::has_other_sources(const Head& head) const {
   if (!followed_sources_) return false;
-  const auto is_recorded = [&](NamespaceId source) { return head.find_cursor(source) != nullptr; };
-  // The write that commits the pending relinks removes a cursor anyway.
-  return !std::ranges::all_of(*followed_sources_, is_recorded) ||
-         (relinks_.is_empty() && head.cursors.size() > followed_sources_->size());
+  const auto is_new = [&](NamespaceId source) {
+    return head.find_cursor(source) == nullptr && state_.summary.find_cursor(source);
+  };
+  const auto is_obsolete = [&](const FollowCursor& cursor) {
+    return !followed_sources_->contains(cursor.source);
+  };
+  // While relinks are pending, further writes follow anyway.
+  return std::ranges::any_of(*followed_sources_, is_new) ||
+         (relinks_.is_empty() && std::ranges::any_of(head.cursors, is_obsolete));
 }
 
 std::vector<FollowCursor> NamespaceMemory::get_durable_cursors(const Head& head) const {
-  // Without a pending relink, the rest of the cursor's progress has changed nothing.
+  if (!followed_sources_) return head.cursors;
+  // Without a pending relink, the rest of a cursor's progress has changed nothing.
   std::map<NamespaceId, FollowCursor> cursors;
-  for (const NamespaceId source :
-       followed_sources_.value_or(head.cursors | std::views::transform(&FollowCursor::source) |
-                                  std::ranges::to<std::set>())) {
-    cursors[source] = state_.summary.find_cursor(source).value_or(FollowCursor{source});
+  for (const NamespaceId source : *followed_sources_) {
+    if (const auto cursor = state_.summary.find_cursor(source)) cursors[source] = *cursor;
   }
   for (const PendingRelink& relink : relinks_.get_relinks() | std::views::reverse) {
-    cursors[relink.previous_cursor.source] = relink.previous_cursor;
+    if (relink.transaction.cursor) cursors[relink.previous_cursor.source] = relink.previous_cursor;
   }
   return cursors | std::views::values | std::ranges::to<std::vector>();
+}
+
+// The log lacks a cursor's progress over transactions that changed nothing here.
+void NamespaceMemory::adopt_cursors(const Head& head) {
+  for (const FollowCursor& cursor : head.cursors) {
+    const std::optional<FollowCursor> logged = state_.summary.find_cursor(cursor.source);
+    if (!logged || (logged->sequence < cursor.sequence && logged->lost_sequence == 0)) {
+      state_.summary.set_cursor(cursor);
+    }
+  }
 }
 
 void NamespaceMemory::mark_batch_sent(const Bytes& encoded, std::size_t relink_count) {
@@ -89,11 +108,15 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
                                           [&](const Batch& batch, const Bytes& encoded) {
                                             return apply_batch(batch, encoded);
                                           }));
-  if (is_replayed && relinks_.has_evidence_for(generation)) co_return Status();
+  if (is_replayed && relinks_.has_evidence_for(generation)) {
+    adopt_cursors(head);
+    co_return Status();
+  }
   runtime.record_probe("namespace_loaded_whole");
   replace_state({});
   CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(pool_, head, options));
   replace_state(std::move(state));
+  adopt_cursors(head);
   co_return Status();
 }
 
@@ -101,6 +124,7 @@ void NamespaceMemory::replace_state(NamespaceState state) {
   state_ = std::move(state);
   relinks_ = {};
   sent_batch_.reset();
+  load_gap_.reset();
   recent_log_.reset(state_.sequence);
   observe_transaction_(nullptr);
 }

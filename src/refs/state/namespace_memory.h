@@ -11,6 +11,17 @@
 
 namespace blobpool {
 
+/// The sequences after `previous_sequence`, up to `last_sequence`, which a history leaves unused.
+struct SequenceGap {
+  Sequence previous_sequence = 0;
+  Sequence last_sequence = 0;
+
+  [[nodiscard]] bool contains(Sequence sequence) const {
+    return sequence > previous_sequence && sequence <= last_sequence;
+  }
+  friend bool operator==(const SequenceGap&, const SequenceGap&) = default;
+};
+
 /// What a member keeps of its namespace from one lease to the next.
 ///
 /// Invariant: get_state() is the log up to its sequence, plus the pending relinks. A member's own
@@ -42,6 +53,12 @@ class NamespaceMemory {
   /// Makes a follower's transaction visible. One that changes nothing only moves its cursor.
   void apply_relink(PendingRelink relink);
 
+  /// No further transaction gets a sequence up to `sequence`.
+  void reserve_sequences(Sequence sequence);
+  [[nodiscard]] Sequence get_reserved_sequence() const { return reserved_sequence_; }
+  /// What this process skipped at its first mount, or at the latest that found another history.
+  [[nodiscard]] SequenceGap get_load_gap() const { return load_gap_.value_or({}); }
+
   /// Sets the sources for which heads record a cursor. Until the first call they keep theirs.
   void set_followed_sources(std::set<NamespaceId> sources) {
     followed_sources_ = std::move(sources);
@@ -67,6 +84,7 @@ class NamespaceMemory {
     std::size_t relink_count = 0;
   };
 
+  void adopt_cursors(const Head& head);
   void replace_state(NamespaceState state);
 
   Pool& pool_;
@@ -74,6 +92,8 @@ class NamespaceMemory {
   NamespaceState state_;
   RelinkQueue relinks_;
   std::optional<std::set<NamespaceId>> followed_sources_;
+  Sequence reserved_sequence_ = 0;
+  std::optional<SequenceGap> load_gap_;
   std::optional<SentBatch> sent_batch_;
   std::function<void(const Transaction*)> observe_transaction_ = [](const Transaction*) {};
   RecentLog recent_log_;

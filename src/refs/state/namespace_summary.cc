@@ -39,7 +39,9 @@ SummaryRecords NamespaceSummary::to_records() const {
 
 void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   for (const NamedRef& put : transaction.puts) add_version(put.table, put.ref.version);
-  for (const auto& [table, version] : transaction.skipped_versions) add_version(table, version);
+  for (const SkippedVersions& skipped : transaction.skipped_versions) {
+    add_version(skipped.table, skipped.version);
+  }
   if (transaction.cursor && !transaction.cursor->is_partial) set_cursor(*transaction.cursor);
   reissued_sequence_ = std::max(reissued_sequence_, transaction.reissued_sequence);
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
@@ -54,15 +56,15 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
 
 bool NamespaceSummary::has_table_from(const std::string& table, NamespaceId source) const {
   const auto relayed = relayed_tables_.find(source);
-  return has_seen(table, {source}) ||
+  return get_seen_sequence(table, source) > 0 ||
          (relayed != relayed_tables_.end() && relayed->second.contains(table));
 }
 
-bool NamespaceSummary::has_seen(std::string_view table, const Version& version) const {
+Sequence NamespaceSummary::get_seen_sequence(std::string_view table, NamespaceId origin) const {
   const auto vector = version_vectors_.find(table);
-  if (vector == version_vectors_.end()) return false;
-  const auto entry = vector->second.find(version.origin);
-  return entry != vector->second.end() && entry->second >= version.sequence;
+  if (vector == version_vectors_.end()) return 0;
+  const auto entry = vector->second.find(origin);
+  return entry == vector->second.end() ? 0 : entry->second;
 }
 
 std::optional<FollowCursor> NamespaceSummary::find_cursor(NamespaceId source) const {

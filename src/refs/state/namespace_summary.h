@@ -27,7 +27,10 @@ class NamespaceSummary {
   void apply_transaction(const Transaction& transaction);
 
   /// True if the namespace has the ref of that version in `table`, or has had it.
-  [[nodiscard]] bool has_seen(std::string_view table, const Version& version) const;
+  [[nodiscard]] bool has_seen(std::string_view table, const Version& version) const {
+    return get_seen_sequence(table, version.origin) >= version.sequence;
+  }
+  [[nodiscard]] Sequence get_seen_sequence(std::string_view table, NamespaceId origin) const;
   [[nodiscard]] const auto& get_version_vectors() const { return version_vectors_; }
 
   [[nodiscard]] std::optional<FollowCursor> find_cursor(NamespaceId source) const;

@@ -118,6 +118,9 @@ void add_replication_metrics(FamilyBuilder& metrics, const ReplicationStatistics
                      replication.conflict_count);
   metrics.add_sample("resynchronizations_total", "Comparisons with a source's whole state.",
                      replication.resynchronization_count);
+  metrics.add_sample("uncommitted_relink_age_seconds",
+                     "Age of the oldest relink that is visible but not durable.",
+                     replication.uncommitted_relink_age);
 }
 
 void add_collector_metrics(FamilyBuilder& metrics, const CollectorStatus& collector) {

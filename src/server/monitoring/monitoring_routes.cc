@@ -28,6 +28,8 @@ json::value describe_status(const MemberStatus& status) {
           {"lease_margin_seconds", to_seconds(status.statistics.refs.lease_margin)},
           {"follows", json::value_from(format_follow_rules(status.follow_rules))},
           {"sources", std::move(sources)},
+          {"uncommitted_relink_age_seconds",
+           to_seconds(status.statistics.replication.uncommitted_relink_age)},
           {"void_snapshots", json::value_from(status.void_snapshots)},
           {"unknown_sources", json::value_from(status.unknown_sources)},
           {"conflicted_part_count", status.conflicted_part_count},

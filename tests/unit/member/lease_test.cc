@@ -71,6 +71,7 @@ TEST_F(LeaseTest, LapsesInLongOutageAndFailsWritesOfThatEpoch) {
 }
 
 TEST_F(LeaseTest, LostRepliesFailNoCommit) {
+  const std::string start = fixture.time.run(writer.member->read_changes("", 0s))->position;
   fixture.bucket.add_fault({.kind = FaultKind::lost_reply,
                             .probability = 0.5,
                             .operations = {FaultOperation::conditional_put},
@@ -79,7 +80,7 @@ TEST_F(LeaseTest, LostRepliesFailNoCommit) {
     ASSERT_TRUE(fixture.insert_part(writer, "t", std::to_string(index), make_files("a")));
   }
   EXPECT_GT(fixture.bucket.get_report().total.fault_count, 30);
-  EXPECT_EQ(read_member_head(fixture, "writer").head.get_sequence(), 100);
+  EXPECT_EQ(fixture.time.run(writer.member->read_changes(start, 0s))->transactions.size(), 100);
 }
 
 TEST_F(LeaseTest, CarriedBlobSurvivesItsWriter) {

@@ -55,12 +55,13 @@ class PeerChunkLocatorTest : public ::testing::Test, public PeerTransport {
   FakeMember& start_member(const std::string& name) {
     const std::string address = fmt::format("http://{}-{}", name, members_.size());
     const NamespaceId id{compute_checksum(name)};
+    const PeerIdentity identity{id, members_.size() + 1};
     fixture_.bucket.put_body(
         make_head_key(id),
         encode_head({.namespace_id = id,
                      .location = std::string(kLocation),
                      .state = HeadState::mounted,
-                     .holder = {.address = address},
+                     .holder = {.instance_id = identity.instance_id, .address = address},
                      .lease_expires_at = fixture_.runtime.get_wall_time() + 24h}));
     const auto register_member = [&](PoolState& state) -> Result<bool> {
       if (state.find_registration(id) != nullptr) return false;
@@ -68,7 +69,9 @@ class PeerChunkLocatorTest : public ::testing::Test, public PeerTransport {
       return true;
     };
     fixture_.time.run(pool_->update_state(register_member, {})).value();
-    return members_.try_emplace(address, *pool_, *this, name, address).first->second;
+    FakeMember& member = members_.try_emplace(address, *pool_, *this, name, address).first->second;
+    member.channel.set_identity([identity] { return identity; });
+    return member;
   }
 
   /// Returns a member that has made its first lookup.
@@ -133,7 +136,8 @@ TEST_F(PeerChunkLocatorTest, ProbesEachOf240ReadersOnce) {
     fixture_.time.run_for(1min);
   }
 
-  EXPECT_EQ(get_head_read_count(), 240);
+  // Each side verifies the other.
+  EXPECT_EQ(get_head_read_count(), 2 * 240);
   for (const auto& [address, member] : members_) {
     EXPECT_EQ(member.request_count, &member == &writer ? 0 : 1) << address;
   }

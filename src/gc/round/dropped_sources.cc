@@ -1,0 +1,52 @@
+#include "gc/round/dropped_sources.h"
+
+#include <algorithm>
+
+namespace blobpool::gc {
+namespace {
+
+bool has_lagging_follower(const HeadSet& heads, const Head& source) {
+  return std::ranges::any_of(heads, [&](const MemberHead& follower) {
+    const FollowCursor* cursor = follower.head.find_cursor(source.namespace_id);
+    return !follower.is_retired() && cursor != nullptr && cursor->sequence < source.get_sequence();
+  });
+}
+
+Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generation,
+                                  RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(EffectiveHead current, co_await read_head(pool, id, options));
+  Head& head = current.head;
+  if (head.state != HeadState::retired || head.generation >= generation) co_return Status();
+  head.generation = generation;
+  const Result<PutReply> reply =
+      co_await pool.get_store().put_object(make_head_request(pool, head, current.etag), options);
+  if (has_error(reply, ErrorCode::precondition_failed)) {
+    co_return make_error(ErrorCode::overloaded, "the head of namespace_id={} has changed", id);
+  }
+  CO_RETURN_IF_ERROR(reply);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, Generation generation) {
+  std::vector<Head*> retained;
+  for (MemberHead& member : heads) {
+    // Outside the window, another leader of this round may have freed its blobs.
+    if (member.is_retired() && is_in_window(member.head.generation, generation) &&
+        has_lagging_follower(heads, member.head)) {
+      retained.push_back(&member.head);
+    }
+  }
+  for (Head* head : retained) {
+    job.get_runtime().record_probe("gc_dropped_source_retained");
+    CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions options) {
+      return advance_retired_head(job.get_pool(), head->namespace_id, generation, options);
+    }));
+    head->generation = generation;
+    head->state = HeadState::fenced;
+  }
+  co_return Status();
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "gc/round/head_set.h"
+
+namespace blobpool::gc {
+
+/// Keeps the refs of each dropped member whose log a follower has not durably applied: that
+/// follower may have shown the rest, and recovers it from there after a crash.
+///
+/// Moves such a head to `generation` in the bucket, which renews the follower's evidence, and marks
+/// it as fenced in `heads`, so that the round counts its refs.
+Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, Generation generation);
+
+}  // namespace blobpool::gc

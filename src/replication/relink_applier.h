@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+
+#include "blobpool/statistics.h"
+#include "refs/namespace.h"
+#include "replication/peer_channel.h"
+#include "replication/source_blobs.h"
+#include "replication/table_filter.h"
+
+namespace blobpool {
+
+/// What the followers of all sources share.
+struct FollowContext {
+  Pool& pool;
+  PeerChannel& channel;
+  NamespaceMemory& memory;
+  SourceBlobs& source_blobs;
+  /// Limits the sources that are in memory whole, by get_scan_size().
+  Semaphore& source_copies;
+  ReplicationStatistics& statistics;
+};
+
+/// Turns one source's batches and states into this member's relinks, during one epoch.
+class RelinkApplier {
+ public:
+  RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
+                NamespaceId source, TableFilter filter);
+
+  void stop() { is_stopped_ = true; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  /// Fails after stop() and at the end of the lease, as every operation below then does.
+  [[nodiscard]] Status check_active() const;
+
+  [[nodiscard]] const TableFilter& get_filter() const { return filter_; }
+  [[nodiscard]] FollowCursor get_cursor() const;
+  /// False if the cursor was made with another filter.
+  [[nodiscard]] bool is_cursor_valid() const {
+    return get_cursor().filter_checksum == filter_checksum_;
+  }
+
+  /// Catches up with a head from the bucket. Returns false if it has to wait for the source's
+  /// holder to reissue its refs after a rollback.
+  Task<Result<bool>> apply_head(const EffectiveHead& current);
+  /// Fails with `conflict` if the batch is of another history, and with `unproven` if only a
+  /// resynchronization can get past it.
+  Task<Status> apply_batch(Batch batch, Bytes encoded);
+
+ private:
+  [[nodiscard]] const NamespaceState& get_own_state() const { return context_.memory.get_state(); }
+  [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
+  [[nodiscard]] bool needs_retired_head(const Head& head) const;
+
+  Task<Status> set_cursor(FollowCursor cursor);
+  /// Waits until this member's head names the source, which keeps it from being collected.
+  Task<Status> record_source();
+  Task<Status> resynchronize(const Head& head);
+  /// Waits until the commit queue accepts what `resolve` returns, and applies it.
+  Task<Status> apply_relink(Sequence sequence, Generation evidence,
+                            std::function<Transaction()> resolve);
+
+  FollowContext context_;
+  Runtime& runtime_;
+  std::shared_ptr<CommitQueue> commit_queue_;
+  NamespaceId source_;
+  TableFilter filter_;
+  std::uint64_t filter_checksum_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,112 @@
+#include "replication/rollback_recovery.h"
+
+#include <ranges>
+
+#include "base/log.h"
+
+namespace blobpool {
+namespace {
+
+// By then a running follower has recorded its cursor in its head.
+constexpr Duration kFirstCheckDelay = 5s;
+// For a follower that reaches no peer, and could not write its head at the first check.
+constexpr Duration kCheckInterval = 10min;
+constexpr Duration kEpochPollInterval = 1s;
+
+/// The origins whose refs a member reissues in each table.
+using TableOrigins = std::map<std::string, std::set<NamespaceId>>;
+
+}  // namespace
+
+RollbackRecovery::RollbackRecovery(Pool& pool, Namespace& own_namespace, const Follower& follower)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      own_namespace_(own_namespace),
+      memory_(own_namespace.get_memory()),
+      follower_(follower),
+      has_report_(runtime_) {
+  runtime_.spawn(run_reissues());
+  runtime_.spawn(watch_cursors());
+}
+
+void RollbackRecovery::report_lost_sequence(Sequence sequence) {
+  lost_sequence_ = std::max(lost_sequence_, sequence);
+  if (sequence > 0) has_report_.notify_all();
+}
+
+Task<> RollbackRecovery::run_reissues() {
+  while (true) {
+    co_await has_report_.wait_until(
+        [&] { return lost_sequence_ > memory_.get_state().summary.get_reissued_sequence(); });
+    log_event(LogLevel::error, "history_rolled_back",
+              "a follower has applied sequence={}, which the head lacks; reissuing every ref",
+              lost_sequence_);
+    runtime_.record_probe("refs_reissued");
+    co_await retry_forever(runtime_, "reissue_failed",
+                           [&] { return reissue_refs(lost_sequence_); });
+  }
+}
+
+Task<Status> RollbackRecovery::reissue_refs(Sequence lost_sequence) {
+  // A member that follows its followers has recovered the lost transactions once it is live.
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
+  memory_.reserve_sequences(lost_sequence);
+  const NamespaceState& state = memory_.get_state();
+  std::vector<TableOrigins> steps(1);
+  std::size_t change_count = 0;
+  for (const auto& [table, vector] : state.summary.get_version_vectors()) {
+    if (change_count >= commit_queue->get_limits().max_atomic_change_count) {
+      steps.emplace_back();
+      change_count = 0;
+    }
+    for (const NamespaceId origin : vector | std::views::keys) {
+      if (!follower_.get_table_writers().is_own_origin(table, origin)) continue;
+      steps.back()[table].insert(origin);
+      change_count += 2 * state.refs.get_parts(table).size();
+    }
+  }
+  for (const TableOrigins& step : steps) {
+    const auto build = [step, lost_sequence,
+                        is_last = &step == &steps.back()](TransactionBuilder& builder) {
+      for (const auto& [table, origins] : step) builder.reissue_refs(table, origins, lost_sequence);
+      if (is_last) builder.set_reissued_sequence(lost_sequence);
+      return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+  }
+  co_return Status();
+}
+
+Task<> RollbackRecovery::watch_cursors() {
+  SequenceGap checked_gap;
+  TimePoint check_time = kNoDeadline;
+  while (true) {
+    co_await runtime_.sleep_for(kEpochPollInterval);
+    if (!own_namespace_.get_commit_queue()) continue;
+    if (std::exchange(checked_gap, memory_.get_load_gap()) != memory_.get_load_gap()) {
+      check_time = runtime_.get_time() + kFirstCheckDelay;
+    }
+    if (runtime_.get_time() < check_time) continue;
+    const bool is_complete = co_await check_cursors(checked_gap);
+    check_time = runtime_.get_time() + (is_complete ? kCheckInterval : kFirstCheckDelay);
+  }
+}
+
+Task<bool> RollbackRecovery::check_cursors(SequenceGap gap) {
+  const NamespaceId own_id = own_namespace_.get_id().value();
+  const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
+  bool is_complete = true;
+  for (const Registration& registration : state->registrations) {
+    if (registration.namespace_id == own_id) continue;
+    const Result<EffectiveHead> current = co_await read_head(
+        pool_, registration.namespace_id,
+        {RequestClass::background, runtime_.get_time() + pool_.get_config().lease_ttl});
+    is_complete = is_complete && (current || !current.error().is_transient());
+    const FollowCursor* cursor = current ? current->head.find_cursor(own_id) : nullptr;
+    if (cursor == nullptr) continue;
+    report_lost_sequence(gap.contains(cursor->sequence) ? cursor->sequence : cursor->lost_sequence);
+  }
+  co_return is_complete;
+}
+
+}  // namespace blobpool

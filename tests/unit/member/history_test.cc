@@ -1,0 +1,229 @@
+// Followers of a source whose history is rolled back, replaced, dropped or unreadable.
+
+#include "member/position.h"
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+using Process = MemberFixture::Process;
+
+struct HistoryTest : ::testing::Test {
+  std::string insert_part(const Process& process, const std::string& part,
+                          const std::string& content, const std::string& table = "t") {
+    return fixture.insert_part(process, table, part, make_files(content)).value().position;
+  }
+  Result<Files> read_part(const Process& process, const std::string& part,
+                          const std::string& position, const std::string& table = "t") {
+    return fixture.time.run(testing::read_part(*process.member, table, part, {position}));
+  }
+  std::string get_head_key(std::string_view member) {
+    return make_head_key(read_member_head(fixture, member).head.namespace_id);
+  }
+  void stop_member(const Process& process) {
+    ASSERT_TRUE(fixture.time.run(process.member->release(10s)));
+  }
+  void drop_member(const Process& caller, const std::string& name) {
+    Maintenance* maintenance = fixture.time.run(caller.member->get_maintenance()).value();
+    ASSERT_TRUE(fixture.time.run(maintenance->drop_member(name, /*is_dry_run=*/false)));
+  }
+  void wait_for_convergence() { fixture.time.run_for(15s); }
+
+  /// Inserts the parts a and b, saves the head, merges them into c, and inserts into a new table.
+  void write_lost_history(const Process& writer) {
+    insert_part(writer, "a", "a");
+    insert_part(writer, "b", "b");
+    wait_for_convergence();
+    saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+    const auto merged = stage_content(fixture, writer, "lost");
+    lost_position = fixture
+                        .commit(writer, {DropOperation{"t", "a"}, DropOperation{"t", "b"},
+                                         InsertOperation{"t", "c", merged}})
+                        .value()
+                        .position;
+    insert_part(writer, "p", "lost", "lost_table");
+    wait_for_convergence();
+    stop_member(writer);
+  }
+  Process& restore_writer(std::vector<FollowRule> rules = {}) {
+    fixture.bucket.put_body(get_head_key("writer"), saved_head);
+    return fixture.start_live_member("writer", std::move(rules));
+  }
+  void expect_restored_parts(const Process& process) {
+    EXPECT_THAT(fixture.list_part_names(process, "t"), ElementsAre("a", "b"));
+    EXPECT_THAT(fixture.list_part_names(process, "lost_table"), IsEmpty());
+    EXPECT_EQ(read_part(process, "a", ""), make_files("a"));
+  }
+
+  MemberFixture fixture{{.gc_grace = 1s}};
+  Bytes saved_head;
+  std::string lost_position;
+};
+
+TEST_F(HistoryTest, ChainOfFollowersConvergesToRestoredHead) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  const auto& writer = restore_writer();
+  wait_for_convergence();
+  for (const Process* process : {&writer, &relay, &sink}) expect_restored_parts(*process);
+}
+
+TEST_F(HistoryTest, FollowerThatWasStoppedAndReachesNoPeerConvergesToRestoredHead) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(follower);
+  restore_writer().is_unreachable = true;
+  wait_for_convergence();
+  expect_restored_parts(fixture.start_live_member("follower", {{"writer"}}));
+}
+
+TEST_F(HistoryTest, PositionAfterRestoreNeverSelectsLostBytes) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  const auto& writer = restore_writer();
+  const std::string position = insert_part(writer, "c", "new");
+  EXPECT_GT(parse_position(position).value(), parse_position(lost_position).value());
+  EXPECT_EQ(read_part(follower, "c", position), make_files("new"));
+  EXPECT_TRUE(has_error(fixture.time.run(writer.member->read_changes(lost_position, 1s)),
+                        ErrorCode::not_found));
+}
+
+TEST_F(HistoryTest, RestoredWriterRecoversLostTransactionsFromMutualFollower) {
+  const auto& other = fixture.start_live_member("other", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer", {{"other"}}));
+  const auto& writer = restore_writer({{"other"}});
+  wait_for_convergence();
+  for (const Process* process : {&writer, &other}) {
+    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("c"));
+  }
+  EXPECT_EQ(read_part(other, "d", insert_part(writer, "d", "d")), make_files("d"));
+}
+
+TEST_F(HistoryTest, RecreatedMemberReplacesThePartOfItsPredecessor) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const auto& old_writer = fixture.start_live_member("writer");
+  insert_part(old_writer, "p", "old");
+  ASSERT_TRUE(read_part(follower, "q", insert_part(old_writer, "q", "old")));
+  stop_member(old_writer);
+  drop_member(follower, "writer");
+  const std::string position = insert_part(fixture.start_live_member("writer"), "p", "new");
+  EXPECT_EQ(read_part(follower, "p", position), make_files("new"));
+  const auto& new_follower = fixture.start_live_member("new-follower", {{"writer"}});
+  EXPECT_THAT(fixture.list_part_names(new_follower, "t"), ElementsAre("p"));
+}
+
+TEST_F(HistoryTest, DroppedSourceStaysUntilItsFollowerHasRecoveredWhatItShowed) {
+  const auto& operator_member = fixture.start_live_member("operator");
+  const auto& writer = fixture.start_live_member("writer");
+  auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const auto fault = fixture.bucket.add_fault(
+      {.kind = FaultKind::throttle, .access_key = "follower", .operations = {FaultOperation::put}});
+  ASSERT_TRUE(read_part(follower, "p", insert_part(writer, "p", "p")));
+  fixture.time.run_for(5s);
+  EXPECT_GE(fixture.get_status(follower).statistics.replication.uncommitted_relink_age, 5s);
+  follower.kill();
+  stop_member(writer);
+  drop_member(operator_member, "writer");
+  collect_garbage(fixture, operator_member, 8);
+  fixture.bucket.remove_fault(fault);
+
+  const auto& restarted = fixture.start_live_member("follower", {{"writer"}});
+  EXPECT_EQ(read_part(restarted, "p", ""), make_files("p"));
+  ASSERT_TRUE(fixture.commit(restarted, {DropOperation{"t", "p"}}));
+  collect_garbage(fixture, operator_member, 8);
+  EXPECT_EQ(open_pool(fixture)->get_cached_state()->find_registration("writer"), nullptr);
+}
+
+TEST_F(HistoryTest, UnreadableSourceAffectsOnlyItsTables) {
+  const auto& damaged = fixture.start_live_member("damaged");
+  const auto& throttled = fixture.start_live_member("throttled");
+  const auto& healthy = fixture.start_live_member("healthy");
+  const std::vector<FollowRule> rules{{"damaged"}, {"throttled"}, {"healthy"}};
+  auto& follower = fixture.start_live_member("follower", rules);
+  insert_part(damaged, "p", "p", "damaged");
+  insert_part(throttled, "p", "p", "throttled");
+  wait_for_convergence();
+  stop_member(damaged);
+  stop_member(throttled);
+  follower.kill();
+  const std::string key = get_head_key("damaged");
+  const Bytes head = fixture.bucket.find_body(key).value();
+  fixture.bucket.put_body(key, Bytes(std::string("damaged")));
+  const auto fault = fixture.bucket.add_fault(
+      {.kind = FaultKind::throttle, .key_prefix = get_head_key("throttled")});
+
+  const auto& restarted = fixture.start_live_member("follower", rules);
+  EXPECT_TRUE(read_part(restarted, "p", insert_part(restarted, "p", "p", "own"), "own"));
+  EXPECT_TRUE(read_part(restarted, "p", insert_part(healthy, "p", "p", "healthy"), "healthy"));
+  for (const std::string table : {"damaged", "throttled"}) {
+    EXPECT_TRUE(has_error(read_part(restarted, "p", "", table), ErrorCode::storage_unavailable));
+    EXPECT_FALSE(fixture.commit(restarted, {DropOperation{table, "p"}}));
+  }
+  fixture.bucket.put_body(key, head);
+  fixture.bucket.remove_fault(fault);
+  wait_for_convergence();
+  for (const std::string table : {"damaged", "throttled"})
+    EXPECT_TRUE(read_part(restarted, "p", "", table));
+}
+
+TEST_F(HistoryTest, PositionWaitsForTableThatArrivesThroughRelay) {
+  const auto& writer = fixture.start_live_member("writer");
+  fixture.start_live_member("relay", {{"writer"}});
+  stop_member(fixture.start_live_member("unrelated"));
+  const auto& reader =
+      fixture.start_live_member("reader", {{"writer", "events*"}, {"relay", "t"}, {"unrelated"}});
+  EXPECT_TRUE(read_part(reader, "p", insert_part(writer, "p", "p")));
+  const std::string position = fixture.commit(writer, {DropOperation{"t", "p"}}).value().position;
+  EXPECT_EQ(read_part(reader, "p", position).error_or({}).message, "table=t has no part=p");
+  EXPECT_TRUE(has_error(read_part(reader, "p", position, "unfollowed"), ErrorCode::not_found));
+}
+
+TEST_F(HistoryTest, ChangedPatternAmongMutualFollowersCausesOneResynchronization) {
+  const auto& first = fixture.start_live_member("first", {{"second", "x*"}});
+  const auto& second = fixture.start_live_member("second", {{"first"}});
+  insert_part(second, "p", "p", "b");
+  wait_for_convergence();
+  ASSERT_TRUE(fixture.time.run(first.member->set_follow_rules({{"second"}})));
+  for (int index = 0; index < 100; ++index) {
+    insert_part(first, std::to_string(index), "a", "a");
+    insert_part(second, std::to_string(index), "b", "b");
+    fixture.time.run_for(200ms);
+  }
+  wait_for_convergence();
+  EXPECT_EQ(fixture.get_status(first).statistics.replication.resynchronization_count, 1);
+  EXPECT_EQ(fixture.get_status(second).statistics.replication.resynchronization_count, 0);
+  for (const Process* process : {&first, &second})
+    EXPECT_EQ(fixture.get_status(*process).part_count, 201);
+}
+
+TEST_F(HistoryTest, ChangesReportOnlyWhatAListingShows) {
+  const auto& writer = fixture.start_live_member("writer");
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const std::string start =
+      fixture.time.run(follower.member->read_changes("", 0s)).value().position;
+  ASSERT_TRUE(read_part(follower, "p", insert_part(writer, "p", "p")));
+  ASSERT_TRUE(fixture.commit(follower, {RelinkOperation{"writer", "t", "p"}}));
+  ASSERT_TRUE(fixture.commit(writer, {DropOperation{"t", "p"}}));
+  wait_for_convergence();
+  const ChangeList changes = fixture.time.run(follower.member->read_changes(start, 0s)).value();
+  ASSERT_EQ(changes.transactions.size(), 1);
+  EXPECT_EQ(changes.transactions[0].inserts.size(), 1);
+  EXPECT_THAT(changes.transactions[0].drops, IsEmpty());
+}
+
+TEST_F(HistoryTest, PartThatFollowerShowedCanBeRelinkedFromItBeforeItIsDurable) {
+  const auto& writer = fixture.start_live_member("writer");
+  auto& follower = fixture.start_live_member("follower", {{"writer", "t"}});
+  const auto& replica = fixture.start_live_member("replica");
+  insert_part(writer, "p", "p", "unfollowed");
+  ASSERT_TRUE(read_part(follower, "p", insert_part(writer, "p", "p")));
+  follower.kill();
+  ASSERT_TRUE(fixture.commit(replica, {RelinkOperation{"follower", "t", "p"}}));
+  EXPECT_EQ(read_part(replica, "p", ""), make_files("p"));
+  EXPECT_TRUE(has_error(fixture.commit(replica, {RelinkOperation{"follower", "unfollowed", "p"}}),
+                        ErrorCode::not_found));
+}
+
+}  // namespace
+}  // namespace blobpool
