@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/asio/any_completion_handler.hpp>
+#include <boost/asio/bind_cancellation_slot.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/intrusive/list.hpp>
@@ -25,16 +26,17 @@ class RuntimeStopped : public std::exception {
   [[nodiscard]] const char* what() const noexcept override { return "the runtime has stopped"; }
 };
 
-/// Runs `task` on `executor`, and resumes the caller on its own executor.
+/// Runs `task` on `executor`, and resumes the caller on its own executor. A cancellation of the
+/// caller does not reach `task`, in which it would throw at an arbitrary suspension point.
 template <typename T>
 Task<T> run_on(Executor executor, Task<T> task) {
+  auto token = asio::bind_cancellation_slot(asio::cancellation_slot(), asio::use_awaitable);
   if constexpr (std::is_void_v<T>) {
-    co_await asio::co_spawn(executor, std::move(task), asio::use_awaitable);
+    co_await asio::co_spawn(executor, std::move(task), token);
   } else {
     std::optional<T> result;  // co_spawn requires a default-constructible result.
     co_await asio::co_spawn(
-        executor, [&]() -> Task<> { result.emplace(co_await std::move(task)); },
-        asio::use_awaitable);
+        executor, [&]() -> Task<> { result.emplace(co_await std::move(task)); }, token);
     co_return *std::move(result);
   }
 }

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "member/cancellable_wait.h"
 #include "member/catalog.h"
 #include "member/changes.h"
 #include "member/commit.h"
@@ -122,21 +123,22 @@ Task<MemberStatus> MemberCore::get_status() {
 }
 
 Task<Status> MemberCore::wait_until_live(Duration timeout) {
-  const auto poll_status = [&]() -> Task<Status> {
-    const TimePoint deadline = runtime_.get_time() + timeout;
-    while (true) {
-      const MemberStatus status = describe_status();
-      if (status.state == MemberState::live) co_return Status();
-      if (status.has_failed) co_return std::unexpected(status.mount_error.value());
-      if (runtime_.get_time() >= deadline) {
-        co_return make_error(ErrorCode::not_mounted, "member={} is {}{}", status.name,
-                             get_member_state_name(status.state),
-                             status.mount_error ? ": " + status.mount_error->message : "");
-      }
-      co_await runtime_.sleep_for(kStatusPollInterval);
+  return make_cancellable(runtime_.get_executor(), runtime_.call(poll_until_live(timeout)));
+}
+
+Task<Status> MemberCore::poll_until_live(Duration timeout) {
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  while (true) {
+    const MemberStatus status = describe_status();
+    if (status.state == MemberState::live) co_return Status();
+    if (status.has_failed) co_return std::unexpected(status.mount_error.value());
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::not_mounted, "member={} is {}{}", status.name,
+                           get_member_state_name(status.state),
+                           status.mount_error ? ": " + status.mount_error->message : "");
     }
-  };
-  co_return co_await runtime_.call(poll_status());
+    co_await runtime_.sleep_for(kStatusPollInterval);
+  }
 }
 
 Task<Result<std::shared_ptr<PartWriter>>> MemberCore::begin_part() {
@@ -176,7 +178,9 @@ Task<Result<std::shared_ptr<const PartReader>>> MemberCore::open_part(std::strin
 }
 
 Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Duration timeout) {
-  return call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout);
+  return make_cancellable(
+      runtime_.get_executor(),
+      call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout));
 }
 
 Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed() {

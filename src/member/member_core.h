@@ -45,6 +45,7 @@ class MemberCore : public Member {
   Task<Status> release(Duration timeout) override;
 
  private:
+  Task<Status> poll_until_live(Duration timeout);
   /// Runs `function(services, arguments...)`, which returns a Result or a Task of one, on the
   /// runtime. `stop_error` is the error if the runtime stops meanwhile.
   template <typename T, ErrorCode stop_error = ErrorCode::not_mounted, typename Function,
