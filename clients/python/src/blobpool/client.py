@@ -6,6 +6,7 @@ import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import asdict, replace
+from email.utils import parsedate_to_datetime
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -126,7 +127,11 @@ class Client:
             _make_file_path(table, part, path), min_position=min_position, origin=origin
         )
         headers = self._send_request("HEAD", target, {}).headers
-        return models.FileVersion(int(headers["Content-Length"]), headers["ETag"])
+        return models.FileVersion(
+            int(headers["Content-Length"]),
+            headers["ETag"],
+            parsedate_to_datetime(headers["Last-Modified"]),
+        )
 
     def stream_file(
         self,

@@ -4,7 +4,8 @@ import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import Any
+from datetime import datetime
+from typing import Any, NoReturn
 from urllib.parse import unquote
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
@@ -14,19 +15,28 @@ from blobpool.errors import NotFoundError
 
 Entry = dict[str, Any]
 
+_DEFAULT_SERVER = "http://127.0.0.1:7070"
+
 
 class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """A read-only view whose paths are TABLE/PART/FILE. In TABLE and PART, "/" is %2F and "%" %25.
 
     Parts are immutable and appear atomically, so write them with `client.insert_part()`. Listings
     are never cached. `client_options` are passed to Client.
+
+    `server` is the member's URL, by default $BLOBPOOL_SERVER or http://127.0.0.1:7070. `url` means
+    the same, but fsspec's own parameter of that name excludes it from `storage_options`.
     """
 
     protocol = "blobpool"
 
-    def __init__(self, url: str, **client_options: Any) -> None:
+    def __init__(
+        self, url: str | None = None, *, server: str | None = None, **client_options: Any
+    ) -> None:
         super().__init__()
-        self.client = Client(url, **client_options)
+        self.client = Client(
+            server or url or os.environ.get("BLOBPOOL_SERVER") or _DEFAULT_SERVER, **client_options
+        )
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Entry] | list[str]:
         with _translate_not_found(path):
@@ -39,6 +49,11 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
             entries = self._list_entries(path)
         files = (entry for entry in entries if entry["name"] == path)
         return next(files, _make_directory_entry(path))
+
+    def modified(self, path: str) -> datetime:
+        with self._open(path) as file:
+            modified_at: datetime = file.version.modified_at
+        return modified_at
 
     # The base class's versions of these three turn every exception, even an outage, into False.
 
@@ -85,8 +100,14 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> "BlobpoolFile":
         if mode != "rb":
-            raise OSError(errno.EROFS, "write parts with Client.insert_part()", path)
+            self._refuse_write(path)
         return BlobpoolFile(self, self._normalize_path(path), **kwargs)
+
+    def _refuse_write(self, path: str, *args: Any, **kwargs: Any) -> NoReturn:
+        raise OSError(errno.EROFS, "write parts with Client.insert_part()", path)
+
+    # The base class's versions do nothing, or raise NotImplementedError.
+    mkdir = makedirs = rmdir = rm_file = cp_file = _refuse_write
 
     def _normalize_path(self, path: str) -> str:
         return str(self._strip_protocol(path)).strip("/")
@@ -107,13 +128,20 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _list_part_entries(self, path: str) -> list[Entry]:
         table, part, *_ = path.split("/")
         entries = {}
-        for file in self.client.get_part(unquote(table), unquote(part)).files:
+        details = self.client.get_part(unquote(table), unquote(part))
+        for file in details.files:
             file_path = f"{table}/{part}/{file.path}"
             if not f"{file_path}/".startswith(f"{path}/"):
                 continue
             separator_index = file_path.find("/", len(path) + 1)
             if separator_index < 0:
-                entries[file_path] = {"name": file_path, "type": "file", "size": file.size}
+                # ukey() and checksum(), by which caches detect a change, hash the entry.
+                entries[file_path] = {
+                    "name": file_path,
+                    "type": "file",
+                    "size": file.size,
+                    "content_hash": details.content_hash,
+                }
             else:
                 directory = file_path[:separator_index]
                 entries[directory] = _make_directory_entry(directory)
@@ -130,11 +158,11 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
         table, part, self._file_path = path.split("/", 2)
         self._table, self._part = unquote(table), unquote(part)
         with _translate_not_found(path):
-            self._version = self._client.get_file_version(self._table, self._part, self._file_path)
-        super().__init__(file_system, path, **{**kwargs, "size": self._version.size})
+            self.version = self._client.get_file_version(self._table, self._part, self._file_path)
+        super().__init__(file_system, path, **{**kwargs, "size": self.version.size})
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        length = max(0, min(end, self._version.size) - start)
+        length = max(0, min(end, self.version.size) - start)
         with _translate_not_found(self.path):
             return self._client.read_file(
                 self._table,
@@ -142,7 +170,7 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
                 self._file_path,
                 offset=start,
                 length=length,
-                etag=self._version.etag,
+                etag=self.version.etag,
             )
 
 

@@ -1,6 +1,7 @@
 """The values that a Client accepts and returns."""
 
 from dataclasses import dataclass, field, fields
+from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 
@@ -36,6 +37,8 @@ class PartDetails(PartInfo):
 class FileVersion:
     size: int
     etag: str
+    modified_at: datetime = field(default=datetime.min, compare=False)
+    """In whole seconds. The ETag alone identifies the content."""
 
 
 @dataclass(frozen=True)
