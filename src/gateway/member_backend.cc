@@ -21,9 +21,9 @@ Task<Reply<std::vector<s3::BucketInfo>>> MemberBackend::list_buckets() {
 // As in the HTTP API, a table needs no creation, and an unknown one is empty. So only the requests
 // that ask about the bucket itself can find it absent.
 Task<Reply<>> MemberBackend::check_bucket(const std::string& bucket) {
-  const bool is_bucket_request = request_.action == Action::head_bucket ||
-                                 request_.action == Action::create_bucket ||
-                                 request_.action == Action::delete_bucket;
+  const bool is_bucket_request =
+      request_.action == Action::head_bucket || request_.action == Action::get_location ||
+      request_.action == Action::create_bucket || request_.action == Action::delete_bucket;
   if (!is_bucket_request || empty_buckets_.has_bucket(bucket)) co_return Reply<>();
   CO_ASSIGN_OR_RETURN(const bool is_present, co_await has_parts(bucket));
   if (!is_present) co_return s3::make_no_such_bucket_error(bucket);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -15,6 +16,11 @@ namespace blobpool::s3 {
 /// The header fields that are stored with an object, such as Content-Type and x-amz-meta-*. Names
 /// are lowercase.
 using Metadata = std::vector<std::pair<std::string, std::string>>;
+
+inline std::optional<std::string_view> find_field(const Metadata& metadata, std::string_view name) {
+  const auto field = std::ranges::find(metadata, name, &Metadata::value_type::first);
+  return field == metadata.end() ? std::nullopt : std::optional<std::string_view>(field->second);
+}
 
 struct ObjectInfo {
   std::uint64_t size = 0;

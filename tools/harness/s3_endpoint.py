@@ -34,11 +34,15 @@ class S3Endpoint:
         return f":s3,provider=Other,endpoint='{self.url}',{credentials}:{path}"
 
     def run_s5cmd(self, *arguments: str | Path) -> str:
+        return self.run_cli("s5cmd", *arguments)
+
+    def run_cli(self, program: str | Path, *arguments: str | Path) -> str:
+        """Runs a program that takes --endpoint-url and credentials as the AWS CLI does."""
         credentials = {
             "AWS_ACCESS_KEY_ID": self.access_key,
             "AWS_SECRET_ACCESS_KEY": self.secret_key,
         }
-        return _run_tool(["s5cmd", "--endpoint-url", self.url, *arguments], credentials)
+        return _run_tool([program, "--endpoint-url", self.url, *arguments], credentials)
 
 
 def run_rclone(*arguments: str | Path) -> str:

@@ -19,6 +19,9 @@ constexpr auto kRoutes = std::to_array<Route>({
     {Scope::object, "GET", "", Action::get_object},
     {Scope::object, "PUT", "", Action::put_object},
     {Scope::object, "HEAD", "", Action::head_object},
+    {Scope::object, "GET", "partNumber", Action::get_object},
+    {Scope::object, "HEAD", "partNumber", Action::head_object},
+    {Scope::object, "GET", "tagging", Action::get_tagging},
     {Scope::object, "DELETE", "", Action::delete_object},
     {Scope::object, "POST", "uploads", Action::create_upload},
     {Scope::object, "PUT", "uploadId", Action::upload_part},
@@ -62,23 +65,22 @@ std::string join_subresources(const http::Target& target) {
 
 }  // namespace
 
-Reply<Action> find_action(const http::ServerRequest& request, const http::Target& target,
-                          const ObjectName& name) {
+Reply<Action> find_action(std::string_view method, const http::Headers& headers,
+                          const http::Target& target, const ObjectName& name) {
   Scope scope = name.bucket.empty() ? Scope::service : Scope::bucket;
   if (!name.key.empty()) scope = Scope::object;
   const std::string subresource = join_subresources(target);
   for (const Route& route : kRoutes) {
-    if (route.scope != scope || route.method != request.method ||
-        route.subresource != subresource) {
+    if (route.scope != scope || route.method != method || route.subresource != subresource) {
       continue;
     }
-    if (!has_content_payload(route.action) || !request.headers.find("x-amz-copy-source")) {
+    if (!has_content_payload(route.action) || !headers.find("x-amz-copy-source")) {
       return route.action;
     }
     return route.action == Action::put_object ? Action::copy_object : Action::copy_part;
   }
   return make_service_error(501, "NotImplemented",
-                            "method={} with subresource={:?} is not supported", request.method,
+                            "method={} with subresource={:?} is not supported", method,
                             subresource);
 }
 

@@ -20,6 +20,7 @@ enum class Action : std::uint8_t {
   list_parts,
   get_object,
   head_object,
+  get_tagging,
   // Writes.
   create_bucket,
   delete_bucket,
@@ -51,7 +52,7 @@ constexpr bool is_object_commit(Action action) {
 
 /// Fails with NotImplemented for every other operation, so that PUT ?acl never overwrites an
 /// object.
-Reply<Action> find_action(const http::ServerRequest& request, const http::Target& target,
-                          const ObjectName& name);
+Reply<Action> find_action(std::string_view method, const http::Headers& headers,
+                          const http::Target& target, const ObjectName& name);
 
 }  // namespace blobpool::s3

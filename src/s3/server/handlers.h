@@ -32,6 +32,7 @@ Task<Response> list_versions(RequestContext context);
 
 // read_handlers.cc. get_object also serves HEAD.
 Task<Response> get_object(RequestContext context);
+Task<Response> get_tagging(RequestContext context);
 /// Opens the object that x-amz-copy-source names, and evaluates the conditions on it.
 Task<Reply<OpenObject>> open_copy_source(RequestContext context);
 
@@ -46,8 +47,8 @@ Task<Reply<OpenObject>> stage_payload(RequestContext context, Payload& payload);
 Task<Reply<WallTime>> commit_write(RequestContext context, std::vector<ContentPointer> pieces,
                                    ObjectInfo info);
 http::ServerResponse make_upload_response(const ObjectInfo& info);
-http::ServerResponse make_copy_response(const char* root_name, std::string_view etag,
-                                        WallTime time);
+http::ServerResponse make_copy_response(const char* root_name, std::string_view etag, WallTime time,
+                                        const Metadata& metadata);
 
 // multipart_handlers.cc
 Task<Response> create_upload(RequestContext context);

@@ -1,15 +1,17 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include "base/clock.h"
 #include "http/fields.h"
 #include "s3/server/handlers.h"
+#include "s3/server/multipart_checksums.h"
 #include "s3/server/object_headers.h"
+#include "s3/server/part_layout.h"
 
 namespace blobpool::s3 {
 namespace {
 
-// Amazon S3's limits.
-constexpr std::uint64_t kMaxPartNumber = 10'000;
+// Amazon S3's limit.
 constexpr std::uint64_t kMinPartSize = 5 * kMiB;
 
 /// Reads an http::Body as one stream.
@@ -32,15 +34,27 @@ class BodySource final : public ByteSource {
 
 std::string get_upload_id(const Request& request) { return request.get_parameter("uploadId"); }
 
-Reply<std::uint32_t> check_part_request(RequestContext context) {
+/// Keeps the checksum of the upload's algorithm, and those that `headers` announce.
+Metadata select_reported_checksums(Metadata checksums, const ChecksumScheme& scheme,
+                                   const http::Headers& headers = {}) {
+  std::erase_if(checksums, [&](const Metadata::value_type& field) {
+    return field.first != make_checksum_header(scheme.algorithm) && !headers.find(field.first) &&
+           headers.find("x-amz-trailer") != field.first;
+  });
+  return checksums;
+}
+
+/// Makes `payload` the request's part, and returns what the reply says of it.
+Task<Reply<ObjectInfo>> store_part(RequestContext context, Payload& payload) {
   const Request& request = context.request;
-  ASSIGN_OR_RETURN(const std::uint64_t number, request.parse_count("partNumber", 0, UINT32_MAX));
-  if (number < 1 || number > kMaxPartNumber) {
-    return make_error(ErrorCode::invalid_argument, "partNumber={} is not between 1 and {}", number,
-                      kMaxPartNumber);
-  }
-  RETURN_IF_ERROR(context.uploads.check_upload(request.name, get_upload_id(request)));
-  return number;
+  CO_ASSIGN_OR_RETURN(const std::uint32_t number, request.parse_part_number());
+  CO_ASSIGN_OR_RETURN(const ChecksumScheme scheme,
+                      context.uploads.get_checksum_scheme(request.name, get_upload_id(request)));
+  enable_part_checksums(scheme, payload);
+  CO_ASSIGN_OR_RETURN(OpenObject part, co_await stage_payload(context, payload));
+  CO_RETURN_IF_ERROR(context.uploads.put_part(request.name, get_upload_id(request), number, part));
+  part.info.metadata = select_reported_checksums(part.info.metadata, scheme, request.headers);
+  co_return part.info;
 }
 
 Reply<ByteRange> parse_copy_range(const http::Headers& headers, std::uint64_t size) {
@@ -58,14 +72,6 @@ Reply<ByteRange> parse_copy_range(const http::Headers& headers, std::uint64_t si
   return ByteRange{*range.first, *range.last - *range.first + 1};
 }
 
-Task<Reply<OpenObject>> stage_range(RequestContext context, const OpenObject& source,
-                                    ByteRange range) {
-  CO_ASSIGN_OR_RETURN(http::Body body, co_await context.backend.read_object(source, range));
-  BodySource bytes(std::move(body));
-  Payload payload(bytes);
-  co_return co_await stage_payload(context, payload);
-}
-
 Reply<std::vector<OpenObject>> select_parts(const Request& request, const MultipartUpload& upload) {
   ASSIGN_OR_RETURN(const pugi::xml_document document,
                    request.parse_document("CompleteMultipartUpload"));
@@ -75,9 +81,10 @@ Reply<std::vector<OpenObject>> select_parts(const Request& request, const Multip
     const std::uint32_t number = element.child("PartNumber").text().as_uint();
     const auto entry = upload.parts.find(number);
     if (entry == upload.parts.end() ||
-        !are_etags_equal(entry->second.info.etag, element.child_value("ETag"))) {
-      return make_service_error(400, "InvalidPart", "part_number={} is absent or has another ETag",
-                                number);
+        !are_etags_equal(entry->second.info.etag, element.child_value("ETag")) ||
+        !matches_part_checksums(element, entry->second.info)) {
+      return make_service_error(400, "InvalidPart",
+                                "part_number={} is absent or has another ETag or checksum", number);
     }
     if (number <= std::exchange(previous_number, number)) {
       return make_service_error(400, "InvalidPartOrder", "part_number={} is out of order", number);
@@ -120,8 +127,10 @@ XmlElement add_object_name(const XmlReply& reply, const ObjectName& name) {
   return reply.get_root().add_text("Bucket", name.bucket).add_text("Key", name.key);
 }
 
-http::ServerResponse make_completion_response(const Request& request, std::string_view etag) {
+http::ServerResponse make_completion_response(const Request& request, std::string_view etag,
+                                              const Metadata& checksums = {}) {
   const XmlReply reply("CompleteMultipartUploadResult");
+  add_checksum_elements(reply.get_root(), checksums);
   add_object_name(reply, request.name)
       .add_text("ETag", etag)
       .add_text("Location", http::encode_path(request.target.path));
@@ -132,30 +141,35 @@ http::ServerResponse make_completion_response(const Request& request, std::strin
 
 Task<Response> create_upload(RequestContext context) {
   const Request& request = context.request;
-  CO_ASSIGN_OR_RETURN(Metadata metadata, extract_metadata(*request.headers));
+  CO_ASSIGN_OR_RETURN(Metadata metadata, extract_metadata(request.headers));
+  CO_ASSIGN_OR_RETURN(const ChecksumScheme scheme, parse_checksum_scheme(request.headers));
   CO_ASSIGN_OR_RETURN(const std::string id,
-                      context.uploads.create_upload(request.name, std::move(metadata)));
+                      context.uploads.create_upload(request.name, std::move(metadata), scheme));
   const XmlReply reply("InitiateMultipartUploadResult");
   add_object_name(reply, request.name).add_text("UploadId", id);
-  co_return reply.make_response();
+  http::ServerResponse response = reply.make_response();
+  if (!scheme.algorithm.empty()) {
+    response.headers.add("x-amz-checksum-algorithm", absl::AsciiStrToUpper(scheme.algorithm));
+    response.headers.add("x-amz-checksum-type", scheme.type);
+  }
+  co_return response;
 }
 
 Task<Response> upload_part(RequestContext context) {
-  const Request& request = context.request;
-  CO_ASSIGN_OR_RETURN(const std::uint32_t number, check_part_request(context));
-  CO_ASSIGN_OR_RETURN(const OpenObject part, co_await stage_payload(context, *request.payload));
-  CO_RETURN_IF_ERROR(context.uploads.put_part(request.name, get_upload_id(request), number, part));
-  co_return make_upload_response(part.info);
+  CO_ASSIGN_OR_RETURN(const ObjectInfo part,
+                      co_await store_part(context, *context.request.payload));
+  co_return make_upload_response(part);
 }
 
 Task<Response> copy_part(RequestContext context) {
-  const Request& request = context.request;
-  CO_ASSIGN_OR_RETURN(const std::uint32_t number, check_part_request(context));
   CO_ASSIGN_OR_RETURN(const OpenObject source, co_await open_copy_source(context));
-  CO_ASSIGN_OR_RETURN(const ByteRange range, parse_copy_range(*request.headers, source.info.size));
-  CO_ASSIGN_OR_RETURN(const OpenObject part, co_await stage_range(context, source, range));
-  CO_RETURN_IF_ERROR(context.uploads.put_part(request.name, get_upload_id(request), number, part));
-  co_return make_copy_response("CopyPartResult", part.info.etag, get_system_wall_time());
+  CO_ASSIGN_OR_RETURN(const ByteRange range,
+                      parse_copy_range(context.request.headers, source.info.size));
+  CO_ASSIGN_OR_RETURN(http::Body body, co_await context.backend.read_object(source, range));
+  BodySource bytes(std::move(body));
+  Payload payload(bytes);
+  CO_ASSIGN_OR_RETURN(const ObjectInfo part, co_await store_part(context, payload));
+  co_return make_copy_response("CopyPartResult", part.etag, get_system_wall_time(), part.metadata);
 }
 
 Task<Response> complete_upload(RequestContext context) {
@@ -166,9 +180,13 @@ Task<Response> complete_upload(RequestContext context) {
   CO_ASSIGN_OR_RETURN(const MultipartUpload upload,
                       context.uploads.get_upload(request.name, get_upload_id(request)));
   CO_ASSIGN_OR_RETURN(const std::vector<OpenObject> parts, select_parts(request, upload));
+  CO_ASSIGN_OR_RETURN(const Metadata checksums,
+                      verify_object_checksum(request.headers, upload.checksum_scheme, parts));
   CO_RETURN_IF_ERROR(co_await check_key_unchanged(context, upload));
   // As on Amazon S3, Last-Modified is the time at which the upload began.
   ObjectInfo info{0, combine_etags(parts), upload.creation_time, upload.metadata};
+  info.metadata.append_range(checksums);
+  add_part_layout(parts, info.metadata);
   std::vector<ContentPointer> pieces;
   for (const OpenObject& part : parts) {
     info.size += part.info.size;
@@ -176,7 +194,7 @@ Task<Response> complete_upload(RequestContext context) {
   }
   CO_RETURN_IF_ERROR(co_await commit_write(context, std::move(pieces), info));
   context.uploads.record_completion(request.name, upload.id, info.etag);
-  co_return make_completion_response(request, info.etag);
+  co_return make_completion_response(request, info.etag, checksums);
 }
 
 Task<Response> abort_upload(RequestContext context) {
@@ -202,8 +220,10 @@ Task<Response> list_parts(RequestContext context) {
   for (std::uint64_t count = 0; count < max_count && entry != upload.parts.end();
        ++count, ++entry) {
     marker = entry->first;
-    root.add_element("Part")
-        .add_number("PartNumber", marker)
+    XmlElement element = root.add_element("Part");
+    add_checksum_elements(
+        element, select_reported_checksums(entry->second.info.metadata, upload.checksum_scheme));
+    element.add_number("PartNumber", marker)
         .add_text("ETag", entry->second.info.etag)
         .add_number("Size", entry->second.info.size)
         .add_time("LastModified", upload.creation_time);

@@ -5,7 +5,8 @@
 
 namespace blobpool::s3 {
 
-Reply<std::string> MultipartUploads::create_upload(const ObjectName& name, Metadata metadata) {
+Reply<std::string> MultipartUploads::create_upload(const ObjectName& name, Metadata metadata,
+                                                   ChecksumScheme checksum_scheme) {
   const WallTime now = get_system_wall_time();
   std::string id = fmt::format("{:016x}{:016x}", now.time_since_epoch().count(),
                                SystemRandomGenerator().generate_bits());
@@ -15,14 +16,16 @@ Reply<std::string> MultipartUploads::create_upload(const ObjectName& name, Metad
     return make_error(ErrorCode::overloaded, "{} multipart uploads are unfinished",
                       uploads_.size());
   }
-  uploads_[{name, id}] = {name, id, std::move(metadata), now, get_boot_time()};
+  uploads_[{name, id}] = {name,           id, std::move(metadata), std::move(checksum_scheme), now,
+                          get_boot_time()};
   return id;
 }
 
-Reply<> MultipartUploads::check_upload(const ObjectName& name, const std::string& id) {
+Reply<ChecksumScheme> MultipartUploads::get_checksum_scheme(const ObjectName& name,
+                                                            const std::string& id) {
   const std::scoped_lock lock(mutex_);
-  RETURN_IF_ERROR(find_upload(name, id));
-  return {};
+  ASSIGN_OR_RETURN(const MultipartUpload* upload, find_upload(name, id));
+  return upload->checksum_scheme;
 }
 
 Reply<MultipartUpload> MultipartUploads::get_upload(const ObjectName& name, const std::string& id) {

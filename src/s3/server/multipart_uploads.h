@@ -10,10 +10,18 @@
 
 namespace blobpool::s3 {
 
+/// How the checksum of a multipart object is formed. Both fields are empty if it has none.
+struct ChecksumScheme {
+  std::string algorithm;
+  /// FULL_OBJECT or COMPOSITE.
+  std::string type;
+};
+
 struct MultipartUpload {
   ObjectName name;
   std::string id;
   Metadata metadata;
+  ChecksumScheme checksum_scheme;
   WallTime creation_time;
   TimePoint last_use_time;
   std::map<std::uint32_t, OpenObject> parts;
@@ -28,10 +36,11 @@ class MultipartUploads {
   /// An abandoned upload pins its parts, so it is aborted after this time without a request.
   static constexpr Duration kMaxIdleTime = 24h;
 
-  Reply<std::string> create_upload(const ObjectName& name, Metadata metadata);
+  Reply<std::string> create_upload(const ObjectName& name, Metadata metadata,
+                                   ChecksumScheme checksum_scheme);
 
   /// Each of these fails with NoSuchUpload.
-  Reply<> check_upload(const ObjectName& name, const std::string& id);
+  Reply<ChecksumScheme> get_checksum_scheme(const ObjectName& name, const std::string& id);
   Reply<MultipartUpload> get_upload(const ObjectName& name, const std::string& id);
   Reply<> put_part(const ObjectName& name, const std::string& id, std::uint32_t number,
                    OpenObject part);

@@ -6,6 +6,7 @@
 #include <fmt/ranges.h>
 
 #include "http/fields.h"
+#include "s3/server/part_layout.h"
 
 namespace blobpool::s3 {
 namespace {
@@ -13,7 +14,9 @@ namespace {
 // Amazon S3's limits.
 constexpr std::size_t kMaxUserMetadataSize = 2 * kKiB;
 constexpr std::size_t kMaxStoredHeaderSize = 8 * kKiB;
+constexpr std::size_t kMaxTagCount = 10;
 
+constexpr std::string_view kTaggingField = "x-amz-tagging";
 constexpr std::string_view kUserPrefix = "x-amz-meta-";
 constexpr auto kStandardFields =
     std::to_array<std::string_view>({"cache-control", "content-disposition", "content-encoding",
@@ -46,7 +49,9 @@ Reply<Metadata> extract_metadata(const http::Headers& headers) {
   for (const auto& [field_name, field_value] : headers.get_fields()) {
     std::string name = absl::AsciiStrToLower(field_name);
     const bool is_user_field = name.starts_with(kUserPrefix);
-    if (!is_user_field && !std::ranges::contains(kStandardFields, name)) continue;
+    if (!is_user_field && name != kTaggingField && !std::ranges::contains(kStandardFields, name)) {
+      continue;
+    }
     std::string value =
         name == "content-encoding" ? remove_chunked_encoding(field_value) : field_value;
     if (!is_user_field && value.empty()) continue;
@@ -59,15 +64,42 @@ Reply<Metadata> extract_metadata(const http::Headers& headers) {
                               "user_size={} (at most {}), total_size={} (at most {})", user_size,
                               kMaxUserMetadataSize, total_size, kMaxStoredHeaderSize);
   }
+  RETURN_IF_ERROR(parse_tags(metadata));
   return metadata;
+}
+
+Reply<Metadata> select_copy_metadata(const http::Headers& headers, const Metadata& source) {
+  const auto is_copied = [&](const Metadata::value_type& field) {
+    const std::string& name = field.first;
+    if (name.starts_with(kChecksumPrefix) || name == kPartSizesField) return true;
+    return headers.find(name == kTaggingField ? "x-amz-tagging-directive"
+                                              : "x-amz-metadata-directive") != "REPLACE";
+  };
+  ASSIGN_OR_RETURN(Metadata metadata, extract_metadata(headers));
+  std::erase_if(metadata, is_copied);
+  std::ranges::copy_if(source, std::back_inserter(metadata), is_copied);
+  return metadata;
+}
+
+Reply<http::QueryParameters> parse_tags(const Metadata& metadata) {
+  const std::optional<std::string_view> query = find_field(metadata, kTaggingField);
+  if (!query) return {};
+  Result<http::Target> target = http::parse_target(fmt::format("/?{}", *query));
+  if (target && target->parameters.size() <= kMaxTagCount) return std::move(target->parameters);
+  return make_service_error(400, "InvalidTag", "{}={:?} is not a URL query of at most {} tags",
+                            kTaggingField, *query, kMaxTagCount);
 }
 
 void add_metadata_headers(const Request& request, const Metadata& metadata, bool is_whole_object,
                           http::Headers& headers) {
   const bool has_checksums =
-      is_whole_object && request.headers->find("x-amz-checksum-mode") == "ENABLED";
+      is_whole_object && request.headers.find("x-amz-checksum-mode") == "ENABLED";
   for (const auto& [name, value] : metadata) {
-    if (has_checksums || !name.starts_with("x-amz-checksum-")) headers.add(name, value);
+    if (name == kTaggingField || name == kPartSizesField) continue;
+    if (has_checksums || !name.starts_with(kChecksumPrefix)) headers.add(name, value);
+  }
+  if (const auto tags = parse_tags(metadata); tags && !tags->empty()) {
+    headers.add("x-amz-tagging-count", std::to_string(tags->size()));
   }
   if (!headers.find("content-type")) headers.add("Content-Type", "binary/octet-stream");
   for (const auto& [parameter, value] : request.target.parameters) {

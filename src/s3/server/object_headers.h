@@ -9,6 +9,11 @@ namespace blobpool::s3 {
 /// Returns the fields of a PUT, COPY or CreateMultipartUpload that are stored with the object.
 Reply<Metadata> extract_metadata(const http::Headers& headers);
 
+/// Returns the fields of a copy of an object with `source`, as the copy's directives select them.
+Reply<Metadata> select_copy_metadata(const http::Headers& headers, const Metadata& source);
+
+Reply<http::QueryParameters> parse_tags(const Metadata& metadata);
+
 /// Adds the stored fields and the response-* overrides to the reply to a GET or HEAD.
 void add_metadata_headers(const Request& request, const Metadata& metadata, bool is_whole_object,
                           http::Headers& headers);

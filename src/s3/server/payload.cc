@@ -9,7 +9,6 @@ namespace blobpool::s3 {
 namespace {
 
 constexpr std::string_view kPayloadHashHeader = "x-amz-content-sha256";
-constexpr std::string_view kChecksumPrefix = "x-amz-checksum-";
 constexpr std::size_t kMd5Size = 16;
 constexpr std::array<std::string_view, 3> kChunkedModes = {
     "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "STREAMING-AWS4-HMAC-SHA256-PAYLOAD",
@@ -23,6 +22,7 @@ Reply<> check_size(std::uint64_t size) {
 }  // namespace
 
 Reply<std::unique_ptr<Payload>> Payload::open(const http::ServerRequest& request,
+                                              const http::Headers& headers,
                                               const Authentication& authentication,
                                               bool has_checksum_headers) {
   auto payload = std::make_unique<Payload>(*request.body);
@@ -31,7 +31,7 @@ Reply<std::unique_ptr<Payload>> Payload::open(const http::ServerRequest& request
   if (std::ranges::contains(kChunkedModes, payload_hash)) {
     payload->decoder_.emplace(*request.body, authentication);
     payload->announced_size_ =
-        request.headers.find("x-amz-decoded-content-length").and_then(http::parse_decimal);
+        headers.find("x-amz-decoded-content-length").and_then(http::parse_decimal);
   } else if (Hash::parse_hex(payload_hash)) {
     payload->add_expectation({"sha256", std::string(kPayloadHashHeader), payload_hash});
   } else if (payload_hash != kUnsignedPayload) {
@@ -40,14 +40,14 @@ Reply<std::unique_ptr<Payload>> Payload::open(const http::ServerRequest& request
   }
   RETURN_IF_ERROR(check_size(payload->announced_size_.value_or(0)));
 
-  if (const auto md5 = request.headers.find("Content-MD5")) {
+  if (const auto md5 = headers.find("Content-MD5")) {
     std::string binary;
     if (!absl::Base64Unescape(*md5, &binary) || binary.size() != kMd5Size) {
       return make_service_error(400, "InvalidDigest", "Content-MD5={} is malformed", *md5);
     }
     payload->add_expectation({"md5", "content-md5", std::string(*md5)});
   }
-  if (has_checksum_headers) RETURN_IF_ERROR(payload->expect_checksums(request.headers));
+  if (has_checksum_headers) RETURN_IF_ERROR(payload->expect_checksums(headers));
   return payload;
 }
 
@@ -65,10 +65,15 @@ std::string Payload::get_md5() const {
 
 Metadata Payload::get_checksum_headers() const {
   Metadata headers;
-  for (const auto& [algorithm, header, value] : expectations_) {
-    if (header.starts_with(kChecksumPrefix)) headers.emplace_back(header, value.value_or(""));
+  for (const std::string& algorithm : checksum_algorithms_) {
+    headers.emplace_back(make_checksum_header(algorithm),
+                         absl::Base64Escape(digests_.at(algorithm).value));
   }
   return headers;
+}
+
+void Payload::enable_checksum(std::string_view algorithm) {
+  add_digest(*checksum_algorithms_.emplace(algorithm).first);
 }
 
 void Payload::add_digest(const std::string& algorithm) {
@@ -84,11 +89,13 @@ Reply<> Payload::expect_checksums(const http::Headers& headers) {
   const std::optional<std::string_view> trailer = headers.find("x-amz-trailer");
   bool is_trailer_supported = false;
   for (const std::string_view algorithm : kChecksumAlgorithms) {
-    std::string name = std::string(kChecksumPrefix).append(algorithm);
+    std::string name = make_checksum_header(algorithm);
     const std::optional<std::string> value(headers.find(name));
     const bool is_trailer = decoder_ && absl::EqualsIgnoreCase(trailer.value_or(""), name);
     is_trailer_supported = is_trailer_supported || is_trailer;
-    if (value || is_trailer) add_expectation({std::string(algorithm), std::move(name), value});
+    if (!value && !is_trailer) continue;
+    enable_checksum(algorithm);
+    add_expectation({std::string(algorithm), std::move(name), value});
   }
   const bool has_xxhash = std::ranges::any_of(headers.get_fields(), [](const auto& field) {
     return absl::StartsWithIgnoreCase(field.first, "x-amz-checksum-xxhash");

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "s3/object_model.h"
@@ -21,12 +22,15 @@ class Payload final : public ByteSource {
   /// `request` must outlive the payload. Without `has_checksum_headers`, x-amz-checksum-* headers
   /// describe something other than this body.
   static Reply<std::unique_ptr<Payload>> open(const http::ServerRequest& request,
+                                              const http::Headers& headers,
                                               const Authentication& authentication,
                                               bool has_checksum_headers);
   explicit Payload(ByteSource& source) : source_(source) {}
 
-  /// Call it before the first read.
+  /// Call these two before the first read.
   void enable_md5() { add_digest("md5"); }
+  /// Makes get_checksum_headers() include the algorithm, even if the client has sent no value.
+  void enable_checksum(std::string_view algorithm);
   Task<Result<Bytes>> read_next() override;
 
   /// Why a read failed, with the S3 error code that an Error cannot hold.
@@ -59,6 +63,7 @@ class Payload final : public ByteSource {
   std::optional<std::uint64_t> announced_size_;
   std::uint64_t size_ = 0;
   std::map<std::string, DigestState> digests_;
+  std::set<std::string> checksum_algorithms_;
   std::vector<Expectation> expectations_;
   std::optional<ServiceError> failure_;
   bool is_finished_ = false;

@@ -3,6 +3,7 @@
 #include "http/fields.h"
 #include "s3/server/handlers.h"
 #include "s3/server/object_headers.h"
+#include "s3/server/part_layout.h"
 
 namespace blobpool::s3 {
 namespace {
@@ -22,6 +23,25 @@ Reply<std::optional<ByteRange>> select_range(const http::Headers& headers, std::
                     size);
 }
 
+Reply<std::optional<ByteRange>> select_part(const Request& request, const ObjectInfo& info,
+                                            http::Headers& response_headers) {
+  if (request.headers.find("Range")) {
+    return make_service_error(400, "InvalidRequest", "partNumber cannot be combined with Range");
+  }
+  ASSIGN_OR_RETURN(const std::uint32_t number, request.parse_part_number());
+  std::vector<ByteRange> ranges = get_part_ranges(info.metadata);
+  if (ranges.empty()) {
+    ranges.push_back({0, info.size});
+  } else {
+    response_headers.add("x-amz-mp-parts-count", std::to_string(ranges.size()));
+  }
+  if (number > ranges.size()) {
+    return make_service_error(416, "InvalidPartNumber", "partNumber={}, part_count={}", number,
+                              ranges.size());
+  }
+  return ranges[number - 1];
+}
+
 }  // namespace
 
 Task<Response> get_object(RequestContext context) {
@@ -32,7 +52,7 @@ Task<Response> get_object(RequestContext context) {
       .headers = {{"ETag", info.etag},
                   {"Last-Modified", http::format_date(info.last_modified)},
                   {"Accept-Ranges", "bytes"}}};
-  const ReadCondition condition = evaluate_read_condition(*request.headers, "", info);
+  const ReadCondition condition = evaluate_read_condition(request.headers, "", info);
   if (condition == ReadCondition::failed) co_return make_condition_error(info);
   if (condition == ReadCondition::not_modified) {
     response.status = 304;
@@ -40,9 +60,11 @@ Task<Response> get_object(RequestContext context) {
   }
 
   CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> selected,
-                      select_range(*request.headers, info.size));
+                      request.target.find_parameter("partNumber")
+                          ? select_part(request, info, response.headers)
+                          : select_range(request.headers, info.size));
   add_metadata_headers(request, info.metadata, !selected, response.headers);
-  if (selected) {
+  if (selected && selected->length > 0) {
     response.status = 206;
     response.headers.add("Content-Range", http::format_content_range(*selected, info.size));
   }
@@ -54,9 +76,21 @@ Task<Response> get_object(RequestContext context) {
   co_return response;
 }
 
+Task<Response> get_tagging(RequestContext context) {
+  CO_ASSIGN_OR_RETURN(const OpenObject object,
+                      co_await context.backend.open_object(context.request.name));
+  CO_ASSIGN_OR_RETURN(const http::QueryParameters tags, parse_tags(object.info.metadata));
+  const XmlReply reply("Tagging");
+  XmlElement tag_set = reply.get_root().add_element("TagSet");
+  for (const auto& [key, value] : tags) {
+    tag_set.add_element("Tag").add_text("Key", key).add_text("Value", value);
+  }
+  co_return reply.make_response();
+}
+
 Task<Reply<OpenObject>> open_copy_source(RequestContext context) {
   const Request& request = context.request;
-  const std::string_view header = request.headers->find("x-amz-copy-source").value_or("");
+  const std::string_view header = request.headers.find("x-amz-copy-source").value_or("");
   CO_ASSIGN_OR_RETURN(
       const std::string path,
       http::decode_component(absl::StripSuffix(header, "?versionId=null"), /*is_plus_space=*/true));
@@ -66,14 +100,14 @@ Task<Reply<OpenObject>> open_copy_source(RequestContext context) {
                          header);
   }
   if (name == request.name && request.action == Action::copy_object &&
-      request.headers->find("x-amz-metadata-directive") != "REPLACE" &&
-      !request.headers->find("x-amz-storage-class")) {
+      request.headers.find("x-amz-metadata-directive") != "REPLACE" &&
+      !request.headers.find("x-amz-storage-class")) {
     co_return make_service_error(
         400, "InvalidRequest", "a copy of key={} onto itself must replace its metadata", name.key);
   }
   CO_RETURN_IF_ERROR(co_await context.backend.check_bucket(name.bucket));
   CO_ASSIGN_OR_RETURN(OpenObject source, co_await context.backend.open_object(name));
-  if (evaluate_read_condition(*request.headers, "x-amz-copy-source-", source.info) !=
+  if (evaluate_read_condition(request.headers, "x-amz-copy-source-", source.info) !=
       ReadCondition::satisfied) {
     co_return make_condition_error(source.info);
   }

@@ -1,5 +1,6 @@
 #include "s3/server/request.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
@@ -75,20 +76,44 @@ Reply<> parse_deletes(Request& request) {
   return {};
 }
 
+// Presigners move x-amz-* headers to the query, which the signature covers.
+Reply<> add_query_headers(const http::Target& target, http::Headers& headers) {
+  for (const auto& [name, value] : target.parameters) {
+    if (!absl::StartsWithIgnoreCase(name, "x-amz-")) continue;
+    // The JavaScript SDK presigns the CRC of an empty body, because it does not have the real one.
+    if (name == "x-amz-checksum-crc32" && value == "AAAAAA==" &&
+        target.find_parameter("x-amz-sdk-checksum-algorithm")) {
+      continue;
+    }
+    if (!std::ranges::all_of(name, absl::ascii_isgraph) || name.contains(':') ||
+        std::ranges::any_of(value, absl::ascii_iscntrl)) {
+      return make_error(ErrorCode::invalid_argument, "parameter={:?} is not a valid header field",
+                        name);
+    }
+    if (headers.find(name).value_or(value) != value) {
+      return make_error(ErrorCode::invalid_argument, "{} has two different values", name);
+    }
+    headers.set(name, value);
+  }
+  return {};
+}
+
 Reply<Request> parse_header(const http::ServerRequest& http_request,
                             const SecretLookup& find_secret) {
-  Request request{.headers = &http_request.headers};
+  Request request{.headers = http_request.headers};
   ASSIGN_OR_RETURN(request.target, http::parse_target(http_request.target));
   ASSIGN_OR_RETURN(
       const Authentication authentication,
       authenticate_request(http_request, request.target, find_secret, get_system_wall_time()));
   request.access_key = authentication.access_key;
+  RETURN_IF_ERROR(add_query_headers(request.target, request.headers));
   ASSIGN_OR_RETURN(request.name, parse_object_name(request.target.path));
-  ASSIGN_OR_RETURN(request.action, find_action(http_request, request.target, request.name));
+  ASSIGN_OR_RETURN(request.action,
+                   find_action(http_request.method, request.headers, request.target, request.name));
   RETURN_IF_ERROR(check_version(request.get_parameter("versionId")));
-  RETURN_IF_ERROR(refuse_unsupported_protection(http_request.headers));
-  ASSIGN_OR_RETURN(request.condition, parse_condition(request.action, http_request.headers));
-  ASSIGN_OR_RETURN(request.payload, Payload::open(http_request, authentication,
+  RETURN_IF_ERROR(refuse_unsupported_protection(request.headers));
+  ASSIGN_OR_RETURN(request.condition, parse_condition(request.action, request.headers));
+  ASSIGN_OR_RETURN(request.payload, Payload::open(http_request, request.headers, authentication,
                                                   request.action != Action::complete_upload));
   return request;
 }
@@ -102,6 +127,13 @@ Reply<std::uint64_t> Request::parse_count(std::string_view parameter, std::uint6
   if (const auto count = http::parse_decimal(*text)) return std::min(*count, limit);
   return make_error(ErrorCode::invalid_argument, "{}={} is not a non-negative integer", parameter,
                     *text);
+}
+
+Reply<std::uint32_t> Request::parse_part_number() const {
+  ASSIGN_OR_RETURN(const std::uint64_t number, parse_count("partNumber", 0, UINT32_MAX));
+  if (number >= 1 && number <= kMaxPartNumber) return number;
+  return make_error(ErrorCode::invalid_argument, "partNumber={} is not between 1 and {}", number,
+                    kMaxPartNumber);
 }
 
 Reply<pugi::xml_document> Request::parse_document(std::string_view root_name) const {

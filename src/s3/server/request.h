@@ -12,6 +12,7 @@
 namespace blobpool::s3 {
 
 inline constexpr std::size_t kMaxKeySize = 1024;
+inline constexpr std::uint64_t kMaxPartNumber = 10'000;
 
 /// An authenticated request. The http::ServerRequest must outlive it.
 struct Request {
@@ -19,7 +20,8 @@ struct Request {
   std::string access_key;
   ObjectName name;
   http::Target target;
-  const http::Headers* headers = nullptr;
+  /// With the x-amz-* fields that a presigned URL has in its query.
+  http::Headers headers;
   WriteCondition condition;
   /// Unread for put_object and upload_part. For other actions it has been read into `document`.
   std::unique_ptr<Payload> payload;
@@ -36,6 +38,7 @@ struct Request {
   [[nodiscard]] Reply<std::uint64_t> parse_count(std::string_view parameter,
                                                  std::uint64_t default_value,
                                                  std::uint64_t limit) const;
+  [[nodiscard]] Reply<std::uint32_t> parse_part_number() const;
   /// Fails with MalformedXML unless `document` has the root element `root_name`.
   [[nodiscard]] Reply<pugi::xml_document> parse_document(std::string_view root_name) const;
 };

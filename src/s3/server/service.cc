@@ -10,6 +10,7 @@ using Handler = Task<Response> (*)(RequestContext);
 constexpr auto kHandlers = std::to_array<std::pair<Action, Handler>>({
     {Action::get_object, get_object},
     {Action::head_object, get_object},
+    {Action::get_tagging, get_tagging},
     {Action::put_object, put_object},
     {Action::copy_object, copy_object},
     {Action::delete_object, delete_object},

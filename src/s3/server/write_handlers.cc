@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "s3/server/handlers.h"
+#include "s3/server/multipart_checksums.h"
 #include "s3/server/object_headers.h"
 
 namespace blobpool::s3 {
@@ -51,15 +52,16 @@ http::ServerResponse make_upload_response(const ObjectInfo& info) {
   return response;
 }
 
-http::ServerResponse make_copy_response(const char* root_name, std::string_view etag,
-                                        WallTime time) {
+http::ServerResponse make_copy_response(const char* root_name, std::string_view etag, WallTime time,
+                                        const Metadata& metadata) {
   const XmlReply reply(root_name);
-  reply.get_root().add_time("LastModified", time).add_text("ETag", etag);
+  add_checksum_elements(reply.get_root().add_time("LastModified", time).add_text("ETag", etag),
+                        metadata);
   return reply.make_response();
 }
 
 Task<Response> put_object(RequestContext context) {
-  CO_ASSIGN_OR_RETURN(const Metadata metadata, extract_metadata(*context.request.headers));
+  CO_ASSIGN_OR_RETURN(const Metadata metadata, extract_metadata(context.request.headers));
   CO_ASSIGN_OR_RETURN(OpenObject staged, co_await stage_payload(context, *context.request.payload));
   http::ServerResponse response = make_upload_response(staged.info);
   std::ranges::copy(metadata, std::back_inserter(staged.info.metadata));
@@ -68,17 +70,14 @@ Task<Response> put_object(RequestContext context) {
 }
 
 Task<Response> copy_object(RequestContext context) {
-  const http::Headers& headers = *context.request.headers;
+  const http::Headers& headers = context.request.headers;
   CO_ASSIGN_OR_RETURN(const OpenObject source, co_await open_copy_source(context));
   ObjectInfo info{
       .size = source.info.size,
-      .etag = context.etag_mode == EtagMode::md5 ? source.info.etag : make_random_etag(),
-      .metadata = source.info.metadata};
-  if (headers.find("x-amz-metadata-directive") == "REPLACE") {
-    CO_ASSIGN_OR_RETURN(info.metadata, extract_metadata(headers));
-  }
+      .etag = context.etag_mode == EtagMode::md5 ? source.info.etag : make_random_etag()};
+  CO_ASSIGN_OR_RETURN(info.metadata, select_copy_metadata(headers, source.info.metadata));
   CO_ASSIGN_OR_RETURN(const WallTime time, co_await commit_write(context, {source.content}, info));
-  co_return make_copy_response("CopyObjectResult", info.etag, time);
+  co_return make_copy_response("CopyObjectResult", info.etag, time, info.metadata);
 }
 
 Task<Response> delete_object(RequestContext context) {
