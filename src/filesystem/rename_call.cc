@@ -80,6 +80,15 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
     }
   }
 
+  for (const ChangedEntry& move : moves) {
+    // What was committed must stay so, inside a staging directory too.
+    Node& unit = move.directory->get_unit();
+    if (unit.role == DirectoryRole::staging && move.node->get_unit().role != unit.role &&
+        get_policy(unit).keeps_abandoned_staging()) {
+      unit.role = DirectoryRole::part;
+      unit.held_until = TimePoint::min();
+    }
+  }
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
   for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
   for (const ChangedEntry& move : moves) Tree::link_node(*move.directory, move.name, move.node);

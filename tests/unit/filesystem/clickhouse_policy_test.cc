@@ -1,0 +1,200 @@
+// Replays the calls that ClickHouse makes, with a crash where its statements are not atomic.
+
+#include "file_system_fixture.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr std::string_view kDatabaseUuid = "aaaaaaaa-0000-4000-8000-000000000000";
+constexpr std::string_view kTableUuid = "bbbbbbbb-0000-4000-8000-000000000000";
+
+std::string make_store_path(std::string_view uuid, std::string_view name) {
+  return fmt::format(".clickhouse/store/{:.3}/{}{}{}", uuid, uuid, name.empty() ? "" : "/", name);
+}
+std::string make_table_path(std::string_view name) { return make_store_path(kTableUuid, name); }
+std::string make_database_path(std::string_view name) { return make_store_path(kDatabaseUuid, name); }
+
+std::string make_definition(std::string_view columns, std::string_view uuid = kTableUuid) {
+  return fmt::format("ATTACH TABLE _ UUID '{}'\n({})\nENGINE = MergeTree\n", uuid, columns);
+}
+
+struct ClickHousePolicyTest : ::testing::Test {
+  ClickHousePolicyTest() {
+    run(mount->make_directories(".clickhouse/metadata"));
+    run(mount->make_directories(make_database_path("")));
+    publish_file(".clickhouse/metadata/d.sql", fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", kDatabaseUuid));
+    run(mount->write_directory(make_table_path(""), {{"format_version.txt", "1"}}));
+    publish_file(make_database_path("t.sql"), make_definition("a"));
+  }
+
+  void run(Task<FileStatus> call) { ASSERT_EQ(fixture.time.run(std::move(call)), FileStatus()); }
+
+  void publish_file(const std::string& path, std::string text, RenameMode mode = RenameMode::no_replace) {
+    run(mount->write_file(path + ".tmp", std::move(text)));
+    run(mount->sync_path(path + ".tmp"));
+    run(mount->rename_path(path + ".tmp", path, mode));
+  }
+
+  void stage_part(const std::string& name) {
+    run(mount->write_directory(make_table_path(name), {{"checksums.txt", name}}));
+    run(mount->sync_path(make_table_path(name)));
+  }
+
+  void rename_part(const std::string& old_name, const std::string& name) {
+    run(mount->rename_path(make_table_path(old_name), make_table_path(name)));
+    run(mount->sync_path(make_table_path(name)));
+  }
+
+  /// Commits something else, as another thread may at any time.
+  void commit_other_change() {
+    run(mount->write_file("other", "x", /*is_append=*/true));
+    run(mount->sync_path("other"));
+  }
+
+  void crash_and_restart() {
+    mount->process.kill();
+    mount = &fixture.start_mount("writer");
+  }
+
+  /// Without the two that every table has.
+  std::set<std::string> list_refs(const std::string& table = "d.t") {
+    std::set<std::string> names = fixture.list_part_names(mount->process, table);
+    EXPECT_EQ(names.erase("table.sql") + names.erase("format_version.txt"), 2);
+    return names;
+  }
+
+  FileSystemFixture fixture{PoolSettings()};
+  MountedMember* mount = &fixture.start_mount("writer");
+};
+
+TEST_F(ClickHousePolicyTest, InsertIsDurableAtItsSyncAndItsRenameDoesNotWait) {
+  publish_file(make_table_path("mutation_7.txt"), "commands: DELETE WHERE a = 'DROP COLUMN'");
+  stage_part("tmp_insert_all_9_9_0");
+  stage_part("tmp_insert_all_10_10_0");
+  const TimePoint start_time = fixture.time.get_time();
+  rename_part("tmp_insert_all_9_9_0", "all_8_8_0");
+  EXPECT_EQ(fixture.time.get_time(), start_time);
+
+  crash_and_restart();
+
+  EXPECT_THAT(list_refs(), ElementsAre("all_8_8_0", "all_9_9_0", "mutation_7.txt"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_9_9_0")), (Files{{"checksums.txt", "tmp_insert_all_10_10_0"}}));
+  EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")), (Files{{"t.sql", make_definition("a")}}));
+}
+
+TEST_F(ClickHousePolicyTest, RemovedInsertDoesNotReturn) {
+  stage_part("tmp_insert_all_1_1_0");
+  stage_part("tmp_insert_all_2_2_0");
+  run(mount->remove_path(make_table_path("tmp_insert_all_1_1_0/checksums.txt")));
+  EXPECT_THAT(list_refs(), ElementsAre("tmp_insert_all_2_2_0"));
+  rename_part("tmp_insert_all_2_2_0", "delete_tmp_tmp_insert_all_2_2_0");
+  EXPECT_THAT(list_refs(), IsEmpty());
+}
+
+TEST_F(ClickHousePolicyTest, DeduplicationRecordIsCommittedWithItsPart) {
+  run(mount->make_directories(make_table_path("deduplication_logs")));
+  stage_part("tmp_insert_all_1_1_0");
+  run(mount->write_file(make_table_path("deduplication_logs/1.txt"), "1\tall_1_1_0\tblock\n"));
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "deduplication_logs/1.txt"));
+}
+
+TEST_F(ClickHousePolicyTest, ColumnRenameIsCommittedWithTheDefinition) {
+  publish_file(make_table_path("mutation_1.txt"), "commands: (RENAME COLUMN a TO b)\n");
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+
+  publish_file(make_database_path("t.sql"), make_definition("b"), RenameMode::exchange);
+  crash_and_restart();
+
+  EXPECT_THAT(list_refs(), ElementsAre("mutation_1.txt"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")).at("t.sql"), make_definition("b"));
+}
+
+TEST_F(ClickHousePolicyTest, PartsOfOneStatementAreOneTransaction) {
+  stage_part("tmp_empty_1_1_1_1");
+  stage_part("tmp_empty_2_2_2_1");
+  rename_part("tmp_empty_1_1_1_1", "1_1_1_1");
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+  rename_part("tmp_empty_2_2_2_1", "2_2_2_1");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_1"));
+}
+
+TEST_F(ClickHousePolicyTest, NewInsertIsRefusedOnlyDuringAnOutage) {
+  const std::string path = make_table_path("tmp_insert_all_1_1_0");
+  fixture.bucket.add_fault({.duration = 40s});
+  for (const Duration delay : {8s, 30s}) {
+    fixture.time.run_for(delay);
+    EXPECT_EQ(fixture.time.run(mount->make_directories(path)), make_errno(EAGAIN));
+  }
+  fixture.time.run_for(5s);
+  run(mount->make_directories(path));
+}
+
+TEST_F(ClickHousePolicyTest, PoolTableFollowsRenamesAndTheDrop) {
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  run(mount->rename_path(make_database_path("t.sql"), make_database_path("a%20b.sql")));
+  run(mount->rename_path(".clickhouse/metadata/d.sql", ".clickhouse/metadata/e.sql"));
+  crash_and_restart();
+  EXPECT_THAT(list_refs("e.a b"), ElementsAre("all_1_1_0"));
+  EXPECT_EQ(fixture.get_status(mount->process).table_count, 2);
+
+  run(mount->make_directories(".clickhouse/metadata_dropped"));
+  run(mount->rename_path(make_database_path("a%20b.sql"), ".clickhouse/metadata_dropped/x.sql"));
+  EXPECT_EQ(fixture.get_status(mount->process).table_count, 1);
+  run(mount->rename_path(".clickhouse/metadata_dropped/x.sql", make_database_path("t.sql")));
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0"));
+}
+
+TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
+  stage_part("tmp_insert_all_1_1_0");
+  Member& member = *mount->process.member;
+  ASSERT_TRUE(fixture.time.run(member.create_snapshot("s", "d.t", "")));
+  rename_part("tmp_insert_all_1_1_0", "all_5_5_0");
+  run(mount->rename_path(make_database_path("t.sql"), make_database_path("u.sql")));
+  ASSERT_TRUE(fixture.time.run(member.restore_snapshot("s", {})));
+  fixture.time.run_for(1s);
+  crash_and_restart();
+
+  const Files definitions = fixture.read_tree(*mount, make_database_path(""));
+  const std::string uuid = parse_definition_uuid(definitions.at("t.sql"));
+  EXPECT_EQ(definitions, (Files{{"t.sql", make_definition("a", uuid)}, {"u.sql", make_definition("a")}}));
+  EXPECT_TRUE(fixture.read_tree(*mount, make_store_path(uuid, "")).contains("all_1_1_0"));
+  EXPECT_FALSE(fixture.read_tree(*mount, make_table_path("")).contains("all_1_1_0"));
+}
+
+TEST_F(ClickHousePolicyTest, LocalDefinitionsAreNotCommitted) {
+  const std::uint64_t part_count = fixture.get_status(mount->process).part_count;
+  publish_file(make_database_path("view.sql"), make_definition("a", "b10b9001-0000-4000-8000-000000000001"));
+  publish_file(".clickhouse/metadata/system.sql", "ATTACH DATABASE _\n");
+  fixture.time.run_for(1s);
+  EXPECT_EQ(fixture.get_status(mount->process).part_count, part_count);
+}
+
+TEST_F(ClickHousePolicyTest, PromotedMemberGetsTheDefinitionAndRecoversInserts) {
+  MountedMember& successor = fixture.start_mount("successor", {{"writer", "d.t"}});
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  std::exchange(mount, &successor)->process.kill();
+  fixture.time.run_for(40s);
+  ASSERT_FALSE(fixture.time.run(mount->find_path(".clickhouse/metadata/d.sql")));
+
+  ASSERT_TRUE(fixture.time.run(mount->process.member->promote("writer", "d.t")));
+  ASSERT_TRUE(fixture.time.run(mount->file_system->recover_tables()));
+
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0"));
+  const std::string uuid = parse_definition_uuid(fixture.read_tree(*mount, ".clickhouse/metadata").at("d.sql"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_store_path(uuid, "")), (Files{{"t.sql", make_definition("a")}}));
+}
+
+}  // namespace
+}  // namespace blobpool::filesystem

@@ -1,0 +1,250 @@
+#include "file_system_fixture.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+using ::testing::ElementsAre;
+
+struct FileSystemTest : ::testing::Test {
+  void run(Task<FileStatus> call) { ASSERT_EQ(fixture.time.run(std::move(call)), FileStatus()); }
+
+  void publish_part(const std::string& name, Files files) {
+    run(writer.write_directory("t/tmp_" + name, std::move(files)));
+    run(writer.rename_path("t/tmp_" + name, "t/" + name));
+  }
+
+  Inode open_file(MountedMember& mount, const std::string& path) {
+    const Inode inode = fixture.time.run(mount.find_path(path)).value().inode;
+    return fixture.time.run(mount.file_system->open_node(inode, OpenMode::read)).value().inode;
+  }
+
+  std::uint64_t get_written_bytes() {
+    return fixture.get_status(writer.process).statistics.blobs.written_bytes;
+  }
+
+  FileSystemFixture fixture{{.gc_grace = 1s}};
+  MountedMember& writer = fixture.start_mount("writer");
+};
+
+TEST_F(FileSystemTest, StagedBytesAreUploadedAgainAfterALapse) {
+  const Files files{{"a", make_random_text(1, 30 * kMiB)}, {"b", "small"}};
+  MountedMember& collector = fixture.start_mount("collector");
+  run(writer.write_directory("t/tmp_p", files));
+  fixture.time.run_for(5s);
+  ASSERT_GE(get_written_bytes(), 30 * kMiB);
+  const auto outage = fixture.bucket.add_fault({.access_key = "writer"});
+  const auto rename = FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_p", "t/p"));
+  fixture.time.run_for(30s);
+  fixture.collect_garbage(collector, 6);
+  ASSERT_FALSE(rename.is_ready());
+  ASSERT_LE(fixture.bucket.list_keys("blobs/").size(), 1);
+
+  fixture.bucket.remove_fault(outage);
+  fixture.time.run(rename.wait());
+
+  EXPECT_EQ(rename.get_value(), FileStatus());
+  EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") == files);
+}
+
+TEST_F(FileSystemTest, MountStopsOnceAnotherProcessHasHeldTheLease) {
+  run(writer.write_directory("t/tmp_p", {{"a", "outdated"}}));
+  fixture.time.run_for(1s);
+  // The first process can reach the store again only after the second has released the lease.
+  const auto outage = fixture.bucket.add_fault({.access_key = "writer"});
+  fixture.time.run_for(25s);
+  const auto rename = FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_p", "t/p"));
+  auto& standby = fixture.start_process({.name = "writer"}, "other disk", "standby");
+  ASSERT_TRUE(fixture.time.run(standby.member->wait_until_live(60s)));
+  ASSERT_TRUE(fixture.insert_part(standby, "t", "p", {{"a", "current"}}));
+  ASSERT_TRUE(fixture.time.run(standby.member->release(5s)));
+  fixture.bucket.remove_fault(outage);
+  fixture.time.run_for(10s);
+
+  EXPECT_EQ(rename.get_value(), make_errno(EIO));
+  EXPECT_EQ(fixture.time.run(writer.make_directories("t/q")), make_errno(EIO));
+  EXPECT_EQ(fixture.read_part(writer.process, "t", "p"), (Files{{"a", "current"}}));
+}
+
+TEST_F(FileSystemTest, ConcurrentRenamesShareCommits) {
+  constexpr int kPartCount = 50;
+  std::vector<Future<FileStatus>> renames;
+  for (int index = 0; index < kPartCount; ++index) {
+    const std::string name = std::to_string(index);
+    run(writer.write_directory("t/tmp_" + name, {{"a", name}}));
+    renames.push_back(FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_" + name, "t/" + name)));
+  }
+  for (const auto& rename : renames) fixture.time.run(rename.wait());
+
+  EXPECT_EQ(fixture.list_part_names(writer.process, "t").size(), kPartCount);
+  EXPECT_LE(fixture.get_status(writer.process).statistics.refs.transaction_count, 4);
+}
+
+TEST_F(FileSystemTest, OpenFileOutlivesRepackingAndItsDrop) {
+  MountedMember& reader = fixture.start_mount("reader", {{"writer"}});
+  const std::string content = make_random_text(1, 300'000);
+  publish_part("base", {{"kept", content}, {"removed", make_random_text(2, 300'000)}});
+  run(writer.make_directories("t/p"));
+  run(writer.link_path("t/base/kept", "t/p/kept"));
+  run(writer.sync_path("t/p"));
+  ASSERT_TRUE(fixture.commit(writer.process, {DropOperation{"t", "base"}}));
+  fixture.time.run_for(6s);
+  const Inode file = open_file(reader, "t/p/kept");
+
+  fixture.collect_garbage(writer, 10);
+  ASSERT_GT(fixture.get_status(writer.process).statistics.blobs.repacked_bytes, 0);
+  ASSERT_TRUE(fixture.commit(writer.process, {DropOperation{"t", "p"}}));
+  fixture.collect_garbage(writer, 10);
+
+  EXPECT_EQ(fixture.time.run(reader.find_path("t/p")).error(), ENOENT);
+  EXPECT_TRUE(fixture.time.run(reader.read_node(file)) == content);
+  reader.file_system->close_node(file, OpenMode::read);
+  fixture.collect_garbage(writer, 8);
+  EXPECT_THAT(fixture.bucket.list_keys("blobs/"), ::testing::IsEmpty());
+}
+
+TEST_F(FileSystemTest, HardLinkOutlivesItsSource) {
+  const std::string content = make_random_text(1, 300'000);
+  publish_part("base", {{"a", content}});
+  run(writer.make_directories("t/tmp_p"));
+  run(writer.link_path("t/base/a", "t/tmp_p/a"));
+  ASSERT_TRUE(fixture.commit(writer.process, {DropOperation{"t", "base"}}));
+  fixture.collect_garbage(writer, 8);
+
+  run(writer.rename_path("t/tmp_p", "t/p"));
+
+  EXPECT_EQ(get_written_bytes(), content.size());
+  EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") == (Files{{"a", content}}));
+}
+
+TEST_F(FileSystemTest, StreamedFilesCanStillBeChangedRenamedAndRemoved) {
+  Files files;
+  for (const char* name : {"appended", "renamed", "rewritten", "unlinked"}) {
+    files[name] = make_random_text(files.size(), 5 * kMiB);
+  }
+  run(writer.write_directory("t/tmp_p", files));
+  run(writer.write_file("t/tmp_p/appended", "more", /*is_append=*/true));
+  run(writer.rename_path("t/tmp_p/renamed", "t/tmp_p/new"));
+  run(writer.write_file("t/tmp_p/rewritten", ""));
+  run(writer.remove_path("t/tmp_p/unlinked"));
+  run(writer.rename_path("t/tmp_p", "t/p"));
+
+  EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") ==
+              (Files{{"appended", files["appended"] + "more"}, {"new", files["renamed"]}, {"rewritten", ""}}));
+}
+
+TEST_F(FileSystemTest, LargePartIsSpooledAndReleasedAtItsCommit) {
+  fixture.options.memory_limit = 16 * kMiB;
+  MountedMember& mount = fixture.start_mount("small");
+  const Files files{{"a", make_random_text(1, 40 * kMiB)}};
+  run(mount.write_directory("t/tmp_p", files));
+  EXPECT_LT(mount.file_system->get_statistics().staged_memory_bytes, 6 * kMiB);
+  EXPECT_TRUE(fixture.read_tree(mount, "t/tmp_p") == files);
+
+  run(mount.rename_path("t/tmp_p", "t/p"));
+  fixture.time.run_for(1s);
+
+  EXPECT_EQ(mount.file_system->get_statistics().staged_disk_bytes, 0);
+  EXPECT_TRUE(fixture.read_tree(mount, "t/p") == files);
+}
+
+TEST_F(FileSystemTest, FailedWriteFailsTheRenameOfItsDirectory) {
+  fixture.options = {"/nonexistent", 16 * kMiB};
+  MountedMember& mount = fixture.start_mount("small");
+  ASSERT_FALSE(fixture.time.run(mount.write_directory("t/tmp_p", {{"a", std::string(8 * kMiB, 'a')}})));
+
+  EXPECT_FALSE(fixture.time.run(mount.rename_path("t/tmp_p", "t/p")));
+  EXPECT_THAT(fixture.list_part_names(mount.process, "t"), ::testing::IsEmpty());
+}
+
+TEST_F(FileSystemTest, StalledWritersHoldNoUploadMemory) {
+  for (int index = 0; index < 12; ++index) {
+    run(writer.write_directory(fmt::format("t/tmp_{}", index), {{"a", make_random_text(index, 5 * kMiB)}}));
+  }
+  fixture.time.run_for(3s);
+  EXPECT_EQ(fixture.get_status(writer.process).statistics.blobs.buffered_bytes, 0);
+}
+
+TEST_F(FileSystemTest, AbandonedStagingDirectoryIsCommitted) {
+  run(writer.write_directory("t/tmp_notes", {{"a", "1"}}));
+  fixture.time.run_for(50s);
+  EXPECT_THAT(fixture.list_part_names(writer.process, "t"), ::testing::IsEmpty());
+  fixture.time.run_for(15s);
+  EXPECT_THAT(fixture.list_part_names(writer.process, "t"), ElementsAre("tmp_notes"));
+}
+
+TEST_F(FileSystemTest, DirectoryThatKeepsGrowingStopsBeingOnePart) {
+  Files files{{"first", "1"}};
+  run(writer.write_directory("t/d", files));
+  run(writer.sync_path("t/d"));
+  EXPECT_THAT(fixture.list_part_names(writer.process, "t"), ElementsAre("d"));
+
+  for (int index = 0; index < 1000; ++index) files[std::to_string(index)] = "x";
+  run(writer.write_directory("t/d", files));
+  run(writer.sync_path("t/d"));
+
+  EXPECT_EQ(fixture.list_part_names(writer.process, "t").size(), files.size());
+  EXPECT_EQ(fixture.read_tree(fixture.start_mount("reader", {{"writer"}}), "t/d"), files);
+}
+
+TEST_F(FileSystemTest, NodesInsidePartsStayWithinTheMemoryLimit) {
+  Files files;
+  for (int index = 0; index < 20; ++index) files[std::to_string(index)] = "x";
+  for (int index = 0; index < 200; ++index) publish_part(std::to_string(index), files);
+  fixture.options.memory_limit = 8 * kMiB;
+  MountedMember& reader = fixture.start_mount("reader", {{"writer"}});
+
+  EXPECT_EQ(fixture.read_tree(reader, "t"), fixture.read_tree(writer, "t"));
+  EXPECT_LT(reader.file_system->get_statistics().node_count, 2000);
+}
+
+TEST_F(FileSystemTest, HiddenRefAppearsWhenItsPathIsFree) {
+  ASSERT_TRUE(fixture.insert_part(writer.process, "t", "a", {{"f", "outer"}}));
+  ASSERT_TRUE(fixture.insert_part(writer.process, "t", "a/b", {{"f", "inner"}}));
+  ASSERT_TRUE(fixture.insert_part(writer.process, "t", "../c", {{"f", "invalid"}}));
+  fixture.time.run_for(1ms);
+  EXPECT_EQ(writer.file_system->get_statistics().hidden_ref_count, 2);
+
+  ASSERT_TRUE(fixture.commit(writer.process, {DropOperation{"t", "a"}}));
+  fixture.time.run_for(1ms);
+
+  EXPECT_EQ(fixture.read_tree(writer, "t"), (Files{{"a", "/"}, {"a/b", "/"}, {"a/b/f", "inner"}}));
+}
+
+TEST_F(FileSystemTest, ConflictedPartIsAnErrorUntilOneOriginDropsIt) {
+  MountedMember& other = fixture.start_mount("other");
+  publish_part("p", {{"a", "first"}});
+  ASSERT_TRUE(fixture.insert_part(other.process, "t", "p", {{"a", "second"}}));
+  MountedMember& reader = fixture.start_mount("reader", {{"writer"}, {"other"}});
+  EXPECT_EQ(fixture.time.run(reader.read_tree("t/p")), make_errno(EIO));
+
+  run(writer.rename_path("t/p", "t/delete_tmp_p"));
+  fixture.time.run_for(2s);
+
+  EXPECT_EQ(fixture.read_tree(reader, "t/p"), (Files{{"a", "second"}}));
+}
+
+TEST(FileContentTest, RandomChangesEqualThoseToAString) {
+  SeededRandomGenerator random(1);
+  FileContent content;
+  std::string model;
+  for (int step = 0; step < 2000; ++step) {
+    const std::uint64_t offset = random.generate_below(100);
+    const std::string text = make_random_text(step, random.generate_below(20));
+    if (text.empty()) content.set_size(offset);
+    for (const Extent& extent : FileContent(text).get_extents({0, text.size()})) content.write_extent(offset, extent);
+    model.resize(text.empty() ? offset : std::max(model.size(), offset + text.size()));
+    model.replace(offset, text.size(), text);
+
+    const ByteRange range{random.generate_below(model.size() + 1), random.generate_below(120)};
+    std::string read;
+    for (const Extent& extent : content.get_extents(range)) {
+      const auto* block = extent.get_source<const MemoryBlock>();
+      read += block == nullptr ? std::string(extent.range.length, '\0')
+                               : std::string(block->bytes.get_view().substr(extent.range.offset, extent.range.length));
+    }
+    ASSERT_EQ(read, model.substr(range.offset, range.length));
+  }
+}
+
+}  // namespace
+}  // namespace blobpool::filesystem
