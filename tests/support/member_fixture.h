@@ -17,7 +17,7 @@ using Files = std::map<std::string, std::string>;
 /// that uses it links blobpool_member.
 class MemberFixture : public StoreFixture {
  public:
-  /// One member process. Its access key is the name of its member.
+  /// One member process.
   class Process final : public PeerTransport {
    public:
     Process(MemberFixture& fixture, const std::string& name);
@@ -42,8 +42,10 @@ class MemberFixture : public StoreFixture {
                          const emulator::SimulatedBucketOptions& bucket_options = {});
   ~MemberFixture() { time.stop(); }
 
-  /// Processes with the same non-empty `disk` have the same lock identity.
-  Process& start_process(MemberOptions options, std::string disk = {});
+  /// Processes with the same non-empty `disk` have the same lock identity. An empty `access_key` is
+  /// the member's name.
+  Process& start_process(MemberOptions options, std::string disk = {},
+                         const std::string& access_key = {});
   /// Starts a process that runs no collector, and waits until it is live.
   Process& start_live_member(std::string name, std::vector<FollowRule> follow_rules = {},
                              std::string disk = {});

@@ -110,7 +110,8 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
     state_.refs.unbind_ref(node);
     return;
   }
-  if (node.role == DirectoryRole::staging && !node.is_committed_early) node.role = DirectoryRole::part;
+  if (node.role == DirectoryRole::staging && !node.is_committed_early)
+    node.role = DirectoryRole::part;
   RefValue value{{node.metadata, node.is_plain_directory(), std::move(location->tag)}};
   if (location->is_inlined || node.metadata.type == NodeType::symlink) {
     value.attributes.inline_content = get_inline_content(node);

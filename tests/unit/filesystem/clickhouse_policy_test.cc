@@ -15,7 +15,9 @@ std::string make_store_path(std::string_view uuid, std::string_view name) {
   return fmt::format(".clickhouse/store/{:.3}/{}{}{}", uuid, uuid, name.empty() ? "" : "/", name);
 }
 std::string make_table_path(std::string_view name) { return make_store_path(kTableUuid, name); }
-std::string make_database_path(std::string_view name) { return make_store_path(kDatabaseUuid, name); }
+std::string make_database_path(std::string_view name) {
+  return make_store_path(kDatabaseUuid, name);
+}
 
 std::string make_definition(std::string_view columns, std::string_view uuid = kTableUuid) {
   return fmt::format("ATTACH TABLE _ UUID '{}'\n({})\nENGINE = MergeTree\n", uuid, columns);
@@ -25,14 +27,16 @@ struct ClickHousePolicyTest : ::testing::Test {
   ClickHousePolicyTest() {
     run(mount->make_directories(".clickhouse/metadata"));
     run(mount->make_directories(make_database_path("")));
-    publish_file(".clickhouse/metadata/d.sql", fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", kDatabaseUuid));
+    publish_file(".clickhouse/metadata/d.sql",
+                 fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", kDatabaseUuid));
     run(mount->write_directory(make_table_path(""), {{"format_version.txt", "1"}}));
     publish_file(make_database_path("t.sql"), make_definition("a"));
   }
 
   void run(Task<FileStatus> call) { ASSERT_EQ(fixture.time.run(std::move(call)), FileStatus()); }
 
-  void publish_file(const std::string& path, std::string text, RenameMode mode = RenameMode::no_replace) {
+  void publish_file(const std::string& path, std::string text,
+                    RenameMode mode = RenameMode::no_replace) {
     run(mount->write_file(path + ".tmp", std::move(text)));
     run(mount->sync_path(path + ".tmp"));
     run(mount->rename_path(path + ".tmp", path, mode));
@@ -81,8 +85,10 @@ TEST_F(ClickHousePolicyTest, InsertIsDurableAtItsSyncAndItsRenameDoesNotWait) {
   crash_and_restart();
 
   EXPECT_THAT(list_refs(), ElementsAre("all_8_8_0", "all_9_9_0", "mutation_7.txt"));
-  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_9_9_0")), (Files{{"checksums.txt", "tmp_insert_all_10_10_0"}}));
-  EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")), (Files{{"t.sql", make_definition("a")}}));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_9_9_0")),
+            (Files{{"checksums.txt", "tmp_insert_all_10_10_0"}}));
+  EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")),
+            (Files{{"t.sql", make_definition("a")}}));
 }
 
 TEST_F(ClickHousePolicyTest, RemovedInsertDoesNotReturn) {
@@ -152,7 +158,7 @@ TEST_F(ClickHousePolicyTest, PoolTableFollowsRenamesAndTheDrop) {
   run(mount->rename_path(make_database_path("a%20b.sql"), ".clickhouse/metadata_dropped/x.sql"));
   EXPECT_EQ(fixture.get_status(mount->process).table_count, 1);
   run(mount->rename_path(".clickhouse/metadata_dropped/x.sql", make_database_path("t.sql")));
-  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0"));
+  EXPECT_THAT(list_refs("e.t"), ElementsAre("all_1_1_0"));
 }
 
 TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
@@ -167,14 +173,16 @@ TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
 
   const Files definitions = fixture.read_tree(*mount, make_database_path(""));
   const std::string uuid = parse_definition_uuid(definitions.at("t.sql"));
-  EXPECT_EQ(definitions, (Files{{"t.sql", make_definition("a", uuid)}, {"u.sql", make_definition("a")}}));
+  EXPECT_EQ(definitions,
+            (Files{{"t.sql", make_definition("a", uuid)}, {"u.sql", make_definition("a")}}));
   EXPECT_TRUE(fixture.read_tree(*mount, make_store_path(uuid, "")).contains("all_1_1_0"));
   EXPECT_FALSE(fixture.read_tree(*mount, make_table_path("")).contains("all_1_1_0"));
 }
 
 TEST_F(ClickHousePolicyTest, LocalDefinitionsAreNotCommitted) {
   const std::uint64_t part_count = fixture.get_status(mount->process).part_count;
-  publish_file(make_database_path("view.sql"), make_definition("a", "b10b9001-0000-4000-8000-000000000001"));
+  publish_file(make_database_path("view.sql"),
+               make_definition("a", "b10b9001-0000-4000-8000-000000000001"));
   publish_file(".clickhouse/metadata/system.sql", "ATTACH DATABASE _\n");
   fixture.time.run_for(1s);
   EXPECT_EQ(fixture.get_status(mount->process).part_count, part_count);
@@ -192,8 +200,10 @@ TEST_F(ClickHousePolicyTest, PromotedMemberGetsTheDefinitionAndRecoversInserts) 
   ASSERT_TRUE(fixture.time.run(mount->file_system->recover_tables()));
 
   EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0"));
-  const std::string uuid = parse_definition_uuid(fixture.read_tree(*mount, ".clickhouse/metadata").at("d.sql"));
-  EXPECT_EQ(fixture.read_tree(*mount, make_store_path(uuid, "")), (Files{{"t.sql", make_definition("a")}}));
+  const std::string uuid =
+      parse_definition_uuid(fixture.read_tree(*mount, ".clickhouse/metadata").at("d.sql"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_store_path(uuid, "")),
+            (Files{{"t.sql", make_definition("a")}}));
 }
 
 }  // namespace

@@ -71,18 +71,29 @@ class HistoryGenerator {
   std::optional<Call> generate_call() {
     const std::string path = select_path(false);
     switch (random_.generate_below(12)) {
-      case 0: return generate_directory("");
-      case 1: return generate_directory("tmp_");
+      case 0:
+        return generate_directory("");
+      case 1:
+        return generate_directory("tmp_");
       case 2:
-      case 3: return generate_write(make_new_path(""));
-      case 4: return is_file(path) ? std::optional(generate_write(path)) : std::nullopt;
-      case 5: return generate_link(path);
+      case 3:
+        return generate_write(make_new_path(""));
+      case 4:
+        return is_file(path) ? std::optional(generate_write(path)) : std::nullopt;
+      case 5:
+        return generate_link(path);
       case 6:
-      case 7: return generate_rename(path, make_new_path(""));
-      case 8: return generate_rename(path, select_path(false));
-      case 9: return generate_removal(path);
-      case 10: return Call{"sync " + path, [=](auto&, auto& mount) { return mount.sync_path(path); }, !is_staged(path)};
-      default: return generate_fault();
+      case 7:
+        return generate_rename(path, make_new_path(""));
+      case 8:
+        return generate_rename(path, select_path(false));
+      case 9:
+        return generate_removal(path);
+      case 10:
+        return Call{"sync " + path, [=](auto&, auto& mount) { return mount.sync_path(path); },
+                    !is_staged(path)};
+      default:
+        return generate_fault();
     }
   }
 
@@ -96,14 +107,16 @@ class HistoryGenerator {
     const bool is_append = random_.generate_below(2) == 0;
     const std::string content = fmt::format("<{}>", ++name_count_);
     tree_[path] = is_append ? tree_[path] + content : content;
-    return {"write " + path, [=](auto&, auto& mount) { return mount.write_file(path, content, is_append); }};
+    return {"write " + path,
+            [=](auto&, auto& mount) { return mount.write_file(path, content, is_append); }};
   }
 
   std::optional<Call> generate_link(const std::string& source) {
     if (!is_file(source)) return std::nullopt;
     const std::string target = make_new_path("");
     tree_[target] = tree_[source];
-    return Call{fmt::format("link {} {}", source, target), [=](auto&, auto& mount) { return mount.link_path(source, target); }};
+    return Call{fmt::format("link {} {}", source, target),
+                [=](auto&, auto& mount) { return mount.link_path(source, target); }};
   }
 
   std::optional<Call> generate_rename(const std::string& source, const std::string& target) {
@@ -150,7 +163,9 @@ class HistoryGenerator {
 void check_crash(const std::vector<Call>& history, std::size_t crash_index, std::uint64_t seed) {
   FileSystemFixture fixture({}, seed);
   SeededRandomGenerator random(seed);
-  const auto generate_delay = [&] { return 1ms * random.generate_below(random.generate_below(2) == 0 ? 2 : 150); };
+  const auto generate_delay = [&] {
+    return 1ms * random.generate_below(random.generate_below(2) == 0 ? 2 : 150);
+  };
   MountedMember& mount = fixture.start_mount("writer");
   // The states from the last acknowledged one on.
   std::vector<Files> allowed_trees{Files()};
@@ -158,7 +173,8 @@ void check_crash(const std::vector<Call>& history, std::size_t crash_index, std:
   for (std::size_t index = 0; index <= crash_index; ++index) {
     const Call& call = history[index];
     trace += call.description + "\n";
-    const Future<FileStatus> result = FileSystemFixture::start_call(mount, call.run(fixture, mount));
+    const Future<FileStatus> result =
+        FileSystemFixture::start_call(mount, call.run(fixture, mount));
     if (index < crash_index) fixture.time.run(result.wait());
     fixture.time.run_for(generate_delay());
     if (result.is_ready()) {
@@ -182,7 +198,8 @@ class CrashTest : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(CrashTest, RecoveryIsAPrefixWithEveryAcknowledgedChange) {
   // --gtest_repeat with --gtest_shuffle runs further histories.
-  const std::uint64_t repetition = GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() : 0;
+  const std::uint64_t repetition =
+      GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() : 0;
   const std::uint64_t seed = (repetition << 8U) + GetParam();
   const std::vector<Call> history = HistoryGenerator(seed).generate_history();
   for (std::size_t index = 0; index < history.size(); ++index) {

@@ -23,7 +23,8 @@ Task<FileStatus> MountedMember::make_directories(std::string path) {
   if (co_await find_path(path)) co_return FileStatus();
   CO_RETURN_IF_ERROR(co_await make_directories(std::filesystem::path(path).parent_path()));
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_parent(path));
-  CO_RETURN_IF_ERROR(co_await file_system->create_entry(entry, NodeType::directory, kDefaultDirectoryMode, kThread));
+  CO_RETURN_IF_ERROR(co_await file_system->create_entry(entry, NodeType::directory,
+                                                        kDefaultDirectoryMode, kThread));
   co_return FileStatus();
 }
 
@@ -38,10 +39,12 @@ Task<FileResult<NodeStatus>> MountedMember::create_file(std::string path) {
 Task<FileStatus> MountedMember::write_file(std::string path, std::string content, bool is_append) {
   CO_ASSIGN_OR_RETURN(const NodeStatus file, co_await create_file(std::move(path)));
   const std::uint64_t start = is_append ? file.size : 0;
-  CO_RETURN_IF_ERROR(co_await file_system->set_attributes(file.inode, {.size = start, .is_open_for_writing = true}));
+  CO_RETURN_IF_ERROR(co_await file_system->set_attributes(
+      file.inode, {.size = start, .is_open_for_writing = true}));
   const Bytes bytes(std::move(content));
   for (std::uint64_t offset = 0; offset < bytes.size(); offset += kMiB) {
-    CO_RETURN_IF_ERROR(co_await file_system->write_file(file.inode, start + offset, bytes.get_slice(offset, kMiB)));
+    CO_RETURN_IF_ERROR(co_await file_system->write_file(file.inode, start + offset,
+                                                        bytes.get_slice(offset, kMiB)));
   }
   file_system->close_node(file.inode, OpenMode::write);
   co_return FileStatus();
@@ -58,7 +61,8 @@ Task<FileStatus> MountedMember::write_directory(std::string path, Files files) {
 Task<FileResult<std::string>> MountedMember::read_node(Inode inode) {
   std::string content;
   while (true) {
-    CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await file_system->read_file(inode, {content.size(), 128 * kKiB}));
+    CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                        co_await file_system->read_file(inode, {content.size(), 128 * kKiB}));
     if (bytes.empty()) co_return content;
     content += bytes.flatten().get_view();
   }
@@ -71,7 +75,8 @@ Task<FileStatus> MountedMember::link_path(std::string source, std::string target
   co_return FileStatus();
 }
 
-Task<FileStatus> MountedMember::rename_path(std::string source, std::string target, RenameMode mode) {
+Task<FileStatus> MountedMember::rename_path(std::string source, std::string target,
+                                            RenameMode mode) {
   CO_ASSIGN_OR_RETURN(const EntryName old_entry, co_await find_parent(source));
   CO_ASSIGN_OR_RETURN(const EntryName new_entry, co_await find_parent(target));
   co_return co_await file_system->rename_entry(old_entry, new_entry, mode, kThread);

@@ -71,7 +71,8 @@ TEST_F(FileSystemTest, ConcurrentRenamesShareCommits) {
   for (int index = 0; index < kPartCount; ++index) {
     const std::string name = std::to_string(index);
     run(writer.write_directory("t/tmp_" + name, {{"a", name}}));
-    renames.push_back(FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_" + name, "t/" + name)));
+    renames.push_back(
+        FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_" + name, "t/" + name)));
   }
   for (const auto& rename : renames) fixture.time.run(rename.wait());
 
@@ -128,8 +129,10 @@ TEST_F(FileSystemTest, StreamedFilesCanStillBeChangedRenamedAndRemoved) {
   run(writer.remove_path("t/tmp_p/unlinked"));
   run(writer.rename_path("t/tmp_p", "t/p"));
 
-  EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") ==
-              (Files{{"appended", files["appended"] + "more"}, {"new", files["renamed"]}, {"rewritten", ""}}));
+  EXPECT_TRUE(
+      fixture.read_part(writer.process, "t", "p") ==
+      (Files{
+          {"appended", files["appended"] + "more"}, {"new", files["renamed"]}, {"rewritten", ""}}));
 }
 
 TEST_F(FileSystemTest, LargePartIsSpooledAndReleasedAtItsCommit) {
@@ -150,7 +153,8 @@ TEST_F(FileSystemTest, LargePartIsSpooledAndReleasedAtItsCommit) {
 TEST_F(FileSystemTest, FailedWriteFailsTheRenameOfItsDirectory) {
   fixture.options = {"/nonexistent", 16 * kMiB};
   MountedMember& mount = fixture.start_mount("small");
-  ASSERT_FALSE(fixture.time.run(mount.write_directory("t/tmp_p", {{"a", std::string(8 * kMiB, 'a')}})));
+  ASSERT_FALSE(
+      fixture.time.run(mount.write_directory("t/tmp_p", {{"a", std::string(8 * kMiB, 'a')}})));
 
   EXPECT_FALSE(fixture.time.run(mount.rename_path("t/tmp_p", "t/p")));
   EXPECT_THAT(fixture.list_part_names(mount.process, "t"), ::testing::IsEmpty());
@@ -158,7 +162,8 @@ TEST_F(FileSystemTest, FailedWriteFailsTheRenameOfItsDirectory) {
 
 TEST_F(FileSystemTest, StalledWritersHoldNoUploadMemory) {
   for (int index = 0; index < 12; ++index) {
-    run(writer.write_directory(fmt::format("t/tmp_{}", index), {{"a", make_random_text(index, 5 * kMiB)}}));
+    run(writer.write_directory(fmt::format("t/tmp_{}", index),
+                               {{"a", make_random_text(index, 5 * kMiB)}}));
   }
   fixture.time.run_for(3s);
   EXPECT_EQ(fixture.get_status(writer.process).statistics.blobs.buffered_bytes, 0);
@@ -231,7 +236,8 @@ TEST(FileContentTest, RandomChangesEqualThoseToAString) {
     const std::uint64_t offset = random.generate_below(100);
     const std::string text = make_random_text(step, random.generate_below(20));
     if (text.empty()) content.set_size(offset);
-    for (const Extent& extent : FileContent(text).get_extents({0, text.size()})) content.write_extent(offset, extent);
+    for (const Extent& extent : FileContent(text).get_extents({0, text.size()}))
+      content.write_extent(offset, extent);
     model.resize(text.empty() ? offset : std::max(model.size(), offset + text.size()));
     model.replace(offset, text.size(), text);
 
@@ -240,7 +246,8 @@ TEST(FileContentTest, RandomChangesEqualThoseToAString) {
     for (const Extent& extent : content.get_extents(range)) {
       const auto* block = extent.get_source<const MemoryBlock>();
       read += block == nullptr ? std::string(extent.range.length, '\0')
-                               : std::string(block->bytes.get_view().substr(extent.range.offset, extent.range.length));
+                               : std::string(block->bytes.get_view().substr(extent.range.offset,
+                                                                            extent.range.length));
     }
     ASSERT_EQ(read, model.substr(range.offset, range.length));
   }
