@@ -23,6 +23,8 @@ from harness import BIN_DIRECTORY, ROOT_DIRECTORY
 
 TOOLCHAIN = (ROOT_DIRECTORY / ".toolchain").resolve()
 PROGRAMS = ["blobpool", "s3-emulator"]
+# The conda packages whose headers or static libraries are compiled into the programs.
+COMPILED_PACKAGES = {"cli11", "indicators", "libarchive", "tomlplusplus"}
 
 
 def run_command(*command: str | Path) -> str:
@@ -49,18 +51,28 @@ def stage_programs(prefix: Path) -> set[Path]:
     return set(libraries.values())
 
 
+def stage_package_license(package: Path, license_name: str, directory: Path) -> None:
+    if "GCC-exception" in license_name:
+        (texts,) = package.glob("share/licenses/*")
+        shutil.copytree(texts, directory)
+        shutil.copy(ROOT_DIRECTORY / "packaging/licenses/GPL-3.0.txt", directory)
+    else:
+        shutil.copytree(package / "info/licenses", directory)
+    if "LGPL" in license_name:
+        # The recipe has the URL and SHA-256 of the source, and the build script.
+        shutil.copytree(package / "info/recipe", directory / "source-recipe")
+
+
 def stage_licenses(directory: Path, bundled_files: set[Path]) -> None:
     """Copies the license texts of the conda packages that own `bundled_files`."""
     summary_lines = []
     for prefix in (TOOLCHAIN, Path(sys.prefix).resolve()):
         for record_path in sorted(prefix.glob("conda-meta/*.json")):
             record = json.loads(record_path.read_text())
-            if bundled_files.isdisjoint(prefix / path for path in record["files"]):
-                continue
-            summary_lines.append(f"{record['name']} {record['version']}: {record['license']}\n")
-            texts = Path(record["extracted_package_dir"], "info/licenses")
-            if texts.is_dir():
-                shutil.copytree(texts, directory / record["name"])
+            files = (prefix / path for path in record["files"])
+            if record["name"] in COMPILED_PACKAGES or not bundled_files.isdisjoint(files):
+                summary_lines.append(f"{record['name']} {record['version']}: {record['license']}\n")
+                stage_package_license(Path(record["extracted_package_dir"]), record["license"], directory / record["name"])
     (directory / "summary.txt").write_text("".join(summary_lines))
 
 
@@ -79,7 +91,7 @@ def stage_documents(prefix: Path) -> None:
     shutil.copytree(ROOT_DIRECTORY / "docs", prefix / "docs")
     for name in ("README.md", "CHANGELOG.md", "LICENSE"):
         shutil.copy(ROOT_DIRECTORY / name, prefix)
-    for name in ("alerts.yml", "blobpool.service", "iam-policy.json"):
+    for name in ("alerts.yml", "blobpool.service", "blobpool-mount.conf", "iam-policy.json"):
         shutil.copy(ROOT_DIRECTORY / "packaging" / name, prefix / "share/blobpool")
 
 

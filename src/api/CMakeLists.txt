@@ -1,4 +1,5 @@
 find_package(Boost REQUIRED COMPONENTS context)
-find_package(LibArchive REQUIRED)
-blobpool_add_module(api blobpool_http Boost::context Boost::json LibArchive::LibArchive
+# The shared library loads LZO, which is under the GPL. The tar code alone needs only libc.
+find_library(ARCHIVE_LIBRARY libarchive.a REQUIRED)
+blobpool_add_module(api blobpool_http Boost::context Boost::json ${ARCHIVE_LIBRARY}
                     utf8_range::utf8_validity)

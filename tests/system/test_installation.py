@@ -22,6 +22,15 @@ def run_command(*command, **options):
     return result.stdout
 
 
+def check_licenses(directory):
+    lines = (directory / "summary.txt").read_text().splitlines()
+    licenses = {line.split()[0]: line.partition(": ")[2] for line in lines}
+    assert {"libarchive", "libfuse3", "libgcc", "libstdcxx", "cli11"} <= licenses.keys()
+    for package, name in licenses.items():
+        assert any(path.is_file() for path in (directory / package).rglob("*")), package
+        assert not name.startswith("GPL") or "WITH GCC-exception" in name, package
+
+
 @pytest.mark.fleet
 def test_archive_runs_the_demo_without_the_toolchain(tmp_path):
     builder = ROOT_DIRECTORY / "tools/build_archive.py"
@@ -36,6 +45,8 @@ def test_archive_runs_the_demo_without_the_toolchain(tmp_path):
         libraries = run_command("ldd", prefix / "bin" / program, env=environment)
         assert f"{prefix}/bin/../lib/libstdc++" in libraries
         assert ".toolchain" not in libraries and "not found" not in libraries
+    assert list(prefix.glob("lib/libfuse3.*"))
+    check_licenses(prefix / "share/licenses")
     output = run_command(prefix / "bin/blobpool-demo", cwd=tmp_path, env=environment)
 
     assert "/ 0 bytes in blobs" in output
