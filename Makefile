@@ -43,7 +43,7 @@ PYTHON_FILES = $(call find_files,py)
 TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: build configure programs demo install package wheel clean toolchain test-tools clickhouse \
-  test test-unit test-models test-system fuzz format lint lint-format lint-python lint-cpp
+  clickhouse-demo test test-unit test-models test-system fuzz format lint lint-format lint-python lint-cpp
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) $(if $(TARGETS),--target $(TARGETS))
@@ -62,6 +62,9 @@ programs:
 demo: programs test-tools
 	@scripts/python -m demo.generate_data $(BUILD_DIRECTORY)/demo-data
 	@scripts/python -m demo $(BUILD_DIRECTORY)/demo-data
+
+clickhouse-demo: programs clickhouse
+	@scripts/python -m demo.clickhouse
 
 install: programs
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)

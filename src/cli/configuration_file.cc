@@ -117,6 +117,10 @@ Result<ConfiguredSecrets> apply_configuration_file(const std::string& path, CLI:
       ASSIGN_OR_RETURN(secrets.access_policy.tokens, get_tokens(key, value));
     } else if (key == "read-only-token") {
       ASSIGN_OR_RETURN(secrets.access_policy.read_only_tokens, get_tokens(key, value));
+    } else if (key == "clickhouse-user" || key == "clickhouse-password") {
+      if (!value.is_string()) return make_located_error(value.source(), key + " must be a string");
+      (key == "clickhouse-user" ? secrets.clickhouse_user : secrets.clickhouse_password) =
+          value.ref<std::string>();
     } else if (key == "gateway-keys") {
       ASSIGN_OR_RETURN(secrets.gateway_keys, parse_gateway_keys(value));
     } else {

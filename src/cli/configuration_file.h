@@ -13,6 +13,8 @@ namespace blobpool::cli {
 struct ConfiguredSecrets {
   server::AccessPolicy access_policy;
   std::vector<server::GatewayKey> gateway_keys;
+  std::string clickhouse_user;
+  std::string clickhouse_password;
 };
 
 /// Applies each key of a TOML file to the flag of that name in `command`, unless the command line

@@ -19,6 +19,7 @@ int main(int argument_count, char** arguments) {
   cli::add_maintenance_commands(command_line);
   cli::add_snapshot_commands(command_line);
   cli::add_follow_commands(command_line);
+  cli::add_clickhouse_commands(command_line);
   cli::add_bench_command(command_line);
   return command_line.run(argument_count, arguments);
 }

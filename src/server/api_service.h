@@ -17,6 +17,8 @@ class ApiService {
 
   Task<http::ServerResponse> handle_request(http::ServerRequest& message);
 
+  /// Add routes only before the first request.
+  Router& get_router() { return router_; }
   History& get_history() { return history_; }
   DrainGate& get_drain_gate() { return drain_gate_; }
 

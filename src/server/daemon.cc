@@ -6,11 +6,13 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "clickhouse/agent_thread.h"
 #include "fuse/mount.h"
 #include "gateway/gateway.h"
 #include "member/member_core.h"
 #include "s3/client/bucket_address.h"
 #include "server/api_service.h"
+#include "server/routes/clickhouse_routes.h"
 
 namespace blobpool::server {
 namespace {
@@ -76,6 +78,12 @@ Status DaemonOptions::validate() const {
                       "TLS needs both --tls-certificate and --tls-key");
   }
   if (!member.advertised_url.empty()) RETURN_IF_ERROR(http::parse_origin(member.advertised_url));
+  if (!clickhouse.url.empty()) {
+    RETURN_IF_ERROR(http::parse_origin(clickhouse.url));
+    if (mount_directory.empty()) {
+      return make_error(ErrorCode::invalid_argument, "--clickhouse-url needs --mount");
+    }
+  }
   if (gateway_listen_address.empty()) return {};
   RETURN_IF_ERROR(http::parse_host_port(gateway_listen_address));
   return validate_gateway_keys(gateway_keys);
@@ -119,6 +127,7 @@ Status Daemon::start_services() {
   }
   RETURN_IF_ERROR(start_member());
   service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy);
+  add_clickhouse_routes(service_->get_router(), options_.mount_directory, schema_agent_.get());
   return options_.gateway_listen_address.empty() ? Status() : start_gateway();
 }
 
@@ -128,6 +137,10 @@ Status Daemon::start_member() {
   ASSIGN_OR_RETURN(mount_, fuse::Mount::start(
                                *member_, {options_.mount_directory, options_.member.state_directory,
                                           options_.member.memory_limit / kMountMemoryDivisor}));
+  if (options_.clickhouse.url.empty()) return {};
+  ASSIGN_OR_RETURN(schema_agent_,
+                   clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,
+                                                  *mount_, *member_));
   return {};
 }
 

@@ -7,10 +7,15 @@
 
 #include "base/io_threads.h"
 #include "blobpool/member.h"
+#include "clickhouse/connection.h"
 #include "gateway/gateway_key.h"
 #include "http/server.h"
 #include "http/url.h"
 #include "server/access_policy.h"
+
+namespace blobpool::clickhouse {
+class AgentThread;
+}
 
 namespace blobpool::fuse {
 class Mount;
@@ -36,6 +41,8 @@ struct DaemonOptions {
   std::vector<GatewayKey> gateway_keys;
   /// Empty if there is no FUSE mount.
   std::filesystem::path mount_directory;
+  /// Its URL is empty if there is no schema agent.
+  clickhouse::ConnectionOptions clickhouse;
   /// Zero selects a count from the number of cores.
   std::size_t thread_count = 0;
   Duration drain_timeout = 10s;
@@ -81,6 +88,7 @@ class Daemon {
   std::latch startup_ended_{1};
   std::unique_ptr<Member> member_;
   std::unique_ptr<fuse::Mount> mount_;
+  std::unique_ptr<clickhouse::AgentThread> schema_agent_;
   std::unique_ptr<ApiService> service_;
   std::unique_ptr<gateway::Gateway> gateway_;
   std::unique_ptr<http::Server> server_;

@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, make_environment
+from harness.clickhouse import CHDB_LIBRARY
+from harness.clickhouse_fleet import Fleet
 from harness.cluster import EmulatorRequiredError
 from harness.s3_endpoint import S3Endpoint
 from harness.third_party_stores import THIRD_PARTY_STORES
@@ -25,6 +27,7 @@ STORE_SPECIFIC_OPTIONS = {
 }
 
 CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
+CLUSTERS_KEY = pytest.StashKey[list[Cluster | Fleet]]()
 
 
 def pytest_addoption(parser):
@@ -147,3 +150,23 @@ def s3_endpoint(request, start_cluster):
     if request.param == "emulator":
         return S3Endpoint.from_store(start_cluster(initialize=False).store)
     return S3Endpoint.from_gateway(start_cluster().start_member("writer", gateway=True))
+
+
+@pytest.fixture
+def start_fleet(request, start_cluster, require_tool):
+    """A function that takes the options of Cluster, and returns a ClickHouse fleet of no servers."""
+    require_tool(CHDB_LIBRARY)
+    require_tool(Path("/dev/fuse"))
+    with ExitStack() as stack:
+
+        def start(**options):
+            fleet = stack.enter_context(Fleet(start_cluster(**options)))
+            request.node.stash[CLUSTERS_KEY].append(fleet)
+            return fleet
+
+        yield start
+
+
+@pytest.fixture
+def fleet(start_fleet):
+    return start_fleet()

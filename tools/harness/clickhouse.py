@@ -1,115 +1,125 @@
-"""Real ClickHouse, embedded in a Node.js process by the npm package chdb."""
+"""Real ClickHouse: the embedded build of the npm package chdb, behind its HTTP interface."""
 
 import json
-import subprocess
+import platform
+import shutil
+import sys
 from pathlib import Path
 from typing import Any, Literal
 
-from harness.process import ROOT_DIRECTORY, make_environment
+import urllib3
+
+from harness.process import ROOT_DIRECTORY, ServerProcess
 from harness.s3_endpoint import S3Endpoint
 
-SCRIPT_DIRECTORY = ROOT_DIRECTORY / "tests/system/clickhouse"
-CHDB_DIRECTORY = SCRIPT_DIRECTORY / "node_modules/chdb"
+_ARCHITECTURE = "arm64" if platform.machine() == "aarch64" else "x64"
+_PACKAGE_DIRECTORY = ROOT_DIRECTORY / "tests/system/clickhouse/node_modules"
+CHDB_LIBRARY = _PACKAGE_DIRECTORY / f"@chdb/lib-linux-{_ARCHITECTURE}-gnu/libchdb.so"
 
-DEFAULT_UPLOAD_THREAD_COUNT = 100
+# The embedded build defaults to one or two threads in each background pool.
+_BASE_CONFIGURATION = """<clickhouse>
+  <send_crash_reports><enabled>false</enabled></send_crash_reports>
+  <background_pool_size>16</background_pool_size>
+  <background_common_pool_size>8</background_common_pool_size>
+  <background_schedule_pool_size>16</background_schedule_pool_size>
+</clickhouse>
+"""
 
 DiskType = Literal["s3", "s3_plain_rewritable"]
 
 
 class ClickHouseError(Exception):
-    """A statement failed."""
+    """A statement has failed, or the server has not answered."""
 
 
-class ClickHouse:
-    """A context manager for one server, whose local state in `directory` survives a restart.
+class ClickHouseClient:
+    """Thread-safe."""
 
-    `upload_thread_count` bounds its concurrent PUTs.
+    def __init__(self, url: str, headers: dict[str, str] | None = None) -> None:
+        self.url = url
+        self._connections = urllib3.PoolManager(maxsize=64, headers=headers)
+
+    def run_query(self, statement: str, timeout: float = 300) -> list[list[Any]]:
+        """Returns the rows."""
+        try:
+            response = self._connections.request(
+                "POST",
+                f"{self.url}/?default_format=JSONCompactEachRow",
+                body=statement.encode(),
+                retries=False,
+                timeout=timeout,
+            )
+        except urllib3.exceptions.HTTPError as error:
+            raise ClickHouseError(f"no answer to {statement[:200]!r}: {error}") from None
+        if response.status != 200:
+            message = response.data.decode(errors="replace").strip()
+            raise ClickHouseError(f"{message} statement={statement[:200]!r}")
+        return [json.loads(line) for line in response.data.splitlines()]
+
+    def fetch_value(self, query: str) -> Any:
+        [[value]] = self.run_query(query)
+        return value
+
+
+class ClickHouse(ServerProcess, ClickHouseClient):
+    """One server, whose local state in `directory` survives a restart.
+
+    As a context manager, it starts the server and finally kills it.
     """
 
-    def __init__(
-        self, directory: Path, upload_thread_count: int = DEFAULT_UPLOAD_THREAD_COUNT
-    ) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
-        (directory / "config.xml").write_text(
-            "<clickhouse><send_crash_reports><enabled>false</enabled></send_crash_reports>"
-            f"<threadpool_writer_pool_size>{upload_thread_count}</threadpool_writer_pool_size>"
-            "</clickhouse>"
-        )
-        self._directory = directory
-        self._process = self._start_process()
+    def __init__(self, directory: Path) -> None:
+        ServerProcess.__init__(self, directory.with_name(f"{directory.name}.log"))
+        ClickHouseClient.__init__(self, self.url)
+        self.directory = directory
+        (directory / "config.d").mkdir(parents=True, exist_ok=True)
+        (directory / "config.xml").write_text(_BASE_CONFIGURATION)
+        self.command = [
+            *(sys.executable, ROOT_DIRECTORY / "tools/clickhouse_server.py"),
+            *("--library", CHDB_LIBRARY),
+            *("--state-directory", directory / "state"),
+            *("--config-file", directory / "config.xml"),
+            *("--listen", self.port.address),
+        ]
 
     def __enter__(self) -> "ClickHouse":
-        self.run_query("CREATE DATABASE IF NOT EXISTS db")
+        self.restart()
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self._kill_process()
+        self.close()
+
+    def write_configuration(self, name: str, document: str) -> None:
+        """Writes config.d/`name`.xml, which applies to the next start."""
+        (self.directory / "config.d" / f"{name}.xml").write_text(document)
+
+    def erase_disk(self) -> None:
+        shutil.rmtree(self.directory / "state", ignore_errors=True)
 
     def restart(self) -> None:
-        """Kills the process and starts another."""
-        self._kill_process()
-        self._process = self._start_process()
+        """Kills the process if it is running, starts it, and waits until its tables are loaded."""
+        self.kill()
+        self.start()
+        self.wait_until_listening()
 
-    def run_query(self, statement: str) -> list[list[Any]]:
-        """Returns the rows."""
-        return [json.loads(line) for line in self._exchange(statement)["output"].splitlines()]
 
-    def time_query(self, statement: str) -> float:
-        """Returns the statement's duration in seconds."""
-        return float(self._exchange(statement)["seconds"])
+def format_s3_disk(
+    endpoint: S3Endpoint, path: str, disk_type: DiskType, *, is_read_only: bool = False
+) -> str:
+    """Returns the value of the table setting `disk`. `path` is BUCKET/PREFIX."""
+    return (
+        f"disk(type={disk_type}, endpoint='{endpoint.url}/{path}/', region='us-east-1',"
+        f" readonly={int(is_read_only)}, use_environment_credentials=0, skip_access_check=1,"
+        f" access_key_id='{endpoint.access_key}', secret_access_key='{endpoint.secret_key}')"
+    )
 
-    def create_table(
-        self,
-        table: str,
-        columns: str,
-        endpoint: S3Endpoint,
-        path: str,
-        disk_type: DiskType,
-        *,
-        is_read_only: bool = False,
-    ) -> None:
-        """Creates a MergeTree table that is ordered by `id`, at `path`, which is BUCKET/PREFIX."""
-        settings = [
-            f"disk=disk(type={disk_type}, endpoint='{endpoint.url}/{path}/', region='us-east-1',"
-            f" readonly={int(is_read_only)}, use_environment_credentials=0,"
-            f" access_key_id='{endpoint.access_key}', secret_access_key='{endpoint.secret_key}')"
-        ]
-        if disk_type == "s3_plain_rewritable":
-            # A reader may still use a part that the writer has merged away.
-            lifetime_setting = (
-                "refresh_parts_interval=1" if is_read_only else "old_parts_lifetime=480"
-            )
-            settings += ["table_disk=1", lifetime_setting]
-        engine = f"ENGINE=MergeTree ORDER BY id SETTINGS {', '.join(settings)}"
-        self.run_query(f"CREATE TABLE {table} ({columns}) {engine}")
 
-    def _exchange(self, statement: str) -> dict[str, Any]:
-        assert self._process.stdin and self._process.stdout
-        print(json.dumps(statement), file=self._process.stdin, flush=True)
-        if not (line := self._process.stdout.readline()):
-            raise RuntimeError(f"ClickHouse has exited: {(self._directory / 'log').read_text()}")
-        reply: dict[str, Any] = json.loads(line)
-        if "error" in reply:
-            raise ClickHouseError(reply["error"])
-        return reply
-
-    def _start_process(self) -> subprocess.Popen[str]:
-        arguments = [
-            SCRIPT_DIRECTORY / "session.js",
-            self._directory / "state",
-            self._directory / "config.xml",
-        ]
-        with (self._directory / "log").open("a") as log:
-            return subprocess.Popen(
-                ["node", *arguments],
-                cwd=self._directory,
-                env=make_environment({}),
-                stdin=subprocess.PIPE,
-                stdout=subprocess.PIPE,
-                stderr=log,
-                text=True,
-            )
-
-    def _kill_process(self) -> None:
-        with self._process:
-            self._process.kill()
+def format_s3_settings(
+    endpoint: S3Endpoint, path: str, disk_type: DiskType, *, is_read_only: bool = False
+) -> str:
+    """Returns the SETTINGS clause of a MergeTree table that has `path` to itself."""
+    settings = [f"disk={format_s3_disk(endpoint, path, disk_type, is_read_only=is_read_only)}"]
+    if disk_type == "s3_plain_rewritable":
+        # A reader may still use a part that the writer has merged away.
+        lifetime_setting = "refresh_parts_interval=1" if is_read_only else "old_parts_lifetime=480"
+        settings += ["table_disk=1", lifetime_setting]
+    return f"SETTINGS {', '.join(settings)}"

@@ -15,6 +15,7 @@ void add_write_commands(CommandLine& command_line);
 void add_read_commands(CommandLine& command_line);
 void add_snapshot_commands(CommandLine& command_line);
 void add_follow_commands(CommandLine& command_line);
+void add_clickhouse_commands(CommandLine& command_line);
 void add_bench_command(CommandLine& command_line);
 
 }  // namespace blobpool::cli

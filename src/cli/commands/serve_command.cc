@@ -40,6 +40,12 @@ void add_environment_secrets(ConfiguredSecrets& secrets) {
   if (std::string token = get_environment_variable("BLOBPOOL_READ_ONLY_TOKEN"); !token.empty()) {
     secrets.access_policy.read_only_tokens.push_back(std::move(token));
   }
+  if (std::string user = get_environment_variable("BLOBPOOL_CLICKHOUSE_USER"); !user.empty()) {
+    secrets.clickhouse_user = std::move(user);
+  }
+  if (std::string text = get_environment_variable("BLOBPOOL_CLICKHOUSE_PASSWORD"); !text.empty()) {
+    secrets.clickhouse_password = std::move(text);
+  }
   server::GatewayKey key{.access_key = get_environment_variable("BLOBPOOL_GATEWAY_ACCESS_KEY"),
                          .secret_key = get_environment_variable("BLOBPOOL_GATEWAY_SECRET_KEY")};
   if (!key.access_key.empty() || !key.secret_key.empty()) {
@@ -64,6 +70,8 @@ Result<server::DaemonOptions> resolve_options(ServeArguments& arguments) {
   server::DaemonOptions options = arguments.daemon;
   options.access_policy = std::move(secrets.access_policy);
   options.gateway_keys = std::move(secrets.gateway_keys);
+  options.clickhouse.user = std::move(secrets.clickhouse_user);
+  options.clickhouse.password = std::move(secrets.clickhouse_password);
   options.member.is_gc_enabled = !arguments.is_gc_disabled;
   ASSIGN_OR_RETURN(options.member.follow_rules, server::parse_follow_rules(arguments.follows));
   if (const std::string& address = arguments.advertised_address; !address.empty()) {
@@ -96,6 +104,7 @@ json::value describe_options(const server::DaemonOptions& options) {
           {"listen", options.listener.listen_address},
           {"gateway_listen", options.gateway_listen_address},
           {"mount", options.mount_directory.string()},
+          {"clickhouse_url", options.clickhouse.url},
           {"state_directory", options.member.state_directory.string()},
           {"follow", json::value_from(server::format_follow_rules(options.member.follow_rules))},
           {"cache_size", options.member.cache_size},
@@ -156,6 +165,11 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
       .add_option("--mount", arguments.daemon.mount_directory,
                   "Serve the tables as a FUSE file system there")
       ->type_name("DIR");
+  command
+      .add_option(
+          "--clickhouse-url", arguments.daemon.clickhouse.url,
+          "The HTTP interface of the ClickHouse on the mount, which then shows the followed tables")
+      ->type_name("URL");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
   command.add_flag("--no-gc", arguments.is_gc_disabled, "Never become the pool's collector");

@@ -15,8 +15,6 @@ constexpr auto kGroupPrefixes = std::to_array<std::string_view>(
     {"tmp_empty_", "tmp_replace_from_", "tmp_move_from_", "attaching_"});
 constexpr std::string_view kDeduplicationLogDirectory = "deduplication_logs";
 constexpr std::string_view kSchemaMutationLabel = "schema_mutation";
-// The schema agent drops tables only in this database.
-constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
 // Bounds the wait of a statement's first parts, if it fails before it publishes the last.
 constexpr Duration kMaxGroupHold = 1s;
 // Above ClickHouse's max_query_size by a factor of 64.

@@ -16,6 +16,8 @@ inline constexpr std::string_view kClickHouseDisk = ".clickhouse";
 
 /// The definition of a table or database whose UUID starts with this is never committed.
 inline constexpr std::string_view kLocalUuidPrefix = "b10b9001-";
+/// The schema agent drops tables only in this database, which no durable table can enter.
+inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
 
 /// The table's `.sql` file, and the flag of DETACH TABLE PERMANENTLY.
 inline constexpr std::string_view kDefinitionRef = "table.sql";

@@ -12,6 +12,7 @@ from blobpool.errors import (
     UnauthorizedError,
 )
 from blobpool.models import (
+    ClickHouseStatus,
     CollectionResult,
     Drop,
     FileInfo,
@@ -31,6 +32,7 @@ from blobpool.tar_stream import PartFiles
 
 __all__ = [
     "BlobpoolError",
+    "ClickHouseStatus",
     "Client",
     "CollectionResult",
     "ConflictError",

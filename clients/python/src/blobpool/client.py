@@ -224,6 +224,14 @@ class Client:
     def get_status(self) -> models.MemberStatus:
         return models.parse_model(models.MemberStatus, self.request_json("GET", "/v1/status"))
 
+    def get_clickhouse_config(self) -> str:
+        """Returns the config.d file of the ClickHouse that uses the member's mount."""
+        return str(self.request_json("GET", "/v1/clickhouse/config")["config"])
+
+    def get_clickhouse_status(self) -> models.ClickHouseStatus:
+        document = self.request_json("GET", "/v1/clickhouse/status")
+        return models.parse_model(models.ClickHouseStatus, document)
+
     def collect_garbage(self) -> models.CollectionResult:
         """Waits for the next generation, which can take a grace window, and runs its round."""
         return models.parse_model(models.CollectionResult, self.request_json("POST", "/v1/gc"))

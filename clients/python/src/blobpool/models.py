@@ -83,6 +83,15 @@ class CollectionResult:
 
 
 @dataclass(frozen=True)
+class ClickHouseStatus:
+    is_connected: bool
+    error: str
+    table_count: int
+    pending_table_count: int
+    table_errors: dict[str, str]
+
+
+@dataclass(frozen=True)
 class Drop:
     table: str
     part: str

@@ -8,7 +8,7 @@ from contextlib import ExitStack
 import pytest
 
 from harness import BUCKET, wait_until
-from harness.clickhouse import CHDB_DIRECTORY, ClickHouse, ClickHouseError
+from harness.clickhouse import CHDB_LIBRARY, ClickHouse, ClickHouseError, format_s3_settings
 from harness.s3_endpoint import S3Endpoint
 from pool_checks import assert_all_blobs_are_collected, get_blob_bytes, list_all_parts
 
@@ -19,13 +19,15 @@ STORM_SECONDS = 40
 @pytest.fixture
 def start_clickhouse(require_tool, tmp_path):
     """A function that starts a server with the table db.t on a member's gateway."""
-    require_tool(CHDB_DIRECTORY)
+    require_tool(CHDB_LIBRARY)
     with ExitStack() as stack:
 
         def start(member, disk_type, **options):
             server = stack.enter_context(ClickHouse(tmp_path / f"clickhouse-{member.name}"))
             endpoint = S3Endpoint.from_gateway(member)
-            server.create_table("db.t", COLUMNS, endpoint, f"{BUCKET}/t", disk_type, **options)
+            settings = format_s3_settings(endpoint, f"{BUCKET}/t", disk_type, **options)
+            server.run_query("CREATE DATABASE db")
+            server.run_query(f"CREATE TABLE db.t ({COLUMNS}) ORDER BY id {settings}")
             return server
 
         yield start

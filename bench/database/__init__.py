@@ -1,0 +1,1 @@
+"""Benchmarks of real ClickHouse on the pool, and directly on the store."""

@@ -1,0 +1,183 @@
+"""Each scenario measures one figure on several sides, which take turns on one emulator."""
+
+import functools
+import random
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Callable
+
+from data_path.measurement import Report, run_closed_loop, summarize_latencies
+
+from database.shapes import SHAPES, Shape
+from database.sides import Side, start_sides, suspend_latency, time_call
+from harness import BUCKET, map_in_parallel, wait_until
+from harness.clickhouse import ClickHouse, format_s3_settings
+from harness.clickhouse_fleet import Fleet, Server
+from harness.s3_endpoint import S3Endpoint
+
+Reports = dict[str, Report]
+"""By side."""
+
+# Long enough for the requests that follow an acknowledgement, which count towards its insert.
+SETTLING_SECONDS = 0.5
+WRITABLE_SIDES = ("pool", "s3", "s3_plain_rewritable")
+
+
+def measure_inserts(fleet: Fleet, scale: float, shape: Shape, insert_count: int) -> Reports:
+    insert_count = round(insert_count * scale)
+    latencies = defaultdict(list)
+    with start_sides(fleet, *WRITABLE_SIDES) as sides:
+        for side in sides:
+            shape.create_table(side.server, "d.t")
+            side.server.run_query("SYSTEM STOP MERGES d.t")
+            # The first insert also opens the connections.
+            shape.insert_rows(side.server, "d.t", 0)
+        time.sleep(SETTLING_SECONDS)
+        initial_counts = {side.name: side.count_requests("PUT") for side in sides}
+        for index in range(1, insert_count + 1):
+            for side in sides:
+                seconds = time_call(shape.insert_rows, side.server, "d.t", index * shape.row_count)
+                latencies[side.name].append(seconds)
+        reports = {
+            side.name: summarize_latencies(latencies[side.name])
+            | {"put_count": (side.count_requests("PUT") - initial_counts[side.name]) / insert_count}
+            for side in sides
+        }
+        map_in_parallel(lambda side: shape.verify_rows(side.server, "d.t", insert_count + 1), sides)
+    return reports
+
+
+def measure_concurrent_inserts(fleet: Fleet, scale: float) -> Reports:
+    shape, client_count = SHAPES["44kb"], 16
+
+    def measure_side(side: Side) -> Report:
+        insert_count = round((64 if side.name == "s3_plain_rewritable" else 1000) * scale)
+        shape.create_table(side.server, "d.t")
+
+        def insert_rows(index: int) -> None:
+            shape.insert_rows(side.server, "d.t", index * shape.row_count)
+
+        seconds = time_call(run_closed_loop, insert_rows, insert_count, client_count)
+        shape.verify_rows(side.server, "d.t", insert_count)
+        return {"inserts_per_second": insert_count / seconds}
+
+    with start_sides(fleet, *WRITABLE_SIDES) as sides:
+        return {side.name: measure_side(side) for side in sides}
+
+
+def measure_queries(fleet: Fleet, scale: float) -> Reports:
+    """The table has 13 parts of 40 MB. A figure is a median."""
+    shape, part_count = Shape(10, 1_000_000), 13
+    queries = {
+        "scan": "SELECT * APPLY sum FROM d.t",
+        "column": "SELECT sum(c5) FROM d.t",
+        "range": "SELECT * APPLY sum FROM d.t WHERE id BETWEEN 5400000 AND 5410000",
+    }
+    samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
+
+    def fill_table(side: Side) -> None:
+        shape.create_table(side.server, "d.t", "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1")
+        for index in range(part_count):
+            shape.insert_rows(side.server, "d.t", index * shape.row_count)
+
+    with start_sides(fleet, "pool", "s3", "s3_cached", "local") as sides:
+        map_in_parallel(fill_table, sides)
+        for name, query in [*queries.items()] * max(1, round(3 * scale)):
+            expected = sides[-1].server.run_query(query)
+            for side in sides:
+                side.clear_caches()
+                side.server.run_query("SELECT sum(number) FROM numbers(10)")
+                for temperature in ["cold"] + ["warm"] * (1 if side.name == "s3" else 9):
+                    start_time = time.monotonic()
+                    if side.server.run_query(query) != expected:
+                        raise AssertionError(f"side={side.name} answered query={name} wrongly")
+                    milliseconds = 1e3 * (time.monotonic() - start_time)
+                    samples[side.name][f"{temperature}_{name}_ms"].append(milliseconds)
+    return {
+        side: {figure: statistics.median(values) for figure, values in figures.items()}
+        for side, figures in samples.items()
+    }
+
+
+def measure_lags(writer: ClickHouse, reader: ClickHouse, insert_count: int) -> Report:
+    shape, generator, lags = SHAPES["44kb"], random.Random(1), []
+    wait_until(lambda: reader.fetch_value("EXISTS TABLE d.t"), "the reader has the table")
+    for index in range(insert_count):
+        # Otherwise every insert would have the same phase in a refresh interval.
+        time.sleep(generator.random())
+        shape.insert_rows(writer, "d.t", index * shape.row_count)
+        start_time = time.monotonic()
+        while reader.fetch_value("SELECT count() FROM d.t") != (index + 1) * shape.row_count:
+            time.sleep(0.005)
+        lags.append(time.monotonic() - start_time)
+    shape.verify_rows(reader, "d.t", insert_count)
+    return summarize_latencies(lags)
+
+
+def measure_replica_lag(fleet: Fleet, scale: float) -> Reports:
+    """From an insert's acknowledgement until a reader counts its rows."""
+    shape, directory = SHAPES["44kb"], fleet.cluster.directory
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    writer.run_query("CREATE DATABASE d")
+    shape.create_table(writer, "d.t")
+    with ClickHouse(directory / "direct") as direct, ClickHouse(directory / "replica") as replica:
+        for server in [direct, replica]:
+            endpoint = S3Endpoint.from_store(fleet.cluster.store, server.directory.name)
+            settings = format_s3_settings(
+                endpoint, f"{BUCKET}/t", "s3_plain_rewritable", is_read_only=server is replica
+            )
+            server.run_query("CREATE DATABASE d")
+            shape.create_table(server, "d.t", settings)
+        pairs: list[tuple[ClickHouse, ClickHouse]] = [(writer, reader), (direct, replica)]
+        reports = map_in_parallel(lambda pair: measure_lags(*pair, round(100 * scale)), pairs)
+    return dict(zip(["pool", "s3_plain_rewritable"], reports, strict=True))
+
+
+def measure_startup(fleet: Fleet, scale: float) -> Reports:
+    """Until a server counts the rows of 1,000 tables of 4 parts.
+
+    The pool's servers start on an empty disk. The direct ones need theirs, for the definitions.
+    """
+    shape, table_count, part_count = SHAPES["44kb"], round(1000 * scale), 4
+    query = "SELECT sum(total_rows) FROM system.tables WHERE database = 'd'"
+    row_count = table_count * part_count * shape.row_count
+
+    def fill_table(side: Side, index: int) -> None:
+        table = f"d.t{index}"
+        shape.create_table(side.server, table, "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1")
+        for part_index in range(index * part_count, (index + 1) * part_count):
+            shape.insert_rows(side.server, table, part_index * shape.row_count)
+
+    def fill_tables(side: Side) -> None:
+        map_in_parallel(functools.partial(fill_table, side), range(table_count), thread_count=64)
+
+    def measure_side(side: Side) -> Report:
+        server = side.server
+        if isinstance(server, Server):
+            server.stop_with_member()
+            server.member.erase_disk()
+            server.erase_disk()
+        server.kill()
+        initial_count, start_time = side.count_requests("GET"), time.monotonic()
+        (server.restart_with_member if isinstance(server, Server) else server.restart)()
+        wait_until(lambda: server.fetch_value(query) == row_count, "every table is loaded")
+        seconds = time.monotonic() - start_time
+        return {"seconds": seconds, "get_count": side.count_requests("GET") - initial_count}
+
+    with start_sides(fleet, *WRITABLE_SIDES) as sides:
+        with suspend_latency(fleet.cluster.emulator):
+            map_in_parallel(fill_tables, sides)
+        reader = Side("pool_reader", fleet.create_server("pool_reader", follow=["pool"]), fleet)
+        return {side.name: measure_side(side) for side in [*sides, reader]}
+
+
+SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
+    "insert_44kb": functools.partial(measure_inserts, shape=SHAPES["44kb"], insert_count=200),
+    "insert_2mb": functools.partial(measure_inserts, shape=SHAPES["2mb"], insert_count=200),
+    "insert_39mb": functools.partial(measure_inserts, shape=SHAPES["39mb"], insert_count=60),
+    "concurrent_inserts": measure_concurrent_inserts,
+    "queries": measure_queries,
+    "replica_lag": measure_replica_lag,
+    "startup": measure_startup,
+}

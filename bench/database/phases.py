@@ -1,0 +1,88 @@
+"""The phases of the fleet benchmark."""
+
+import time
+from contextlib import suppress
+
+from data_path.measurement import Report, summarize_latencies
+
+from database.sides import time_call
+from database.traffic import LARGE_INSERT, SMALL_INSERT, Table, Traffic
+from harness import EmulatorControl, map_in_parallel, wait_until
+from harness.clickhouse import ClickHouseError
+
+SECONDS_PER_MONTH = 30 * 24 * 3600
+
+
+def measure_steady_state(traffic: Traffic, emulator: EmulatorControl, seconds: float) -> Report:
+    """The load must be running."""
+    initial, start_time = emulator.get_statistics(), time.monotonic()
+    time.sleep(seconds)
+    final = emulator.get_statistics()
+    report: Report = {
+        "usd_per_month": (final["cost_usd"] - initial["cost_usd"]) / seconds * SECONDS_PER_MONTH,
+        "uploaded_mb_per_s": (final["bytes_received"] - initial["bytes_received"]) / seconds / 1e6,
+    }
+    for method in ["PUT", "GET"]:
+        request_count = final["requests"][method] - initial["requests"][method]
+        report[f"{method.lower()}s_per_s"] = request_count / seconds
+    samples = [sample for sample in traffic.samples if sample.start_time >= start_time]
+    for kind in sorted({sample.kind for sample in samples if sample.is_success}):
+        latencies = [one.latency for one in samples if one.kind == kind and one.is_success]
+        report |= summarize_latencies(latencies, f"{kind}_")
+    return report | {"failed_count": sum(not sample.is_success for sample in samples)}
+
+
+def measure_readiness(traffic: Traffic) -> Report:
+    """Returns the seconds until every server has read every table, and until it is current.
+
+    A server is current when it has a new insert of every writer, and all that preceded those.
+    """
+
+    def try_insert(table: Table) -> bool:
+        with suppress(ClickHouseError):
+            traffic.insert_rows(table, SMALL_INSERT)
+            return True
+        return False
+
+    def wait_until_current() -> None:
+        map_in_parallel(
+            lambda table: wait_until(lambda: try_insert(table), "an insert succeeds"),
+            traffic.tables[: len(traffic.writers)],
+        )
+        map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
+
+    def read_all_tables() -> None:
+        map_in_parallel(traffic.read_every_table, traffic.readers)
+
+    durations = map_in_parallel(time_call, [read_all_tables, wait_until_current])
+    return dict(zip(["every_table_read_s", "every_table_current_s"], durations, strict=True))
+
+
+def measure_recovery(
+    traffic: Traffic, emulator: EmulatorControl, seconds: float, failure_probability: float
+) -> Report:
+    with emulator.inject_fault("throttle", probability=failure_probability):
+        time.sleep(seconds)
+    return measure_readiness(traffic)
+
+
+def measure_ingest_ceiling(
+    traffic: Traffic, emulator: EmulatorControl, seconds: float, client_count: int
+) -> Report:
+    """Each client inserts 40 MB at a time, into tables in rotation."""
+    initial_cost, start_time = emulator.get_statistics()["cost_usd"], time.monotonic()
+
+    def run_client(client_index: int) -> int:
+        insert_count = 0
+        while time.monotonic() < start_time + seconds:
+            table_index = (client_index + insert_count * client_count) % len(traffic.tables)
+            traffic.insert_rows(traffic.tables[table_index], LARGE_INSERT)
+            insert_count += 1
+        return insert_count
+
+    insert_count = sum(map_in_parallel(run_client, range(client_count), thread_count=client_count))
+    byte_count = insert_count * LARGE_INSERT.get_insert_size()
+    return {
+        "mb_per_s": byte_count / (time.monotonic() - start_time) / 1e6,
+        "usd_per_tb": (emulator.get_statistics()["cost_usd"] - initial_cost) / byte_count * 1e12,
+    }

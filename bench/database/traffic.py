@@ -1,0 +1,179 @@
+"""A fleet's inserts, mutations and queries, on tables of Zipf popularity."""
+
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from database.shapes import SHAPES, Shape, format_value
+from harness import map_in_parallel, wait_until
+from harness.clickhouse import ClickHouseClient, ClickHouseError
+
+SMALL_INSERT, LARGE_INSERT = SHAPES["44kb"], Shape(10, 1_000_000)
+INSERT_WEIGHTS = {SMALL_INSERT: 80, SHAPES["2mb"]: 18, LARGE_INSERT: 2}
+# Of each kind. An arrival beyond this fails, as it would in a client's connection pool.
+MAX_PENDING_COUNT = 256
+
+
+@dataclass
+class Table:
+    name: str
+    writer: ClickHouseClient
+    acknowledged_row_count: int = 0
+    sent_row_count: int = 0
+
+
+@dataclass(frozen=True)
+class Sample:
+    kind: str
+    start_time: float
+    latency: float
+    is_success: bool
+
+
+class Traffic:
+    """`readers` are the servers that have every table. Without any, a table's writer is queried."""
+
+    def __init__(
+        self,
+        writers: Sequence[ClickHouseClient],
+        readers: Sequence[ClickHouseClient],
+        table_count: int,
+    ) -> None:
+        self.writers, self.readers = writers, readers
+        self.tables = [
+            Table(f"d.t{index}", writers[index % len(writers)]) for index in range(table_count)
+        ]
+        self.samples: list[Sample] = []
+        self._weights = list(itertools.accumulate(1 / (rank + 1) for rank in range(table_count)))
+        self._generator = random.Random(1)
+        self._lock = threading.Lock()
+        self._next_id = 0
+
+    def create_tables(self) -> None:
+        def create_table(table: Table) -> None:
+            SMALL_INSERT.create_table(table.writer, table.name)
+            self.insert_rows(table, SMALL_INSERT)
+
+        for writer in self.writers:
+            writer.run_query("CREATE DATABASE IF NOT EXISTS d")
+        map_in_parallel(create_table, self.tables)
+
+    def insert_rows(self, table: Table, shape: Shape) -> None:
+        with self._lock:
+            first_id, self._next_id = self._next_id, self._next_id + shape.row_count
+            table.sent_row_count += shape.row_count
+        shape.insert_rows(table.writer, table.name, first_id)
+        with self._lock:
+            table.acknowledged_row_count += shape.row_count
+
+    def select_table(self) -> Table:
+        return self._generator.choices(self.tables, cum_weights=self._weights)[0]
+
+    def read_every_table(self, server: ClickHouseClient) -> None:
+        """Reads and verifies the first insert of every table."""
+        row_count = len(self.tables) * SMALL_INSERT.row_count
+        [actual] = server.run_query(
+            f"SELECT uniqExact(_table), countIf(c1 = {format_value(1)}) FROM merge('d', '^t')"
+            f" WHERE id < {row_count}"
+        )
+        if actual != [len(self.tables), row_count]:
+            raise AssertionError(f"server={server.url} has [table_count, row_count]={actual}")
+
+    def wait_for_acknowledged_rows(self, server: ClickHouseClient) -> None:
+        """Waits until `server` has, in every table, the rows that are acknowledged now."""
+        expected_counts = [table.acknowledged_row_count for table in self.tables]
+
+        def has_rows() -> bool:
+            query = "SELECT 'd.' || name, total_rows FROM system.tables WHERE database = 'd'"
+            counts = {row[0]: row[1] for row in server.run_query(query)}
+            return all(
+                expected_count <= counts.get(table.name, -1) <= table.sent_row_count
+                for table, expected_count in zip(self.tables, expected_counts, strict=True)
+            )
+
+        wait_until(has_rows, f"{server.url} has every row", timeout=300, interval=0.2)
+
+    @contextmanager
+    def run_load(self, rates: dict[str, float]) -> Iterator[None]:
+        """Runs Poisson arrivals of each kind in `rates`, per second, during the block."""
+        operations = {
+            "insert": self._run_insert,
+            "mutation": self._run_mutation,
+            "query": self._run_query,
+            "lag": self._measure_lag,
+        }
+        is_stopped = threading.Event()
+        with ThreadPoolExecutor(len(rates)) as executor:
+            loops = [
+                executor.submit(self._run_arrivals, kind, operations[kind], rate, is_stopped)
+                for kind, rate in rates.items()
+            ]
+            try:
+                yield
+            finally:
+                is_stopped.set()
+        for loop in loops:
+            loop.result()
+
+    def _run_arrivals(
+        self,
+        kind: str,
+        operation: Callable[[Table], float | None],
+        rate: float,
+        is_stopped: threading.Event,
+    ) -> None:
+        slots = threading.Semaphore(MAX_PENDING_COUNT)
+
+        def run_operation(start_time: float) -> None:
+            try:
+                latency = operation(self.select_table()) or time.monotonic() - start_time
+                self.samples.append(Sample(kind, start_time, latency, is_success=True))
+            except ClickHouseError:
+                self.samples.append(Sample(kind, start_time, 0, is_success=False))
+            finally:
+                slots.release()
+
+        calls: list[Future[None]] = []
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(MAX_PENDING_COUNT) as executor:
+            while not is_stopped.wait(start_time - time.monotonic()):
+                if slots.acquire(blocking=False):
+                    calls.append(executor.submit(run_operation, start_time))
+                else:
+                    self.samples.append(Sample(kind, start_time, 0, is_success=False))
+                start_time += self._generator.expovariate(rate)
+        for call in calls:
+            call.result()
+
+    def _run_insert(self, table: Table) -> None:
+        [shape] = self._generator.choices(list(INSERT_WEIGHTS), list(INSERT_WEIGHTS.values()))
+        self.insert_rows(table, shape)
+
+    def _run_mutation(self, table: Table) -> None:
+        table.writer.run_query(
+            f"ALTER TABLE {table.name} UPDATE c2 = c2 + 1 WHERE id % 100 = 0"
+            " SETTINGS mutations_sync = 1"
+        )
+
+    def _run_query(self, table: Table) -> None:
+        """Verifies one column of the table's rows among the fleet's newest 5 million."""
+        server = self._generator.choice(self.readers or [table.writer])
+        [[row_count, wrong_count]] = server.run_query(
+            f"SELECT count(), countIf(c1 != {format_value(1)}) FROM {table.name}"
+            f" WHERE id + 5000000 > {self._next_id}"
+        )
+        if wrong_count > 0 or row_count > table.sent_row_count:
+            raise AssertionError(f"{server.url} has wrong rows in table={table.name}")
+
+    def _measure_lag(self, table: Table) -> float:
+        self.insert_rows(table, SMALL_INSERT)
+        start_time, row_count = time.monotonic(), table.acknowledged_row_count
+        server = self._generator.choice([one for one in self.readers if one is not table.writer])
+        while server.fetch_value(f"SELECT count() FROM {table.name}") < row_count:
+            time.sleep(0.02)
+        return time.monotonic() - start_time

@@ -1,0 +1,130 @@
+"""Runs inserts, merges, mutations and queries on a ClickHouse fleet, through a storm and an outage.
+
+The writers follow each other, so every server has every table. By default the fleet runs on this
+machine. For separate machines, start the emulator, the members and the servers yourself, and pass
+their URLs; the emulator's secret key is $AWS_SECRET_ACCESS_KEY.
+"""
+
+import argparse
+import os
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+import psutil
+from data_path.measurement import Report
+from database import phases
+from database.reports import print_report
+from database.sides import configure_direct_storage, suspend_latency
+from database.traffic import Traffic
+
+from harness import Cluster, EmulatorControl, ServerProcess, map_in_parallel
+from harness.clickhouse import ClickHouse, ClickHouseClient
+from harness.clickhouse_fleet import Fleet
+
+PHASES = ["steady", "storm", "outage", "ceiling"]
+WARM_UP_SECONDS = 10
+
+ProcessGroups = dict[str, Sequence[ServerProcess]]
+
+
+def sum_cpu_seconds(processes: Sequence[ServerProcess]) -> float:
+    return float(sum(sum(psutil.Process(process.pid).cpu_times()[:2]) for process in processes))
+
+
+def run_phases(
+    traffic: Traffic, emulator: EmulatorControl, groups: ProcessGroups, options: argparse.Namespace
+) -> None:
+    def run_phase(name: str, function: Callable[..., Report], *arguments: float) -> None:
+        if name not in (options.phase or PHASES):
+            return
+        time.sleep(WARM_UP_SECONDS)
+        initial_seconds = {group: sum_cpu_seconds(groups[group]) for group in groups}
+        start_time = time.monotonic()
+        report = function(traffic, emulator, *arguments)
+        for group, processes in groups.items():
+            cpu_seconds = sum_cpu_seconds(processes) - initial_seconds[group]
+            report[f"{group}_cores"] = cpu_seconds / (time.monotonic() - start_time)
+        print_report(name, report)
+
+    with suspend_latency(emulator):
+        traffic.create_tables()
+        map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
+    rates = {"insert": options.insert_rate, "mutation": 0.2, "query": 100}
+    with traffic.run_load(rates | ({"lag": 3} if traffic.readers else {})):
+        run_phase("steady", phases.measure_steady_state, options.duration)
+        if traffic.readers:
+            print_report("without a fault", phases.measure_readiness(traffic))
+            run_phase("storm", phases.measure_recovery, options.duration, 0.8)
+            run_phase("outage", phases.measure_recovery, options.duration, 1)
+    run_phase("ceiling", phases.measure_ingest_ceiling, options.ceiling_duration, options.clients)
+    map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
+
+
+def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
+    writer_names = [f"writer-{index}" for index in range(options.writers)]
+    names = writer_names + [f"reader-{index}" for index in range(options.readers)]
+    with Fleet(cluster) as fleet:
+        servers = fleet.start_servers(
+            {name: [other for other in writer_names if other != name] for name in names},
+            arguments=["--cache-size", "1GiB"],
+        )
+        writers, readers = servers[: options.writers], servers[options.writers :]
+        groups: ProcessGroups = {
+            "writer": writers,
+            "writer_member": [server.member for server in writers],
+            "reader": readers,
+            "reader_member": [server.member for server in readers],
+            "store": [cluster.store],
+        }
+        run_phases(Traffic(writers, servers, options.tables), cluster.emulator, groups, options)
+
+
+def run_directly(cluster: Cluster, options: argparse.Namespace) -> None:
+    writers = [ClickHouse(cluster.directory / f"s3-{index}") for index in range(options.writers)]
+    with ExitStack() as stack:
+        for writer in writers:
+            configure_direct_storage(writer, cluster.store.url, "s3_cached")
+            stack.enter_context(writer)
+        groups: ProcessGroups = {"writer": writers, "store": [cluster.store]}
+        run_phases(Traffic(writers, [], options.tables), cluster.emulator, groups, options)
+
+
+def run_remotely(options: argparse.Namespace) -> None:
+    servers = [ClickHouseClient(url) for url in options.servers]
+    emulator = EmulatorControl(options.emulator, os.environ["AWS_SECRET_ACCESS_KEY"])
+    run_phases(Traffic(servers[: options.writers], servers, options.tables), emulator, {}, options)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--phase", choices=PHASES, action="append", help="default: all")
+    parser.add_argument("--writers", type=int, default=4)
+    parser.add_argument("--readers", type=int, default=20)
+    parser.add_argument("--tables", type=int, default=1000)
+    parser.add_argument("--insert-rate", type=float, default=30, help="per second")
+    parser.add_argument("--duration", type=float, default=40, help="of a phase, in seconds")
+    parser.add_argument("--ceiling-duration", type=float, default=10, help="in seconds")
+    parser.add_argument("--clients", type=int, default=48, help="of the ceiling phase")
+    parser.add_argument(
+        "--direct", action="store_true", help="run the writers alone, on cached `s3` disks"
+    )
+    parser.add_argument("--emulator", metavar="URL")
+    parser.add_argument("--servers", metavar="URL", nargs="+", help="the writers come first")
+    options = parser.parse_args()
+    if bool(options.emulator) != bool(options.servers):
+        parser.error("--emulator and --servers require each other")
+    if options.emulator:
+        run_remotely(options)
+        return
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Cluster(Path(directory), latency="s3", gc_grace="10s") as cluster,
+    ):
+        (run_directly if options.direct else run_on_pool)(cluster, options)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+blobpool_add_module(clickhouse blobpool_api blobpool_filesystem)

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/io_threads.h"
+#include "clickhouse/schema_agent.h"
+
+namespace blobpool::clickhouse {
+
+/// Runs a SchemaAgent on its own thread, until it is destroyed.
+class AgentThread {
+ public:
+  /// `view_host` and `member` must outlive the result.
+  static Result<std::unique_ptr<AgentThread>> start(const ConnectionOptions& options,
+                                                    const std::filesystem::path& mount_directory,
+                                                    filesystem::ViewHost& view_host,
+                                                    Member& member);
+
+  AgentThread() = default;
+  AgentThread(const AgentThread&) = delete;
+  AgentThread& operator=(const AgentThread&) = delete;
+  ~AgentThread();
+
+  /// Thread-safe.
+  Task<Result<api::ClickHouseStatusDocument>> get_status();
+
+ private:
+  IoThreads thread_{1, "clickhouse"};
+  std::unique_ptr<Clock> clock_ = make_system_clock(thread_.get_next_executor());
+  SystemRandomGenerator random_;
+  Runtime runtime_{thread_.get_next_executor(), *clock_, random_};
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<SchemaAgent> agent_;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,80 @@
+#include "clickhouse/configuration.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <array>
+
+#include "filesystem/clickhouse/ref_names.h"
+#include "filesystem/view_host.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+/// The logs that ClickHouse's packaged config.xml enables.
+constexpr auto kSystemLogs = std::to_array<std::string_view>(
+    {"asynchronous_insert_log", "asynchronous_metric_log", "background_schedule_pool_log",
+     "backup_log", "blob_storage_log", "crash_log", "error_log", "metric_log", "part_log",
+     "processors_profile_log", "query_log", "query_metric_log", "query_thread_log",
+     "query_views_log", "text_log", "trace_log"});
+
+constexpr std::string_view kTemplate = R"(<clickhouse>
+  <!-- New databases and MergeTree tables are in the pool. -->
+  <database_disk><disk>{pool}</disk></database_disk>
+  <merge_tree>
+    <storage_policy>{pool}</storage_policy>
+    <!-- An insert commits at this fsync, before it takes the table's lock. -->
+    <fsync_part_directory>1</fsync_part_directory>
+    <!-- A part that cannot be read fails the table's load, and is not detached. -->
+    <max_suspicious_broken_parts>0</max_suspicious_broken_parts>
+    <!-- The pool orders its commits, and followers pin the parts that they read. -->
+    <old_parts_lifetime>0</old_parts_lifetime>
+    <search_orphaned_parts_disks>none</search_orphaned_parts_disks>
+  </merge_tree>
+  <!-- The disk also has the directories of other members' tables. -->
+  <database_catalog_unused_dir_cleanup_period_sec>0</database_catalog_unused_dir_cleanup_period_sec>
+  <!-- A table that is still loading would miss a refresh. -->
+  <async_load_databases>false</async_load_databases>
+  <!-- ClickHouse detects a read-only disk only with this check. -->
+  <local_disk_check_period_ms>600000</local_disk_check_period_ms>
+
+  <!-- System logs stay on the local disk. -->
+{logs}
+  <storage_configuration>
+    <policies><{pool}><volumes><main><disk>{pool}</disk></main></volumes></{pool}></policies>
+    <disks>
+{pool_disk}      <!-- Followed tables. There are many disks because a refresh covers a whole disk. -->
+{view_disks}    </disks>
+  </storage_configuration>
+</clickhouse>
+)";
+
+std::string format_disk(std::string_view name, const std::filesystem::path& directory) {
+  const std::string path =
+      absl::StrReplaceAll(directory.string(), {{"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}});
+  return fmt::format("      <{0}><type>local</type><path>{1}/</path></{0}>\n", name, path);
+}
+
+}  // namespace
+
+std::string make_view_disk_name(std::size_t shard) {
+  return fmt::format("{}_view_{}", kPoolDiskName, shard);
+}
+
+std::string format_configuration(const std::filesystem::path& mount_directory) {
+  std::string logs;
+  for (const std::string_view log : kSystemLogs) {
+    logs += fmt::format("  <{0}><storage_policy>default</storage_policy></{0}>\n", log);
+  }
+  std::string view_disks;
+  for (std::size_t shard = 0; shard < filesystem::kViewShardCount; ++shard) {
+    view_disks += format_disk(make_view_disk_name(shard),
+                              mount_directory / filesystem::kViewDirectory / fmt::to_string(shard));
+  }
+  const std::string pool_disk =
+      format_disk(kPoolDiskName, mount_directory / filesystem::kClickHouseDisk);
+  return fmt::format(kTemplate, fmt::arg("pool", kPoolDiskName), fmt::arg("logs", logs),
+                     fmt::arg("pool_disk", pool_disk), fmt::arg("view_disks", view_disks));
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "http/client.h"
+
+namespace blobpool::clickhouse {
+
+struct ConnectionOptions {
+  /// ClickHouse's HTTP interface: http://HOST:PORT or https://HOST:PORT.
+  std::string url;
+  /// If both are empty, requests carry no credentials.
+  std::string user;
+  std::string password;
+};
+
+/// Runs statements on one ClickHouse server.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  /// Returns the statement's output. A transient error means that the server has not answered, so
+  /// the statement may have run. If the server reports a failure, the error is `internal`.
+  virtual Task<Result<std::string>> run_statement(std::string statement) = 0;
+  /// Fails every pending and future call.
+  virtual void close() = 0;
+};
+
+/// Returns a connection that sends each statement as the body of one POST. `threads` must outlive
+/// it.
+Result<std::unique_ptr<Connection>> open_connection(IoThreads& threads,
+                                                    const ConnectionOptions& options);
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+
+#include "server/router.h"
+
+namespace blobpool::clickhouse {
+class AgentThread;
+}
+
+namespace blobpool::server {
+
+/// `mount_directory` is absolute, or empty if there is no mount. `agent` is null if there is none,
+/// and otherwise must outlive the router's requests.
+void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
+                           clickhouse::AgentThread* agent);
+
+}  // namespace blobpool::server

@@ -1,0 +1,96 @@
+"""ClickHouse acknowledges nothing that the pool lacks, whatever fails and whatever is set."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from clickhouse_checks import count_detached_parts, run_statements, summarize_table, wait_for_result
+from harness import wait_until
+from harness.clickhouse import ClickHouseError
+from pool_checks import get_blob_bytes
+
+
+def start_writer(fleet, settings="index_granularity = 8192"):
+    [writer] = fleet.start_servers({"writer": []})
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        f"CREATE TABLE d.t (id UInt64) ENGINE = MergeTree ORDER BY id SETTINGS {settings}",
+        "INSERT INTO d.t SELECT cityHash64(number) FROM numbers(100000)",
+    )
+    return writer
+
+
+def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
+    writer = start_writer(fleet)
+    expected = summarize_table(writer, "d.t")
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    with ThreadPoolExecutor() as executor:
+        with fleet.cluster.emulator.inject_fault("throttle"):
+            cold_read = executor.submit(summarize_table, writer, "d.t")
+            writer.member.wait_for_state("lapsed")
+            with pytest.raises(ClickHouseError, match="Resource temporarily unavailable"):
+                writer.run_query("INSERT INTO d.t VALUES (1)", timeout=60)
+            assert not cold_read.done()
+        assert cold_read.result() == expected
+    wait_for_result(lambda: writer.run_query("INSERT INTO d.t VALUES (2)"), [])
+    writer.restart_with_member()
+    assert writer.run_query("SELECT id FROM d.t WHERE id < 10") == [[2]]
+    assert count_detached_parts(writer) == 0
+
+
+@pytest.mark.parametrize("stop_method", ["kill", "terminate"])
+def test_no_write_succeeds_without_the_mount(fleet, stop_method):
+    writer = start_writer(fleet)
+    expected = summarize_table(writer, "d.t")
+    getattr(writer.member, stop_method)()
+    for statement in [
+        "INSERT INTO d.t VALUES (1)",
+        "CREATE TABLE d.u (id UInt8) ENGINE = MergeTree ORDER BY id",
+        "CREATE DATABASE e",
+        "TRUNCATE TABLE d.t",
+    ]:
+        with pytest.raises(ClickHouseError, match="Code: "):
+            writer.run_query(statement)
+    with pytest.raises(RuntimeError, match="ClickHouse failed to start"):
+        writer.restart()
+    writer.restart_with_member()
+    assert summarize_table(writer, "d.t") == expected
+
+
+@pytest.mark.parametrize(
+    ("settings", "statement"),
+    [
+        ("fsync_part_directory = 0", "INSERT INTO d.t VALUES (1)"),
+        ("fsync_part_directory = 0", "TRUNCATE TABLE d.t"),
+        ("fsync_after_insert = 1", "INSERT INTO d.t VALUES (1)"),
+        (
+            "fsync_after_insert = 0",
+            "ALTER TABLE d.t ADD COLUMN c UInt8 SETTINGS fsync_metadata = 0",
+        ),
+        (
+            "always_use_copy_instead_of_hardlinks = 1, min_bytes_for_wide_part = 0",
+            "DELETE FROM d.t WHERE id % 2 = 0",
+        ),
+    ],
+)
+def test_statement_is_durable_at_its_reply_whatever_the_settings(fleet, settings, statement):
+    writer = start_writer(fleet, settings)
+    initial_summary = summarize_table(writer, "d.t")
+    # A statement that does not wait for its commit ends while the store still refuses it.
+    fleet.cluster.emulator.add_fault("throttle", operations=["put"], duration_seconds=2)
+    writer.run_query(statement)
+    expected = summarize_table(writer, "d.t")
+    writer.restart_with_member()
+    assert summarize_table(writer, "d.t") == expected != initial_summary
+
+
+def test_dropped_table_frees_its_blobs_although_a_reader_has_loaded_it(fleet):
+    writer = start_writer(fleet, "old_parts_lifetime = 480")
+    [reader] = fleet.start_servers({"reader": ["writer"]})
+    writer.run_query("OPTIMIZE TABLE d.t FINAL")
+    wait_for_result(lambda: summarize_table(reader, "d.t"), summarize_table(writer, "d.t"))
+    assert get_blob_bytes(fleet.cluster) > 800_000
+    writer.run_query("DROP TABLE d.t SYNC")
+    wait_until(lambda: get_blob_bytes(fleet.cluster) < 10_000, "the table's blobs are freed")

@@ -1,0 +1,144 @@
+#include "clickhouse/followed_table.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "base/errors.h"
+#include "base/hashing.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+class NamedHandle final : public PartHandle {
+ public:
+  /// A part has the same content as the staging directory from which it is renamed.
+  explicit NamedHandle(std::string_view name)
+      : info_{.name = std::string(name),
+              .content_hash = compute_hash(absl::StripPrefix(name, "tmp_insert_"))} {}
+
+  [[nodiscard]] const std::string& get_table() const override { return table_; }
+  [[nodiscard]] const PartInfo& get_info() const override { return info_; }
+  Task<Result<std::shared_ptr<const PartReader>>> open_part() override { co_return nullptr; }
+  Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override { co_return nullptr; }
+
+ private:
+  std::string table_ = "d.t";
+  PartInfo info_;
+};
+
+std::string join_names(const std::vector<std::shared_ptr<PartHandle>>& handles) {
+  const auto get_name = [](const auto& handle) { return handle->get_info().name; };
+  return fmt::to_string(fmt::join(std::views::transform(handles, get_name), " "));
+}
+
+class FollowedTableTest : public ::testing::Test {
+ protected:
+  FollowedTableTest() {
+    apply_changes("+table.sql +a_1_1_0 +b_2_2_0");
+    table_.take_snapshot();
+  }
+
+  /// "+" adds a ref, "*" adds a part of REPLACE PARTITION, and "-" drops a ref.
+  void apply_changes(std::string_view text, const std::string& uuid = "uuid") {
+    std::vector<RefChange> changes;
+    for (const std::string_view word : absl::StrSplit(text, ' ')) {
+      changes.push_back(
+          {{std::make_shared<NamedHandle>(word.substr(1)), uuid, word[0] == '*'}, word[0] == '-'});
+    }
+    table_.apply_transaction(changes);
+  }
+
+  /// Returns "reload: ENTRIES", "removed", or each step as "[ADDED / COVERED]".
+  std::string take_update() {
+    if (table_.needs_reload()) {
+      const std::optional<TableSnapshot> snapshot = table_.take_snapshot();
+      return snapshot ? "reload: " + join_names(snapshot->entries) : "removed";
+    }
+    std::string text;
+    while (table_.has_changes()) {
+      const RefreshStep step = table_.take_step();
+      text +=
+          fmt::format("[{} / {}]", join_names(step.added_parts), join_names(step.covered_parts));
+    }
+    return text;
+  }
+
+  FollowedTable table_;
+};
+
+TEST_F(FollowedTableTest, InsertsAreLoadedInTheOrderOfTheirBlocks) {
+  apply_changes(
+      "+a_10_10_0 +a_11_11_0 +b_12_12_0 +b_9_9_0 -tmp_insert_a_10_10_0 -tmp_insert_a_11_11_0 "
+      "-tmp_insert_b_12_12_0 -tmp_insert_b_9_9_0");
+  EXPECT_EQ(take_update(), "[b_9_9_0 / ][a_10_10_0 a_11_11_0 / ][b_12_12_0 / ]");
+}
+
+TEST_F(FollowedTableTest, MergeFollowsThePartsThatItCovers) {
+  for (const char* changes : {"+a_3_3_0", "+a_1_3_1", "-a_1_1_0 -a_3_3_0"}) apply_changes(changes);
+  EXPECT_EQ(take_update(), "[a_3_3_0 / ][a_1_3_1 / a_1_1_0 a_3_3_0]");
+}
+
+TEST_F(FollowedTableTest, OtherRefsChangeNothing) {
+  apply_changes("+tmp_insert_a_3_3_0 +detached/a_1_1_0 +format_version.txt +tmp_mutation_3.txt");
+  EXPECT_FALSE(table_.has_changes());
+}
+
+TEST_F(FollowedTableTest, StatementWithSeveralPartsNeedsReload) {
+  apply_changes("+a_1_1_1 +b_2_2_1");
+  EXPECT_EQ(take_update(), "reload: a_1_1_1 b_2_2_1");
+}
+
+TEST_F(FollowedTableTest, DropWithoutCoveringPartNeedsReload) {
+  apply_changes("-a_1_1_0");
+  EXPECT_EQ(take_update(), "reload: b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, LongBacklogBecomesReload) {
+  for (int level = 1; level <= 100; ++level) apply_changes(fmt::format("+a_1_1_{}", level));
+  EXPECT_EQ(take_update(), "reload: a_1_1_100 b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, SnapshotHasOnlyUnfinishedMutations) {
+  apply_changes("+mutation_4.txt +mutation_5.txt +a_1_1_0_5 +b_2_2_0_4");
+  EXPECT_EQ(take_update(), "reload: a_1_1_0_5 b_2_2_0_4 mutation_5.txt");
+  apply_changes("+c_3_3_0");
+  EXPECT_EQ(take_update(), "reload: a_1_1_0_5 b_2_2_0_4 c_3_3_0 mutation_4.txt mutation_5.txt");
+  apply_changes("-mutation_5.txt");
+  EXPECT_TRUE(table_.needs_reload());
+}
+
+TEST_F(FollowedTableTest, ReplacePartitionIsIncompleteUntilItsCoveringPart) {
+  apply_changes("*a_4_4_0 *a_5_5_0");
+  EXPECT_TRUE(table_.is_replacement_incomplete());
+  apply_changes("+a_1_3_1");
+  EXPECT_FALSE(table_.is_replacement_incomplete());
+  EXPECT_EQ(take_update(), "reload: a_1_3_1 a_4_4_0 a_5_5_0 b_2_2_0");
+  apply_changes("*a_7_7_0");
+  EXPECT_TRUE(table_.is_replacement_incomplete());
+  EXPECT_TRUE(table_.needs_reload());
+}
+
+TEST_F(FollowedTableTest, ReplacementThatRemovesNothingIsComplete) {
+  for (const char* changes : {"*a_3_3_0", "*c_5_5_0", "+mutation_6.txt *a_7_7_0"}) {
+    apply_changes(changes);
+    EXPECT_FALSE(table_.is_replacement_incomplete()) << changes;
+  }
+}
+
+TEST_F(FollowedTableTest, DetachedOrConflictedTableIsRemoved) {
+  apply_changes("+table.sql.detached");
+  EXPECT_EQ(take_update(), "removed");
+  apply_changes("-table.sql.detached");
+  EXPECT_EQ(take_update(), "reload: a_1_1_0 b_2_2_0");
+  apply_changes("+c_1_1_0", "other");
+  EXPECT_EQ(take_update(), "removed");
+  apply_changes("-c_1_1_0", "other");
+  EXPECT_EQ(take_update(), "reload: a_1_1_0 b_2_2_0");
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse

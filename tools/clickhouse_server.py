@@ -1,0 +1,140 @@
+"""Serves embedded ClickHouse through a subset of ClickHouse's HTTP interface.
+
+The statement is the `query` parameter followed by the body. The reply is TabSeparated, unless the
+statement has a FORMAT clause or the request has `default_format`. Statements run concurrently. With
+$CLICKHOUSE_USER set, a request needs basic authentication with it and $CLICKHOUSE_PASSWORD.
+
+This file uses only the standard library and libchdb.so, which is unmodified ClickHouse.
+"""
+
+import argparse
+import base64
+import ctypes
+import os
+from collections import deque
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
+
+
+class StatementError(Exception):
+    """ClickHouse's error message."""
+
+
+class Engine:
+    """One ClickHouse instance, with a connection for each concurrent statement."""
+
+    def __init__(self, library_path: Path, state_directory: Path, configuration_path: Path) -> None:
+        # The embedded build loads databases only if this directory exists.
+        (state_directory / "metadata").mkdir(parents=True, exist_ok=True)
+        self._library = ctypes.CDLL(str(library_path))
+        pointer, text, size = ctypes.c_void_p, ctypes.c_char_p, ctypes.c_size_t
+        for name, result_type, argument_types in [
+            ("chdb_connect", ctypes.POINTER(pointer), [ctypes.c_int, ctypes.POINTER(text)]),
+            ("chdb_query_n", pointer, [pointer, text, size, text, size]),
+            ("chdb_result_error", text, [pointer]),
+            ("chdb_result_buffer", pointer, [pointer]),
+            ("chdb_result_length", size, [pointer]),
+            ("chdb_destroy_query_result", None, [pointer]),
+        ]:
+            function = getattr(self._library, name)
+            function.restype, function.argtypes = result_type, argument_types
+        self._arguments = [
+            b"clickhouse",
+            b"--log-level=error",
+            os.fsencode(f"--path={state_directory}"),
+            os.fsencode(f"--config-file={configuration_path}"),
+        ]
+        self._idle_connections = deque([self._open_connection()])
+
+    def run_statement(self, statement: bytes, output_format: bytes) -> bytes:
+        try:
+            connection = self._idle_connections.pop()
+        except IndexError:
+            connection = self._open_connection()
+        library = self._library
+        result = library.chdb_query_n(
+            connection, statement, len(statement), output_format, len(output_format)
+        )
+        try:
+            if message := library.chdb_result_error(result):
+                raise StatementError(message.decode(errors="replace"))
+            return ctypes.string_at(
+                library.chdb_result_buffer(result), library.chdb_result_length(result)
+            )
+        finally:
+            library.chdb_destroy_query_result(result)
+            self._idle_connections.append(connection)
+
+    def _open_connection(self) -> int:
+        arguments = (ctypes.c_char_p * len(self._arguments))(*self._arguments)
+        if not (handle := self._library.chdb_connect(len(arguments), arguments)):
+            raise StatementError("ClickHouse failed to start")
+        return int(handle[0])
+
+
+class RequestHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+    wbufsize = -1
+    server: "Server"
+
+    def do_GET(self) -> None:
+        self.do_POST()
+
+    def do_POST(self) -> None:
+        parameters = dict(parse_qsl(urlsplit(self.path).query))
+        statement = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if "query" in parameters:
+            statement = parameters["query"].encode() + b"\n" + statement
+        if not statement:
+            self._send_reply(HTTPStatus.OK, b"Ok.\n")
+        elif not self._is_authorized():
+            self._send_reply(HTTPStatus.FORBIDDEN, b"Code: 516. Authentication failed.\n")
+        else:
+            output_format = parameters.get("default_format", "TabSeparated").encode()
+            try:
+                output = self.server.engine.run_statement(statement, output_format)
+                self._send_reply(HTTPStatus.OK, output)
+            except StatementError as error:
+                self._send_reply(HTTPStatus.INTERNAL_SERVER_ERROR, f"{error}\n".encode())
+
+    def log_message(self, *arguments: object) -> None:
+        """Disables the access log."""
+
+    def _is_authorized(self) -> bool:
+        if not (user := os.environ.get("CLICKHOUSE_USER")):
+            return True
+        credentials = f"{user}:{os.environ.get('CLICKHOUSE_PASSWORD', '')}".encode()
+        return self.headers["Authorization"] == f"Basic {base64.b64encode(credentials).decode()}"
+
+    def _send_reply(self, status: HTTPStatus, body: bytes) -> None:
+        self.send_response(status)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+class Server(ThreadingHTTPServer):
+    request_queue_size = 1024
+
+    def __init__(self, listen_address: str, engine: Engine) -> None:
+        host, _, port = listen_address.rpartition(":")
+        super().__init__((host, int(port)), RequestHandler)
+        self.engine = engine
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--library", type=Path, required=True, help="the path of libchdb.so")
+    parser.add_argument("--state-directory", type=Path, required=True)
+    parser.add_argument("--config-file", type=Path, required=True)
+    parser.add_argument("--listen", default="127.0.0.1:8123", metavar="HOST:PORT")
+    options = parser.parse_args()
+    engine = Engine(options.library, options.state_directory, options.config_file)
+    Server(options.listen, engine).serve_forever()
+
+
+if __name__ == "__main__":
+    main()
