@@ -35,7 +35,7 @@ void StoreHealth::record_attempt(const Status& status, AttemptOutcome outcome, T
       observer_.on_stall_end();
     }
   }
-  if (outcome == AttemptOutcome::inconclusive || is_stalled()) return;
+  if (outcome == AttemptOutcome::inconclusive || is_stalled() || is_lost(sent_at)) return;
   if (has_failed) {
     record_failure();
   } else if (outcome == AttemptOutcome::succeeded) {

@@ -145,6 +145,64 @@ TEST_F(RequestSchedulerTest, ThrottledClassDoesNotDelayOthers) {
   EXPECT_LT(measure_reads(2000, 100, kKiB).back(), 300ms);
 }
 
+class SlowRequestKindTest : public RequestSchedulerTest,
+                            public ::testing::WithParamInterface<Duration> {
+ protected:
+  /// Starts a call every `interval`, and records in `max_latency` how long the slowest has taken.
+  template <typename Send>
+  void start_calls(Duration interval, Duration& max_latency, Send send) {
+    runtime.spawn([=, this, &max_latency]() -> Task<> {
+      for (;; co_await runtime.sleep_for(interval)) {
+        runtime.spawn([=, this, &max_latency]() -> Task<> {
+          const TimePoint start_time = time.get_time();
+          (void)co_await send();
+          max_latency = std::max(max_latency, time.get_time() - start_time);
+        });
+      }
+    });
+  }
+
+  Duration slow_latency_{};
+  Duration other_latency_{};
+};
+
+TEST_P(SlowRequestKindTest, ConditionalPutsDoNotStarveTheirClass) {
+  bucket.add_fault({.kind = FaultKind::stall,
+                    .operations = {FaultOperation::conditional_put},
+                    .delay = GetParam()});
+  start_calls(300ms, slow_latency_, [&] { return put_key(RequestClass::metadata, true); });
+  start_calls(3s, slow_latency_, [&] { return put_key(RequestClass::renewal, true); });
+  start_calls(1s, other_latency_, [&] { return put_key(RequestClass::metadata); });
+  start_calls(1s, other_latency_, [&] { return scheduler->get_object({"key"}, {}); });
+  time.run_for(5min);
+  EXPECT_LT(to_seconds(other_latency_), 0.5);
+}
+
+TEST_P(SlowRequestKindTest, SlowUploadsKeepTheirThroughput) {
+  bucket.add_fault(
+      {.kind = FaultKind::stall, .operations = {FaultOperation::put}, .delay = GetParam()});
+  start_calls(GetParam() / 10, slow_latency_, [&] {
+    return scheduler->put_object({.key = "key"},
+                                 make_options(RequestClass::upload, 20 * GetParam()));
+  });
+  start_calls(1s, other_latency_, [&] { return read_range(1); });
+  time.run_for(100 * GetParam());
+  EXPECT_LT(to_seconds(slow_latency_), to_seconds(15 * GetParam()));
+  EXPECT_LT(to_seconds(other_latency_), 0.5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, SlowRequestKindTest, ::testing::Values(1s, 5s, 30s));
+
+TEST_F(RequestSchedulerTest, RemembersAConflictForAMinute) {
+  EXPECT_FALSE(scheduler->rejects_overlapping_writes());
+  bucket.add_fault({.kind = FaultKind::error, .max_count = 1, .status = 409});
+  EXPECT_TRUE(has_error(time.run(put_key(RequestClass::metadata, /*is_conditional=*/true)),
+                        ErrorCode::outcome_unknown));
+  EXPECT_TRUE(scheduler->rejects_overlapping_writes());
+  time.run_for(1min);
+  EXPECT_FALSE(scheduler->rejects_overlapping_writes());
+}
+
 TEST_F(RequestSchedulerTest, NewCallOvertakesStaleBacklog) {
   bucket.add_fault({.kind = FaultKind::throttle, .max_requests_per_second = 20});
   for (int index = 0; index < 2000; ++index) {

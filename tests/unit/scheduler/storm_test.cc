@@ -1,4 +1,7 @@
 // 24 schedulers share one bucket through a storm of 40 s, in virtual time.
+//
+// For measurements, $BLOBPOOL_STORM_SEED selects another seed, and $BLOBPOOL_STORM_VARIANT turns
+// one mechanism off. Each test prints its figures.
 
 #include <gmock/gmock.h>
 
@@ -33,14 +36,29 @@ struct CallRecord {
   TimePoint ended_at;
 };
 
+std::string get_variable(const char* name, const char* default_value) {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : default_value;
+}
+
+SchedulerTuning select_tuning() {
+  constexpr Duration kNever = 1000h;
+  std::map<std::string, SchedulerTuning> variants{{"default", {}}};
+  variants["no_fast_growth"].credits.fast_growth_success_count = UINT32_MAX;
+  variants["no_outage_end"].health.outage_failure_count = UINT32_MAX;
+  variants["no_storm_end"].health.min_recovery_interval = kNever;
+  variants["no_baseline"].credits.baseline_retention = 0s;
+  return variants.at(get_variable("BLOBPOOL_STORM_VARIANT", "default"));
+}
+
 class StormTest : public ::testing::Test, public testing::StoreFixture {
  protected:
-  StormTest() {
+  StormTest() : StoreFixture(std::stoull(get_variable("BLOBPOOL_STORM_SEED", "1"))) {
     set_log_level(LogLevel::error);
     bucket.put_body("object", Bytes(std::string(kLargeTransferSize, 'x')));
     for (int index = 0; index < kMemberCount; ++index) {
-      schedulers_.push_back(
-          RequestScheduler::create(runtime, add_store(runtime, std::to_string(index))));
+      schedulers_.push_back(RequestScheduler::create(
+          runtime, add_store(runtime, std::to_string(index)), select_tuning()));
       runtime.spawn(renew_lease(index));
       runtime.spawn(generate_load(index, RequestClass::metadata, index < kWriterCount ? 8 : 1));
       runtime.spawn(generate_load(index, RequestClass::read, 5));
