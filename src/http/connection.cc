@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include <boost/asio/as_tuple.hpp>
-#include <boost/asio/ssl.hpp>
 #include <boost/container/static_vector.hpp>
 
 #include "base/clock.h"
@@ -12,7 +11,6 @@
 namespace blobpool::http {
 namespace {
 
-namespace ssl = asio::ssl;
 using boost::system::error_code;
 
 constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
@@ -20,77 +18,7 @@ constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 // Asio passes at most this many buffers to one sendmsg.
 constexpr std::size_t kMaxWriteBufferCount = 64;
 
-template <typename Configure>
-Result<TlsContext> create_tls_context(ssl::context::method method, std::string_view files,
-                                      Configure configure) {
-  auto context = std::make_shared<ssl::context>(method);
-  SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
-  try {
-    configure(*context);
-  } catch (const boost::system::system_error& error) {
-    return make_error(ErrorCode::invalid_argument, "cannot load {}: {}", files,
-                      error.code().message());
-  }
-  return context;
-}
-
-/// The library's default location is inside its installation prefix, which a package lacks.
-void load_system_certificates(ssl::context& context) {
-  context.set_default_verify_paths();
-  if (std::getenv("SSL_CERT_FILE") != nullptr) return;
-  for (const char* file :
-       {"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt"}) {
-    if (std::filesystem::exists(file)) context.load_verify_file(file);
-  }
-}
-
-std::optional<asio::ip::address> parse_ip_address(const std::string& host) {
-  error_code error;
-  const auto address = asio::ip::make_address(host, error);
-  return error ? std::nullopt : std::optional(address);
-}
-
-void require_server_name(SSL* session, const std::string& name) {
-  if (parse_ip_address(name)) {
-    BLOBPOOL_ASSERT(X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), name.c_str()) == 1);
-    return;
-  }
-  BLOBPOOL_ASSERT(SSL_set1_host(session, name.c_str()) == 1);
-  SSL_set_tlsext_host_name(session, name.c_str());
-}
-
 }  // namespace
-
-Result<TlsContext> create_client_tls_context(const std::string& ca_file) {
-  return create_tls_context(ssl::context::tls_client, fmt::format("tls_ca_file={:?}", ca_file),
-                            [&](ssl::context& context) {
-                              context.set_verify_mode(ssl::verify_peer);
-                              if (ca_file.empty()) {
-                                load_system_certificates(context);
-                              } else {
-                                context.load_verify_file(ca_file);
-                              }
-                            });
-}
-
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
-                                             const std::string& key_file) {
-  return create_tls_context(
-      ssl::context::tls_server,
-      fmt::format("tls_certificate_file={:?} with tls_key_file={:?}", certificate_file, key_file),
-      [&](ssl::context& context) {
-        context.use_certificate_chain_file(certificate_file);
-        context.use_private_key_file(key_file, ssl::context::pem);
-      });
-}
-
-struct Connection::TlsStream {
-  TlsStream(Tcp::socket& socket, TlsContext shared_context)
-      : context(std::move(shared_context)), stream(socket, *context) {}
-
-  TlsContext context;
-  ssl::stream<Tcp::socket&> stream;
-};
 
 Connection::Connection(Tcp::socket socket)
     : executor_(socket.get_executor()), socket_(std::move(socket)), deadline_timer_(executor_) {}
@@ -120,15 +48,13 @@ Task<Status> Connection::accept_client(TlsContext tls_context) {
 
 Task<Status> Connection::start_tls(TlsContext context, std::optional<std::string> server_name) {
   if (!context) co_return Status();
-  tls_ = std::make_unique<TlsStream>(socket_, std::move(context));
-  if (server_name) require_server_name(tls_->stream.native_handle(), *server_name);
-  const auto [error] = co_await tls_->stream.async_handshake(
-      server_name ? ssl::stream_base::client : ssl::stream_base::server, kAsTuple);
+  tls_ = std::make_unique<TlsSession>(socket_, context, server_name);
+  const error_code error = co_await tls_->perform_handshake();
   if (!error) co_return Status();
-  const auto verification = SSL_get_verify_result(tls_->stream.native_handle());
-  if (verification == X509_V_OK) co_return make_io_error("TLS handshake", error);
+  const std::optional<std::string_view> reason = tls_->get_verification_error();
+  if (!reason) co_return make_io_error("TLS handshake", error);
   co_return make_error(ErrorCode::access_denied, "TLS certificate verification failed: {}",
-                       X509_verify_cert_error_string(verification));
+                       *reason);
 }
 
 Task<Result<std::size_t>> Connection::read_some(std::span<char> buffer) {
@@ -136,8 +62,8 @@ Task<Result<std::size_t>> Connection::read_some(std::span<char> buffer) {
   if (has_stream_ended_) co_return 0;
   const asio::mutable_buffer output(buffer.data(), buffer.size());
   start_idle_timeout();
-  const auto [error, size] = co_await (tls_ ? tls_->stream.async_read_some(output, kAsTuple)
-                                            : socket_.async_read_some(output, kAsTuple));
+  const auto [error, size] =
+      co_await (tls_ ? tls_->read_some(buffer) : socket_.async_read_some(output, kAsTuple));
   stop_idle_timeout();
   has_stream_ended_ = error == asio::error::eof;
   if (error && !has_stream_ended_) co_return make_io_error("read", error);
@@ -155,8 +81,8 @@ Task<Status> Connection::write_all(ByteChain chain) {
     buffers.front() += offset;
     const std::span<const asio::const_buffer> input(buffers.data(), buffers.size());
     start_idle_timeout();
-    const auto [error, size] = co_await (tls_ ? tls_->stream.async_write_some(input, kAsTuple)
-                                              : socket_.async_write_some(input, kAsTuple));
+    const auto [error, size] =
+        co_await (tls_ ? tls_->write_some(input) : socket_.async_write_some(input, kAsTuple));
     stop_idle_timeout();
     if (error) co_return make_io_error("write", error);
     offset += size;

@@ -9,20 +9,9 @@
 #include "blobpool/bytes.h"
 #include "blobpool/time.h"
 #include "http/connector.h"
-
-namespace boost::asio::ssl {
-class context;
-}
+#include "http/tls_session.h"
 
 namespace blobpool::http {
-
-using Tcp = asio::ip::tcp;
-using TlsContext = std::shared_ptr<asio::ssl::context>;
-
-/// Trusts the certificates in `ca_file`, or the system's if it is empty.
-Result<TlsContext> create_client_tls_context(const std::string& ca_file);
-Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
-                                             const std::string& key_file);
 
 /// A TCP connection, with or without TLS. One read and one write may be pending. Use it on its
 /// executor, through a shared_ptr. An I/O failure is `storage_unavailable`.
@@ -58,8 +47,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_stale();
 
  private:
-  struct TlsStream;
-
   Task<Status> start_tls(TlsContext context, std::optional<std::string> server_name);
   void start_idle_timeout();
   void stop_idle_timeout();
@@ -69,7 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Executor executor_;
   Tcp::socket socket_;
-  std::unique_ptr<TlsStream> tls_;
+  std::unique_ptr<TlsSession> tls_;
   std::weak_ptr<Connector> connector_;
   // The timer is restarted only for an earlier deadline, so most operations do not touch it.
   asio::steady_timer deadline_timer_;
