@@ -8,10 +8,10 @@
 namespace blobpool {
 namespace {
 
-// A long stream gains nothing from the latency of small packs, so its packs grow to a quarter of
-// its size so far, up to this multiple of the initial size.
-constexpr std::uint64_t kPackGrowthDivisor = 4;
-constexpr std::uint64_t kMaxPackGrowthFactor = 3;
+// Small packs shorten an insert, but large parts make most of the request bill. After this many
+// packs' worth of bytes, a part gets larger packs (journal/pack-and-chunk-sizes.md).
+constexpr std::uint64_t kSmallPackCount = 5;
+constexpr std::uint64_t kLargePackFactor = 3;
 // Open packs are uploaded early if PUTs in progress hold less than this fraction of the budget.
 constexpr std::uint64_t kMinSendingDivisor = 2;
 // Between duplicates, a smaller chunk is copied: otherwise it would keep receive buffers allocated
@@ -94,17 +94,16 @@ void ChunkPipeline::assign_location(PendingChunk pending,
   append_to_stream(file_stream_, std::move(pending));
 }
 
-std::uint64_t ChunkPipeline::get_target_size(const PackStream& stream) const {
-  const std::uint64_t initial_size = context_.options.pack_size;
-  return std::clamp(stream.sealed_bytes / kPackGrowthDivisor, initial_size,
-                    kMaxPackGrowthFactor * initial_size);
+std::uint64_t ChunkPipeline::get_target_size() const {
+  const std::uint64_t small_size = context_.options.pack_size;
+  return sealed_bytes_ < kSmallPackCount * small_size ? small_size : kLargePackFactor * small_size;
 }
 
 void ChunkPipeline::append_to_stream(PackStream& stream, PendingChunk pending) {
   stream.open_bytes += pending.content.size();
   stream.chunks.push_back(std::move(pending));
   // The size is then within half a chunk of the target.
-  if (stream.open_bytes + context_.options.chunk_size / 2 > get_target_size(stream)) {
+  if (stream.open_bytes + context_.options.chunk_size / 2 > get_target_size()) {
     seal_pack(stream);
   }
 }
@@ -143,7 +142,7 @@ void ChunkPipeline::seal_pack(PackStream& stream) {
     location.blob = key;
     location.blob_size = pack.get_size();
   }
-  has_sealed_pack_ = true;
+  sealed_bytes_ += pack.get_size();
   ++pending_upload_count_;
   context_.runtime.spawn(run_owned(shared_from_this(), send_pack(key, std::move(pack))));
 }

@@ -41,7 +41,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   }
   Task<Status> wait_for_uploads();
 
-  [[nodiscard]] bool has_sealed_pack() const { return has_sealed_pack_; }
+  [[nodiscard]] bool has_sealed_pack() const { return sealed_bytes_ > 0; }
   /// True if a lookup has shown that the pool lacks some of the part's content.
   [[nodiscard]] bool has_lookup_miss() const { return has_lookup_miss_; }
 
@@ -64,7 +64,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   Task<> finish_batches();
   Task<> process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index);
   void assign_location(PendingChunk pending, const std::optional<ChunkLocation>& stored_location);
-  [[nodiscard]] std::uint64_t get_target_size(const PackStream& stream) const;
+  [[nodiscard]] std::uint64_t get_target_size() const;
   void append_to_stream(PackStream& stream, PendingChunk pending);
   void close_file_stream();
   Pack take_pack(PackStream& stream);
@@ -90,7 +90,8 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   PackStream file_stream_;
   PackStream mixed_stream_;
   std::size_t pending_upload_count_ = 0;
-  bool has_sealed_pack_ = false;
+  /// Of all streams.
+  std::uint64_t sealed_bytes_ = 0;
   bool has_lookup_miss_ = false;
   bool has_duplicate_ = false;
   bool is_blocked_ = false;
