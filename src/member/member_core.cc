@@ -19,7 +19,7 @@ namespace blobpool {
 namespace {
 
 constexpr Duration kOpenTimeout = 10s;
-// Wrong credentials should fail a start, but one stray 403 or 404 should not.
+// An absent pool should fail a start, but one stray 404 should not.
 constexpr int kMaxPermanentErrorCount = 4;
 constexpr Duration kStatusPollInterval = 10ms;
 // Two upload buffers and a read buffer of the largest chunk size, and the process itself.
@@ -73,9 +73,12 @@ Task<> MemberCore::open_pool() {
       co_return;
     }
     open_error_ = pool.error();
-    permanent_error_count = pool.error().is_transient() ? 0 : permanent_error_count + 1;
+    // A new role, key or policy takes effect after a delay.
+    const bool can_recover =
+        pool.error().is_transient() || has_error(pool, ErrorCode::access_denied);
+    permanent_error_count = can_recover ? 0 : permanent_error_count + 1;
     has_failed_ = permanent_error_count == kMaxPermanentErrorCount;
-    if (pool.error().is_transient() || has_failed_) {
+    if (can_recover || has_failed_) {
       log_event(has_failed_ ? LogLevel::error : LogLevel::warning, "pool_open_failed", "{}",
                 pool.error());
     }
