@@ -93,3 +93,49 @@ def test_pool_works_on_a_store_with_a_quirk(start_cluster, quirk):
         cluster.pool_arguments = ["--pool", POOL_URL, "--endpoint", url]
         cluster.initialize_pool()
         insert_and_read_after_restart(cluster)
+
+
+def test_member_that_starts_while_access_is_denied_stays_mounting(cluster):
+    with cluster.emulator.inject_fault("error", status=403):
+        member = cluster.start_member("writer", state="mounting")
+
+        def has_been_refused_repeatedly():
+            member.require_running()
+            return cluster.emulator.get_statistics()["fault_count"] >= 10
+
+        wait_until(has_been_refused_repeatedly, "the store has refused 10 requests")
+        assert (
+            "AccessDenied" in cluster.run_cli("status", "--server", member.url, check=False).stdout
+        )
+    member.wait_until_live()
+
+
+def test_status_reports_a_dead_store_and_its_return(start_cluster):
+    cluster = start_cluster(is_persistent=True)
+    member = cluster.start_member("writer")
+
+    def wait_for_store_state(state):
+        def has_state():
+            return member.client.request_json("GET", "/v1/status")["store"]["state"] == state
+
+        wait_until(has_state, f"the store is {state}")
+
+    cluster.store.pause()
+    wait_for_store_state("stalled")
+    log_offset = len(member.read_log())
+    cluster.store.kill()
+    wait_for_store_state("unavailable")
+    assert '"state=recovering' not in member.read_log()[log_offset:]
+    cluster.store.start()
+    wait_for_store_state("healthy")
+
+
+def test_commits_are_not_hedged_on_a_store_that_refuses_the_hedges(start_cluster):
+    cluster = start_cluster(latency="s3-strict")
+    writer = cluster.start_member("writer", arguments=["--no-gc"])
+    initial_count = cluster.emulator.get_statistics()["conflict_count"]
+
+    for index in range(30):
+        writer.client.insert_part("events", f"p{index}", {"data": str(index).encode()})
+
+    assert cluster.emulator.get_statistics()["conflict_count"] - initial_count < 15

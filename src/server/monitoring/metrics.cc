@@ -85,6 +85,12 @@ void add_store_metrics(FamilyBuilder& metrics, const StoreStatistics& store) {
   add_by_class("store_hedged_requests_total", "Duplicates of slow requests.", &Class::hedge_count);
   add_by_class("store_queued_requests", "Requests that wait in the scheduler.",
                &Class::queued_count);
+  using enum StoreState;
+  for (const StoreState state : {healthy, throttled, unavailable, stalled, recovering}) {
+    metrics.add_sample("store_state", "1 for the store's current state.",
+                       store.health.state == state,
+                       {{"state", std::string(get_store_state_name(state))}});
+  }
   metrics.add_sample("store_sent_bytes_total", "Bytes sent to the store.", store.bytes_sent);
   metrics.add_sample("store_received_bytes_total", "Bytes received from the store.",
                      store.bytes_received);

@@ -16,6 +16,7 @@ json::value describe_status(const MemberStatus& status) {
                        {"lag_seconds", to_seconds(source.lag)},
                        {"is_peer_connected", source.is_peer_connected}});
   }
+  const StoreHealthStatus& store = status.statistics.store.health;
   return {{"member", status.name},
           {"state", get_member_state_name(status.state)},
           {"epoch", status.epoch},
@@ -34,6 +35,10 @@ json::value describe_status(const MemberStatus& status) {
           {"unknown_sources", json::value_from(status.unknown_sources)},
           {"conflicted_part_count", status.conflicted_part_count},
           {"conflicted_tables", json::value_from(status.conflicted_tables)},
+          {"store",
+           {{"state", get_store_state_name(store.state)},
+            {"state_age_seconds", to_seconds(store.state_age)},
+            {"last_error", store.last_error}}},
           {"mount_error",
            status.mount_error ? api::encode_error(*status.mount_error).at("error") : json::value()},
           {"version", BLOBPOOL_VERSION}};
