@@ -11,6 +11,7 @@ int main(int argument_count, char** arguments) {
   namespace cli = blobpool::cli;
   cli::CommandLine command_line;
   cli::add_init_command(command_line);
+  cli::add_check_store_command(command_line);
   cli::add_serve_command(command_line);
   cli::add_cluster_command(command_line);
   cli::add_status_command(command_line);

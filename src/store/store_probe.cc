@@ -1,6 +1,6 @@
 #include "store/store_probe.h"
 
-#include "store/retry.h"
+#include "store/delete_all_keys.h"
 
 namespace blobpool {
 namespace {
@@ -47,11 +47,10 @@ Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& stor
     co_return std::unexpected(error);
   };
   // A race without effect is repeated on the same key, which a store may limit to 1 write/s.
-  const Status status =
-      co_await retry_until_deadline(runtime, options.deadline, [&]() -> Task<Status> {
-        const Status race = co_await run_in_parallel(runtime, write_count, write_count, send_write);
-        co_return etags.empty() && unknown_outcome ? race : Status();
-      });
+  const Status status = co_await retry_until(runtime, options.deadline, [&]() -> Task<Status> {
+    const Status race = co_await run_in_parallel(runtime, write_count, write_count, send_write);
+    co_return etags.empty() && unknown_outcome ? race : Status();
+  });
   if (etags.size() == 1) co_return etags.front();
   if (etags.empty()) CO_RETURN_IF_ERROR(status ? unknown_outcome : status);
   co_return make_error(
@@ -60,9 +59,10 @@ Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& stor
       etags.size(), write_count, get_condition_name(request));
 }
 
-Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, std::size_t write_count,
-                           RequestOptions options) {
-  const std::string key = fmt::format("pool/probe-{:016x}", runtime.get_random().generate_bits());
+Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, std::string directory,
+                           std::size_t write_count, RequestOptions options) {
+  const std::string key =
+      fmt::format("{}probe-{:016x}", directory, runtime.get_random().generate_bits());
   Result<std::string> etag = co_await expect_one_success(
       runtime, store, {.key = key, .if_absent = true}, write_count, options);
   if (etag) {
@@ -77,24 +77,26 @@ Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, std::size_t wri
 }  // namespace
 
 Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string key,
-                              GetReply existing, RequestOptions options) {
+                              GetReply existing, RequestOptions options,
+                              std::size_t max_concurrency) {
   const std::string other_etag = fmt::format("\"{:032x}\"", existing.etag.ends_with("0\"") ? 1 : 0);
   const std::array requests{PutRequest{.key = key, .body = existing.body, .if_absent = true},
                             PutRequest{.key = key, .body = existing.body, .if_match = other_etag}};
-  co_return co_await run_in_parallel(
-      runtime, requests.size(), requests.size(), [&](std::size_t index) {
-        return retry_until_deadline(runtime, options.deadline, [&, index] {
-          return expect_refusal(store, requests.at(index), options);
-        });
-      });
+  co_return co_await run_in_parallel(runtime, requests.size(), max_concurrency,
+                                     [&](std::size_t index) {
+                                       return retry_until(runtime, options.deadline, [&, index] {
+                                         return expect_refusal(store, requests.at(index), options);
+                                       });
+                                     });
 }
 
-Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options) {
+Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options,
+                                     std::string directory) {
   for (const std::size_t write_count : {kMinRacingWriteCount, kMaxRacingWriteCount}) {
     TimePoint start_time;
-    CO_RETURN_IF_ERROR(co_await retry_until_deadline(runtime, options.deadline, [&] {
+    CO_RETURN_IF_ERROR(co_await retry_until(runtime, options.deadline, [&] {
       start_time = runtime.get_time();
-      return probe_new_key(runtime, store, write_count, options);
+      return probe_new_key(runtime, store, directory, write_count, options);
     }));
     if (runtime.get_time() - start_time > kMaxFastProbeDuration) break;
   }

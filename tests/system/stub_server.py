@@ -12,8 +12,9 @@ class StubHandler(BaseHTTPRequestHandler):
         return self.rfile.read(int(self.headers.get("Content-Length", 0)))
 
     def send_reply(self, status, body=b"", headers=None):
-        self.send_response(status)
-        for name, value in {"Content-Length": len(body), **(headers or {})}.items():
+        self.send_response_only(status)
+        defaults = {"Date": self.date_time_string(), "Content-Length": len(body)}
+        for name, value in (defaults | (headers or {})).items():
             self.send_header(name, str(value))
         self.end_headers()
         if self.command != "HEAD":

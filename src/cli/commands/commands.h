@@ -7,6 +7,7 @@
 namespace blobpool::cli {
 
 void add_init_command(CommandLine& command_line);
+void add_check_store_command(CommandLine& command_line);
 void add_serve_command(CommandLine& command_line);
 void add_cluster_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);
