@@ -1,4 +1,4 @@
-"""Measures a handover to a standby, the CLI's transfers, and probes under load.
+"""Measures a handover to a standby, promotions, the CLI's transfers, and probes under load.
 
 Each scenario runs on a new pool and prints one JSON line.
 """
@@ -51,6 +51,25 @@ def measure_handover(directory: Path) -> Report:
             "live_max_seconds": max(live_seconds),
             "insert_max_seconds": max(insert_seconds),
         }
+
+
+def measure_promotion(directory: Path) -> Report:
+    """Times promotions that move all tables back and forth between two live members."""
+    with Cluster(directory, latency="s3") as cluster:
+        (writer,), (replica, _) = cluster.start_fleet(1, 2)
+        files = make_part_files("promotion")
+        insert_part = writer.client.insert_part
+        map_in_parallel(lambda index: insert_part(f"t{index}", "p", files), range(TABLE_COUNT))
+        seconds = []
+        for index in range(HANDOVER_COUNT):
+            writer.client.insert_part("t0", f"p{index}", make_part_files(str(index)))
+            start = time.monotonic()
+            promotion = replica.client.promote(writer.name)
+            seconds.append(time.monotonic() - start)
+            assert len(promotion.tables) == TABLE_COUNT
+            assert len(replica.client.list_parts("t0")) == index + 2
+            writer, replica = replica, writer
+        return {"median_seconds": statistics.median(seconds), "max_seconds": max(seconds)}
 
 
 def write_random_part(directory: Path) -> Path:
@@ -112,6 +131,7 @@ def measure_probes(directory: Path) -> Report:
 
 SCENARIOS: dict[str, Callable[[Path], Report]] = {
     "handover": measure_handover,
+    "promotion": measure_promotion,
     "transfers": measure_transfers,
     "probes": measure_probes,
 }

@@ -22,8 +22,10 @@ handovers. For one table this is the order that `spec/handover.pml` checks.
 ## Where it is stored
 
 The pool's state alone cannot order a handover against the old writer's commits, because a condition
-covers one key. The old writer's log alone disappears with `member drop`. So the log decides,
-followers copy it, and the drop moves it to the pool's state. Writers are recorded by name: a dropped
+covers one key. The old writer's log alone disappears with `member drop`, and forgets the handover if
+an earlier head is restored. So the log decides, followers copy it, and the new writer also copies it
+to the pool's state, for two more round trips. That object is polled, so it is compressed once it has
+handovers. Writers are recorded by name: a dropped
 member that restarts with its old flags gets a new namespace, and must still be refused.
 
 ## A new writer that dies before it accepts

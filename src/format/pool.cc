@@ -52,7 +52,9 @@ Bytes encode_pool_state(const PoolState& state) {
   message.set_collector_state(state.collector_state.get_view());
   message.set_revision(state.revision);
   write_messages(state.handovers, *message.mutable_handovers());
-  return seal_envelope(ObjectType::pool_state, message);
+  // Successive handovers exclude nearly the same tables.
+  return seal_envelope(ObjectType::pool_state, message,
+                       state.handovers.empty() ? Compression::none : Compression::zstd);
 }
 
 Result<PoolState> decode_pool_state(const Bytes& object) {

@@ -43,7 +43,7 @@ struct PoolState {
   Bytes collector_state;
   /// Counts the updates.
   std::uint64_t revision = 0;
-  /// Those that dropped members knew, whose logs can no longer be read.
+  /// Copies from the logs: see publish_handovers().
   std::vector<Handover> handovers;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "refs/state/handover_publication.h"
 #include "refs/state/namespace_state.h"
 
 namespace blobpool::gc {
@@ -15,13 +16,7 @@ Task<Status> preserve_handovers(Pool& pool, Head head, RequestOptions options) {
   }
   if (!summary) co_return std::unexpected(summary.error());
   if (summary->get_handover_set().get_handovers().empty()) co_return Status();
-  const auto add_handovers = [&](PoolState& state) -> Result<bool> {
-    HandoverSet merged = summary->get_handover_set();
-    merged.add_handovers(state.handovers);
-    return std::exchange(state.handovers, merged.get_handovers()) != merged.get_handovers();
-  };
-  CO_RETURN_IF_ERROR(co_await pool.update_state(add_handovers, options));
-  co_return Status();
+  co_return co_await publish_handovers(pool, summary->get_handover_set(), options);
 }
 
 Task<Status> mark_registration_dropped(Pool& pool, NamespaceId id, RequestOptions options) {

@@ -8,7 +8,7 @@
 namespace blobpool::gc {
 
 /// Copies the handovers of `head` to the pool's state. Call it before retiring that version.
-/// Those in an unreadable log survive only in the members that have learned them.
+/// An unreadable log is no error: a new writer publishes each handover before it accepts it.
 Task<Status> preserve_handovers(Pool& pool, Head head, RequestOptions options);
 
 /// Sets Registration::is_dropped. Call it after retiring the head.

@@ -150,9 +150,10 @@ class PendingCommit {
                          TransactionBuilder& builder) {
     RETURN_IF_ERROR(check_precondition(builder, name, drop.precondition));
     const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
-    const auto* const own_ref = std::ranges::find(
-        refs, builder.get_version().origin, [](const Ref& ref) { return ref.version.origin; });
-    if (is_divergent(refs) && own_ref != refs.end()) {
+    const auto* const own_ref = std::ranges::find_if(refs, [&](const Ref& ref) {
+      return is_divergent(refs) && get_writers().is_own_origin(name.first, ref.version.origin);
+    });
+    if (own_ref != refs.end()) {
       builder.drop_content(name, own_ref->content_hash);
     } else {
       builder.drop_part(name);

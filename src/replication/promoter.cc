@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "format/proto_conversion.h"
+#include "refs/state/handover_publication.h"
 #include "replication/handover_client.h"
 #include "replication/peer_messages.h"
 #include "replication/promotion.pb.h"
@@ -76,7 +77,8 @@ Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string ta
   promotion.tables =
       follower_.get_table_writers().list_own_tables({.table_pattern = table_pattern});
   std::erase_if(promotion.tables, [&](const std::string& table) {
-    return get_handover_set().find_successor(table, old_writer) == nullptr;
+    const std::string* successor = get_handover_set().find_successor(table, old_writer);
+    return successor == nullptr || *successor != own_name_;
   });
   co_return promotion;
 }
@@ -156,13 +158,9 @@ Task<> Promoter::accept_handovers() {
 }
 
 Task<Status> Promoter::accept_handover(Handover handover) {
-  // An old writer that the cached state lacks has been dropped, or has only just registered.
-  for (const Handover& prerequisite : get_handover_set().list_prerequisites(handover)) {
-    if (pool_.get_cached_state()->find_registration(prerequisite.old_namespace_id) == nullptr) {
-      CO_RETURN_IF_ERROR(
-          co_await pool_.read_state({.deadline = runtime_.get_time() + kAcceptanceTimeout}));
-    }
-  }
+  // This can also reveal that the old writer, which the cached state lacked, is registered.
+  CO_RETURN_IF_ERROR(
+      co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
   if (!follower_.has_handed_over_state(handover)) co_return Status();
   follower_.stop_following_for(handover);

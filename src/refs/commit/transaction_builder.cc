@@ -64,13 +64,15 @@ bool TransactionBuilder::has_part(const RefName& name) const {
 Result<bool> TransactionBuilder::insert_ref(const RefName& name, Ref ref) {
   RefList& refs = modify_refs(name);
   const bool is_absent = refs.empty();
-  if (!is_absent && !std::ranges::contains(refs, ref.content_hash, &Ref::content_hash)) {
+  const auto* existing = std::ranges::find(refs, version_.origin,
+                                           [](const Ref& other) { return other.version.origin; });
+  const bool is_owned = existing != refs.end();
+  if (!is_owned) existing = std::ranges::find(refs, ref.content_hash, &Ref::content_hash);
+  if (!is_absent && existing == refs.end()) existing = &get_visible_ref(refs);
+  if (!is_absent && existing->content_hash != ref.content_hash) {
     return make_error(ErrorCode::conflict, "table={} already has part={} with content_hash={}",
-                      name.first, name.second, get_visible_ref(refs).content_hash.to_hex());
+                      name.first, name.second, existing->content_hash.to_hex());
   }
-  const bool is_owned = std::ranges::any_of(refs, [&](const Ref& existing) {
-    return existing.version.origin == version_.origin && existing.content_hash == ref.content_hash;
-  });
   assign_version(name, ref);
   if (!is_owned) refs.push_back(std::move(ref));
   return is_absent;

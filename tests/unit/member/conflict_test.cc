@@ -56,6 +56,12 @@ TEST_F(ConflictTest, NoOperationCopiesOneOfTheContents) {
       ErrorCode::conflict));
 }
 
+TEST_F(ConflictTest, OriginRepeatsOnlyItsOwnContent) {
+  EXPECT_TRUE(fixture.insert_part(first, "t", "p", make_files("a")));
+  EXPECT_TRUE(
+      has_error(fixture.insert_part(first, "t", "p", make_files("longer")), ErrorCode::conflict));
+}
+
 TEST_F(ConflictTest, DropOnAnOriginLeavesTheOtherContent) {
   ASSERT_TRUE(fixture.commit(second, {DropOperation{"t", "p"}}));
   fixture.time.run_for(6s);
@@ -63,6 +69,13 @@ TEST_F(ConflictTest, DropOnAnOriginLeavesTheOtherContent) {
     EXPECT_EQ(fixture.read_part(*process, "t", "p"), make_files("a"));
     EXPECT_EQ(fixture.get_status(*process).conflicted_part_count, 0);
   }
+}
+
+TEST_F(ConflictTest, PromotedMemberDropsOnlyItsPredecessorsContent) {
+  ASSERT_TRUE(fixture.time.run(follower.member->promote("first", "*")));
+  ASSERT_TRUE(fixture.commit(follower, {DropOperation{"t", "p"}}));
+  fixture.time.run_for(6s);
+  EXPECT_EQ(fixture.read_part(second, "t", "p"), make_files("longer"));
 }
 
 TEST_F(ConflictTest, DropOnAFollowerRemovesBothContents) {

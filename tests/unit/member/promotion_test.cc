@@ -164,6 +164,13 @@ TEST_F(PromotionTest, PatternLeavesOtherTablesWithTheirWriters) {
   EXPECT_EQ(get_access(reader), (TableAccess{"new", false}));
 }
 
+TEST_F(PromotionTest, ResultOmitsATableThatWentToAThirdMember) {
+  ASSERT_TRUE(insert_part(old_writer, "a", "other"));
+  ASSERT_TRUE(insert_part(new_writer, "own"));
+  ASSERT_TRUE(promote(reader, "old", "t"));
+  EXPECT_THAT(promote(new_writer, "old").value().tables, ElementsAre("other"));
+}
+
 TEST_F(PromotionTest, TablesReturnThroughAChainOfHandovers) {
   ASSERT_TRUE(promote(new_writer, "old"));
   ASSERT_TRUE(insert_part(new_writer, "b"));
@@ -188,6 +195,18 @@ TEST_F(PromotionTest, HandoverSurvivesTheDropOfTheOldWriter) {
   EXPECT_THAT(fixture.get_status(late).unknown_sources, IsEmpty());
   expect_parts({&reader, &late}, {"a", "b"});
   expect_refusal(insert_part(fixture.start_live_member("old"), "c"), "new");
+}
+
+TEST_F(PromotionTest, HandoverSurvivesARollbackOfTheOldWritersHead) {
+  const std::string key = make_head_key(read_member_head(fixture, "old").head.namespace_id);
+  const Bytes earlier_head = fixture.time.run(fixture.store.get_object({key}, {})).value().body;
+  ASSERT_TRUE(promote(new_writer, "old"));
+  old_writer.kill();
+  ASSERT_TRUE(fixture.commit(new_writer, {RenameOperation{"t", "a", "t", "b"}}));
+  ASSERT_TRUE(fixture.time.run(fixture.store.put_object({.key = key, .body = earlier_head}, {})));
+  const Process& restored = fixture.start_live_member("old");
+  expect_refusal(insert_part(restored, "c"), "new");
+  expect_parts({&restored, &new_writer, &reader}, {"b"});
 }
 
 TEST_F(PromotionTest, TablesAreTakenBackFromADroppedNewWriter) {
