@@ -2,6 +2,10 @@
 
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
+#include <set>
+#include <tuple>
+
 #include "base/log.h"
 
 namespace blobpool {
@@ -127,17 +131,20 @@ void add_retained_refs(Transaction& transaction, const RefTable& own_refs) {
 
 std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs) {
   std::size_t conflict_count = 0;
+  std::set<std::tuple<std::string_view, std::string_view, Version>> dropped;
+  for (const NamedRef& drop : transaction.drops)
+    dropped.emplace(drop.table, drop.part, drop.ref.version);
   for (const NamedRef& put : transaction.puts) {
     const RefList refs = own_refs.get_refs(put.table, put.part);
-    // An origin drops its own earlier ref in the transaction that replaces it.
-    if (refs.empty() || refs.front().content_hash == put.ref.content_hash ||
-        refs.front().version.origin == put.ref.version.origin) {
-      continue;
-    }
+    const auto* const other = std::ranges::find_if(refs, [&](const Ref& ref) {
+      return ref.content_hash != put.ref.content_hash &&
+             !dropped.contains({put.table, put.part, ref.version});
+    });
+    if (other == refs.end()) continue;
     ++conflict_count;
     log_event(LogLevel::warning, "relink_conflict",
               "table={} part={} from origin={} differs from the part from origin={}", put.table,
-              put.part, put.ref.version.origin, refs.front().version.origin);
+              put.part, put.ref.version.origin, other->version.origin);
   }
   return conflict_count;
 }

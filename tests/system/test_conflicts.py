@@ -53,7 +53,7 @@ def test_retried_mutation_is_recognized_by_its_key_and_its_request(member):
 
 @pytest.fixture
 def conflicted_members(cluster):
-    """Mutual followers. Each has written its name to the part events/p and the object events/key."""
+    """Mutual followers. Each has written its name to part events/p and object events/key."""
     members = [cluster.start_member(name, gateway=True) for name in ["left", "right"]]
     positions = {}
     for member in members:

@@ -88,6 +88,16 @@ TEST_F(PromotionTest, LiveWriterHandsOverAndFollows) {
   EXPECT_EQ(fixture.get_status(new_writer).statistics.replication.resynchronization_count, 0);
 }
 
+TEST_F(PromotionTest, ReplacingThePredecessorsPartIsNoConflict) {
+  ASSERT_TRUE(promote(new_writer, "old"));
+  const auto content = stage_content(fixture, new_writer, "replaced");
+  ASSERT_TRUE(
+      fixture.commit(new_writer, {DropOperation{"t", "a"}, InsertOperation{"t", "a", content}}));
+  fixture.time.run_for(6s);
+  EXPECT_EQ(fixture.read_part(old_writer, "t", "a"), make_files("replaced"));
+  EXPECT_EQ(fixture.get_status(old_writer).statistics.replication.conflict_count, 0);
+}
+
 TEST_F(PromotionTest, DeadWriterIsFencedAndRefusedWhenItReturns) {
   old_writer.kill();
   EXPECT_TRUE(promote(new_writer, "old").error().is_transient());

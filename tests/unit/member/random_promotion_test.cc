@@ -65,6 +65,7 @@ TEST_P(RandomPromotionTest, TableHasAtMostOneWriterAndLosesNoWrite) {
   for (std::size_t index = 0; index < kMemberCount; ++index) start_member(index);
   ASSERT_TRUE(fixture.insert_part(*processes[0], "t", part, make_files("a")));
   fixture.bucket.add_fault({.kind = FaultKind::lost_reply, .probability = 0.02});
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .probability = 0.5, .delay = 40ms});
   for (int round = 1; round <= kRoundCount; ++round) {
     ASSERT_TRUE(
         fixture.time.run(run_in_parallel(fixture.runtime, kActionCount, kActionCount,
