@@ -11,13 +11,31 @@ from pool_checks import collect_dead_blobs
 FIXTURES_DIRECTORY = ROOT_DIRECTORY / "tests/fixtures"
 
 
-@pytest.mark.parametrize("fixture_name", ["format_v1"])
-def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
-    expected = json.loads((FIXTURES_DIRECTORY / fixture_name / "expected.json").read_text())
+def restore_fixture(start_cluster, fixture_name):
+    """Returns a cluster with a copy of the fixture's pool, and its expected.json."""
     cluster = start_cluster(initialize=False)
     restore_objects(cluster, FIXTURES_DIRECTORY / fixture_name, "restored")
     cluster.pool_arguments = ["--pool", f"s3://{BUCKET}/restored", "--endpoint", cluster.store.url]
     cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+    return cluster, json.loads((FIXTURES_DIRECTORY / fixture_name / "expected.json").read_text())
+
+
+@pytest.mark.parametrize("fixture_name", ["format_v1_killed"])
+def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, fixture_name):
+    cluster, expected = restore_fixture(start_cluster, fixture_name)
+    writer = cluster.start_member("writer")
+    follower = cluster.start_member("follower", follow=["writer"])
+    collect_dead_blobs(writer)
+
+    for member in (writer, follower):
+        assert hash_tables(member.client).items() > expected["tables"].items()
+        assert member.client.read_part("last", "unconfirmed") == {"data": b"unconfirmed"}
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+
+
+@pytest.mark.parametrize("fixture_name", ["format_v1"])
+def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
+    cluster, expected = restore_fixture(start_cluster, fixture_name)
 
     # Without --follow, the follower can show only what its own namespace stores.
     follower, writer = cluster.start_member("follower"), cluster.start_member("writer")
