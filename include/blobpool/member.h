@@ -53,6 +53,8 @@ struct MemberStatus {
   /// Snapshots with the changes of a write that appears to have landed after its lease. An operator
   /// restores or deletes them (docs/operations.md).
   std::set<std::string> void_snapshots;
+  /// The head names a standby that has a MemberOptions::takeover_timeout.
+  bool has_successor = false;
 };
 
 struct ReadOptions {

@@ -61,6 +61,11 @@ struct MemberOptions {
   bool is_gc_enabled = true;
   /// A PEM file with the certificates to trust for peers whose URL is https.
   std::string peer_ca_file;
+  /// As a standby, take over this long after the holder stops answering, instead of after one lease
+  /// TTL. At least 1 s, and requires `advertised_url`. Off by default, because a pause of the
+  /// holder of that length then causes a failover. Set it where a dead machine costs more than that
+  /// (journal/successor.md).
+  std::optional<Duration> takeover_timeout;
 };
 
 }  // namespace blobpool

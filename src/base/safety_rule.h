@@ -16,6 +16,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   holder_stops_first,
   takeover_needs_expiry,
   reconcile_on_mount,
+  holder_needs_promise,
+  confirm_needs_required_blobs,
   // Generations.
   commit_needs_evidence,
   touch_pinned_blobs,

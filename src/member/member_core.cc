@@ -22,6 +22,8 @@ constexpr Duration kOpenTimeout = 10s;
 // An absent pool should fail a start, but one stray 404 should not.
 constexpr int kMaxPermanentErrorCount = 4;
 constexpr Duration kStatusPollInterval = 10ms;
+// A holder needs two head writes within half of it to remove a successor that has died.
+constexpr Duration kMinTakeoverTimeout = 1s;
 // Two upload buffers and a read buffer of the largest chunk size, and the process itself.
 constexpr std::uint64_t kMinMemoryLimit = 64 * kMiB;
 
@@ -38,6 +40,11 @@ Status check_member_options(const MemberOptions& options) {
   if (options.memory_limit < kMinMemoryLimit) {
     return make_error(ErrorCode::invalid_argument, "memory_limit={} is below the minimum of {} MiB",
                       options.memory_limit, kMinMemoryLimit / kMiB);
+  }
+  if (options.takeover_timeout && *options.takeover_timeout < kMinTakeoverTimeout) {
+    return make_error(ErrorCode::invalid_argument,
+                      "takeover_timeout={}s is below the minimum of {}s",
+                      to_seconds(*options.takeover_timeout), to_seconds(kMinTakeoverTimeout));
   }
   return check_follow_rules(options.follow_rules, options.name);
 }

@@ -37,6 +37,11 @@ class HostedMember final : private MemberResources, public MemberCore {
 Result<std::unique_ptr<Member>> Member::open(const StoreOptions& store_options,
                                              const MemberOptions& options) {
   RETURN_IF_ERROR(check_member_options(options));
+  if (options.takeover_timeout && options.advertised_url.empty()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "takeover_timeout requires an advertised address, at which the holder "
+                      "reaches this process");
+  }
   MemberResources resources;
   ASSIGN_OR_RETURN(resources.host, Host::create(store_options));
   if (!options.state_directory.empty()) {

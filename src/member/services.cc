@@ -3,6 +3,7 @@
 #include "member/repacker.h"
 #include "replication/batch_status.h"
 #include "replication/proof_server.h"
+#include "replication/succession.h"
 
 namespace blobpool {
 
@@ -45,6 +46,11 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     if (!own_namespace.has_mounted()) return PeerIdentity();
     return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};
   });
+  accept_successors(*pool, channel, own_namespace);
+  if (options.takeover_timeout) {
+    offer_succession(runtime, channel, own_namespace, options.advertised_url,
+                     *options.takeover_timeout);
+  }
   runtime.spawn(run_repacker(*this));
 }
 

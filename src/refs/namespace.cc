@@ -57,6 +57,8 @@ void Namespace::describe_status(MemberStatus& status) const {
       commit_queue_ ? commit_queue_->get_lease().get_head().generation : generation_;
   status.mount_error = mount_error_;
   status.has_failed = has_failed_;
+  const Head* head = get_commit_queue() ? &newest_lease_->get_head() : standby_head_.get();
+  status.has_successor = head != nullptr && head->successor_instance_id != 0;
   for (const auto& [name, table] : memory_.get_state().refs.get_tables()) {
     if (const auto snapshot = find_void_snapshot(name)) status.void_snapshots.insert(*snapshot);
     if (is_hidden_table(name)) continue;
@@ -103,6 +105,7 @@ Task<> Namespace::run_mount_loop() {
       co_await runtime_.sleep_for(kStandbyPollInterval);
     }
   }
+  standby_head_.reset();
   if (!release_status_) release_status_ = Status();
   memory_.get_changed().notify_all();
 }
@@ -131,13 +134,17 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
     has_failed_ = true;
     co_return make_error(ErrorCode::conflict, "member={} was dropped from the pool", name_);
   }
-  current.may_be_served = current.may_be_served && !has_holder_stopped(current.head);
+  if (promise_grantor_.claim_succession(current.head, holder_.instance_id, runtime_.get_time()) ||
+      has_holder_stopped(current.head)) {
+    current.may_be_served = false;
+  }
   is_standby_ = current.may_be_served;
   epoch_ = current.head.epoch;
   if (current.head.holder.instance_id != holder_.instance_id) ++other_holder_count_;
   was_drained_ = current.head.is_drained;
   Head head = current.head;
   if (!is_standby_) {
+    standby_head_.reset();
     // The collector's barrier does not wait for a head while it is unreadable.
     if (head.holder.instance_id != holder_.instance_id ||
         (mount_error_ && !mount_error_->is_transient())) {
@@ -147,6 +154,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   }
   generation_ = std::max(head.generation, pool_.get_cached_state()->generation);
   CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(head, generation_));
+  if (is_standby_) standby_head_ = std::make_shared<const Head>(head);
   if (is_standby_ || release_deadline_) co_return nullptr;
   auto lease = std::make_shared<Lease>(
       pool_, std::move(head), current.etag, clock,

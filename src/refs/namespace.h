@@ -6,6 +6,7 @@
 
 #include "blobpool/member.h"
 #include "refs/commit/commit_queue.h"
+#include "refs/head/promise_grantor.h"
 #include "refs/state/namespace_memory.h"
 
 namespace blobpool {
@@ -31,6 +32,11 @@ class Namespace {
   [[nodiscard]] const NamespaceMemory& get_memory() const { return memory_; }
   /// Head::is_drained before the current mount.
   [[nodiscard]] bool was_drained() const { return was_drained_; }
+
+  /// The head with which this process, as a standby, has last brought its memory up to date. Null
+  /// unless it is a standby.
+  [[nodiscard]] std::shared_ptr<const Head> get_standby_head() const { return standby_head_; }
+  PromiseGrantor& get_promise_grantor() { return promise_grantor_; }
 
   /// Returns the commit queue of the current epoch, or nullptr if there is no valid lease. The
   /// memory may be read only while there is one.
@@ -68,6 +74,8 @@ class Namespace {
   NamespaceId unregistered_id_;
   /// Of the newest epoch that this process has mounted.
   std::shared_ptr<const Lease> newest_lease_;
+  PromiseGrantor promise_grantor_;
+  std::shared_ptr<const Head> standby_head_;
   std::shared_ptr<CommitQueue> commit_queue_;
   std::uint64_t epoch_ = 0;
   Generation generation_ = 0;

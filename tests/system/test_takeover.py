@@ -50,6 +50,26 @@ def test_holder_that_was_paused_past_its_lease_becomes_the_standby(any_store_clu
     assert_members_hold([standby], FILES_BY_PART)
 
 
+@pytest.mark.parametrize("stop_method", ["kill", "pause"])
+def test_successor_takes_over_long_before_the_lease_ends(start_cluster, stop_method):
+    cluster = start_cluster(lease_ttl="10m")
+    holder = cluster.start_member("writer")
+    holder.client.insert_part("events", "first", FILES_BY_PART["events", "first"])
+    standby = cluster.start_member(
+        "writer", state="standby", arguments=["--takeover-timeout", "6s"]
+    )
+    wait_until(lambda: holder.client.get_status().has_successor, "the head names the standby")
+
+    getattr(holder, stop_method)()
+
+    standby.wait_until_live()
+    assert_members_hold([standby], FILES_BY_PART)
+    if stop_method == "pause":
+        holder.resume()
+        assert_refuses_requests(holder)
+        holder.wait_for_state("standby")
+
+
 def test_restart_on_the_same_disk_does_not_wait_for_the_lease(start_cluster):
     writer = start_cluster(lease_ttl="10m").start_member("writer")
     writer.client.insert_part("events", "first", FILES_BY_PART["events", "first"])

@@ -172,6 +172,9 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
       ->type_name("URL");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
+  add_duration_option(command, "--takeover-timeout", member.takeover_timeout,
+                      "As a standby, take over this long after the holder stops answering "
+                      "(default: after its lease)");
   command.add_flag("--no-gc", arguments.is_gc_disabled, "Never become the pool's collector");
   command.add_option("--log-level", arguments.log_level, "The least severe level that is logged")
       ->transform(CLI::IsMember(get_log_levels()))

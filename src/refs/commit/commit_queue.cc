@@ -154,8 +154,8 @@ Task<Status> CommitQueue::run() {
       open_batch();
     }
     const bool is_write_due =
-        is_blocking_barrier_ || now >= lease_->get_renewal_time() ||
-        memory_.has_other_sources(lease_->get_head()) ||
+        is_blocking_barrier_ || lease_->is_successor_changed() || !lease_->is_valid() ||
+        now >= lease_->get_renewal_time() || memory_.has_other_sources(lease_->get_head()) ||
         (open_batch_ ? open_batch_->entry.has_value()
                      : pins_->get_generation() > lease_->get_head().generation);
     if (is_write_due) {

@@ -41,7 +41,14 @@ Task<Status> Lease::acquire(Holder holder, Generation generation) {
   return renew(std::move(next), pool_.make_request_options().deadline, kLateHedgeDelay);
 }
 
-bool Lease::is_valid() const { return runtime_.get_time() < expiry_time_; }
+bool Lease::is_valid() const {
+  return runtime_.get_time() < std::min(expiry_time_, get_promise_end());
+}
+
+TimePoint Lease::get_promise_end() const {
+  return needs_promise_ && runtime_.is_enforced(SafetyRule::holder_needs_promise) ? promise_end_
+                                                                                  : kNoDeadline;
+}
 
 Status Lease::check_validity() const {
   if (is_valid()) return {};
@@ -58,8 +65,19 @@ BatchStatus Lease::get_write_status(std::uint64_t write_id) const {
   return is_valid() ? BatchStatus::pending : BatchStatus::abandoned;
 }
 
+void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_time) {
+  if (!is_valid()) return;
+  BLOBPOOL_ASSERT(head_.successor_instance_id == 0 ||
+                  head_.successor_instance_id == successor_instance_id);
+  next_successor_id_ = successor_instance_id;
+  promise_end_ = end_time;
+}
+
 Task<Status> Lease::write_head(Head next, bool is_urgent) {
   CO_RETURN_IF_ERROR(check_validity());
+  if (runtime_.get_time() >= promise_end_) remove_successor();
+  next.successor_instance_id = next_successor_id_;
+  needs_promise_ = has_successor();
   if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
   const Duration hedge_delay = is_urgent ? get_urgent_hedge_delay(next) : kLateHedgeDelay;
   co_return co_await renew(std::move(next), expiry_time_, hedge_delay);
@@ -86,7 +104,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   Result<SwapResult> result = co_await swap_head(
       pool_, next, etag_, {deadline, renewal_time_, hedge_delay, head_.write_id});
   const TimePoint now = runtime_.get_time();
-  if (result && now >= deadline) {
+  if (result && now >= std::min(deadline, get_promise_end())) {
     result = make_error(ErrorCode::outcome_unknown, "the head write was confirmed too late");
   }
   if (!result) {
@@ -97,6 +115,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   unconfirmed_write_id_.reset();
   head_ = std::move(next);
   head_.confirm_log();
+  needs_promise_ = needs_promise_ && head_.successor_instance_id != 0;
   etag_ = std::move(result->etag);
   head_size_ = result->head_size;
   clock_.add_reading(result->store_date, now);

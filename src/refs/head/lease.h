@@ -39,8 +39,19 @@ class Lease {
   /// The status of a head write that this process has sent.
   [[nodiscard]] BatchStatus get_write_status(std::uint64_t write_id) const;
 
-  /// Writes a successor of get_head(), which renews the lease. One write may be pending. An urgent
-  /// write is hedged early. An error ends the lease, and leaves the write's outcome unknown.
+  /// Records that a standby will not take over before `end_time`, and makes the next head name it
+  /// as the successor. From the moment that write is sent until one without a successor is
+  /// confirmed, the lease is valid only under such a promise.
+  void record_promise(std::uint64_t successor_instance_id, TimePoint end_time);
+  /// Makes the next head name no successor.
+  void remove_successor() { next_successor_id_ = 0; }
+  [[nodiscard]] bool has_successor() const { return needs_promise_ || next_successor_id_ != 0; }
+  [[nodiscard]] bool is_successor_changed() const {
+    return next_successor_id_ != head_.successor_instance_id;
+  }
+
+  /// Writes the next version of get_head(), which renews the lease. One write may be pending. An
+  /// urgent write is hedged early. An error ends the lease, and leaves the write's outcome unknown.
   Task<Status> write_head(Head next, bool is_urgent);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
@@ -48,6 +59,7 @@ class Lease {
 
  private:
   [[nodiscard]] Duration get_urgent_hedge_delay(const Head& next) const;
+  [[nodiscard]] TimePoint get_promise_end() const;
   /// Writes `next` with a new lease.
   Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
   /// The store's clock showed `send_date` or later when the newest write was sent.
@@ -64,6 +76,9 @@ class Lease {
   std::optional<std::uint64_t> unconfirmed_write_id_;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();
+  std::uint64_t next_successor_id_ = 0;
+  TimePoint promise_end_ = TimePoint::min();
+  bool needs_promise_ = false;
   Duration write_latency_ = 70ms;
 };
 

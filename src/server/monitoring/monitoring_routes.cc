@@ -31,6 +31,7 @@ json::value describe_status(const MemberStatus& status) {
           {"sources", std::move(sources)},
           {"uncommitted_relink_age_seconds",
            to_seconds(status.statistics.replication.uncommitted_relink_age)},
+          {"has_successor", status.has_successor},
           {"void_snapshots", json::value_from(status.void_snapshots)},
           {"unknown_sources", json::value_from(status.unknown_sources)},
           {"conflicted_part_count", status.conflicted_part_count},

@@ -1,5 +1,5 @@
-#include <archive.h>
-#include <archive_entry.h>
+#include <filesystem>
+#include <fstream>
 
 #include "format/envelope.h"
 #include "member_test_support.h"
@@ -11,15 +11,15 @@ namespace {
 /// location and with its original timestamps.
 struct MigrationTest : ::testing::Test {
   void SetUp() override {
-    const std::unique_ptr<archive, int (*)(archive*)> reader(archive_read_new(), archive_read_free);
-    archive_read_support_filter_xz(reader.get());
-    archive_read_support_format_tar(reader.get());
-    ASSERT_EQ(archive_read_open_filename(reader.get(), FIXTURES_DIRECTORY "/format_v1_killed/objects.tar.xz", kMiB), ARCHIVE_OK);
-    for (archive_entry* entry = nullptr; archive_read_next_header(reader.get(), &entry) == ARCHIVE_OK;) {
-      std::string body(archive_entry_size(entry), '\0');
-      ASSERT_EQ(archive_read_data(reader.get(), body.data(), body.size()), std::ssize(body));
-      const s3::ObjectInfo info{body.size(), "\"restored\"", WallTime(std::chrono::seconds(archive_entry_mtime(entry)))};
-      ASSERT_TRUE(fixture.bucket.get_objects().put_object(archive_entry_pathname(entry), {info, Bytes(body)}));
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(POOL_DIRECTORY)) {
+      if (entry.is_directory()) continue;
+      std::ifstream file(entry.path(), std::ios::binary);
+      const Bytes body(std::string(std::istreambuf_iterator<char>(file), {}));
+      const WallTime stamp = std::chrono::floor<std::chrono::seconds>(
+          std::chrono::file_clock::to_sys(entry.last_write_time()));
+      ASSERT_TRUE(
+          fixture.bucket.get_objects().put_object(entry.path().lexically_relative(POOL_DIRECTORY),
+                                                  {{body.size(), "\"restored\"", stamp}, body}));
     }
   }
 
@@ -53,8 +53,10 @@ TEST_F(MigrationTest, FirstMemberRewritesEveryMutableObjectAndJudgesTheLastBatch
 }
 
 TEST_F(MigrationTest, ConcurrentMigrationsWithLostRepliesConverge) {
-  fixture.bucket.add_fault(
-      {.kind = FaultKind::lost_reply, .duration = 20s, .probability = 0.2, .applied_probability = 0.5});
+  fixture.bucket.add_fault({.kind = FaultKind::lost_reply,
+                            .duration = 20s,
+                            .probability = 0.2,
+                            .applied_probability = 0.5});
   const auto& writer = fixture.start_process({.name = "writer"});
   const auto& late = fixture.start_process({.name = "late"});
   ASSERT_TRUE(fixture.time.run(writer.member->wait_until_live(60s)));

@@ -58,6 +58,8 @@ class MemberStatus:
     table_count: int
     part_count: int
     is_gc_leader: bool
+    has_successor: bool = False
+    void_snapshots: list[str] = field(default_factory=list, hash=False)
     conflicted_part_count: int = 0
     unknown_sources: list[str] = field(default_factory=list, hash=False)
 
