@@ -49,8 +49,29 @@ These were rejected on paper.
 - The index counts a chunk once per manifest that uses it. That understates the dead space of a blob
   that several manifests share, but it is exactly what copying each of them would upload.
 - Repacked parts share packs only with each other, because they have proved long-lived.
-- Refs that a member has taken from another origin are marked, and not repacked. Otherwise twenty
-  readers that relink explicitly would store twenty copies.
+- Refs that a member has taken from another origin are marked. At first they were not repacked, nor
+  were the replicas of a dropped origin, because twenty holders would store twenty copies. After a
+  promotion that left 80 MiB stored for 9.5 MiB live. Now holders take turns in the order of their
+  registration, and pass their relocations on. Taking turns by generation needs no message, but 24
+  members would take two hours; identical packs from all holders would depend on timing.
+
+## Erasure
+
+Dropped bytes must leave within a stated time, however few they are.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which blobs have a dead byte? | Referenced bytes below the size | Wrong: two manifests that share one chunk hide a dead one. |
+| | A flag that a drop sets | A full round loses it, and a mutation would flag every blob of its part. |
+| | **Count the manifests that lie in the blob, or use all of it** | Linear, so incremental and full rounds agree. It fits in the unused half of the size field. |
+| When? | After the daily full round | The least copying, but one missed pass costs a day. |
+| | **12 generations after the first dead byte** | One rewrite of a pack per hour at most. Merges remove most small parts sooner. |
+| How does a cache find dropped chunks? | Expire idle entries | Evicts live data. |
+| | Probe each cached blob | Up to 160,000 GETs per member and pass. |
+| | **Tag each entry with its manifest, and scan the refs** | No request. A relocated part loses its entries unless it is read again first. |
+
+Repacking every partly used blob would give each user of a shared chunk its own copy. Such a chunk
+moves to a blob of its own instead, which all users reference whole, so it never moves again.
 
 ## What failed
 
@@ -62,7 +83,6 @@ not deduplicate. In 1,500 seeds, the most relocations of one ref fell from 19 to
 
 ## Limits
 
-- A marked ref, or a replica whose origin is gone, keeps its old blobs. If the origin has repacked, the
-  pool stores one extra copy until that ref is dropped.
+- A holder that is down or unreachable while the others repack makes its own copy later.
 - The simulator relocates refs in about a fifth of its seeds, but no read in it met a deleted blob of
   a relocated ref, even with delays of 20 to 50 s. `RepackTest.OpenReaderOutlivesTheOldBlobs` covers that.

@@ -79,7 +79,7 @@ groups:
         expr: max by (job) (blobpool_gc_last_round_failed) == 1
         labels: {severity: page}
         annotations:
-          summary: "The collector frees nothing. Run `blobpool fsck`."
+          summary: "The collector has met damage. Run `blobpool repair`."
 
       - alert: BlobpoolCollectorStalled
         expr: >

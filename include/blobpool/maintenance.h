@@ -32,6 +32,10 @@ struct CollectionOptions {
   /// Reports at once what the next round would delete, and changes nothing.
   bool is_dry_run = false;
   ProgressObserver observe_progress;
+  /// Collects, repacks and evicts until no byte that was dropped before the call is in the bucket
+  /// or in a running member's cache. Fails with `conflict`, and names them, if snapshots or stopped
+  /// members prevent that.
+  bool is_erasure = false;
 };
 
 struct CollectionResult {
@@ -53,7 +57,7 @@ struct RoundReport {
   std::uint64_t dead_bytes = 0;
   std::uint64_t deleted_blob_count = 0;
   std::uint64_t deleted_bytes = 0;
-  /// Not empty if the round met damage, and therefore freed nothing.
+  /// Not empty if the round met damage. It says which blobs are retained because of that.
   std::string error;
 };
 
@@ -65,7 +69,8 @@ struct CollectorStatus {
   bool is_paused = false;
   /// In keys per second.
   std::uint64_t delete_rate_limit = 0;
-  /// The phase is "idle" between rounds.
+  Duration grace_window{};
+  /// The phase is "idle" only if the last round succeeded and its deletes have ended.
   Progress progress;
   /// The members whose heads have not reached `generation`, so that its round cannot start.
   std::vector<std::string> lagging_members;
@@ -84,6 +89,8 @@ struct CollectorSettings {
   std::optional<bool> is_paused;
   /// In keys per second. Zero restores the default.
   std::optional<std::uint64_t> delete_rate_limit;
+  /// Replaces PoolSettings::gc_grace. A shorter window starts once the previous one has passed.
+  std::optional<Duration> grace_window;
 };
 
 struct CheckOptions {
@@ -117,6 +124,48 @@ struct CheckReport {
   std::set<std::string> void_snapshots;
 };
 
+struct RepairOptions {
+  /// Reports what it would repair, and what is lost, and changes nothing.
+  bool is_dry_run = false;
+  /// See CheckOptions. Without it, the blobs that a deep check has reported are repaired too.
+  bool is_deep = false;
+  ProgressObserver observe_progress;
+};
+
+/// A member whose head, log or checkpoint was unreadable.
+struct RepairedNamespace {
+  std::string member;
+  std::string damage;
+  /// Where its refs were found, such as "its log" or "member reader-1".
+  std::vector<std::string> sources;
+  /// The ranges of transactions and of names that are unknown, except in `replicated_tables`.
+  std::vector<std::string> losses;
+  /// The tables that have been completed from a follower, as far as it had caught up.
+  std::vector<std::string> replicated_tables;
+};
+
+/// A part of which no complete copy exists. Its refs are dropped.
+struct LostPart {
+  /// Each as "member:table/part", or "member@snapshot:table/part".
+  std::vector<std::string> refs;
+  std::uint64_t logical_bytes = 0;
+  /// The files that lack bytes. Empty if the manifest, and so every file, is lost.
+  std::vector<std::string> files;
+};
+
+struct RepairReport {
+  std::vector<RepairedNamespace> namespaces;
+  /// The keys of the blobs that get their bytes back from the members' caches.
+  std::vector<std::string> rebuilt_blobs;
+  /// The refs that move to an intact part with the same content.
+  std::vector<std::string> relocated_refs;
+  std::vector<LostPart> lost_parts;
+  /// True if the next round rebuilds the pool index.
+  bool is_index_rebuilt = false;
+  /// There is more damage than one call repairs.
+  bool is_truncated = false;
+};
+
 struct Usage {
   std::uint64_t part_count = 0;
   /// The size of the parts' files.
@@ -138,6 +187,10 @@ struct MemberUsage {
   std::string name;
   Usage usage;
   std::vector<TableUsage> tables;
+  /// See MemberInfo.
+  std::optional<Duration> stopped_duration;
+  /// Of a stopped member: the size of its blobs that no running member reaches.
+  std::uint64_t retained_bytes = 0;
 };
 
 struct PoolUsage {
@@ -145,6 +198,8 @@ struct PoolUsage {
   /// reaches.
   Usage usage;
   std::vector<MemberUsage> members;
+  /// The size of the blobs that only stopped members reach.
+  std::uint64_t retained_bytes = 0;
 };
 
 struct MemberInfo {
@@ -159,6 +214,11 @@ struct MemberInfo {
   std::uint64_t sequence = 0;
   /// Zero unless the member is live.
   Duration lease_remaining{};
+  /// If the member is expired, released or fenced: the time since it last renewed its lease.
+  std::optional<Duration> stopped_duration;
+  /// Of such a member: its parts that no running member has, as the collector last measured them.
+  std::uint64_t retained_part_count = 0;
+  std::uint64_t retained_logical_bytes = 0;
 };
 
 /// What a member had when it was dropped.
@@ -182,7 +242,8 @@ class Maintenance {
 
   /// Waits for the next generation, which takes up to one grace window, and then for its round and
   /// its deletes. This process runs them unless another holds the collector's lease. Fails with
-  /// `conflict` while collection is paused, and with `corrupt` if the round meets damage.
+  /// `conflict` while collection is paused, and after the deletes with `corrupt` if the round has
+  /// met damage.
   virtual Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) = 0;
 
   virtual Task<Result<CollectorStatus>> get_collector_status() = 0;
@@ -193,8 +254,13 @@ class Maintenance {
   virtual Task<Status> configure_collector(CollectorSettings settings) = 0;
 
   /// Verifies every head, log, manifest and index object, and that every reachable blob exists.
-  /// Safe beside writers and the collector, and writes nothing to the bucket.
+  /// Safe beside writers and the collector, and changes no ref or blob. It records the blobs with
+  /// wrong content in the bucket, if it may, so that no writer deduplicates onto them.
   virtual Task<Result<CheckReport>> check_pool(CheckOptions options) = 0;
+  /// Rebuilds what check_pool() finds damaged from logs, replicas and the members' caches, and
+  /// drops the parts that are lost. Fails with a transient error if a running member does not
+  /// answer.
+  virtual Task<Result<RepairReport>> repair_pool(RepairOptions options) = 0;
   /// Reads every live manifest, and lists every blob.
   virtual Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) = 0;
 

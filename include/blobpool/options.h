@@ -30,7 +30,7 @@ struct StoreOptions {
   std::string kms_key_id;
 };
 
-/// Fixed when the pool is created.
+/// Set when the pool is created. CollectorSettings can change `gc_grace` later.
 struct PoolSettings {
   /// At least 5 s; 20 s by default.
   std::optional<Duration> lease_ttl;

@@ -20,7 +20,8 @@ class PackingBlobStore final : public BlobStore {
       : context_(runtime, store, std::move(options)),
         blocks_(context_.budget.block_cache),
         manifests_(context_, blocks_),
-        loader_(context_, blocks_),
+        disk_(context_),
+        loader_(context_, blocks_, disk_),
         deduplicator_(context_, manifests_, context_.options.chunk_locators),
         repack_deduplicator_(context_, manifests_, {}),
         combiner_(context_, /*can_defer_uploads=*/true),
@@ -58,6 +59,16 @@ class PackingBlobStore final : public BlobStore {
     co_return part;
   }
 
+  Task<Result<ChunkLocation>> extract_chunk(Chunk chunk, std::shared_ptr<WritePin> pin) override {
+    const RequestOptions options{RequestClass::read, context_.get_deadline(chunk.size)};
+    CO_ASSIGN_OR_RETURN(const Bytes content,
+                        co_await fetch_chunk(context_.runtime, context_.store, chunk, options));
+    context_.statistics.repacked_bytes += chunk.size;
+    co_return co_await repack_combiner_.store_pack(
+        {content, {chunk.hash}, combine_block_checksums(chunk)}, std::move(pin),
+        PackSharing::never);
+  }
+
   void publish_part(const UploadedPart& part, Generation evidence) override {
     deduplicator_.publish_part(part, evidence);
   }
@@ -76,6 +87,28 @@ class PackingBlobStore final : public BlobStore {
     return std::make_unique<FileReader>(context_, loader_, std::move(manifest), file_index, range);
   }
 
+  std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) override {
+    return manifests_.find_manifest(id);
+  }
+
+  Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag) override {
+    return loader_.find_cached_chunk(std::move(chunk), tag);
+  }
+
+  Task<CacheTags> list_cache_tags() override {
+    CacheTags tags;
+    co_await disk_.list_tags(tags);
+    blocks_.list_tags(tags);
+    manifests_.list_tags(tags);
+    co_return tags;
+  }
+
+  Task<> evict_cache_tags(CacheTags tags) override {
+    blocks_.evict_tags(tags);
+    manifests_.evict_tags(tags);
+    co_await disk_.evict_tags(tags);
+  }
+
   [[nodiscard]] BlobStatistics get_statistics() const override {
     BlobStatistics statistics = context_.statistics;
     statistics.buffered_bytes = context_.bulk_upload_memory.get_used_units() +
@@ -88,6 +121,7 @@ class PackingBlobStore final : public BlobStore {
   BlobContext context_;
   BlockCache blocks_;
   ManifestCache manifests_;
+  DiskCache disk_;
   ExtentLoader loader_;
   Deduplicator deduplicator_;
   /// Finds nothing. Parts that reused each other's new blobs could keep making them sparse.

@@ -9,6 +9,7 @@
 
 #include "base/runtime.h"
 #include "blobpool/statistics.h"
+#include "blobs/cache/cache_tag.h"
 #include "blobs/deduplication/chunk_locator.h"
 #include "blobs/read/fetch.h"
 #include "blobs/write/write_pin.h"
@@ -89,6 +90,9 @@ class BlobStore : public ChunkLocator {
                                                  std::set<BlobKey> sparse_blobs,
                                                  std::shared_ptr<WritePin> pin) = 0;
 
+  /// Copies a chunk to a blob of its own, which `pin` protects.
+  virtual Task<Result<ChunkLocation>> extract_chunk(Chunk chunk, std::shared_ptr<WritePin> pin) = 0;
+
   /// Offers a part's chunks for deduplication. Call it once a ref to the part is committed, in
   /// generation `evidence`, and every deferred upload of the part is confirmed.
   virtual void publish_part(const UploadedPart& part, Generation evidence) = 0;
@@ -100,6 +104,14 @@ class BlobStore : public ChunkLocator {
   /// Streams a range that lies inside `manifest->files[file_index]`, verified, with read-ahead.
   virtual std::unique_ptr<ByteSource> read_file(std::shared_ptr<const Manifest> manifest,
                                                 std::size_t file_index, ByteRange range) = 0;
+
+  /// Both read only the caches, for the repair of a damaged blob. `tag` is of the chunk's manifest.
+  virtual std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) = 0;
+  virtual Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag) = 0;
+
+  virtual Task<CacheTags> list_cache_tags() = 0;
+  /// Returns once no entry with one of `tags` is in memory or on the disk.
+  virtual Task<> evict_cache_tags(CacheTags tags) = 0;
 
   [[nodiscard]] virtual BlobStatistics get_statistics() const = 0;
 };

@@ -29,8 +29,8 @@ struct Ref {
   Version version;
   /// Opaque to the pool.
   std::string attributes;
-  /// True if the origin took the manifest from another origin's ref, as an explicit relink does. It
-  /// does not repack such a ref: every member that holds one would store a copy.
+  /// True if the origin took the manifest from another origin's ref, as an explicit relink does.
+  /// Before it repacks such a ref, it asks whether another holder has.
   bool is_borrowed = false;
   /// See PartInfo::modified_at. Zero in a ref of format version 1.
   WallTime modified_at;

@@ -159,6 +159,23 @@ Bytes encode_manifest(const Manifest& manifest) {
                        is_compressed ? Compression::zstd : Compression::none);
 }
 
+Result<Bytes> reencode_manifest(const ManifestId& id, Manifest manifest) {
+  std::vector<ChunkLocation*> local_chunks;
+  std::uint32_t first_offset = id.offset;
+  for (ManifestFile& file : manifest.files) {
+    for (Chunk& chunk : file.chunks) {
+      if (chunk.location.blob != id.blob) continue;
+      local_chunks.push_back(&chunk.location);
+      first_offset = std::min(first_offset, chunk.location.offset);
+    }
+  }
+  for (ChunkLocation* location : local_chunks)
+    *location = {.offset = location->offset - first_offset};
+  Bytes encoded = encode_manifest(manifest);
+  RETURN_IF_ERROR(verify_manifest(id, encoded));
+  return encoded;
+}
+
 Status verify_manifest(const ManifestId& id, const Bytes& encoded) {
   if (encoded.size() == id.length && compute_checksum(encoded.get_view()) == id.checksum) return {};
   return make_error(ErrorCode::corrupt, "checksum mismatch in the manifest at offset={}",
@@ -170,7 +187,7 @@ Result<Manifest> decode_manifest(const ManifestId& id, const Bytes& encoded) {
   manifest_proto::Manifest message;
   RETURN_IF_ERROR(open_envelope(ObjectType::manifest, encoded, message));
   ASSIGN_OR_RETURN(const std::vector<ChunkLocation> bases, decode_base_locations(id, message));
-  Manifest manifest;
+  Manifest manifest{.checksum = id.checksum};
   manifest.files.reserve(message.files().size());
   for (const manifest_proto::File& file_message : message.files()) {
     ManifestFile& file = manifest.files.emplace_back(file_message.path());

@@ -44,10 +44,14 @@ struct ManifestFile {
 struct Manifest {
   /// Sorted by path.
   std::vector<ManifestFile> files;
+  /// ManifestId::checksum, once the manifest is stored. Caches tag their entries with it.
+  std::uint64_t checksum = 0;
 
   /// Returns nullptr if there is no such file.
   [[nodiscard]] const ManifestFile* find_file(std::string_view path) const;
-  friend bool operator==(const Manifest&, const Manifest&) = default;
+  friend bool operator==(const Manifest& left, const Manifest& right) {
+    return left.files == right.files;
+  }
 };
 
 /// The unit in which a chunk is verified and cached.
@@ -67,6 +71,9 @@ std::uint32_t compute_self_contained_size(const ManifestId& id, const Manifest& 
 /// because that blob's hash depends on the manifest. The manifest must directly follow the last
 /// such chunk, and their offsets may count from any earlier position in the blob.
 Bytes encode_manifest(const Manifest& manifest);
+
+/// The inverse of decode_manifest(). Fails with `corrupt` if this build encodes it differently.
+Result<Bytes> reencode_manifest(const ManifestId& id, Manifest manifest);
 
 /// Fails with `corrupt` unless `encoded` has the length and checksum of `id`.
 Status verify_manifest(const ManifestId& id, const Bytes& encoded);

@@ -51,6 +51,7 @@ Bytes encode_pool_state(const PoolState& state) {
   }
   message.set_collector_state(state.collector_state.get_view());
   message.set_revision(state.revision);
+  message.set_gc_grace_ns(state.gc_grace.count());
   write_messages(state.handovers, *message.mutable_handovers());
   // Successive handovers exclude nearly the same tables.
   return seal_envelope(ObjectType::pool_state, message,
@@ -70,6 +71,7 @@ Result<PoolState> decode_pool_state(const Bytes& object) {
                                    entry.generation(), entry.collected_sequence(),
                                    entry.is_dropped()});
   }
+  state.gc_grace = Duration(message.gc_grace_ns());
   return state;
 }
 

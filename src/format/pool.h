@@ -45,6 +45,8 @@ struct PoolState {
   std::uint64_t revision = 0;
   /// Copies from the logs: see publish_handovers().
   std::vector<Handover> handovers;
+  /// Replaces PoolConfig::gc_grace, unless it is zero.
+  Duration gc_grace{};
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

@@ -1,1 +1,2 @@
-blobpool_add_module(maintenance blobpool_gc)
+blobpool_add_module(maintenance blobpool_gc blobpool_replication)
+blobpool_add_protos(blobpool_maintenance)

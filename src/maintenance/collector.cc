@@ -3,9 +3,11 @@
 #include "gc/index/index_locator.h"
 #include "gc/index/sparse_blobs.h"
 #include "maintenance/control.h"
+#include "maintenance/erasure/erasure.h"
 #include "maintenance/fsck.h"
 #include "maintenance/inspect.h"
 #include "maintenance/members.h"
+#include "maintenance/repair/repair.h"
 #include "maintenance/usage.h"
 
 namespace blobpool {
@@ -13,9 +15,14 @@ namespace {
 
 class PoolCollector final : public Collector {
  public:
-  PoolCollector(Pool& pool, CollectorOptions options) : pool_(pool), options_(std::move(options)) {}
+  PoolCollector(Pool& pool, MemberClient& members, CollectorOptions options)
+      : pool_(pool), members_(members), options_(std::move(options)) {}
 
   Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) override {
+    if (options.is_erasure) {
+      return runtime_.call(
+          gc::erase_dropped_bytes(shared_, leader_, members_, options_.tuning, std::move(options)));
+    }
     return runtime_.call(options.is_dry_run
                              ? preview_collection(std::move(options))
                              : gc::request_collection(shared_, leader_, std::move(options)));
@@ -44,6 +51,13 @@ class PoolCollector final : public Collector {
                               }));
   }
 
+  Task<Result<RepairReport>> repair_pool(RepairOptions options) override {
+    return runtime_.call(
+        run_scan<RepairReport>(options.observe_progress, [this, options](gc::IndexStore& store) {
+          return gc::repair_pool(store, shared_, members_, options);
+        }));
+  }
+
   Task<Result<PoolUsage>> measure_usage(ProgressObserver observe_progress) override {
     return runtime_.call(run_scan<PoolUsage>(std::move(observe_progress), gc::measure_usage));
   }
@@ -63,17 +77,22 @@ class PoolCollector final : public Collector {
   [[nodiscard]] bool is_leader() const override { return leader_.is_leading(); }
   ChunkLocator& get_chunk_locator() override { return locator_; }
 
-  Task<Generation> wait_for_dead_space(Generation generation) override {
-    const auto get_index = [this]() -> auto& { return shared_.get_cached()->collector.index(); };
-    co_await shared_.get_changed().wait_until([&] {
-      return get_index().generation() > generation && gc::exceeds_dead_space_limit(get_index());
-    });
-    co_return get_index().generation();
+  Task<Generation> wait_for_index(Generation generation) override {
+    const auto get_generation = [this] {
+      return shared_.get_cached()->collector.index().generation();
+    };
+    co_await shared_.get_changed().wait_until([&] { return get_generation() > generation; });
+    co_return get_generation();
   }
 
-  Task<Result<std::vector<BlobKey>>> select_sparse_blobs() override {
-    gc::Job job(pool_, options_.tuning, {});
-    co_return co_await gc::select_sparse_blobs(job, shared_.get_cached()->collector.index());
+  bool is_repacking_due() override {
+    return gc::is_repacking_due(shared_.get_cached()->collector, options_.tuning);
+  }
+
+  Task<Result<gc::SparseBlobs>> select_sparse_blobs() override {
+    gc::Job job(pool_, options_.tuning);
+    gc::IndexStore store(job);
+    co_return co_await gc::select_sparse_blobs(store, shared_.get_cached()->collector);
   }
 
   Task<> resign(TimePoint deadline) override {
@@ -100,6 +119,7 @@ class PoolCollector final : public Collector {
   }
 
   Pool& pool_;
+  MemberClient& members_;
   Runtime& runtime_ = pool_.get_runtime();
   CollectorOptions options_;
   /// Scans and dry runs run one at a time, which bounds their memory.
@@ -111,8 +131,9 @@ class PoolCollector final : public Collector {
 
 }  // namespace
 
-std::unique_ptr<Collector> Collector::create(Pool& pool, CollectorOptions options) {
-  return std::make_unique<PoolCollector>(pool, std::move(options));
+std::unique_ptr<Collector> Collector::create(Pool& pool, MemberClient& members,
+                                             CollectorOptions options) {
+  return std::make_unique<PoolCollector>(pool, members, std::move(options));
 }
 
 }  // namespace blobpool

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "format/proto_conversion.h"
+#include "gc/round/deleter.h"
 #include "maintenance/members.h"
 
 namespace blobpool::gc {
@@ -80,8 +81,36 @@ struct AwaitedRounds {
 
 Progress describe_wait(const CollectorStatus& status) {
   if (status.progress.phase != "idle") return status.progress;
-  if (status.backlog_key_count > 0) return {"deleting", 0, status.backlog_key_count};
   return {.phase = "waiting for the grace window"};
+}
+
+Progress describe_activity(SharedState& shared, const Leader& leader,
+                           const CollectorStatus& status) {
+  const std::shared_ptr<const State> state = shared.get_cached();
+  const bool has_due_deletes = find_due_deletes(*state) != nullptr;
+  if (status.is_paused) return {"paused"};
+  if (status.leader.empty() && (has_due_deletes || !state->has_round_ended())) {
+    return {"waiting for a leader"};
+  }
+  if (!state->has_round_ended()) {
+    if (leader.is_leading()) return leader.get_progress();
+    const proto::RoundProgress& stored = state->collector.progress();
+    return {stored.phase(), stored.done_count(), stored.total_count()};
+  }
+  if (!status.rounds.back().error.empty()) return {"the last round failed"};
+  if (has_due_deletes) return {"deleting", 0, status.backlog_key_count};
+  return {status.backlog_key_count > 0 ? "the store refuses deletes" : "idle"};
+}
+
+/// Reads that began before the change rely on the previous window, so no generation starts within
+/// it.
+void change_grace_window(SharedState& shared, Duration grace_window, State& state) {
+  const Duration previous = shared.get_pool().get_config().gc_grace;
+  state.pool.gc_grace = grace_window;
+  if (grace_window >= previous) return;
+  state.collector.set_min_advance_time_ms(
+      std::max(state.collector.min_advance_time_ms(),
+               shared.get_store_time_ms() + to_milliseconds(previous + SharedState::kClockError)));
 }
 
 Task<Result<CollectionResult>> wait_for_rounds(SharedState& shared, Leader& leader,
@@ -150,16 +179,18 @@ Task<Result<CollectionResult>> preview_collection(SharedState& shared,
                                options.is_full || is_full_round_due(state, generation, tuning)};
     CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(job, state.pool));
     const Result<RoundOutcome> outcome = co_await compute_round(job, state, heads, request);
-    if (outcome) {
+    if (outcome && outcome->record.error().empty()) {
       co_return CollectionResult{generation, outcome->record.dead_blob_count(),
                                  outcome->record.dead_bytes(), request.is_full};
     }
-    if (!is_unreadable_error(outcome.error())) co_return std::unexpected(outcome.error());
+    if (!outcome && !is_unreadable_error(outcome.error()))
+      co_return std::unexpected(outcome.error());
     // A round that is published meanwhile deletes objects that the preview reads.
     const Generation index_generation = state.collector.index().generation();
     CO_ASSIGN_OR_RETURN(state, co_await shared.read_state());
     if (state.collector.index().generation() == index_generation) {
-      co_return make_error(ErrorCode::corrupt, "{}", outcome.error().message);
+      co_return make_error(ErrorCode::corrupt, "{}",
+                           outcome ? outcome->record.error() : outcome.error().message);
     }
     if (attempt_count == kMaxPreviewAttemptCount) {
       co_return make_error(ErrorCode::overloaded, "rounds are published faster than the dry run");
@@ -174,23 +205,19 @@ CollectorStatus get_cached_status(SharedState& shared, const Leader& leader) {
   CollectorStatus status{.generation = state.pool.generation,
                          .is_paused = collector.is_paused(),
                          .delete_rate_limit = state.get_delete_rate_limit(),
-                         .progress = {.phase = "idle"},
+                         .grace_window = shared.get_pool().get_config().gc_grace,
                          .indexed_blob_count = collector.index().blob_count(),
                          .indexed_bytes = collector.index().byte_count()};
   if (has_live_lease(shared)) {
     const std::string& holder = collector.lease().holder();
     status.leader = holder.empty() ? "(command line)" : holder;
-    const proto::RoundProgress& stored = collector.progress();
-    const Progress progress =
-        leader.is_leading() ? leader.get_progress()
-                            : Progress{stored.phase(), stored.done_count(), stored.total_count()};
-    if (!state.has_round_ended() && !progress.phase.empty()) status.progress = progress;
   }
   for (const proto::PendingDeletes& deletes : collector.pending_deletes()) {
     status.backlog_key_count += deletes.key_count();
     status.backlog_bytes += deletes.blob_bytes();
   }
   std::ranges::transform(collector.rounds(), std::back_inserter(status.rounds), make_round_report);
+  status.progress = describe_activity(shared, leader, status);
   return status;
 }
 
@@ -210,11 +237,13 @@ Task<Result<CollectorStatus>> read_status(SharedState& shared, const Leader& lea
 }
 
 Task<Status> change_settings(SharedState& shared, CollectorSettings settings) {
+  if (settings.grace_window) CO_RETURN_IF_ERROR(check_gc_grace(*settings.grace_window));
   CO_RETURN_IF_ERROR(co_await shared.synchronize_clock());
   CO_RETURN_IF_ERROR(co_await shared.update_state([&](State& state) {
     if (settings.is_paused) state.collector.set_is_paused(*settings.is_paused);
     if (settings.delete_rate_limit)
       state.collector.set_delete_rate_limit(*settings.delete_rate_limit);
+    if (settings.grace_window) change_grace_window(shared, *settings.grace_window, state);
     return true;
   }));
   // No list is published during a pause. A leader that has some releases its lease once it stops.

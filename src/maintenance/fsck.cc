@@ -105,6 +105,8 @@ Task<Status> read_whole_index(IndexStore& store, const proto::PublishedIndex& in
   co_return Status();
 }
 
+}  // namespace
+
 Task<Status> check_index(IndexStore& store, SharedState& shared, std::vector<Problem>& problems) {
   store.get_job().begin_phase("reading the index");
   CO_ASSIGN_OR_RETURN(const State state, co_await shared.read_state());
@@ -123,8 +125,6 @@ Task<Status> check_index(IndexStore& store, SharedState& shared, std::vector<Pro
                    status.error().message)});
   co_return Status();
 }
-
-}  // namespace
 
 Task<Result<CheckReport>> check_pool(IndexStore& store, SharedState& shared, bool is_deep) {
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,

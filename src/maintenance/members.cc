@@ -1,5 +1,6 @@
 #include "maintenance/members.h"
 
+#include "gc/leader/shared_state.h"
 #include "gc/round/head_set.h"
 #include "maintenance/dropped_member_records.h"
 #include "refs/head/fence.h"
@@ -7,7 +8,8 @@
 namespace blobpool::gc {
 namespace {
 
-Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration) {
+Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration,
+                                          const proto::PublishedIndex& index) {
   MemberInfo info{.name = registration.name,
                   .namespace_id = format_as(registration.namespace_id),
                   .state = "damaged"};
@@ -22,6 +24,19 @@ Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration)
   if (current->has_live_lease()) {
     info.state = "live";
     info.lease_remaining = head.lease_expires_at - current->store_date.date;
+  }
+  if (!current->has_live_lease() && head.state != HeadState::retired) {
+    const auto renewed_at = head.lease_expires_at == WallTime()
+                                ? current->last_modified
+                                : head.lease_expires_at - pool.get_config().lease_ttl;
+    info.stopped_duration = std::max<Duration>(0s, current->store_date.date - renewed_at);
+    const auto retained =
+        std::ranges::find(index.retained_parts(), std::to_underlying(registration.namespace_id),
+                          &proto::RetainedParts::namespace_id);
+    if (retained != index.retained_parts().end()) {
+      info.retained_part_count = retained->part_count();
+      info.retained_logical_bytes = retained->logical_bytes();
+    }
   }
   info.address = head.holder.address;
   info.epoch = head.epoch;
@@ -60,13 +75,7 @@ Task<Status> retire_damaged_head(Pool& pool, NamespaceId id, Generation generati
     co_return make_error(ErrorCode::precondition_failed, "the head has been repaired");
   }
   Head head{.namespace_id = id, .state = HeadState::retired, .generation = generation};
-  PutRequest request = make_head_request(pool, head, existing ? existing->etag : "");
-  if (!existing) {
-    request.if_match.reset();
-    request.if_absent = true;
-  }
-  CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(std::move(request), options));
-  co_return Status();
+  co_return co_await overwrite_head(pool, std::move(head), existing ? existing->etag : "");
 }
 
 /// Makes one attempt. `dropped` keeps the counts across attempts.
@@ -106,12 +115,15 @@ Task<Status> retire_member(Job& job, Registration registration, bool is_dry_run,
 }  // namespace
 
 Task<Result<std::vector<MemberInfo>>> list_members(Pool& pool) {
-  CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(make_request_options(pool)));
-  std::vector<MemberInfo> members(state.registrations.size());
+  CO_ASSIGN_OR_RETURN(
+      const State state,
+      (co_await pool.read_state(make_request_options(pool))).and_then(State::decode));
+  std::vector<MemberInfo> members(state.pool.registrations.size());
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
       pool.get_runtime(), members.size(), kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
         CO_ASSIGN_OR_RETURN(members[index],
-                            co_await read_member_info(pool, state.registrations[index]));
+                            co_await read_member_info(pool, state.pool.registrations[index],
+                                                      state.collector.index()));
         co_return Status();
       }));
   co_return members;

@@ -1,5 +1,6 @@
 #include "blobpool/maintenance.h"
 #include "maintenance/collector.h"
+#include "maintenance/member_client.h"
 #include "member/host.h"
 #include "member/http_peer_transport.h"
 #include "replication/batch_status.h"
@@ -22,6 +23,7 @@ struct HostedCollector {
   std::unique_ptr<Pool> pool;
   std::unique_ptr<HttpPeerTransport> peer_transport;
   std::unique_ptr<PeerChannel> channel;
+  std::unique_ptr<MemberClient> members;
   std::unique_ptr<Collector> collector;
 };
 
@@ -42,7 +44,8 @@ Result<std::shared_ptr<Maintenance>> Maintenance::open(const StoreOptions& store
     hosted->channel = std::make_unique<PeerChannel>(*hosted->pool, *hosted->peer_transport);
     hosted->pool->set_batch_status_client(
         make_batch_status_client(runtime, *hosted->channel, nullptr));
-    hosted->collector = Collector::create(*hosted->pool, {.is_enabled = false});
+    hosted->members = std::make_unique<MemberClient>(runtime, *hosted->channel, 0);
+    hosted->collector = Collector::create(*hosted->pool, *hosted->members, {.is_enabled = false});
     co_return Status();
   }));
   return std::shared_ptr<Maintenance>(hosted, hosted->collector.get());

@@ -1,6 +1,6 @@
 #include "member/services.h"
 
-#include "member/repacker.h"
+#include "member/maintenance/member_maintenance.h"
 #include "replication/batch_status.h"
 #include "replication/proof_server.h"
 #include "replication/succession.h"
@@ -21,8 +21,11 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       rollback_recovery(*pool, own_namespace, follower),
       promoter(*pool, channel, own_namespace.get_memory(), follower),
       prover(*pool, channel, replication_statistics),
-      collector(Collector::create(
-          *pool, {options.name, options.is_gc_enabled, environment.tuning.collector})),
+      member_client(
+          std::make_shared<MemberClient>(runtime, channel, own_namespace.get_instance_id())),
+      collector(
+          Collector::create(*pool, *member_client,
+                            {options.name, options.is_gc_enabled, environment.tuning.collector})),
       peer_chunk_locator(*pool, channel, options.name, options.advertised_url) {
   pool->set_batch_status_client(make_batch_status_client(runtime, channel, &own_namespace));
   const auto find_carried_blob = [this](const BlobKey& key) {
@@ -51,7 +54,9 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     offer_succession(runtime, channel, own_namespace, options.advertised_url,
                      *options.takeover_timeout);
   }
-  runtime.spawn(run_repacker(*this));
+  maintenance = std::make_shared<MemberMaintenance>(
+      MaintenanceContext{*pool, own_namespace, follower, *blobs, *collector, *member_client,
+                         environment.tuning.collector});
 }
 
 Result<const NamespaceState*> Services::get_live_state() {

@@ -15,6 +15,7 @@
 
 namespace blobpool {
 
+class MemberMaintenance;
 class PartTracker;
 
 /// The modules of a member whose pool is open. Use them on the runtime's executor.
@@ -35,9 +36,11 @@ struct Services {
   RollbackRecovery rollback_recovery;
   Promoter promoter;
   RelinkProver prover;
+  std::shared_ptr<MemberClient> member_client;
   std::unique_ptr<Collector> collector;
   PeerChunkLocator peer_chunk_locator;
   std::unique_ptr<BlobStore> blobs;
+  std::shared_ptr<MemberMaintenance> maintenance;
   /// Null until a feed is opened.
   std::shared_ptr<PartTracker> part_tracker;
 };

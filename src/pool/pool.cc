@@ -2,6 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/errors.h"
+#include "base/retry.h"
 #include "format/envelope.h"
 #include "store/store_probe.h"
 #include "store/verified_read.h"
@@ -26,8 +27,9 @@ Status check_setting(std::string_view name, Duration value, Duration min_value) 
 
 Status compare_setting(std::string_view name, std::optional<Duration> requested, Duration actual) {
   if (requested.value_or(actual) == actual) return {};
-  return make_error(ErrorCode::conflict, "the pool exists with {}={}s, which cannot be changed",
-                    name, to_seconds(actual));
+  return make_error(ErrorCode::conflict,
+                    "the pool exists with {}={}s, which `init` does not change", name,
+                    to_seconds(actual));
 }
 
 Result<PoolConfig> make_config(const PoolSettings& settings, RandomGenerator& random) {
@@ -35,7 +37,7 @@ Result<PoolConfig> make_config(const PoolSettings& settings, RandomGenerator& ra
                     .lease_ttl = settings.lease_ttl.value_or(kDefaultLeaseTtl),
                     .gc_grace = settings.gc_grace.value_or(kDefaultGcGrace)};
   RETURN_IF_ERROR(check_setting("lease_ttl", config.lease_ttl, kMinLeaseTtl));
-  RETURN_IF_ERROR(check_setting("gc_grace", config.gc_grace, kMinGcGrace));
+  RETURN_IF_ERROR(check_gc_grace(config.gc_grace));
   for (int index = 0; index < kPeerSecretWordCount; ++index) {
     config.peer_secret += fmt::format("{:016x}", random.generate_bits());
   }
@@ -44,10 +46,13 @@ Result<PoolConfig> make_config(const PoolSettings& settings, RandomGenerator& ra
 
 }  // namespace
 
+Status check_gc_grace(Duration gc_grace) {
+  return check_setting("gc_grace", gc_grace, kMinGcGrace);
+}
+
 Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key, Bytes content,
                            RequestOptions options) {
-  Backoff backoff = make_recovery_backoff(runtime);
-  while (true) {
+  co_return co_await retry_until(runtime, options.deadline, [&]() -> Task<Status> {
     // The GET protects an existing object on a store that ignores the condition.
     const Result<GetReply> existing = co_await store.get_object({.key = key}, options);
     if (existing) co_return Status();
@@ -55,11 +60,8 @@ Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key
     const Result<PutReply> reply =
         co_await store.put_object({.key = key, .body = content, .if_absent = true}, options);
     if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
-    if (!reply.error().is_transient() || runtime.get_time() >= options.deadline) {
-      co_return std::unexpected(reply.error());
-    }
-    co_await backoff.wait(options.deadline);
-  }
+    co_return std::unexpected(reply.error());
+  });
 }
 
 Task<Result<std::unique_ptr<Pool>>> Pool::initialize(Runtime& runtime, ObjectStore& store,
@@ -187,6 +189,7 @@ Task<BatchStatus> Pool::query_batch_status(Holder process, BatchId batch) {
 void Pool::cache_state(const PoolState& state) {
   if (state.revision < state_->revision || state.write_id == state_->write_id) return;
   state_ = std::make_shared<const PoolState>(state);
+  if (state.gc_grace > 0s) config_.gc_grace = state.gc_grace;
   state_changed_.notify_all();
 }
 

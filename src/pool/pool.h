@@ -13,6 +13,9 @@
 
 namespace blobpool {
 
+/// Fails with `invalid_argument` unless `gc_grace` is between 1 s and one year.
+Status check_gc_grace(Duration gc_grace);
+
 /// Creates an object unless it exists, whoever created it. Retries until the deadline.
 Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key, Bytes content,
                            RequestOptions options);
@@ -38,6 +41,7 @@ class Pool {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] ObjectStore& get_store() const { return store_; }
   [[nodiscard]] const std::string& get_location() const { return location_; }
+  /// Its `gc_grace` follows the cached state.
   [[nodiscard]] const PoolConfig& get_config() const { return config_; }
 
   /// The version of the configuration object, which a migration rewrites last.

@@ -43,6 +43,9 @@ class Follower {
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
   /// True if the member follows `table` on a source from which it has received the table.
   [[nodiscard]] bool is_replica(const std::string& table) const;
+  [[nodiscard]] bool is_following(NamespaceId source, const std::string& table) const {
+    return sources_.contains(source) && sources_.at(source)->get_filter().matches_table(table);
+  }
 
   /// Completes a status that Namespace::describe_status() has filled in.
   void describe_status(MemberStatus& status) const;

@@ -19,6 +19,11 @@ enum class PeerMethod : std::uint8_t {
   get_batch_status = 16,
   offer_succession = 17,
   request_promise = 18,
+  list_relocations = 32,
+  evict_dropped_parts = 33,
+  read_cache = 34,
+  replace_manifests = 35,
+  rewrite_checkpoint = 36,
 };
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.
@@ -49,6 +54,11 @@ class PeerChannel {
   /// Returns the reply or the error of the handler at `address`, or a transient error.
   Task<Result<Bytes>> call_peer(std::string address, PeerMethod method, Bytes request,
                                 TimePoint deadline);
+
+  /// Calls this process's own handler, which must be set.
+  Task<Result<Bytes>> call_self(PeerMethod method, Bytes request) {
+    return handlers_.at(method)(std::move(request));
+  }
 
   /// Answers a message that arrived through the transport. Fails only with `unauthorized`.
   Task<Result<Bytes>> handle_message(Bytes message);

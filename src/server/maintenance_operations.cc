@@ -15,12 +15,19 @@ json::object describe_usage(const Usage& usage, json::object document) {
   return document;
 }
 
-Task<Document> collect_garbage(Maintenance& maintenance, MaintenanceArguments arguments) {
-  CO_ASSIGN_OR_RETURN(const CollectionResult result,
-                      co_await maintenance.collect_garbage(
-                          {arguments.is_full, arguments.is_dry_run, arguments.observe_progress}));
-  json::value document = json::value_from(result);
+json::value describe_outcome(const auto& outcome, const MaintenanceArguments& arguments) {
+  json::value document = json::value_from(outcome);
   document.as_object()["is_dry_run"] = arguments.is_dry_run;
+  return document;
+}
+
+Task<Document> collect_garbage(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(
+      const CollectionResult result,
+      co_await maintenance.collect_garbage({arguments.is_full, arguments.is_dry_run,
+                                            arguments.observe_progress, arguments.is_erasure}));
+  json::value document = describe_outcome(result, arguments);
+  document.as_object()["is_erasure"] = arguments.is_erasure;
   co_return document;
 }
 
@@ -49,6 +56,19 @@ Task<Document> limit_deletes(Maintenance& maintenance, MaintenanceArguments argu
                                          {.delete_rate_limit = arguments.delete_rate_limit});
 }
 
+Task<Document> set_grace_window(Maintenance& maintenance, MaintenanceArguments arguments) {
+  if (!arguments.grace_window)
+    co_return make_error(ErrorCode::invalid_argument, "seconds is required");
+  co_return co_await configure_collector(maintenance, {.grace_window = arguments.grace_window});
+}
+
+Task<Document> repair_pool(Maintenance& maintenance, MaintenanceArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const RepairReport report,
+                      co_await maintenance.repair_pool(
+                          {arguments.is_dry_run, arguments.is_deep, arguments.observe_progress}));
+  co_return describe_outcome(report, arguments);
+}
+
 Task<Document> check_pool(Maintenance& maintenance, MaintenanceArguments arguments) {
   CO_ASSIGN_OR_RETURN(
       const CheckReport report,
@@ -66,10 +86,15 @@ Task<Document> measure_usage(Maintenance& maintenance, MaintenanceArguments argu
       tables.push_back(
           describe_usage(table.usage, {{"name", table.name}, {"snapshot", table.snapshot}}));
     }
-    members.push_back(
-        describe_usage(member.usage, {{"name", member.name}, {"tables", std::move(tables)}}));
+    members.push_back(describe_usage(
+        member.usage,
+        {{"name", member.name},
+         {"stopped_seconds", json::value_from(member.stopped_duration.transform(to_seconds))},
+         {"retained_bytes", member.retained_bytes},
+         {"tables", std::move(tables)}}));
   }
-  co_return describe_usage(pool.usage, {{"members", std::move(members)}});
+  co_return describe_usage(
+      pool.usage, {{"retained_bytes", pool.retained_bytes}, {"members", std::move(members)}});
 }
 
 Task<Document> list_members(Maintenance& maintenance, MaintenanceArguments /*unused*/) {
@@ -79,9 +104,7 @@ Task<Document> list_members(Maintenance& maintenance, MaintenanceArguments /*unu
 Task<Document> drop_member(Maintenance& maintenance, MaintenanceArguments arguments) {
   CO_ASSIGN_OR_RETURN(const DroppedMember dropped,
                       co_await maintenance.drop_member(arguments.name, arguments.is_dry_run));
-  json::value document = json::value_from(dropped);
-  document.as_object()["is_dry_run"] = arguments.is_dry_run;
-  co_return document;
+  co_return describe_outcome(dropped, arguments);
 }
 
 Task<Document> inspect_object(Maintenance& maintenance, MaintenanceArguments arguments) {
@@ -94,11 +117,13 @@ Task<Document> inspect_object(Maintenance& maintenance, MaintenanceArguments arg
 std::span<const MaintenanceOperation> get_maintenance_operations() {
   // `fsck` and `du` change nothing, but they cost many requests, so they need the right to write.
   static const std::vector<MaintenanceOperation> kOperations{
-      {"gc", "POST", "/v1/gc", {"full", "dry_run"}, collect_garbage},
+      {"gc", "POST", "/v1/gc", {"full", "dry_run", "erase"}, collect_garbage},
       {"gc status", "GET", "/v1/gc", {}, get_collector_status},
       {"gc pause", "POST", "/v1/gc/pause", {}, pause_collector},
       {"gc resume", "POST", "/v1/gc/resume", {}, resume_collector},
       {"gc limit", "POST", "/v1/gc/limit", {"keys_per_second"}, limit_deletes},
+      {"gc grace", "POST", "/v1/gc/grace", {"seconds"}, set_grace_window},
+      {"repair", "POST", "/v1/repair", {"dry_run", "deep"}, repair_pool},
       {"fsck", "POST", "/v1/fsck", {"deep"}, check_pool},
       {"du", "POST", "/v1/du", {}, measure_usage},
       {"member ls", "GET", "/v1/members", {}, list_members},

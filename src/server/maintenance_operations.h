@@ -22,6 +22,11 @@ BOOST_DESCRIBE_STRUCT(CheckReport, (),
                       (member_count, ref_count, manifest_count, blob_count, blob_bytes,
                        unreferenced_blob_count, unreferenced_bytes, problems, is_truncated,
                        void_snapshots))
+BOOST_DESCRIBE_STRUCT(RepairedNamespace, (), (member, damage, sources, losses, replicated_tables))
+BOOST_DESCRIBE_STRUCT(LostPart, (), (refs, logical_bytes, files))
+BOOST_DESCRIBE_STRUCT(RepairReport, (),
+                      (namespaces, rebuilt_blobs, relocated_refs, lost_parts, is_index_rebuilt,
+                       is_truncated))
 BOOST_DESCRIBE_STRUCT(DroppedMember, (),
                       (name, table_count, part_count, logical_bytes, was_damaged))
 
@@ -35,6 +40,8 @@ struct MaintenanceArguments {
   bool is_dry_run = false;                         ///< dry_run
   bool is_deep = false;                            ///< deep
   std::optional<std::uint64_t> delete_rate_limit;  ///< keys_per_second
+  bool is_erasure = false;                         ///< erase
+  std::optional<Duration> grace_window;            ///< seconds
   std::string name;                                ///< name: of a member, or an object's key
   ProgressObserver observe_progress;
 };

@@ -30,14 +30,18 @@ json::object describe_members(std::vector<MemberInfo> members) {
   });
   json::array documents;
   for (const MemberInfo& member : members) {
-    documents.push_back({{"name", member.name},
-                         {"namespace_id", member.namespace_id},
-                         {"state", member.state},
-                         {"address", member.address},
-                         {"epoch", member.epoch},
-                         {"generation", member.generation},
-                         {"sequence", member.sequence},
-                         {"lease_remaining_seconds", to_seconds(member.lease_remaining)}});
+    documents.push_back(
+        {{"name", member.name},
+         {"namespace_id", member.namespace_id},
+         {"state", member.state},
+         {"address", member.address},
+         {"epoch", member.epoch},
+         {"generation", member.generation},
+         {"sequence", member.sequence},
+         {"stopped_seconds", json::value_from(member.stopped_duration.transform(to_seconds))},
+         {"retained_part_count", member.retained_part_count},
+         {"retained_logical_bytes", member.retained_logical_bytes},
+         {"lease_remaining_seconds", to_seconds(member.lease_remaining)}});
   }
   return {{"members", std::move(documents)}};
 }
@@ -49,6 +53,7 @@ json::object describe_collector(const CollectorStatus& collector) {
           {"leader", collector.leader},
           {"is_paused", collector.is_paused},
           {"delete_rate_limit", collector.delete_rate_limit},
+          {"grace_seconds", to_seconds(collector.grace_window)},
           {"progress",
            {{"phase", collector.progress.phase},
             {"done_count", collector.progress.done_count},

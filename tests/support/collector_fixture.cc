@@ -27,15 +27,19 @@ CollectorFixture::~CollectorFixture() {
 
 CollectorFixture::CollectorProcess& CollectorFixture::start_collector(const std::string& name,
                                                                       bool is_enabled) {
-  CollectorProcess& process = collectors_.emplace_back(&time.add_runtime());
+  Process& transport = transports_.emplace_back(*this, name);
+  CollectorProcess& process = collectors_.emplace_back(&transport.runtime);
   Runtime& own_runtime = *process.runtime;
   own_runtime.set_probe_observer(
       [this](std::string_view probe) { ++probe_counts[std::string(probe)]; });
-  process.scheduler = RequestScheduler::create(own_runtime, add_store(own_runtime, name));
+  process.scheduler = RequestScheduler::create(own_runtime, transport.store);
   process.pool =
       time.run(Pool::open(own_runtime, *process.scheduler, std::string(kLocation), kNoDeadline))
           .value();
-  process.collector = Collector::create(*process.pool, {name, is_enabled, tuning.collector});
+  process.channel = std::make_unique<PeerChannel>(*process.pool, transport);
+  process.members = std::make_unique<MemberClient>(own_runtime, *process.channel, 0);
+  process.collector =
+      Collector::create(*process.pool, *process.members, {name, is_enabled, tuning.collector});
   return process;
 }
 
@@ -91,6 +95,12 @@ std::vector<std::string> CollectorFixture::insert_and_list_blobs(const Process& 
   return new_keys;
 }
 
+Bytes CollectorFixture::replace_object(const std::string& key, const Bytes& content) {
+  Bytes original = bucket.find_body(key).value_or({});
+  bucket.put_body(key, content);
+  return original;
+}
+
 std::string CollectorFixture::get_namespace_id(const std::string& member_name) {
   const std::vector<MemberInfo> members = time.run(collector->list_members()).value();
   return std::ranges::find(members, member_name, &MemberInfo::name)->namespace_id;
@@ -111,6 +121,13 @@ void CollectorFixture::expect_part(const Process& process, const std::string& pa
   const Result<Files> files = read_part(process, "t", part);
   ASSERT_TRUE(files) << format_as(files.error());
   EXPECT_TRUE(*files == make_files(seed)) << "part=" << part;
+}
+
+void CollectorFixture::expect_pool_is_exact() {
+  collect_repeatedly(2 * kCollectionsUntilDeletion);
+  const CheckReport report = check_pool();
+  EXPECT_THAT(report.problems, IsEmpty());
+  EXPECT_EQ(report.unreferenced_blob_count, 0);
 }
 
 void CollectorFixture::expect_nothing_remains() {

@@ -7,6 +7,7 @@
 
 #include "base/concurrency.h"
 #include "maintenance/collector.h"
+#include "maintenance/member_client.h"
 #include "support/member_fixture.h"
 
 namespace blobpool {
@@ -33,6 +34,8 @@ class CollectorFixture : public testing::MemberFixture {
     Runtime* runtime = nullptr;
     std::unique_ptr<ObjectStore> scheduler;
     std::unique_ptr<Pool> pool;
+    std::unique_ptr<PeerChannel> channel;
+    std::unique_ptr<MemberClient> members;
     std::unique_ptr<Collector> collector;
   };
 
@@ -64,10 +67,14 @@ class CollectorFixture : public testing::MemberFixture {
                                                  const Files& files);
   void drop(const Process& process, const std::string& part);
   void expect_part(const Process& process, const std::string& part, std::uint64_t seed);
+  /// Expects that the collector frees all garbage, and no more, once a quarantine has ended.
+  void expect_pool_is_exact();
   /// Collects until only the pool's own objects and the heads may remain, and expects that.
   void expect_nothing_remains();
 
   [[nodiscard]] std::vector<std::string> list_blobs() const { return bucket.list_keys("blobs/"); }
+  /// Returns the previous content.
+  Bytes replace_object(const std::string& key, const Bytes& content = Bytes("damage"));
   std::string get_namespace_id(const std::string& member_name);
   /// Returns the one of `keys` that holds a manifest.
   [[nodiscard]] std::string find_manifest_blob(const std::vector<std::string>& keys) const;
@@ -78,6 +85,7 @@ class CollectorFixture : public testing::MemberFixture {
   Collector* collector = nullptr;
 
  private:
+  std::list<Process> transports_;
   std::list<CollectorProcess> collectors_;
 };
 

@@ -14,7 +14,7 @@ Task<Status> compare_with_full_build(gc::IndexStore& store, const gc::HeadSet& h
   gc::IndexStore scratch_store(job);
   CO_ASSIGN_OR_RETURN(const gc::BuiltIndex full,
                       co_await gc::build_index(scratch_store, heads, {.generation = generation}));
-  if (!full.damage.messages().empty()) co_return Status();
+  if (full.damage.ByteSizeLong() > 0) co_return Status();
   CO_ASSIGN_OR_RETURN(const std::uint64_t expected_digest,
                       co_await gc::compute_index_digest(scratch_store, full.root, generation));
   CO_ASSIGN_OR_RETURN(const std::uint64_t digest,

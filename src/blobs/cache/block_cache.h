@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "blobs/cache/cache_tag.h"
 #include "blobs/cache/lru_cache.h"
 #include "blobs/checksums.h"
 
@@ -14,12 +15,20 @@ class BlockCache {
   explicit BlockCache(std::uint64_t capacity) : blocks_(capacity) {}
 
   /// Returns nullopt unless every block of `run` is cached.
-  std::optional<ByteChain> find_blocks(const BlockRun& run);
+  std::optional<ByteChain> find_blocks(const BlockRun& run, CacheTag tag);
   /// Copies `content`, which the caller has verified.
-  void add_blocks(const BlockRun& run, const Bytes& content);
+  void add_blocks(const BlockRun& run, const Bytes& content, CacheTag tag);
+
+  void list_tags(CacheTags& tags) const;
+  void evict_tags(const CacheTags& tags);
 
  private:
-  LruCache<std::pair<Hash, std::uint32_t>, Bytes> blocks_;
+  struct Block {
+    Bytes content;
+    CacheTag tag = 0;
+  };
+
+  LruCache<std::pair<Hash, std::uint32_t>, Block> blocks_;
 };
 
 }  // namespace blobpool

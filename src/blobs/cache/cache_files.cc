@@ -5,12 +5,15 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <boost/scope/unique_fd.hpp>
 #include <map>
 #include <ranges>
 
 namespace blobpool {
 namespace {
+
+using TagBytes = std::array<char, sizeof(CacheTag)>;
 
 constexpr char kBlockPresent = 1;
 constexpr std::uint64_t kStatBlockSize = 512;  // The unit of st_blocks.
@@ -50,8 +53,13 @@ std::vector<CacheFiles::FileUsage> CacheFiles::list_files() const {
        !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
     const std::optional<Hash> hash = Hash::parse_hex(entry->path().filename().native());
     struct stat status{};
-    if (!hash || ::stat(entry->path().c_str(), &status) != 0) continue;
-    files.emplace(status.st_mtime, FileUsage{*hash, status.st_blocks * kStatBlockSize});
+    const boost::scope::unique_fd file(::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
+    if (!hash || ::fstat(file.get(), &status) != 0) continue;
+    // A wrong tag belongs to no ref, so it only causes an eviction.
+    TagBytes tag{};
+    read_exactly(file.get(), tag, status.st_size - tag.size());
+    files.emplace(status.st_mtime, FileUsage{*hash, status.st_blocks * kStatBlockSize,
+                                             std::bit_cast<CacheTag>(tag)});
   }
   return files | std::views::values | std::ranges::to<std::vector>();
 }
@@ -66,8 +74,9 @@ bool CacheFiles::read_blocks(const BlockRun& run, std::span<char> output) const 
          run.verify_content({output.data(), output.size()});
 }
 
-std::expected<std::uint64_t, std::error_code> CacheFiles::write_blocks(
-    const BlockRun& run, std::string_view content) const {
+std::expected<std::uint64_t, std::error_code> CacheFiles::write_blocks(const BlockRun& run,
+                                                                       std::string_view content,
+                                                                       CacheTag tag) const {
   const std::filesystem::path path = get_path(run.chunk->hash);
   std::error_code error;
   std::filesystem::create_directories(path.parent_path(), error);
@@ -75,8 +84,12 @@ std::expected<std::uint64_t, std::error_code> CacheFiles::write_blocks(
   const boost::scope::unique_fd file(
       ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   const std::string markers(run.block_count, kBlockPresent);
+  const auto tag_bytes = std::bit_cast<TagBytes>(tag);
+  const std::uint64_t tag_offset =
+      std::uint64_t{run.chunk->size} + get_block_count(run.chunk->size);
   struct stat status{};
-  if (!file || !write_exactly(file.get(), content, run.get_range().offset) ||
+  if (!file || !write_exactly(file.get(), std::string_view(tag_bytes), tag_offset) ||
+      !write_exactly(file.get(), content, run.get_range().offset) ||
       !write_exactly(file.get(), markers, get_marker_offset(run)) ||
       ::fstat(file.get(), &status) != 0) {
     return get_last_error();

@@ -44,8 +44,8 @@ Task<> DiskCache::load_index() {
 
 void DiskCache::index_file(const CacheFiles::FileUsage& usage, BlockMask mask,
                            std::vector<Hash>& evicted) {
-  if (const BlockMask* previous_mask = index_.find_value(usage.hash)) mask |= *previous_mask;
-  index_.insert_value(usage.hash, mask, std::max(usage.allocated_bytes, kMinFileCost),
+  if (const Entry* previous = index_.find_value(usage.hash)) mask |= previous->mask;
+  index_.insert_value(usage.hash, {mask, usage.tag}, std::max(usage.allocated_bytes, kMinFileCost),
                       [&](const Hash& hash) { evicted.push_back(hash); });
 }
 
@@ -59,12 +59,12 @@ Task<> DiskCache::remove_files(std::vector<Hash> hashes) {
 bool DiskCache::may_have_blocks(std::span<const BlockRun> runs) {
   if (!is_index_loaded_.is_ready()) return is_enabled_;
   return std::ranges::all_of(runs, [this](const BlockRun& run) {
-    const BlockMask* mask = index_.find_value(run.chunk->hash);
-    return mask != nullptr && (*mask & get_mask(run)) == get_mask(run);
+    const Entry* entry = index_.find_value(run.chunk->hash);
+    return entry != nullptr && (entry->mask & get_mask(run)) == get_mask(run);
   });
 }
 
-Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs) {
+Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, CacheTag tag) {
   if (!may_have_blocks(runs)) co_return std::nullopt;
   const BlockRun* failed_run = nullptr;
   std::optional<Bytes> content = co_await context_.runtime.offload([&]() -> std::optional<Bytes> {
@@ -81,31 +81,33 @@ Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs) {
     }
     return buffer.share_range(0, size);
   });
-  if (failed_run != nullptr) {
-    if (BlockMask* mask = index_.find_value(failed_run->chunk->hash)) {
-      *mask &= ~get_mask(*failed_run);
-    }
+  for (const BlockRun& run : runs) {
+    Entry* const entry = index_.find_value(run.chunk->hash);
+    if (entry == nullptr) continue;
+    entry->tag = tag;
+    if (&run == failed_run) entry->mask &= ~get_mask(run);
   }
   co_return content;
 }
 
-void DiskCache::add_blocks(const BlockRun& run, Bytes content) {
+void DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag) {
   if (!is_enabled_) return;
   if (auto memory = write_memory_.try_acquire(content.size() + kPendingWriteOverhead)) {
-    context_.runtime.spawn(write_blocks(*run.chunk, run, std::move(content), *std::move(memory)));
+    context_.runtime.spawn(
+        write_blocks(*run.chunk, run, std::move(content), tag, *std::move(memory)));
   }
 }
 
-Task<> DiskCache::write_blocks(Chunk chunk, BlockRun run, Bytes content,
+Task<> DiskCache::write_blocks(Chunk chunk, BlockRun run, Bytes content, CacheTag tag,
                                [[maybe_unused]] Semaphore::Permit memory) {
   run.chunk = &chunk;  // The manifest may be gone by now.
   co_await is_index_loaded_.wait();
   const auto slot = co_await write_slots_.acquire(1);
   const auto allocated_bytes = co_await context_.runtime.offload(
-      [&] { return files_.write_blocks(run, content.get_view()); });
+      [&] { return files_.write_blocks(run, content.get_view(), tag); });
   std::vector<Hash> evicted;
   if (allocated_bytes) {
-    index_file({chunk.hash, *allocated_bytes}, get_mask(run), evicted);
+    index_file({chunk.hash, *allocated_bytes, tag}, get_mask(run), evicted);
   } else {
     const std::error_code error = allocated_bytes.error();
     log_event(LogLevel::warning, "disk_cache_write_failed", "directory={} error={}",
@@ -119,6 +121,22 @@ Task<> DiskCache::write_blocks(Chunk chunk, BlockRun run, Bytes content,
     }
   }
   co_await remove_files(std::move(evicted));
+}
+
+Task<> DiskCache::list_tags(CacheTags& tags) {
+  if (!is_enabled_) co_return;
+  co_await is_index_loaded_.wait();
+  const auto earlier_writes = co_await write_slots_.acquire(kMaxConcurrentWriteCount);
+  index_.visit_values([&](const Entry& entry) { tags.insert(entry.tag); });
+}
+
+Task<> DiskCache::evict_tags(const CacheTags& tags) {
+  std::vector<Hash> evicted;
+  index_.erase_matching([&](const Hash& hash, const Entry& entry) {
+    if (tags.contains(entry.tag)) evicted.push_back(hash);
+    return tags.contains(entry.tag);
+  });
+  return remove_files(std::move(evicted));
 }
 
 }  // namespace blobpool

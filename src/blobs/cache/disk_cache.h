@@ -18,24 +18,32 @@ class DiskCache {
   /// Consults only the index. False means that read_blocks() would miss.
   bool may_have_blocks(std::span<const BlockRun> runs);
   /// Returns the concatenated content of `runs`.
-  Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs);
+  Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs, CacheTag tag);
   /// Writes verified content in the background, or drops it if the disk is not keeping up.
-  void add_blocks(const BlockRun& run, Bytes content);
+  void add_blocks(const BlockRun& run, Bytes content, CacheTag tag);
+
+  Task<> list_tags(CacheTags& tags);
+  Task<> evict_tags(const CacheTags& tags);
 
  private:
   /// One bit for each block of a chunk.
   using BlockMask = std::uint32_t;
+  struct Entry {
+    BlockMask mask = 0;
+    CacheTag tag = 0;
+  };
 
   static BlockMask get_mask(const BlockRun& run);
   Task<> load_index();
-  Task<> write_blocks(Chunk chunk, BlockRun run, Bytes content, Semaphore::Permit memory);
+  Task<> write_blocks(Chunk chunk, BlockRun run, Bytes content, CacheTag tag,
+                      Semaphore::Permit memory);
   void index_file(const CacheFiles::FileUsage& usage, BlockMask mask, std::vector<Hash>& evicted);
   Task<> remove_files(std::vector<Hash> hashes);
 
   BlobContext& context_;
   CacheFiles files_;
   bool is_enabled_;
-  LruCache<Hash, BlockMask> index_;
+  LruCache<Hash, Entry> index_;
   Future<std::monostate> is_index_loaded_;
   Semaphore write_memory_;
   Semaphore write_slots_;

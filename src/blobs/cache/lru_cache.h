@@ -41,6 +41,21 @@ class LruCache {
     }
   }
 
+  /// Removes the entries for which `predicate(key, value)` holds. It marks none as used.
+  void erase_matching(const auto& predicate) {
+    for (auto entry = entries_.begin(); entry != entries_.end();) {
+      const auto current = entry++;
+      if (!predicate(current->first, current->second.value)) continue;
+      total_cost_ -= current->second.cost;
+      entries_.erase(current);
+    }
+  }
+
+  /// Calls `visit(value)` for each entry. It marks none as used.
+  void visit_values(const auto& visit) const {
+    for (const auto& [key, entry] : entries_) visit(entry.value);
+  }
+
   template <typename Callback>
   void shrink_to(std::uint64_t max_cost, Callback on_evict) {
     while (total_cost_ > max_cost) {

@@ -65,9 +65,23 @@ void ManifestCache::cache_local_chunks(const Manifest& manifest, const BlobKey& 
       if (location.blob != blob || location.offset + chunk.size > content.size()) continue;
       const BlockRun run = BlockRun::cover_range(chunk, {0, chunk.size});
       const Bytes bytes = content.get_slice(location.offset, chunk.size);
-      if (run.verify_content(bytes.get_view())) blocks_.add_blocks(run, bytes);
+      if (run.verify_content(bytes.get_view())) blocks_.add_blocks(run, bytes, manifest.checksum);
     }
   }
+}
+
+std::shared_ptr<const Manifest> ManifestCache::find_manifest(const ManifestId& id) {
+  const auto* manifest = manifests_.find_value(id);
+  return manifest != nullptr ? *manifest : nullptr;
+}
+
+void ManifestCache::list_tags(CacheTags& tags) const {
+  manifests_.visit_values([&](const auto& manifest) { tags.insert(manifest->checksum); });
+}
+
+void ManifestCache::evict_tags(const CacheTags& tags) {
+  manifests_.erase_matching(
+      [&](const ManifestId& id, const auto&) { return tags.contains(id.checksum); });
 }
 
 }  // namespace blobpool

@@ -22,6 +22,11 @@ class ManifestCache {
   Task<ManifestResult> load_manifest(ManifestId id);
   /// Verifies, decodes and caches a manifest whose bytes the caller has.
   Task<ManifestResult> add_manifest(ManifestId id, Bytes encoded);
+  /// Returns nullptr unless the manifest is cached.
+  std::shared_ptr<const Manifest> find_manifest(const ManifestId& id);
+
+  void list_tags(CacheTags& tags) const;
+  void evict_tags(const CacheTags& tags);
 
  private:
   Task<ManifestResult> download_manifest(ManifestId id);

@@ -30,7 +30,7 @@ Status verify_extent(const Extent& extent, const Bytes& content) {
 std::optional<ByteChain> ExtentLoader::find_in_memory(const Extent& extent) {
   ByteChain content;
   for (const BlockRun& run : extent.runs) {
-    const std::optional<ByteChain> blocks = blocks_.find_blocks(run);
+    const std::optional<ByteChain> blocks = blocks_.find_blocks(run, extent.tag);
     if (!blocks) return std::nullopt;
     content.append(*blocks);
   }
@@ -40,7 +40,7 @@ std::optional<ByteChain> ExtentLoader::find_in_memory(const Extent& extent) {
 
 Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
   if (std::optional<ByteChain> cached = find_in_memory(extent)) co_return *std::move(cached);
-  std::optional<Bytes> content = co_await disk_.read_blocks(extent.runs);
+  std::optional<Bytes> content = co_await disk_.read_blocks(extent.runs, extent.tag);
   const bool is_disk_hit = content.has_value();
   if (is_disk_hit) {
     context_.statistics.cache_hit_bytes += extent.requested_range.length;
@@ -48,10 +48,22 @@ Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
     CO_ASSIGN_OR_RETURN(content, co_await download_extent(extent));
   }
   for (const auto& [run, bytes] : split_content(extent, *content)) {
-    if (!is_disk_hit) disk_.add_blocks(run, bytes);
-    if (content->size() <= kMaxMemoryCachedExtentSize) blocks_.add_blocks(run, bytes);
+    if (!is_disk_hit) disk_.add_blocks(run, bytes, extent.tag);
+    if (content->size() <= kMaxMemoryCachedExtentSize) blocks_.add_blocks(run, bytes, extent.tag);
   }
   co_return content->get_slice(extent.requested_range.offset, extent.requested_range.length);
+}
+
+Task<std::optional<ByteChain>> ExtentLoader::find_cached_chunk(Chunk chunk, CacheTag tag) {
+  ByteChain content;
+  for (std::uint32_t index = 0; index < get_block_count(chunk.size); ++index) {
+    const BlockRun block{&chunk, index, 1};
+    std::optional<ByteChain> bytes = blocks_.find_blocks(block, tag);
+    if (!bytes) bytes = co_await disk_.read_blocks({block}, tag);
+    if (!bytes) co_return std::nullopt;
+    content.append(*bytes);
+  }
+  co_return content;
 }
 
 Task<Result<Bytes>> ExtentLoader::download_extent(const Extent& extent) {

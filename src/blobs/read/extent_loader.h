@@ -11,20 +11,22 @@ namespace blobpool {
 /// caches. Each function returns only the extent's requested bytes.
 class ExtentLoader {
  public:
-  ExtentLoader(BlobContext& context, BlockCache& blocks)
-      : context_(context), blocks_(blocks), disk_(context) {}
+  ExtentLoader(BlobContext& context, BlockCache& blocks, DiskCache& disk)
+      : context_(context), blocks_(blocks), disk_(disk) {}
 
   std::optional<ByteChain> find_in_memory(const Extent& extent);
   bool is_on_disk(const Extent& extent) { return disk_.may_have_blocks(extent.runs); }
   /// The manifest of `extent` must outlive the call.
   Task<Result<ByteChain>> load_extent(Extent extent);
+  /// Returns the whole chunk, if each of its blocks is in one of the caches.
+  Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag);
 
  private:
   Task<Result<Bytes>> download_extent(const Extent& extent);
 
   BlobContext& context_;
   BlockCache& blocks_;
-  DiskCache disk_;
+  DiskCache& disk_;
 };
 
 }  // namespace blobpool

@@ -25,7 +25,7 @@ FileReader::FileReader(BlobContext& context, ExtentLoader& loader,
     : context_(context),
       loader_(loader),
       manifest_(std::move(manifest)),
-      plan_(manifest_->files.at(file_index), range),
+      plan_(manifest_->files.at(file_index), range, manifest_->checksum),
       max_load_count_(kInitialLoadCount) {}
 
 Task<Result<Bytes>> FileReader::read_next() {

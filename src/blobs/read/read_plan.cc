@@ -6,8 +6,8 @@
 
 namespace blobpool {
 
-ReadPlan::ReadPlan(const ManifestFile& file, ByteRange range)
-    : chunks_(file.chunks), remaining_bytes_(range.length) {
+ReadPlan::ReadPlan(const ManifestFile& file, ByteRange range, CacheTag tag)
+    : chunks_(file.chunks), remaining_bytes_(range.length), tag_(tag) {
   BLOBPOOL_ASSERT(range.offset <= file.size && range.length <= file.size - range.offset);
   skip_bytes(range.offset);
 }
@@ -43,6 +43,7 @@ Extent ReadPlan::take_extent(std::uint64_t target_size) {
     remaining_bytes_ -= length;
     skip_bytes(length);
   }
+  extent.tag = tag_;
   return extent;
 }
 

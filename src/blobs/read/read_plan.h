@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "blobs/cache/cache_tag.h"
 #include "blobs/checksums.h"
 
 namespace blobpool {
@@ -13,13 +14,14 @@ struct Extent {
   std::vector<BlockRun> runs;
   /// The bytes that the caller asked for, from the start of the extent.
   ByteRange requested_range;
+  CacheTag tag = 0;
 };
 
 /// Divides a range of a file into extents. Copying it is cheap. `file` must outlive the plan and
 /// its extents.
 class ReadPlan {
  public:
-  ReadPlan(const ManifestFile& file, ByteRange range);
+  ReadPlan(const ManifestFile& file, ByteRange range, CacheTag tag);
 
   [[nodiscard]] bool is_finished() const { return remaining_bytes_ == 0; }
   /// Returns the next extent. It ends with the block in which it reaches `target_size` requested
@@ -33,6 +35,7 @@ class ReadPlan {
   /// Inside `chunks_.front()`.
   std::uint64_t offset_ = 0;
   std::uint64_t remaining_bytes_;
+  CacheTag tag_;
 };
 
 }  // namespace blobpool

@@ -1,4 +1,5 @@
-// gc, fsck, du, inspect and member. Each works on the bucket with --pool, or through a member.
+// gc, fsck, repair, du, inspect and member. Each works on the bucket with --pool, or through a
+// member.
 
 #include <absl/strings/str_split.h>
 
@@ -6,6 +7,7 @@
 
 #include "base/log.h"
 #include "cli/commands/commands.h"
+#include "cli/confirmation.h"
 #include "cli/options.h"
 #include "cli/output/maintenance_output.h"
 #include "cli/output/progress_bar.h"
@@ -21,6 +23,7 @@ using Formatter = std::string (*)(const json::value&);
 struct SharedArguments {
   StoreOptions store;
   MaintenanceArguments operation;
+  bool is_confirmed = false;
 };
 
 Task<Result<json::value>> run_on_bucket(const MaintenanceOperation& operation,
@@ -38,12 +41,17 @@ Task<Result<json::value>> run_on_member(const MaintenanceOperation& operation,
                                         MaintenanceArguments arguments, const api::Client& client) {
   const auto format_flag = [](bool value) { return value ? "true" : ""; };
   const std::optional<std::uint64_t> limit = arguments.delete_rate_limit;
+  const std::optional<Duration> grace = arguments.grace_window;
+  const std::string seconds =
+      grace ? std::to_string(std::chrono::ceil<std::chrono::seconds>(*grace).count()) : "";
   return client.fetch_document({.method = operation.method,
                                 .segments = absl::StrSplit(operation.path, '/', absl::SkipEmpty()),
                                 .query = {{"full", format_flag(arguments.is_full)},
                                           {"dry_run", format_flag(arguments.is_dry_run)},
                                           {"deep", format_flag(arguments.is_deep)},
                                           {"keys_per_second", limit ? std::to_string(*limit) : ""},
+                                          {"erase", format_flag(arguments.is_erasure)},
+                                          {"seconds", seconds},
                                           {"name", arguments.name}}});
 }
 
@@ -59,18 +67,32 @@ class MaintenanceCommands {
 
   [[nodiscard]] MaintenanceArguments& get_arguments() const { return arguments_->operation; }
 
+  /// With `needs_confirmation`, the command has --dry-run and --yes. On a terminal it first makes a
+  /// dry run, and asks if the function returns true for its result.
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
-                        Formatter format) const {
+                        Formatter format,
+                        bool (*needs_confirmation)(const json::value&) = nullptr) const {
     const std::string full_name =
         parent.get_parent() == nullptr ? name : fmt::format("{} {}", parent.get_name(), name);
     const MaintenanceOperation& operation = *std::ranges::find(
         server::get_maintenance_operations(), full_name, &MaintenanceOperation::command);
-    const auto run = [&parent, name, &operation, format, arguments = arguments_](
-                         const CommandContext& context, const api::Client& client) -> Task<Status> {
-      CO_ASSIGN_OR_RETURN(const json::value document,
-                          co_await (uses_bucket(*parent.get_subcommand(name), arguments->store)
-                                        ? run_on_bucket(operation, *arguments)
-                                        : run_on_member(operation, arguments->operation, client)));
+    const auto run = [&parent, name, &operation, format, needs_confirmation,
+                      arguments = arguments_](const CommandContext& context,
+                                              const api::Client& client) -> Task<Status> {
+      const auto run_operation = [&](const SharedArguments& values) {
+        return uses_bucket(*parent.get_subcommand(name), values.store)
+                   ? run_on_bucket(operation, values)
+                   : run_on_member(operation, values.operation, client);
+      };
+      if (needs_confirmation != nullptr && !arguments->is_confirmed &&
+          !arguments->operation.is_dry_run && is_interactive()) {
+        SharedArguments dry_run = *arguments;
+        dry_run.operation.is_dry_run = true;
+        CO_ASSIGN_OR_RETURN(const json::value plan, co_await run_operation(dry_run));
+        if (needs_confirmation(plan))
+          CO_RETURN_IF_ERROR(ask_for_confirmation(format(plan) + "Continue?"));
+      }
+      CO_ASSIGN_OR_RETURN(const json::value document, co_await run_operation(*arguments));
       context.print_result(document, context.is_json ? "" : format(document));
       const json::value* problems = document.as_object().if_contains("problems");
       if (problems == nullptr || problems->as_array().empty()) co_return Status();
@@ -78,6 +100,10 @@ class MaintenanceCommands {
     };
     CLI::App& command = add_client_command(command_line_, parent, name, description, run);
     add_store_options(command, arguments_->store);
+    if (needs_confirmation != nullptr) {
+      command.add_flag("--dry-run", get_arguments().is_dry_run, "Only report what it would change");
+      command.add_flag("-y,--yes", arguments_->is_confirmed, "Do not ask first on a terminal");
+    }
     return command;
   }
 
@@ -94,6 +120,13 @@ void add_collector_commands(const MaintenanceCommands& commands, CLI::App& root)
   gc.require_subcommand(0, 1);
   gc.add_flag("--full", arguments.is_full, "Rebuild the index, and list every blob");
   gc.add_flag("--dry-run", arguments.is_dry_run, "Report at once what the next round would delete");
+  gc.add_flag("--erase", arguments.is_erasure,
+              "Return once no dropped byte is in the bucket or a cache")
+      ->excludes("--dry-run");
+  add_duration_option(
+      commands.add_command(gc, "grace", "Change the grace window", format_collector_status),
+      "window", arguments.grace_window, "Such as 10m; rounded up to whole seconds")
+      ->required();
   commands.add_command(gc, "status", "Show the progress and the latest rounds",
                        format_collector_status);
   commands.add_command(gc, "pause", "Stop rounds and deletes in the whole pool",
@@ -116,6 +149,10 @@ void add_maintenance_commands(CommandLine& command_line) {
       .add_command(root, "fsck", "Check that everything a ref reaches is intact",
                    format_check_report)
       .add_flag("--deep", arguments.is_deep, "Download and rehash every chunk");
+  commands
+      .add_command(root, "repair", "Rebuild what is damaged, and drop the parts that are lost",
+                   format_repair_report, has_repairs)
+      .add_flag("--deep", arguments.is_deep, "Download and rehash every chunk");
   commands.add_command(root, "du", "Show logical, physical and reclaimable bytes", format_usage);
   commands.add_command(root, "inspect", "Decode one object of the pool", format_document)
       .add_option("key", arguments.name, "Such as pool/state or heads/ID")
@@ -124,10 +161,10 @@ void add_maintenance_commands(CommandLine& command_line) {
   CLI::App& member = command_line.add_group("member", "List or drop the pool's members");
   commands.add_command(member, "ls", "List the members and their leases", format_members)
       .alias("list");
-  CLI::App& drop = commands.add_command(member, "drop", "Drop a stopped member and all its refs",
-                                        format_dropped_member);
+  CLI::App& drop =
+      commands.add_command(member, "drop", "Drop a stopped member and all its refs",
+                           format_dropped_member, [](const json::value&) { return true; });
   drop.add_option("name", arguments.name)->required();
-  drop.add_flag("--dry-run", arguments.is_dry_run, "Only report what it would drop");
 }
 
 }  // namespace blobpool::cli

@@ -7,6 +7,7 @@
 #include "api/error_mapping.h"
 #include "cli/commands/commands.h"
 #include "cli/options.h"
+#include "cli/output/maintenance_output.h"
 #include "cli/output/output.h"
 #include "cli/parallel_calls.h"
 #include "server/pool_documents.h"
@@ -66,7 +67,7 @@ std::string format_own_status(const json::value& report) {
   return text + '\n';
 }
 
-std::string format_members(const json::array& members) {
+std::string format_member_table(const json::array& members) {
   std::vector<std::vector<std::string>> rows = {{"MEMBER", "STATE", "LEASE", "EPOCH", "GENERATION",
                                                  "TABLES", "PARTS", "SIZE", "LAG", "ADDRESS"}};
   for (const json::value& member : members) {
@@ -82,7 +83,7 @@ std::string format_members(const json::array& members) {
                     get_field("/status/part_count"), get_field("/status/bytes"),
                     format_max_lag(member), get_field("/address")});
   }
-  return format_table(rows);
+  return format_table(rows) + format_retained_parts(members);
 }
 
 std::string format_warnings(const json::array& members) {
@@ -116,8 +117,8 @@ std::string format_collector(const json::value& collector) {
   std::string text = fmt::format(
       "collector: leader {}, generation {}, {}; {} reachable at the last round, {} to delete\n",
       get_text(collector, "/leader"), get_text(collector, "/generation"),
-      collector.at("is_paused").as_bool() ? "paused" : get_text(collector, "/progress/phase"),
-      get_text(collector, "/indexed_bytes"), get_text(collector, "/backlog_bytes"));
+      get_text(collector, "/progress/phase"), get_text(collector, "/indexed_bytes"),
+      get_text(collector, "/backlog_bytes"));
   const auto lagging = json::value_to<std::vector<std::string>>(collector.at("lagging_members"));
   if (!lagging.empty()) text += fmt::format("waiting for: {}\n", absl::StrJoin(lagging, ", "));
   if (const json::array& rounds = collector.at("rounds").as_array();
@@ -135,7 +136,7 @@ std::string format_report(const json::object& report) {
                        escape_name(get_text(*error, "/message")));
   }
   const json::array& members = report.at("members").as_array();
-  return fmt::format("{}{}{}{}\n{}", own_status, format_members(members),
+  return fmt::format("{}{}{}{}\n{}", own_status, format_member_table(members),
                      format_void_snapshots(members), format_warnings(members),
                      format_collector(report.at("collector")));
 }

@@ -64,6 +64,25 @@ Row make_usage_row(std::string member, std::string table, const json::value& usa
           get_size(usage, "reclaimable_bytes")};
 }
 
+std::string format_stopped_duration(const json::value& member) {
+  const auto seconds = static_cast<std::int64_t>(member.at("stopped_seconds").to_number<double>());
+  return format_duration(std::chrono::seconds(seconds));
+}
+
+std::string format_repaired_namespace(const RepairedNamespace& repaired, bool is_dry_run) {
+  std::string text =
+      fmt::format("{}\n  {} member {} from {}\n", escape_name(repaired.damage),
+                  is_dry_run ? "would rebuild" : "rebuilt", escape_name(repaired.member),
+                  fmt::join(repaired.sources | std::views::transform(escape_name), ", "));
+  for (const std::string& loss : repaired.losses)
+    text += fmt::format("  lost: {}\n", escape_name(loss));
+  if (repaired.losses.empty() || repaired.replicated_tables.empty()) return text;
+  return text +
+         fmt::format(
+             "  except what followers had of: {}\n",
+             fmt::join(repaired.replicated_tables | std::views::transform(escape_name), ", "));
+}
+
 void append_indented(const json::value& value, const std::string& indent, std::string& output) {
   const std::string inner_indent = indent + "  ";
   std::string_view separator;
@@ -91,6 +110,12 @@ void append_indented(const json::value& value, const std::string& indent, std::s
 
 std::string format_collection(const json::value& document) {
   const auto result = json::value_to<CollectionResult>(document);
+  if (document.at("is_erasure").as_bool()) {
+    return fmt::format(
+        "generation {}: every byte that was dropped before the call is erased; deleted {}, {}\n",
+        result.generation, format_count(result.deleted_blob_count, "blob"),
+        format_size(result.deleted_bytes));
+  }
   return fmt::format("generation {}: the {} round {} {}, {}\n", result.generation,
                      result.is_full ? "full" : "incremental",
                      document.at("is_dry_run").as_bool() ? "would delete" : "deleted",
@@ -103,8 +128,9 @@ std::string format_collector_status(const json::value& document) {
   std::vector<Row> rows{
       {"generation", get_text(document, "generation")},
       {"leader", leader.empty() ? "none" : leader},
-      {"state",
-       document.at("is_paused").as_bool() ? "paused" : format_progress(document.at("progress"))},
+      {"state", format_progress(document.at("progress"))},
+      {"grace window",
+       format_duration(from_seconds(document.at("grace_seconds").to_number<double>()))},
       {"delete limit", get_text(document, "delete_rate_limit") + " keys/s"},
       {"backlog",
        fmt::format("{}, {}", format_count(get_number(document, "backlog_key_count"), "key"),
@@ -139,8 +165,59 @@ std::string format_check_report(const json::value& document) {
                     format_size(report.unreferenced_bytes));
 }
 
+bool has_repairs(const json::value& document) {
+  const auto report = json::value_to<RepairReport>(document);
+  return !report.namespaces.empty() || !report.rebuilt_blobs.empty() ||
+         !report.relocated_refs.empty() || !report.lost_parts.empty() || report.is_index_rebuilt;
+}
+
+std::string format_repair_report(const json::value& document) {
+  if (!has_repairs(document)) return "nothing to repair\n";
+  const auto report = json::value_to<RepairReport>(document);
+  const bool is_dry_run = document.at("is_dry_run").as_bool();
+  std::string text;
+  for (const RepairedNamespace& repaired : report.namespaces) {
+    text += format_repaired_namespace(repaired, is_dry_run);
+  }
+  for (const std::string& key : report.rebuilt_blobs) {
+    text += fmt::format("{} {} from caches\n", is_dry_run ? "would rebuild" : "rebuilt", key);
+  }
+  for (const std::string& ref : report.relocated_refs) {
+    text += fmt::format("{} {} to an intact copy\n", is_dry_run ? "would move" : "moved",
+                        escape_name(ref));
+  }
+  for (const LostPart& part : report.lost_parts) {
+    text += fmt::format("{} a part of {} that has lost {}:\n",
+                        is_dry_run ? "would drop" : "dropped", format_size(part.logical_bytes),
+                        part.files.empty()
+                            ? "its manifest"
+                            : escape_name(fmt::format("bytes of {}", fmt::join(part.files, ", "))));
+    for (const std::string& ref : part.refs) text += fmt::format("  {}\n", escape_name(ref));
+  }
+  if (report.is_index_rebuilt) {
+    text += fmt::format("the next round {} the pool index\n",
+                        is_dry_run ? "would rebuild" : "rebuilds");
+  }
+  if (report.is_truncated) text += "there is more damage: repeat the repair\n";
+  return text;
+}
+
+std::string format_retained_parts(const json::array& members) {
+  std::string text;
+  for (const json::value& member : members) {
+    if (member.at("stopped_seconds").is_null()) continue;
+    text +=
+        fmt::format("{} has been stopped for {}, and retains {} ({}) that no running member has\n",
+                    escape_name(get_text(member, "name")), format_stopped_duration(member),
+                    format_count(get_number(member, "retained_part_count"), "part"),
+                    get_size(member, "retained_logical_bytes"));
+  }
+  return text;
+}
+
 std::string format_usage(const json::value& document) {
   std::vector<Row> rows{{"MEMBER", "TABLE", "PARTS", "LOGICAL", "PHYSICAL", "RECLAIMABLE"}};
+  std::string retainers;
   for (const json::value& member : document.at("members").as_array()) {
     const std::string name = get_text(member, "name");
     for (const json::value& table : member.at("tables").as_array()) {
@@ -149,9 +226,15 @@ std::string format_usage(const json::value& document) {
                                     get_text(table, "name"), table));
     }
     rows.push_back(make_usage_row(name, "(all)", member));
+    if (get_number(member, "retained_bytes") == 0) continue;
+    retainers += fmt::format("  {}, stopped for {}: {}\n", escape_name(name),
+                             format_stopped_duration(member), get_size(member, "retained_bytes"));
   }
   rows.push_back(make_usage_row("(pool)", "(all)", document));
-  return format_table(rows);
+  if (retainers.empty()) return format_table(rows);
+  return fmt::format(
+      "{}\nonly stopped members reach {}, which stays until they catch up or are dropped:\n{}",
+      format_table(rows), get_size(document, "retained_bytes"), retainers);
 }
 
 std::string format_members(const json::value& document) {
@@ -163,7 +246,7 @@ std::string format_members(const json::value& document) {
                     get_text(member, "generation"), get_text(member, "sequence"),
                     get_text(member, "namespace_id"), get_text(member, "address")});
   }
-  return format_table(rows);
+  return format_table(rows) + format_retained_parts(document.at("members").as_array());
 }
 
 std::string format_dropped_member(const json::value& document) {

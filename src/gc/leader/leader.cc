@@ -116,6 +116,8 @@ Task<> Leader::handle_result(Status status, Backoff& backoff) {
     log_event(LogLevel::warning, "gc_step_failed", "{}", status.error());
     ++failure_count_;
     last_failure_ = status.error();
+    lease_.set_progress(
+        {fmt::format("retrying after {}", get_error_code_name(last_failure_.code))});
     shared_.get_changed().notify_all();
   }
   co_await backoff.wait();
@@ -151,8 +153,11 @@ Task<Status> Leader::advance_generation() {
   }
   const bool is_requested =
       options_.is_enabled || state->collector.requested_generation() > generation;
-  if (!is_requested || runtime_.get_time() < barrier_.passed_at + grace) {
-    co_await wait_for_change(is_requested ? barrier_.passed_at + grace : kNoDeadline);
+  const TimePoint advance_time =
+      std::max(barrier_.passed_at + grace,
+               shared_.to_local_time(state->collector.min_advance_time_ms(), grace));
+  if (!is_requested || runtime_.get_time() < advance_time) {
+    co_await wait_for_change(is_requested ? advance_time : kNoDeadline);
     co_return Status();
   }
   lease_.set_progress({.phase = "waiting for members"});

@@ -13,11 +13,10 @@ constexpr double kFastGrowth = 0.25;
 constexpr double kSlowGrowth = 0.005;
 // Of the rate at which throttling began.
 constexpr double kSafeFraction = 0.6;
+// Throttling counts as new once the rate has grown by this factor since it was lowered.
+constexpr double kMinRecoveryFactor = 1.5;
 // The batches in flight all report the same throttling.
 constexpr Duration kMinLoweringInterval = 1s;
-// Throttling that recurs within this time is one episode, which sets the safe rate once. Otherwise
-// a storm that the deletes did not cause would leave them slow for minutes.
-constexpr Duration kEpisodeInterval = 25s;
 
 }  // namespace
 
@@ -34,9 +33,11 @@ void DeleteRate::record_success(double batch_cost, double max_rate) {
 
 void DeleteRate::record_throttling(TimePoint time) {
   if (lowered_at_ && time < *lowered_at_ + kMinLoweringInterval) return;
-  if (!lowered_at_ || time >= *lowered_at_ + kEpisodeInterval) safe_rate_ = kSafeFraction * rate_;
+  // A storm that the deletes did not cause sets the safe rate only once, or it would leave them
+  // slow for many minutes.
+  if (rate_ >= kMinRecoveryFactor * lowered_rate_) safe_rate_ = kSafeFraction * rate_;
   lowered_at_ = time;
-  rate_ = std::max(kMinRate, rate_ / 2);
+  rate_ = lowered_rate_ = std::max(kMinRate, rate_ / 2);
 }
 
 }  // namespace blobpool::gc

@@ -31,6 +31,7 @@ class DeleteRate {
   /// Above it the rate grows slowly.
   std::optional<double> safe_rate_;
   std::optional<TimePoint> lowered_at_;
+  double lowered_rate_ = 0;
 };
 
 }  // namespace blobpool::gc

@@ -70,7 +70,8 @@ Task<Result<MemberHead>> wait_for_generation(Job& job, const Registration& regis
 Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration) {
   const Result<EffectiveHead> current = co_await read_registered_head(job, registration);
   if (!current) co_return co_await describe_damaged_head(job, registration, current.error());
-  co_return MemberHead{registration.name, current->get_presumed_head()};
+  co_return MemberHead{registration.name, current->get_presumed_head(), std::nullopt,
+                       current->has_live_lease()};
 }
 
 Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state) {
@@ -82,6 +83,17 @@ Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state) {
         co_return Status();
       }));
   co_return heads;
+}
+
+Task<Status> overwrite_head(Pool& pool, Head head, std::string etag) {
+  PutRequest request = make_head_request(pool, head, etag);
+  if (etag.empty()) {
+    request.if_match.reset();
+    request.if_absent = true;
+  }
+  CO_RETURN_IF_ERROR(
+      co_await pool.get_store().put_object(std::move(request), make_request_options(pool)));
+  co_return Status();
 }
 
 // A member sees a new generation within one renewal interval, and writes it within another. With a

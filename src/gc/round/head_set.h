@@ -26,6 +26,8 @@ struct MemberHead {
   Head head;
   /// If it is set, `head` has only its namespace id.
   std::optional<HeadDamage> damage;
+  /// Set by read_member_head().
+  bool is_running = false;
 
   /// True if the head is released or fenced.
   [[nodiscard]] bool is_stopped() const {
@@ -42,6 +44,9 @@ using HeadSet = std::vector<MemberHead>;
 /// Reads each head as it is. Errors name the member, and damage is not an error.
 Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration);
 Task<Result<HeadSet>> read_heads(Job& job, const PoolState& state);
+
+/// Replaces the version with `etag`, which need not be readable, or an absent head if it is empty.
+Task<Status> overwrite_head(Pool& pool, Head head, std::string etag);
 
 /// How long the barrier waits between reads of a head that is behind.
 Duration get_barrier_poll_interval(const PoolConfig& config);

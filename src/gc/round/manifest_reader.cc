@@ -31,22 +31,13 @@ Task<std::set<std::string>> find_ref_names(Job& job, const HeadSet& heads, Manif
   std::set<std::string> names;
   for (const MemberHead& member : heads) {
     if (names.size() == kMaxNamedRefCount) break;
-    const auto add_names = [&](const std::vector<NamedRef>& refs, bool is_dropped) {
+    std::ignore = co_await scan_member_refs(job, member, [&](auto refs) -> Task<Status> {
       for (const NamedRef& named : refs) {
         if (named.ref.manifest != id || names.size() == kMaxNamedRefCount) continue;
-        names.insert(format_ref_name(member.name, named) + (is_dropped ? " (dropped)" : ""));
+        names.insert(format_ref_name(member.name, named));
       }
-    };
-    std::ignore = co_await scan_member_refs(job, member, [&](auto refs) -> Task<Status> {
-      add_names(refs, member.is_retired());
       co_return Status();
     });
-    std::ignore = co_await scan_member_log(job, member, find_sequence_before(member.head, 0),
-                                           [&](Batch batch) -> Task<Status> {
-                                             for (const Transaction& entry : batch.transactions)
-                                               add_names(entry.drops, true);
-                                             co_return Status();
-                                           });
   }
   co_return names;
 }
@@ -114,6 +105,10 @@ class ManifestExpander {
     if (change.count < 0) {
       // Its chunks stay in the index, so its blobs must too, until a full round.
       add_overcount(output_.damage, bound);
+      co_return Status();
+    }
+    if (change.count == 0) {
+      output_.damage.set_dropped_bound(std::max(output_.damage.dropped_bound(), bound));
       co_return Status();
     }
     if (change.self_contained_size > 0) {

@@ -112,7 +112,10 @@ class Round {
     const proto::PublishedIndex& published = state_.index();
     CO_ASSIGN_OR_RETURN(const HistoryRelation relation,
                         co_await compare_histories(job_, published.cursors(), heads_));
-    if (relation == HistoryRelation::diverged) add_quarantine(index_, generation_ + 1);
+    if (relation == HistoryRelation::diverged ||
+        generation_ <= state_.requested_quarantine_generation()) {
+      add_quarantine(index_, generation_ + 1);
+    }
     request_.is_full = request_.is_full || relation != HistoryRelation::continued;
     const bool is_resumed = saved_round_.generation() == generation_ && saved_round_.has_damage() &&
                             (saved_round_.is_full() || !request_.is_full);
@@ -126,6 +129,8 @@ class Round {
     root_ = std::move(built.root);
     *index_.mutable_cursors() = built.cursors;
     *index_.mutable_damage() = built.damage;
+    if (built.damage.dropped_bound() > 0) add_quarantine(index_, built.damage.dropped_bound());
+    index_.mutable_damage()->clear_dropped_bound();
     // Writers may have deduplicated onto the blobs that the previous index counted in error.
     if (built.damage.overcounted_bound() < published.damage().overcounted_bound()) {
       add_quarantine(index_, published.damage().overcounted_bound());
@@ -142,7 +147,8 @@ class Round {
       index_.set_changed_generation(generation_);
     }
     const auto& observe_index = job_.get_tuning().observe_incremental_index;
-    if (!observe_index || request_.is_full || is_resumed || is_inexact(built.damage)) {
+    if (!observe_index || request_.is_full || is_resumed || is_inexact(built.damage) ||
+        get_retained_bound(index_) > 0) {
       co_return Status();
     }
     co_return co_await observe_index(store_, heads_, root_, generation_);

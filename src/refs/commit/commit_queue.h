@@ -39,6 +39,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   [[nodiscard]] Lease& get_lease() const { return *lease_; }
   [[nodiscard]] PinSet& get_pins() const { return *pins_; }
+  [[nodiscard]] LogCompactor& get_compactor() const { return *compactor_; }
   [[nodiscard]] const LogLimits& get_limits() const { return limits_; }
   [[nodiscard]] std::size_t get_depth() const { return queue_.size(); }
 

@@ -98,6 +98,11 @@ void TransactionBuilder::assign_version(const RefName& name, Ref& ref) const {
   }
 }
 
+void TransactionBuilder::drop_lost_ref(const NamedRef& named) {
+  RefList& refs = access_refs(named.get_name());
+  refs.erase(std::ranges::remove(refs, named.ref).begin(), refs.end());
+}
+
 bool TransactionBuilder::relocate_ref(const Relocation& relocation) {
   RefList& refs = access_refs(relocation.previous.get_name());
   auto* const ref = std::ranges::find(refs, relocation.previous.ref);

@@ -49,6 +49,8 @@ class TransactionBuilder {
   void drop_part(const RefName& name);
   /// Drops the refs of the name that have this content.
   void drop_content(const RefName& name, const Hash& content_hash);
+  /// Drops a ref whose bytes are lost, if it is unchanged, whichever member writes its table.
+  void drop_lost_ref(const NamedRef& named);
   /// Returns false, without a change, unless the ref is still `relocation.previous` and the new
   /// manifest is the greater.
   bool relocate_ref(const Relocation& relocation);

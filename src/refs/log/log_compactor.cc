@@ -39,6 +39,16 @@ void replace_entries(Head& head, const LogEntry& merged) {
   *head.log.erase(first, last) = merged;
 }
 
+bool install_checkpoint(Head& head, const Checkpoint& checkpoint) {
+  const auto is_nameable = [&](const LogObject& object) { return can_name(head, object); };
+  if (checkpoint.sequence < head.checkpoint.sequence ||
+      !std::ranges::all_of(checkpoint.get_objects(), is_nameable)) {
+    return false;
+  }
+  head.checkpoint = checkpoint;
+  return true;
+}
+
 }  // namespace
 
 std::uint64_t get_inline_log_size(const Head& head) {
@@ -48,6 +58,12 @@ std::uint64_t get_inline_log_size(const Head& head) {
 void LogCompactor::edit_head(Head& next) {
   for (Job* job : {&spill_job_, &merge_job_, &checkpoint_job_}) {
     if (job->result) std::exchange(job->result, {})(next);
+  }
+  if (const auto checkpoint = std::exchange(replacement_, std::nullopt);
+      checkpoint && install_checkpoint(next, *checkpoint)) {
+    std::erase_if(next.log, [&](const LogEntry& entry) {
+      return entry.last_sequence <= next.checkpoint.sequence;
+    });
   }
   trim_log(next);
 }
@@ -95,10 +111,7 @@ Task<Result<LogCompactor::HeadEdit>> LogCompactor::make_checkpoint() {
   CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                       co_await write_checkpoint(pool_, *lease_, limits_));
   pool_.get_runtime().record_probe("checkpoint_written");
-  co_return [checkpoint](Head& head) {
-    const auto is_nameable = [&](const LogObject& object) { return can_name(head, object); };
-    if (std::ranges::all_of(checkpoint.get_objects(), is_nameable)) head.checkpoint = checkpoint;
-  };
+  co_return [checkpoint](Head& head) { install_checkpoint(head, checkpoint); };
 }
 
 // Starts at the first inline entry, and merges end before it, so the two never overlap.

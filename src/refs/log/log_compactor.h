@@ -21,6 +21,8 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   void edit_head(Head& next);
   /// Starts the jobs that the lease's head needs. Call it after each confirmed write.
   void start_jobs();
+  /// Makes the next head start from `checkpoint`, without the damaged log that it covers.
+  void replace_checkpoint(Checkpoint checkpoint) { replacement_ = std::move(checkpoint); }
 
  private:
   /// Changes a head, unless the result has become obsolete.
@@ -47,6 +49,7 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   Job spill_job_;
   Job merge_job_;
   Job checkpoint_job_;
+  std::optional<Checkpoint> replacement_;
 };
 
 /// The bytes of the batches that `head` holds inline.

@@ -13,8 +13,10 @@ namespace {
 /// Cuts a stream of sorted refs into shards.
 class CheckpointWriter {
  public:
-  CheckpointWriter(Pool& pool, const Lease& lease, const LogLimits& limits)
-      : pool_(pool), lease_(lease), limits_(limits) {}
+  using ObjectWriter = std::function<Task<Result<LogObject>>(Bytes content)>;
+
+  CheckpointWriter(Pool& pool, const LogLimits& limits, ObjectWriter store_object)
+      : pool_(pool), store_object_(std::move(store_object)), limits_(limits) {}
 
   Task<Status> add_refs(std::vector<NamedRef> refs) {
     for (NamedRef& ref : refs) {
@@ -54,11 +56,11 @@ class CheckpointWriter {
     if (content.size() <= max_inline_size) {
       co_return LogObject{.inline_content = content, .size = content.size()};
     }
-    co_return co_await store_log_object(pool_, lease_, content, RequestClass::background);
+    co_return co_await store_object_(content);
   }
 
   Pool& pool_;
-  const Lease& lease_;
+  ObjectWriter store_object_;
   const LogLimits& limits_;
   std::vector<NamedRef> pending_refs_;
   std::vector<CheckpointShard> shards_;
@@ -68,12 +70,17 @@ class CheckpointWriter {
 
 Task<Result<LogObject>> store_log_object(Pool& pool, const Lease& lease, Bytes content,
                                          RequestClass request_class) {
+  CO_RETURN_IF_ERROR(lease.check_validity());
+  co_return co_await store_log_object(pool, lease.get_head(), std::move(content), request_class);
+}
+
+Task<Result<LogObject>> store_log_object(Pool& pool, const Head& head, Bytes content,
+                                         RequestClass request_class) {
   const Hash hash =
       co_await pool.get_runtime().offload([&] { return compute_hash(content.get_view()); });
-  CO_RETURN_IF_ERROR(lease.check_validity());
-  const ContentKey key{lease.get_head().generation, hash};
+  const ContentKey key{head.generation, hash};
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
-      {.key = make_log_key(lease.get_head().namespace_id, key), .body = content, .body_hash = hash},
+      {.key = make_log_key(head.namespace_id, key), .body = content, .body_hash = hash},
       {request_class}));
   co_return LogObject{.key = key, .size = content.size()};
 }
@@ -99,7 +106,9 @@ Task<Result<LogEntry>> merge_log_entries(Pool& pool, const Lease& lease,
 
 Task<Result<Checkpoint>> write_checkpoint(Pool& pool, const Lease& lease, const LogLimits& limits) {
   const Head head = lease.get_head();
-  CheckpointWriter writer(pool, lease, limits);
+  CheckpointWriter writer(pool, limits, [&](const Bytes& content) {
+    return store_log_object(pool, lease, content, RequestClass::background);
+  });
   CO_ASSIGN_OR_RETURN(
       const SummaryRecords records,
       co_await scan_refs(pool, head, {RequestClass::background}, [&](std::vector<NamedRef> refs) {
@@ -107,6 +116,19 @@ Task<Result<Checkpoint>> write_checkpoint(Pool& pool, const Lease& lease, const 
       }));
   co_await release_scan_memory(pool, head);
   co_return co_await writer.finish(head, records);
+}
+
+Task<Result<Checkpoint>> write_checkpoint(Pool& pool, const Head& head, RefTable refs,
+                                          SummaryRecords summary, LogLimits limits) {
+  CheckpointWriter writer(pool, limits, [&](const Bytes& content) {
+    return store_log_object(pool, head, content, RequestClass::background);
+  });
+  while (!refs.get_tables().empty()) {
+    std::vector<NamedRef> first_refs;
+    refs.take_first_refs(first_refs);
+    CO_RETURN_IF_ERROR(co_await writer.add_refs(std::move(first_refs)));
+  }
+  co_return co_await writer.finish(head, summary);
 }
 
 }  // namespace blobpool

@@ -2,6 +2,7 @@
 
 #include "refs/head/lease.h"
 #include "refs/limits.h"
+#include "refs/state/ref_table.h"
 
 // Writes the immutable objects that a head names. They are computed from the bucket, not from a
 // member's memory, so they are exact and never delay its readers.
@@ -18,5 +19,13 @@ Task<Result<LogEntry>> merge_log_entries(Pool& pool, const Lease& lease,
 
 /// Returns a checkpoint at the sequence of the lease's current head.
 Task<Result<Checkpoint>> write_checkpoint(Pool& pool, const Lease& lease, const LogLimits& limits);
+
+// For a repair, which needs no lease.
+
+Task<Result<LogObject>> store_log_object(Pool& pool, const Head& head, Bytes content,
+                                         RequestClass request_class);
+/// Returns a checkpoint with the given content, at the sequence of `head`.
+Task<Result<Checkpoint>> write_checkpoint(Pool& pool, const Head& head, RefTable refs,
+                                          SummaryRecords summary, LogLimits limits);
 
 }  // namespace blobpool

@@ -14,6 +14,12 @@ Result<MaintenanceArguments> parse_arguments(const ApiRequest& request) {
   if (!request.get_parameter("keys_per_second").empty()) {
     ASSIGN_OR_RETURN(arguments.delete_rate_limit, request.get_number("keys_per_second", 0));
   }
+  ASSIGN_OR_RETURN(arguments.is_erasure, request.get_flag("erase"));
+  if (!request.get_parameter("seconds").empty()) {
+    ASSIGN_OR_RETURN(const std::uint64_t seconds, request.get_number("seconds", 0));
+    arguments.grace_window =
+        std::chrono::seconds(std::min<std::uint64_t>(seconds, Duration::max() / 1s));
+  }
   return arguments;
 }
 

@@ -21,20 +21,6 @@ struct DamageTest : ::testing::Test, CollectorFixture {
     collect_with_damage(kCollectionsUntilDeletion, expected_text);
     EXPECT_EQ(list_blobs(), blobs);
   }
-
-  /// Expects that the collector frees all garbage, and no more, once a quarantine has ended.
-  void expect_pool_is_exact() {
-    collect_repeatedly(kCollectionsUntilDeletion + 2);
-    const CheckReport report = check_pool();
-    EXPECT_THAT(report.problems, IsEmpty());
-    EXPECT_EQ(report.unreferenced_blob_count, 0);
-  }
-
-  Bytes replace_object(const std::string& key, const Bytes& content = Bytes("damage")) {
-    Bytes original = bucket.find_body(key).value_or({});
-    bucket.put_body(key, content);
-    return original;
-  }
 };
 
 TEST_F(DamageTest, MissingSelfContainedManifestRetainsNoOtherBlob) {

@@ -71,6 +71,7 @@ TEST_F(OperatorTest, RateLimitPacesDeletesAndPauseStopsThem) {
   while (list_blobs().size() == blob_count) time.run_for(100ms);
   time.run_for(5s);
   EXPECT_GE(list_blobs().size(), blob_count - 6);
+  for (int count = 0; count < 40; ++count) EXPECT_NE(get_collector_status().progress.phase, "idle");
 
   configure({.is_paused = true});
   const std::vector<std::string> remaining_blobs = list_blobs();
@@ -172,10 +173,62 @@ TEST_F(OperatorTest, UsageSeparatesSharedExclusiveAndUnreferencedBytes) {
       pool.members,
       ElementsAre(FieldsAre("other", has_usage(2, shared_bytes, 0),
                             ElementsAre(FieldsAre("t", "s", has_usage(1, shared_bytes, 0)),
-                                        FieldsAre("t", "", has_usage(1, shared_bytes, 0)))),
+                                        FieldsAre("t", "", has_usage(1, shared_bytes, 0))),
+                            std::nullopt, 0),
                   FieldsAre("writer", has_usage(2, shared_bytes + own_bytes, own_bytes),
                             ElementsAre(FieldsAre("t", "", has_usage(1, shared_bytes, 0)),
-                                        FieldsAre("u", "", has_usage(1, own_bytes, own_bytes))))));
+                                        FieldsAre("u", "", has_usage(1, own_bytes, own_bytes))),
+                            std::nullopt, 0)));
+}
+
+TEST_F(OperatorTest, UsageAndMemberListReportWhatStoppedMembersRetain) {
+  const std::array readers{&start_live_member("reader-1", {{"writer"}}),
+                           &start_live_member("reader-2", {{"writer"}})};
+  insert(*writer, "kept", 1);
+  insert(*writer, "dropped", 2);
+  time.run_for(3s);
+  for (Process* reader : readers) reader->kill();
+  const TimePoint stop_time = time.get_time();
+  drop(*writer, "dropped");
+  time.run_for(10min);
+  collect_repeatedly(2);
+
+  const MemberInfo reader = time.run(collector->list_members()).value().back();
+  EXPECT_NEAR(to_seconds(reader.stopped_duration.value_or(0s)),
+              to_seconds(time.get_time() - stop_time), 3);
+  EXPECT_EQ(reader.retained_part_count, 1);
+  EXPECT_EQ(reader.retained_logical_bytes, (384 * kKiB) + 1);
+  const PoolUsage pool = time.run(collector->measure_usage({})).value();
+  EXPECT_NEAR(pool.retained_bytes, reader.retained_logical_bytes, 2 * kKiB);
+  for (const MemberUsage& member : pool.members) {
+    EXPECT_EQ(member.retained_bytes, member.name.starts_with("reader") ? pool.retained_bytes : 0);
+  }
+}
+
+TEST_F(OperatorTest, StatusIsIdleOnlyAfterASuccessfulRound) {
+  EXPECT_EQ(get_collector_status().progress.phase, "waiting for a leader");
+  collect_repeatedly(1);
+  EXPECT_EQ(get_collector_status().progress.phase, "idle");
+  other->kill();
+  replace_object("heads/" + get_namespace_id("other"));
+  ASSERT_FALSE(collect());
+  EXPECT_EQ(get_collector_status().progress.phase, "the last round failed");
+}
+
+TEST_F(OperatorTest, LongerGraceWindowAppliesAtOnceAndAShorterOneAfterThePrevious) {
+  start_process({.name = "leader"});
+  EXPECT_TRUE(has_error(time.run(collector->configure_collector({.grace_window = 0s})),
+                        ErrorCode::invalid_argument));
+  insert(*writer, "p", 1);
+  configure({.grace_window = 10min});
+  time.run_for(9min);
+  drop(*writer, "p");
+  configure({.grace_window = kGrace});
+  time.run_for(10min);
+  EXPECT_THAT(list_blobs(), Not(IsEmpty()));
+  time.run_for(30s);
+  EXPECT_THAT(list_blobs(), IsEmpty());
+  EXPECT_EQ(get_collector_status().grace_window, kGrace);
 }
 
 TEST_F(OperatorTest, DropRefusesLiveMemberAndFreesOnlyWhatNoReplicaHas) {

@@ -134,17 +134,51 @@ TEST_F(RepackTest, DropDuringTheCopyWins) {
   EXPECT_EQ(get_stored_bytes(), 0);
 }
 
-TEST_F(RepackTest, ExplicitRelinkIsNotRepacked) {
-  auto& writer = fixture.start_live_member("writer");
+TEST_F(RepackTest, ExplicitRelinkMovesToTheCopyOfItsOrigin) {
   auto& borrower = fixture.start_live_member("borrower");
+  auto& writer = fixture.start_live_member("writer");
   mutate_part(writer);
   ASSERT_TRUE(fixture.commit(borrower, {RelinkOperation{"writer", "t", "kept"}}));
 
   collect_garbage(fixture, writer, kGenerationCount);
 
-  EXPECT_EQ(get_repacked_bytes(writer), kFileSize);
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
   EXPECT_EQ(get_repacked_bytes(borrower), 0);
   expect_kept_part_after_restart(borrower, "borrower");
+}
+
+TEST_F(RepackTest, OneHolderCopiesThePartsOfADroppedOrigin) {
+  auto& writer = fixture.start_live_member("writer");
+  auto& first = fixture.start_live_member("first", {{"writer"}});
+  auto& second = fixture.start_live_member("second", {{"writer"}});
+  auto& borrower = fixture.start_live_member("borrower");
+  mutate_part(writer);
+  ASSERT_TRUE(fixture.commit(borrower, {RelinkOperation{"writer", "t", "kept"}}));
+  fixture.time.run_for(6s);
+  ASSERT_TRUE(fixture.time.run(writer.member->release(5s)));
+  Maintenance* const maintenance = fixture.time.run(first.member->get_maintenance()).value();
+  ASSERT_TRUE(fixture.time.run(maintenance->drop_member("writer", false)));
+
+  collect_garbage(fixture, second, kGenerationCount);
+
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+  EXPECT_EQ(get_repacked_bytes(first) + get_repacked_bytes(second) + get_repacked_bytes(borrower),
+            kFileSize);
+  expect_kept_part_after_restart(second, "second");
+  expect_kept_part_after_restart(borrower, "borrower");
+}
+
+TEST_F(RepackTest, PromotedMemberCopiesThePartsOfTheOldWriter) {
+  auto& old_writer = fixture.start_live_member("old");
+  auto& reader = fixture.start_live_member("reader", {{"old"}});
+  auto& new_writer = fixture.start_live_member("new", {{"old"}});
+  mutate_part(old_writer);
+  ASSERT_TRUE(fixture.time.run(new_writer.member->promote("old", "*")));
+
+  collect_garbage(fixture, reader, kGenerationCount);
+
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+  EXPECT_EQ(get_repacked_bytes(old_writer) + get_repacked_bytes(reader), 0);
 }
 
 TEST_F(RepackTest, PartWithLargeManifestIsRepackedOnlyOnce) {
@@ -169,7 +203,7 @@ TEST_F(RepackTest, PartWithLargeManifestIsRepackedOnlyOnce) {
   EXPECT_EQ(fixture.read_part(writer, "t", "p"), files);
 }
 
-TEST_F(RepackTest, PoolWithLittleDeadSpaceIsNotRepacked) {
+TEST_F(RepackTest, LittleDeadSpaceIsRepackedOnlyAfterTheErasureDelay) {
   auto& writer = fixture.start_live_member("writer");
   mutate_part(writer);
   ASSERT_TRUE(
@@ -178,6 +212,8 @@ TEST_F(RepackTest, PoolWithLittleDeadSpaceIsNotRepacked) {
   collect_garbage(fixture, writer, kGenerationCount);
 
   EXPECT_EQ(get_repacked_bytes(writer), 0);
+  collect_garbage(fixture, writer, kGenerationCount);
+  EXPECT_EQ(get_repacked_bytes(writer), kFileSize);
 }
 
 }  // namespace

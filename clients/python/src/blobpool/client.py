@@ -232,9 +232,23 @@ class Client:
         document = self.request_json("GET", "/v1/clickhouse/status")
         return models.parse_model(models.ClickHouseStatus, document)
 
-    def collect_garbage(self) -> models.CollectionResult:
-        """Waits for the next generation, which can take a grace window, and runs its round."""
-        return models.parse_model(models.CollectionResult, self.request_json("POST", "/v1/gc"))
+    def collect_garbage(self, *, erase: bool = False) -> models.CollectionResult:
+        """Waits for the next generation, which can take a grace window, and runs its round.
+
+        With `erase`, returns once no dropped byte is in the bucket or a running member's cache,
+        and raises ConflictError if a snapshot or a stopped member prevents that.
+        """
+        document = self.request_json("POST", "/v1/gc", erase="true" if erase else None)
+        return models.parse_model(models.CollectionResult, document)
+
+    def set_grace_window(self, seconds: int) -> None:
+        """Changes the pool's grace window. A shorter one starts once the previous has passed."""
+        self.request_json("POST", "/v1/gc/grace", seconds=str(seconds))
+
+    def repair_pool(self, *, dry_run: bool = False, deep: bool = False) -> dict[str, Any]:
+        """Rebuilds what is damaged, drops the parts that are lost, and returns the report."""
+        flags = {name: "true" for name, is_set in (("dry_run", dry_run), ("deep", deep)) if is_set}
+        return dict(self.request_json("POST", "/v1/repair", None, **flags))
 
     def request_json(
         self, method: str, path: str, document: object = None, **query: str | None

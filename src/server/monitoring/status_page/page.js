@@ -168,12 +168,15 @@ function showMembers(members) {
     /^https?:\/\//.test(address) ? createElement("a", { href: address }, name) : name;
   showTable(
     "members",
-    ["Member", "State", "Lease", "Epoch", "Generation", "Transactions"],
+    ["Member", "State", "Lease", "Epoch", "Generation", "Transactions", "Retains"],
     members.map((member) => [
       createName(member),
       showState(createElement("span", { class: "badge" }), member.state),
       member.state === "live" ? formatSeconds(member.lease_remaining_seconds) : "",
       ...[member.epoch, member.generation, member.sequence].map(formatNumber),
+      member.stopped_seconds === null
+        ? ""
+        : `${formatBytes(member.retained_logical_bytes)}, stopped for ${formatSeconds(member.stopped_seconds)}`,
     ]),
   );
 }
@@ -183,7 +186,7 @@ function showCollector(collector) {
   getElement("collector").textContent = [
     collector.leader ? `leader ${collector.leader}` : "no leader",
     `generation ${collector.generation}`,
-    collector.is_paused ? "paused" : progress.phase,
+    progress.phase,
     `${formatNumber(collector.backlog_key_count)} keys to delete`,
     ...(laggingMembers.length > 0 ? [`waiting for ${laggingMembers.join(", ")}`] : []),
   ].join(" · ");

@@ -1,0 +1,68 @@
+#include "maintenance/member_client.h"
+
+#include "format/proto_conversion.h"
+
+namespace blobpool {
+
+void write_message(const ManifestId& id, proto::ManifestId& message) {
+  write_message(id.blob, *message.mutable_blob());
+  message.set_offset(id.offset);
+  message.set_length(id.length);
+  message.set_blob_size(id.blob_size);
+  message.set_checksum(id.checksum);
+  message.set_self_contained_size(id.self_contained_size);
+}
+
+ManifestId read_message(const proto::ManifestId& message) {
+  return {read_message(message.blob()), message.offset(),   message.length(),
+          message.blob_size(),          message.checksum(), message.self_contained_size()};
+}
+
+void write_replacements(const ManifestReplacements& replacements,
+                        google::protobuf::RepeatedPtrField<proto::ManifestReplacement>& messages) {
+  for (const auto& [previous, replacement] : replacements) {
+    proto::ManifestReplacement& message = *messages.Add();
+    write_message(previous, *message.mutable_previous());
+    if (replacement.manifest) write_message(*replacement.manifest, *message.mutable_manifest());
+    message.set_evidence(replacement.evidence);
+  }
+}
+
+ManifestReplacements read_replacements(
+    const google::protobuf::RepeatedPtrField<proto::ManifestReplacement>& messages) {
+  ManifestReplacements replacements;
+  for (const proto::ManifestReplacement& message : messages) {
+    ManifestReplacement& replacement = replacements[read_message(message.previous())];
+    if (message.has_manifest()) replacement.manifest = read_message(message.manifest());
+    replacement.evidence = message.evidence();
+  }
+  return replacements;
+}
+
+Task<Result<ManifestReplacements>> MemberClient::wait_for_repacking(const gc::MemberHead& member,
+                                                                    Generation generation,
+                                                                    bool awaits_adopted_parts) {
+  proto::RelocationRequest request;
+  request.set_generation(generation);
+  request.set_awaits_adopted_parts(awaits_adopted_parts);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await call_member<proto::RelocationReply>(
+                                              member, PeerMethod::list_relocations, request,
+                                              3 * kRelocationPollTimeout));
+    if (reply.is_finished()) co_return read_replacements(reply.replacements());
+  }
+}
+
+Task<Result<Bytes>> MemberClient::exchange_bytes(const gc::MemberHead& member, PeerMethod method,
+                                                 Bytes request, Duration timeout) {
+  const Holder& holder = member.head.holder;
+  Result<Bytes> reply = co_await (
+      holder.instance_id == own_instance_id_
+          ? channel_.call_self(method, request)
+          : channel_.call_peer(holder.address, method, request, runtime_.get_time() + timeout));
+  if (reply) co_return reply;
+  co_return make_error(reply.error().code, "a request to member={} at address={:?} failed: {}",
+                       member.name, holder.address, reply.error().message);
+}
+
+}  // namespace blobpool

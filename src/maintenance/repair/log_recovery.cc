@@ -1,0 +1,168 @@
+#include "maintenance/repair/log_recovery.h"
+
+#include <ranges>
+
+#include "gc/round/blob_listing.h"
+#include "refs/log/log_reader.h"
+
+namespace blobpool::gc {
+namespace {
+
+class LogRecovery {
+ public:
+  LogRecovery(Job& job, const MemberHead& member) : job_(job), member_(member) {}
+
+  Task<Result<RecoveredLog>> recover() {
+    std::multimap<ObjectType, Bytes> objects;
+    if (member_.damage) {
+      CO_ASSIGN_OR_RETURN(objects, co_await read_all_objects());
+      for (const Bytes& content : select_objects(objects, ObjectType::head)) {
+        Head head = decode_head(content).value_or({});
+        if (!log_.head || head.get_sequence() > log_.head->get_sequence())
+          log_.head = std::move(head);
+      }
+    } else {
+      log_.head = member_.head;
+    }
+    if (log_.head) {
+      CO_RETURN_IF_ERROR(co_await read_checkpoint(log_.head->checkpoint));
+      CO_RETURN_IF_ERROR(co_await read_log(*log_.head));
+    } else {
+      merge_unnamed_objects(objects);
+    }
+    log_.may_be_incomplete = member_.damage || !log_.losses.empty();
+    co_return std::move(log_);
+  }
+
+ private:
+  static std::vector<Bytes> select_objects(const std::multimap<ObjectType, Bytes>& objects,
+                                           ObjectType type) {
+    const auto [first, end] = objects.equal_range(type);
+    return std::ranges::subrange(first, end) | std::views::values | std::ranges::to<std::vector>();
+  }
+
+  /// Returns no bytes, which decode to nothing, for a damaged object.
+  Task<Result<Bytes>> read_object(LogObject object) {
+    Result<Bytes> content = co_await job_.send_request([&](RequestOptions options) {
+      return read_log_object(job_.get_pool(), member_.head.namespace_id, object, options);
+    });
+    co_return content || !is_damage_error(content.error()) ? content : Bytes();
+  }
+
+  /// Those of one type are in the order of their generations.
+  Task<Result<std::multimap<ObjectType, Bytes>>> read_all_objects() {
+    std::multimap<ObjectType, Bytes> objects;
+    CO_RETURN_IF_ERROR(co_await list_objects(
+        job_, fmt::format("logs/{}/", member_.head.namespace_id), "", "",
+        [&](std::vector<ListedObject> page) -> Task<Status> {
+          for (const ListedObject& listed : page) {
+            CO_ASSIGN_OR_RETURN(const Bytes content,
+                                co_await read_object({parse_content_key(listed.key)}));
+            if (const auto type = get_object_type(content.get_view()))
+              objects.emplace(*type, content);
+          }
+          co_return Status();
+        }));
+    co_return objects;
+  }
+
+  Task<Status> read_checkpoint(const Checkpoint& checkpoint) {
+    if (checkpoint.summary) {
+      CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(*checkpoint.summary));
+      const Result<SummaryRecords> records = decode_summary(content);
+      if (!records) log_.losses.emplace_back("the follow rules and idempotency keys");
+      log_.state.summary = log_.checkpoint_summary = NamespaceSummary(records.value_or({}));
+    }
+    std::string previous_name = "the start";
+    bool has_gap = false;
+    const auto close_gap = [&](const std::string& next_name) {
+      if (!std::exchange(has_gap, false)) return;
+      log_.losses.push_back(fmt::format("the refs between {} and {}", previous_name, next_name));
+    };
+    for (const CheckpointShard& shard : checkpoint.shards) {
+      CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(shard.content));
+      const std::vector<NamedRef> refs = decode_ref_shard(content).value_or({});
+      has_gap = has_gap || refs.empty();
+      if (refs.empty()) continue;
+      close_gap(format_ref_name(member_.name, refs.front()));
+      previous_name = format_ref_name(member_.name, refs.back());
+      log_.intact_ranges.emplace_back(refs.front().get_name(), refs.back().get_name());
+      for (const NamedRef& named : refs) log_.state.put_ref(named);
+    }
+    close_gap("the end");
+    co_return Status();
+  }
+
+  Task<Status> read_log(const Head& head) {
+    log_.intact_sequence = head.get_sequence();
+    for (const LogEntry& entry : head.log) {
+      if (entry.last_sequence <= head.checkpoint.sequence) continue;
+      CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(entry.segment));
+      const std::vector<Batch> batches = decode_batches(content);
+      if (batches.empty()) {
+        log_.intact_sequence = std::min(log_.intact_sequence, entry.first_sequence - 1);
+        log_.losses.push_back(fmt::format("the transactions from sequence={} to sequence={}",
+                                          entry.first_sequence, entry.last_sequence));
+      }
+      for (const Batch& batch : batches) {
+        if (batch.get_last_sequence() > head.checkpoint.sequence) log_.state.replay_batch(batch);
+      }
+    }
+    co_return Status();
+  }
+
+  /// The collector deletes a checkpoint before the log that follows it, so the segments hold the
+  /// drops of whatever an older checkpoint adds.
+  void merge_unnamed_objects(const std::multimap<ObjectType, Bytes>& objects) {
+    for (const Bytes& content : select_objects(objects, ObjectType::namespace_summary)) {
+      log_.state.summary = NamespaceSummary(decode_summary(content).value_or({}));
+    }
+    for (const Bytes& content : select_objects(objects, ObjectType::ref_shard)) {
+      for (const NamedRef& named : decode_ref_shard(content).value_or({}))
+        log_.state.put_ref(named);
+    }
+    std::map<Sequence, Batch> batches;
+    for (const Bytes& content : select_objects(objects, ObjectType::log_segment)) {
+      for (Batch& batch : decode_batches(content)) {
+        const Sequence sequence = batch.get_last_sequence();
+        batches.emplace(sequence, std::move(batch));
+      }
+    }
+    for (const auto& [sequence, batch] : batches) {
+      log_.state.replay_batch(batch);
+      log_.intact_sequence = sequence;
+    }
+    log_.losses.push_back(
+        fmt::format("what only the head held, such as the transactions after sequence={}",
+                    log_.intact_sequence));
+  }
+
+  static std::vector<Batch> decode_batches(const Bytes& segment) {
+    std::vector<Batch> batches;
+    for (const Bytes& encoded : decode_segment(segment).value_or({})) {
+      if (Result<Batch> batch = decode_batch(encoded)) batches.push_back(*std::move(batch));
+    }
+    return batches;
+  }
+
+  Job& job_;
+  const MemberHead& member_;
+  RecoveredLog log_;
+};
+
+}  // namespace
+
+bool RecoveredLog::is_covered_by_checkpoint(const NamedRef& named) const {
+  const RefName name = named.get_name();
+  const auto range =
+      std::ranges::lower_bound(intact_ranges, name, {}, &std::pair<RefName, RefName>::second);
+  return range != intact_ranges.end() && range->first <= name &&
+         checkpoint_summary.has_seen(named.table, named.ref.version);
+}
+
+Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member) {
+  LogRecovery recovery(job, member);
+  co_return co_await recovery.recover();
+}
+
+}  // namespace blobpool::gc

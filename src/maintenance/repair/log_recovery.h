@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gc/round/head_set.h"
+#include "maintenance/repair/recovered_state.h"
+
+namespace blobpool::gc {
+
+/// What a damaged namespace's own objects still tell.
+struct RecoveredLog {
+  RecoveredState state;
+  /// The newest readable version of the head, which may be one that its holder has saved.
+  std::optional<Head> head;
+  /// False if `state` is certainly the namespace's last one.
+  bool may_be_incomplete = false;
+  /// The log is known up to this transaction, and may lack drops after it.
+  Sequence intact_sequence = 0;
+  /// The first and last name of each readable shard of the checkpoint, and its summary.
+  std::vector<std::pair<RefName, RefName>> intact_ranges;
+  NamespaceSummary checkpoint_summary;
+  /// See RepairedNamespace.
+  std::vector<std::string> losses;
+
+  /// True if the checkpoint would hold the ref unless it had been dropped.
+  [[nodiscard]] bool is_covered_by_checkpoint(const NamedRef& named) const;
+};
+
+/// Reads the objects that the member's head names. Without a readable head, it reads every object
+/// of the namespace.
+Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
+
+}  // namespace blobpool::gc

@@ -1,0 +1,185 @@
+#include "maintenance/repair/namespace_repair.h"
+
+#include "maintenance/reachability.h"
+#include "maintenance/repair/replica_merge.h"
+#include "refs/head/fence.h"
+#include "refs/log/log_writer.h"
+
+namespace blobpool::gc {
+namespace {
+
+/// Repeats `attempt` for long enough that the lease of a member that has just died ends.
+template <typename Attempt>
+auto retry_past_lease(Job& job, Attempt attempt) {
+  Runtime& runtime = job.get_runtime();
+  return retry_until(runtime, runtime.get_time() + (2 * job.get_pool().get_config().lease_ttl),
+                     std::move(attempt));
+}
+
+Task<Status> read_whole_namespace(Job& job, const MemberHead& member) {
+  const auto ignore = [](auto) -> Task<Status> { co_return Status(); };
+  CO_RETURN_IF_ERROR(
+      co_await scan_member_log(job, member, find_sequence_before(member.head, 0), ignore));
+  CO_RETURN_IF_ERROR(co_await scan_member_refs(job, member, ignore));
+  co_return Status();
+}
+
+/// Returns the ETag under which the head of `member` may be replaced. The collector's fences change
+/// it in every generation.
+Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& member) {
+  if (member.damage) co_return member.damage->etag;
+  CO_ASSIGN_OR_RETURN(
+      const EffectiveHead current,
+      co_await read_head(pool, member.head.namespace_id, make_request_options(pool)));
+  if (current.may_be_served || current.head.state == HeadState::retired ||
+      current.get_presumed_head().get_cursor() != member.head.get_cursor()) {
+    co_return make_error(ErrorCode::not_mounted, "member={} may still be running", member.name);
+  }
+  co_return current.etag;
+}
+
+Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_dropped,
+                                  RecoveredLog log) {
+  CO_ASSIGN_OR_RETURN(const GetReply clock_reply,
+                      co_await pool.get_store().get_object({.key = std::string(kPoolConfigKey)},
+                                                           make_request_options(pool)));
+  // The unknown numbers of the lost head are below these, which derive from the store's clock.
+  const auto now = (clock_reply.store_date.date + pool.get_config().lease_ttl).time_since_epoch();
+  const Head previous = log.head.value_or(Head{.epoch = static_cast<std::uint64_t>(now / 1s)});
+  CO_ASSIGN_OR_RETURN(PoolState state, co_await pool.read_state(make_request_options(pool)));
+  RandomGenerator& random = pool.get_runtime().get_random();
+  Head head{.write_id = random.generate_bits(),
+            .namespace_id = member.head.namespace_id,
+            .epoch = previous.epoch + 1,
+            .state = is_dropped ? HeadState::retired : HeadState::released,
+            .generation = state.generation,
+            .lease_expires_at = clock_reply.store_date.date,
+            .checkpoint = {std::max<Sequence>(previous.get_next_sequence(), now / 1us),
+                           random.generate_bits()}};
+  SummaryRecords summary = log.state.summary.to_records();
+  // Without a cursor the member compares each source's whole state with its own.
+  if (log.may_be_incomplete) summary.cursors.clear();
+  CO_RETURN_IF_ERROR(
+      co_await upload_carried_blobs(pool, previous.carried_blobs, make_request_options(pool)));
+  CO_ASSIGN_OR_RETURN(head.checkpoint, co_await write_checkpoint(
+                                           pool, head, std::move(log.state.refs), summary, {}));
+  head.confirm_log();
+
+  CO_ASSIGN_OR_RETURN(const std::string etag, co_await read_replaceable_etag(pool, member));
+  CO_ASSIGN_OR_RETURN(state, co_await pool.read_state(make_request_options(pool)));
+  if (!is_in_window(std::exchange(head.generation, state.generation), state.generation)) {
+    co_return make_error(ErrorCode::unproven,
+                         "the checkpoint of member={} outlasted the grace window", member.name);
+  }
+  co_return co_await overwrite_head(pool, std::move(head), etag);
+}
+
+Task<Status> rebuild_namespace(Job& job, MemberClient& members, const Registration& registration,
+                               bool is_dry_run, RepairedNamespace& report) {
+  CO_ASSIGN_OR_RETURN(const MemberHead member, co_await read_member_head(job, registration));
+  if (member.is_running) {
+    report.sources = {"its memory"};
+    if (is_dry_run) co_return Status();
+    CO_RETURN_IF_ERROR(co_await members.call_member<proto::EmptyReply>(
+        member, PeerMethod::rewrite_checkpoint, proto::EmptyRequest()));
+    co_return Status();
+  }
+  if (member.damage) {
+    // A holder stops serving within one TTL of the damage, and has saved its head by then.
+    job.begin_phase("waiting for the lease of a damaged head");
+    co_await job.get_runtime().sleep_for(job.get_pool().get_config().lease_ttl * 3 / 2);
+  }
+  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, member));
+  report.sources = {member.damage && log.head ? "the head that its process saved" : "its log"};
+  report.losses = log.losses;
+  if (log.may_be_incomplete) {
+    CO_RETURN_IF_ERROR(co_await merge_replicas(job, registration.namespace_id, log, report));
+  }
+  if (is_dry_run) co_return Status();
+  co_return co_await write_recovered_head(job.get_pool(), member, registration.is_dropped,
+                                          std::move(log));
+}
+
+Task<Result<std::optional<Transaction>>> make_replacing_transaction(
+    Job& job, MemberHead member, const ManifestReplacements& replacements) {
+  Transaction transaction;
+  CO_RETURN_IF_ERROR(
+      co_await scan_member_refs(job, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
+        for (NamedRef& named : refs) {
+          const auto entry = replacements.find(named.ref.manifest);
+          if (entry == replacements.end()) continue;
+          const auto& [manifest, evidence] = entry->second;
+          if (!manifest) {
+            transaction.drops.push_back(std::move(named));
+          } else if (is_in_window(evidence, member.head.generation)) {
+            transaction.relocations.push_back({std::move(named), *manifest});
+          } else {
+            co_return make_error(ErrorCode::unproven, "evidence={} is too old", evidence);
+          }
+        }
+        co_return Status();
+      }));
+  if (!transaction.has_effect()) co_return std::nullopt;
+  co_return transaction;
+}
+
+bool request_quarantine(State& state) {
+  state.collector.set_requested_quarantine_generation(state.pool.generation + 1);
+  return true;
+}
+
+/// A head that has changed under an attempt calls for another one.
+Status make_conflict_transient(const Registration& registration, Status status) {
+  if (!has_error(status, ErrorCode::precondition_failed)) return status;
+  return make_error(ErrorCode::overloaded, "the head of member={} keeps changing",
+                    registration.name);
+}
+
+}  // namespace
+
+Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, SharedState& shared,
+                                                                MemberClient& members,
+                                                                Registration registration,
+                                                                bool is_dry_run) {
+  std::optional<RepairedNamespace> report;
+  CO_RETURN_IF_ERROR(co_await retry_past_lease(job, [&]() -> Task<Status> {
+    const Status status = co_await scan_current_head(
+        job, registration,
+        [&](const MemberHead& member) { return read_whole_namespace(job, member); });
+    if (status || !is_damage_error(status.error())) co_return status;
+    if (!is_dry_run) CO_RETURN_IF_ERROR(co_await shared.update_state(request_quarantine));
+    co_return make_conflict_transient(
+        registration,
+        co_await rebuild_namespace(job, members, registration, is_dry_run,
+                                   report.emplace(registration.name, status.error().message)));
+  }));
+  if (report && !is_dry_run) CO_RETURN_IF_ERROR(co_await shared.update_state(request_quarantine));
+  co_return report;
+}
+
+Task<Status> replace_manifests(Job& job, MemberClient& members, Registration registration,
+                               const ManifestReplacements& replacements) {
+  Pool& pool = job.get_pool();
+  proto::ReplacementRequest request;
+  write_replacements(replacements, *request.mutable_replacements());
+  co_return co_await retry_past_lease(job, [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(
+        const EffectiveHead current,
+        co_await read_head(pool, registration.namespace_id, make_request_options(pool)));
+    if (current.head.state == HeadState::retired) co_return Status();
+    if (current.has_live_lease()) {
+      CO_RETURN_IF_ERROR(co_await members.call_member<proto::EmptyReply>(
+          {registration.name, current.head}, PeerMethod::replace_manifests, request));
+      co_return Status();
+    }
+    co_return make_conflict_transient(
+        registration,
+        co_await fence_head(pool, current, HeadState::fenced, pool.get_cached_state()->generation,
+                            {}, [&](const Head& judged) {
+                              return make_replacing_transaction(job, {registration.name, judged},
+                                                                replacements);
+                            }));
+  });
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "gc/leader/shared_state.h"
+#include "maintenance/member_client.h"
+
+namespace blobpool::gc {
+
+/// Gives a namespace whose head, log or checkpoint is unreadable a new checkpoint, and an empty
+/// log. Returns nullopt if it is intact.
+Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, SharedState& shared,
+                                                                MemberClient& members,
+                                                                Registration registration,
+                                                                bool is_dry_run);
+
+/// Relocates or drops the member's refs to the manifests of `replacements`, whether it runs or not.
+Task<Status> replace_manifests(Job& job, MemberClient& members, Registration registration,
+                               const ManifestReplacements& replacements);
+
+}  // namespace blobpool::gc

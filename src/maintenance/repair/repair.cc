@@ -1,0 +1,47 @@
+#include "maintenance/repair/repair.h"
+
+#include "gc/index/index_damage.h"
+#include "maintenance/damaged_blobs.h"
+#include "maintenance/fsck.h"
+#include "maintenance/reachability.h"
+#include "maintenance/repair/namespace_repair.h"
+#include "maintenance/repair/part_repair.h"
+
+namespace blobpool::gc {
+
+Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
+                                       MemberClient& members, RepairOptions options) {
+  Job& job = store.get_job();
+  RepairReport report;
+  CO_ASSIGN_OR_RETURN(const State state, co_await shared.read_state());
+  job.begin_phase("checking namespaces", state.pool.registrations.size());
+  for (const Registration& registration : state.pool.registrations) {
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<RepairedNamespace> repaired,
+        co_await repair_namespace(job, shared, members, registration, options.is_dry_run));
+    if (repaired) report.namespaces.push_back(*repaired);
+    job.add_progress(1);
+  }
+
+  CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
+                      co_await scan_reachability(store, options.is_deep));
+  report.is_truncated = reachability.is_truncated;
+  std::set<BlobKey> suspect_blobs = get_damaged_blobs(state);
+  for (const BlobDefect& defect : reachability.defects) suspect_blobs.insert(defect.blob);
+  CO_RETURN_IF_ERROR(co_await repair_parts(store, shared, members, reachability.members,
+                                           suspect_blobs, options.is_dry_run, report));
+
+  std::vector<Problem> index_problems;
+  CO_RETURN_IF_ERROR(co_await check_index(store, shared, index_problems));
+  report.is_index_rebuilt =
+      !index_problems.empty() || is_inexact(shared.get_cached()->collector.index().damage());
+  if (report.is_index_rebuilt && !options.is_dry_run) {
+    CO_RETURN_IF_ERROR(co_await shared.update_state([](State& current) {
+      current.collector.set_requested_full_generation(current.pool.generation + 1);
+      return true;
+    }));
+  }
+  co_return report;
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,145 @@
+#include "maintenance/repair/replica_merge.h"
+
+#include "maintenance/reachability.h"
+#include "replication/table_writers.h"
+
+namespace blobpool::gc {
+namespace {
+
+std::vector<NamedRef> list_refs(const RefTable& refs, const std::string& table) {
+  std::vector<NamedRef> named_refs;
+  for (const PartEntry& entry : refs.get_parts(table)) {
+    for (const Ref& ref : entry.get_refs()) {
+      named_refs.push_back({table, std::string(entry.get_name()), ref});
+    }
+  }
+  return named_refs;
+}
+
+class ReplicaMerge {
+ public:
+  ReplicaMerge(Job& job, NamespaceId id, RecoveredLog& log, RepairedNamespace& report)
+      : job_(job), id_(id), log_(log), report_(report) {}
+
+  Task<Status> merge_all() {
+    CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(job_, *pool_state_));
+    std::ranges::stable_sort(heads, std::greater(), [&](const MemberHead& member) {
+      const FollowCursor* cursor = member.head.find_cursor(id_);
+      return cursor != nullptr ? cursor->sequence : 0;
+    });
+    for (const MemberHead& member : heads) {
+      if (member.head.namespace_id == id_) continue;
+      const Status status = co_await scan_current_head(
+          job_, {member.name, member.head.namespace_id},
+          [&](const MemberHead& current) { return merge_member(current); });
+      if (!status && !is_damage_error(status.error())) co_return status;
+    }
+    report_.replicated_tables.assign_range(replicated_tables_);
+    co_return Status();
+  }
+
+ private:
+  Task<Status> merge_member(const MemberHead& member) {
+    RecoveredState other;
+    CO_ASSIGN_OR_RETURN(
+        const SummaryRecords records,
+        co_await scan_member_refs(job_, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
+          co_await job_.offload([&] {
+            for (const NamedRef& named : refs) {
+              if (!replicated_tables_.contains(named.table)) other.refs.put_ref(named);
+            }
+          });
+          co_return Status();
+        }));
+    const bool is_source = co_await job_.offload([&] {
+      other.summary = NamespaceSummary(records);
+      log_.state.summary.apply_transaction({.handovers = records.handovers});
+      bool has_contributed = false;
+      for (const auto& [table, versions] : other.summary.get_version_vectors()) {
+        if (replicated_tables_.contains(table)) continue;
+        if (member.head.find_cursor(id_) != nullptr && is_followed(table, other, member.name)) {
+          merge_follower_table(table, other, member);
+          replicated_tables_.insert(table);
+          has_contributed = true;
+        } else if (restore_replicas(table, other, member.head.namespace_id)) {
+          has_contributed = true;
+        }
+      }
+      return has_contributed;
+    });
+    if (is_source) report_.sources.push_back("member " + member.name);
+    co_await job_.free_buffer(std::move(other));
+    co_return Status();
+  }
+
+  [[nodiscard]] bool is_followed(const std::string& table, const RecoveredState& follower,
+                                 const std::string& follower_name) const {
+    return follower.summary.has_table_from(table, id_) ||
+           TableWriters(follower.summary, pool_state_, follower_name)
+               .get_writers(table)
+               .contains(report_.member);
+  }
+
+  void merge_follower_table(const std::string& table, const RecoveredState& follower,
+                            const MemberHead& member) {
+    // The follower may have other origins' refs from sources that the damaged member did not
+    // follow.
+    const TableWriters writers(follower.summary, pool_state_, member.name);
+    Transaction versions;
+    std::set<NamespaceId> origins;
+    for (const auto& [origin, sequence] : follower.summary.get_version_vectors().at(table)) {
+      if (origin == id_ || log_.state.summary.has_seen(table, {origin}) ||
+          writers.get_writer(table, origin) == report_.member ||
+          !follower.summary.find_cursor(origin)) {
+        origins.insert(origin);
+        versions.skipped_versions.push_back({table, {origin, sequence}});
+      }
+    }
+    if (follower.summary.find_cursor(id_).value_or({}).sequence > log_.intact_sequence) {
+      for (const NamedRef& named : list_refs(log_.state.refs, table)) {
+        if (follower.summary.has_seen(table, named.ref.version) &&
+            !follower.refs.find_version(named)) {
+          log_.state.drop_ref(named);
+        }
+      }
+    }
+    for (const NamedRef& named : list_refs(follower.refs, table)) {
+      if (origins.contains(named.ref.version.origin) && !log_.is_covered_by_checkpoint(named)) {
+        log_.state.put_ref(named);
+      }
+    }
+    log_.state.summary.apply_transaction(versions);
+  }
+
+  /// A ref that the namespace has seen and lacks counts as dropped, which its origin might apply.
+  bool restore_replicas(const std::string& table, const RecoveredState& source,
+                        NamespaceId origin) {
+    bool has_restored = false;
+    for (const NamedRef& named : list_refs(source.refs, table)) {
+      if (named.ref.version.origin == origin &&
+          log_.state.summary.has_seen(table, named.ref.version) &&
+          !log_.is_covered_by_checkpoint(named)) {
+        log_.state.put_ref(named);
+        has_restored = true;
+      }
+    }
+    return has_restored;
+  }
+
+  Job& job_;
+  NamespaceId id_;
+  RecoveredLog& log_;
+  RepairedNamespace& report_;
+  std::shared_ptr<const PoolState> pool_state_ = job_.get_pool().get_cached_state();
+  std::set<std::string> replicated_tables_;
+};
+
+}  // namespace
+
+Task<Status> merge_replicas(Job& job, NamespaceId id, RecoveredLog& log,
+                            RepairedNamespace& report) {
+  ReplicaMerge merge(job, id, log, report);
+  co_return co_await merge.merge_all();
+}
+
+}  // namespace blobpool::gc

@@ -1,0 +1,134 @@
+#include "member/maintenance/repair_service.h"
+
+#include "base/log.h"
+#include "maintenance/repair/recovered_state.h"
+#include "refs/log/log_reader.h"
+#include "refs/log/log_writer.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kHeadCheckInterval = 1s;
+
+Task<Result<proto::CacheReply>> read_cache(const MaintenanceContext& context,
+                                           proto::CacheRequest request) {
+  const ManifestId id = read_message(request.manifest());
+  proto::CacheReply reply;
+  if (request.chunk_size() == 0) {
+    if (const auto manifest = context.blobs.find_cached_manifest(id)) {
+      reply.set_content(reencode_manifest(id, *manifest).value_or({}).get_view());
+    }
+    co_return reply;
+  }
+  const std::optional<Hash> hash = Hash::parse_binary(request.chunk_hash());
+  const auto& checksums = request.block_checksums();
+  if (!hash || std::cmp_not_equal(checksums.size(), get_block_count(request.chunk_size()))) {
+    co_return make_error(ErrorCode::invalid_argument, "invalid chunk_hash or block_checksums");
+  }
+  const Chunk chunk{*hash, request.chunk_size(), {}, {checksums.begin(), checksums.end()}};
+  if (const auto content = co_await context.blobs.find_cached_chunk(chunk, id.checksum)) {
+    reply.set_content(content->flatten().get_view());
+  }
+  co_return reply;
+}
+
+Task<Result<proto::EmptyReply>> replace_manifests(const MaintenanceContext& context,
+                                                  proto::ReplacementRequest request) {
+  CO_RETURN_IF_ERROR(context.follower.get_live_commit_queue());
+  const ManifestReplacements replacements = read_replacements(request.replacements());
+  CO_RETURN_IF_ERROR(co_await context.scan_refs(
+      [&](const std::string&, const Ref& ref) { return replacements.contains(ref.manifest); },
+      [&](std::vector<NamedRef> refs) {
+        return context.replace_manifests(std::move(refs), replacements);
+      }));
+  co_return proto::EmptyReply();
+}
+
+/// Returns the exact state at the lease's head, which it sets `head` to, without reading an object
+/// that was written before the call. The refs change while they are copied, and include pending
+/// relinks, so it replays the batches that are committed meanwhile.
+Task<Result<gc::RecoveredState>> copy_state(const MaintenanceContext& context,
+                                            CommitQueue& commit_queue, Head& head) {
+  NamespaceMemory& memory = context.own_namespace.get_memory();
+  const Sequence first_sequence = memory.get_state().sequence;
+  gc::RecoveredState state{.summary = memory.get_state().summary};
+  CO_RETURN_IF_ERROR(co_await context.scan_refs([](const auto&, const auto&) { return true; },
+                                                [&](std::vector<NamedRef> refs) -> Task<Status> {
+                                                  for (const NamedRef& named : refs)
+                                                    state.put_ref(named);
+                                                  co_return Status();
+                                                }));
+  CO_RETURN_IF_ERROR(
+      co_await flush_relinks(memory, commit_queue, context.get_runtime().get_time()));
+  head = commit_queue.get_lease().get_head();
+  CO_RETURN_IF_ERROR(co_await read_batches(context.pool, head, first_sequence, {},
+                                           [&](Batch batch, Bytes) -> Task<Status> {
+                                             state.replay_batch(batch);
+                                             co_return Status();
+                                           }));
+  co_return state;
+}
+
+Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& context,
+                                                   proto::EmptyRequest /*request*/) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, context.follower.get_live_commit_queue());
+  Head head;
+  CO_ASSIGN_OR_RETURN(gc::RecoveredState state, co_await copy_state(context, *commit_queue, head));
+  CO_ASSIGN_OR_RETURN(
+      const Checkpoint checkpoint,
+      co_await write_checkpoint(context.pool, head, std::move(state.refs),
+                                state.summary.to_records(), commit_queue->get_limits()));
+  commit_queue->get_compactor().replace_checkpoint(checkpoint);
+  const auto is_installed = [&] {
+    const Head& current = commit_queue->get_lease().get_head();
+    return current.checkpoint.get_objects() == checkpoint.get_objects() &&
+           (current.log.empty() || current.log.front().last_sequence > checkpoint.sequence);
+  };
+  const TimePoint deadline =
+      context.get_runtime().get_time() + context.pool.get_config().lease_ttl / 2;
+  while (!is_installed() && context.get_runtime().get_time() < deadline) {
+    co_await context.get_runtime().sleep_for(kHeadCheckInterval);
+  }
+  if (is_installed()) co_return proto::EmptyReply();
+  co_return make_error(ErrorCode::unproven, "no head names the checkpoint at sequence={}",
+                       checkpoint.sequence);
+}
+
+/// If the head is damaged under this process, stores its last version beside the log, where a
+/// repair finds it even after this process has ended.
+Task<> save_head_after_damage(const MaintenanceContext& context) {
+  std::shared_ptr<CommitQueue> last_queue;
+  while (true) {
+    co_await context.get_runtime().sleep_for(last_queue ? kHeadCheckInterval : 0s);
+    co_await context.own_namespace.get_memory().get_changed().wait_until(
+        [&] { return last_queue || context.own_namespace.get_commit_queue(); });
+    if (auto commit_queue = context.own_namespace.get_commit_queue()) {
+      last_queue = std::move(commit_queue);
+      continue;
+    }
+    MemberStatus status;
+    context.own_namespace.describe_status(status);
+    if (!status.mount_error || status.mount_error->code != ErrorCode::corrupt) continue;
+    const Head head = last_queue->get_lease().get_head();
+    if (co_await store_log_object(context.pool, head, encode_head(head), RequestClass::metadata)) {
+      log_event(LogLevel::warning, "head_saved", "sequence={} is saved for `blobpool repair`",
+                head.get_sequence());
+      last_queue.reset();
+    }
+  }
+}
+
+}  // namespace
+
+void start_repair_service(const MaintenanceContext& context) {
+  MemberClient& members = context.members;
+  members.serve_method<proto::CacheRequest>(PeerMethod::read_cache,
+                                            std::bind_front(read_cache, std::cref(context)));
+  members.serve_method<proto::ReplacementRequest>(
+      PeerMethod::replace_manifests, std::bind_front(replace_manifests, std::cref(context)));
+  members.serve_method<proto::EmptyRequest>(
+      PeerMethod::rewrite_checkpoint, std::bind_front(rewrite_checkpoint, std::cref(context)));
+  context.get_runtime().spawn(save_head_after_damage(context));
+}
+
+}  // namespace blobpool

@@ -1,0 +1,80 @@
+"""`blobpool repair`, on the bucket and through a member."""
+
+import os
+import pty
+import subprocess
+
+import pytest
+
+from harness import BIN_DIRECTORY, make_environment, make_part_files
+from pool_checks import assert_members_hold, list_all_parts, wait_for_parts
+from pool_objects import delete_object, flip_bit, get_head_key, insert_and_list_blobs
+
+FILES = make_part_files("cached", size=3_000_000)
+
+
+@pytest.fixture
+def writer(cluster):
+    return cluster.start_member("writer", arguments=["--no-gc"])
+
+
+@pytest.fixture
+def reader(cluster, writer):
+    return cluster.start_member("reader", follow=["writer"], arguments=["--no-gc"])
+
+
+def run_on_terminal(cluster, answer, *arguments):
+    controller, terminal = pty.openpty()
+    with os.fdopen(controller, "w") as keyboard, os.fdopen(terminal) as standard_input:
+        print(answer, file=keyboard, flush=True)
+        return subprocess.run(
+            [BIN_DIRECTORY / "blobpool", *arguments, *cluster.pool_arguments],
+            env=make_environment(cluster.store.get_credentials()),
+            stdin=standard_input,
+            capture_output=True,
+            text=True,
+        )
+
+
+def test_repair_restores_cached_bytes_and_drops_only_the_lost_part(cluster, writer, reader):
+    (cached_key,) = insert_and_list_blobs(cluster, writer, "cached", FILES)
+    (lost_key,) = insert_and_list_blobs(
+        cluster, writer, "lost", make_part_files("lost", size=400_000)
+    )
+    wait_for_parts(reader, [("t", "cached"), ("t", "lost")])
+    assert reader.client.read_part("t", "cached") == FILES
+    assert reader.terminate() == 0
+    reader.restart()
+    delete_object(cluster, cached_key)
+    delete_object(cluster, lost_key)
+
+    plan = writer.client.repair_pool(dry_run=True)
+    assert [part["refs"] for part in plan["lost_parts"]] == [["reader:t/lost", "writer:t/lost"]]
+    refused = run_on_terminal(cluster, "n", "repair")
+    assert refused.returncode == 1
+    assert "would drop a part" in refused.stderr
+    assert ("t", "lost") in list_all_parts(writer)
+    assert "writer:t/lost" in run_on_terminal(cluster, "y", "repair").stdout
+
+    assert (
+        cluster.run_cli("repair", "--deep", "--server", reader.url).stdout == "nothing to repair\n"
+    )
+    writer.client.collect_garbage()
+    writer.restart()
+    assert_members_hold([writer, reader], {("t", "cached"): FILES})
+
+
+def test_repair_rebuilds_a_damaged_head_from_a_follower(cluster, writer, reader):
+    writer.client.insert_part("t", "old", FILES)
+    wait_for_parts(reader, [("t", "old")])
+    assert writer.terminate() == 0
+    flip_bit(cluster, get_head_key(cluster, "writer"))
+
+    output = cluster.run_cli("repair", *cluster.pool_arguments).stdout
+
+    assert "rebuilt member writer from its log, member reader" in output
+    writer.restart()
+    writer.client.insert_part("t", "new", FILES)
+    writer.client.collect_garbage()
+    wait_for_parts(reader, [("t", "old"), ("t", "new")])
+    assert_members_hold([writer, reader], {("t", "old"): FILES, ("t", "new"): FILES})

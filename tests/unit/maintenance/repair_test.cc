@@ -1,0 +1,194 @@
+#include "support/collector_fixture.h"
+
+namespace blobpool {
+namespace {
+
+struct RepairTest : ::testing::Test, CollectorFixture {
+  /// Expects that a dry run writes nothing and predicts the repair, and that nothing remains after
+  /// it.
+  RepairReport repair(bool is_deep = false) {
+    bucket.set_write_observer([](const auto& write) { EXPECT_NE(write.access_key, "collector"); });
+    const auto plan = time.run(collector->repair_pool({.is_dry_run = true, .is_deep = is_deep}));
+    bucket.set_write_observer({});
+    EXPECT_TRUE(plan) << format_as(plan.error());
+    const auto report = time.run(collector->repair_pool({.is_deep = is_deep}));
+    EXPECT_TRUE(report) << format_as(report.error());
+    if (!plan || !report) return {};
+    EXPECT_EQ(plan->namespaces.size(), report->namespaces.size());
+    EXPECT_EQ(plan->rebuilt_blobs, report->rebuilt_blobs);
+    EXPECT_EQ(plan->lost_parts.size(), report->lost_parts.size());
+    EXPECT_THAT(check_pool().problems, IsEmpty());
+    return *report;
+  }
+
+  /// Gives the writer a checkpoint and a log after it, each with drops, and returns its parts.
+  std::set<std::string> fill_writer() {
+    for (std::uint64_t seed = 10; seed < 90; ++seed) {
+      insert(*writer, std::to_string(seed), seed);
+      if (seed % 4 == 0) drop(*writer, std::to_string((seed / 2) + 4));
+      if (seed == 70) collect_repeatedly(6);
+    }
+    time.run_for(3s);
+    return list_part_names(*writer, "t");
+  }
+
+  void stop(Process& process) {
+    ASSERT_TRUE(time.run(process.member->release(5s)));
+    process.kill();
+  }
+
+  void expect_writer_and_follower_hold(std::set<std::string> parts) {
+    insert(*writer, "new", 1);
+    parts.insert("new");
+    expect_pool_is_exact();
+    EXPECT_EQ(list_part_names(*writer, "t"), parts);
+    EXPECT_EQ(list_part_names(follower, "t"), parts);
+  }
+
+  Process& follower = start_live_member("follower", {{"writer"}});
+};
+
+TEST_F(RepairTest, IntactPoolNeedsNoRepair) {
+  insert(*writer, "p", 1);
+  EXPECT_THAT(repair(true),
+              ::testing::FieldsAre(IsEmpty(), IsEmpty(), IsEmpty(), IsEmpty(), false, false));
+}
+
+TEST_F(RepairTest, MissingBlobsAndTheirManifestComeBackFromACache) {
+  const auto keys = insert_and_list_blobs(*writer, "p", make_files(1));
+  expect_part(follower, "p", 1);
+  time.run_for(3s);
+  for (const std::string& key : keys) bucket.delete_key(key);
+  const RepairReport report = repair();
+  EXPECT_THAT(report.rebuilt_blobs, ::testing::UnorderedElementsAreArray(keys));
+  EXPECT_THAT(report.lost_parts, IsEmpty());
+  expect_part(*writer, "p", 1);
+}
+
+TEST_F(RepairTest, LostPartIsNamedAndDroppedOnRunningAndStoppedMembers) {
+  insert(*writer, "kept", 1);
+  const std::string key = find_manifest_blob(insert_and_list_blobs(*writer, "lost", make_files(2)));
+  ASSERT_TRUE(time.run(writer->member->create_snapshot("s", "t", "")));
+  stop(follower);
+  time.run_for(3s);
+  bucket.delete_key(key);
+  ASSERT_TRUE(has_error(collect(), ErrorCode::corrupt));
+
+  const RepairReport report = repair();
+
+  ASSERT_EQ(report.lost_parts.size(), 1);
+  EXPECT_THAT(report.lost_parts[0].refs,
+              ElementsAre("follower:t/lost", "writer:t/lost", "writer@s:t/lost"));
+  EXPECT_THAT(report.lost_parts[0].files, Contains("count.txt"));
+  EXPECT_THAT(report.lost_parts[0].files, Not(Contains("a.bin")));
+  expect_pool_is_exact();
+  EXPECT_THAT(list_part_names(start_live_member("follower", {{"writer"}}), "t"),
+              ElementsAre("kept"));
+}
+
+TEST_F(RepairTest, DamagedPartMovesToAnOlderOrNewerCopy) {
+  for (const bool is_newer_damaged : {false, true}) {
+    const Files files{{"count.txt", fmt::to_string(is_newer_damaged)}};
+    const std::string part = fmt::to_string(is_newer_damaged);
+    const auto older_keys = insert_and_list_blobs(*writer, part, files);
+    collect_repeatedly(1);
+    const auto newer_keys = insert_and_list_blobs(*other, part, files);
+    time.run_for(3s);
+    bucket.delete_key((is_newer_damaged ? newer_keys : older_keys).at(0));
+    const RepairReport report = repair();
+    EXPECT_EQ(report.relocated_refs.size(), is_newer_damaged ? 1 : 2);
+    EXPECT_THAT(report.lost_parts, IsEmpty());
+    for (const Process* member : {writer, other, &follower})
+      EXPECT_EQ(read_part(*member, "t", part), files);
+  }
+}
+
+TEST_F(RepairTest, FlippedBitThatADeepCheckHasReportedIsRepaired) {
+  const auto keys = insert_and_list_blobs(*writer, "p", make_files(1));
+  expect_part(follower, "p", 1);
+  time.run_for(3s);
+  std::string content(bucket.find_body(keys.at(0)).value_or({}).get_view());
+  content[0] ^= 1;
+  replace_object(keys.at(0), Bytes(content));
+  ASSERT_EQ(check_pool().problems.size(), 1);
+  EXPECT_THAT(repair().rebuilt_blobs, ElementsAre(keys.at(0)));
+}
+
+TEST_F(RepairTest, RunningMemberRewritesItsDamagedLogFromMemory) {
+  const std::set<std::string> parts = fill_writer();
+  for (const std::string& key : bucket.list_keys("logs/")) bucket.delete_key(key);
+  const RepairReport report = repair();
+  ASSERT_EQ(report.namespaces.size(), 2);
+  EXPECT_THAT(report.namespaces[0].losses, IsEmpty());
+  writer->kill();
+  writer = &start_live_member("writer");
+  expect_writer_and_follower_hold(parts);
+}
+
+TEST_F(RepairTest, RunningMemberSavesItsDamagedHeadAndMountsAgain) {
+  insert(*other, "unreplicated", 1);
+  time.run_for(2s);
+  replace_object("heads/" + get_namespace_id("other"));
+  const RepairReport report = repair();
+  ASSERT_EQ(report.namespaces.size(), 1);
+  EXPECT_THAT(report.namespaces[0].losses, IsEmpty());
+  expect_pool_is_exact();
+  expect_part(*other, "unreplicated", 1);
+}
+
+TEST_F(RepairTest, LostHeadOfAStoppedMemberIsRebuiltFromItsLogAndAFollower) {
+  const std::set<std::string> parts = fill_writer();
+  stop(*writer);
+  bucket.delete_key("heads/" + get_namespace_id("writer"));
+  ASSERT_TRUE(has_error(collect(), ErrorCode::corrupt));
+  const RepairReport report = repair();
+  ASSERT_EQ(report.namespaces.size(), 1);
+  EXPECT_THAT(report.namespaces[0].sources, ElementsAre("its log", "member follower"));
+  EXPECT_THAT(report.namespaces[0].replicated_tables, ElementsAre("t"));
+  writer = &start_live_member("writer");
+  expect_writer_and_follower_hold(parts);
+}
+
+TEST_F(RepairTest, LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept) {
+  stop(follower);
+  const std::set<std::string> parts = fill_writer();
+  stop(*writer);
+  for (const std::string& key : bucket.list_keys("logs/")) {
+    if (time.run(collector->inspect_object(key)).value().contains(R"("part":"11")"))
+      bucket.delete_key(key);
+  }
+  const RepairReport report = repair();
+  ASSERT_EQ(report.namespaces.size(), 1);
+  EXPECT_THAT(report.namespaces[0].losses,
+              ElementsAre(HasSubstr("the refs between the start and writer:t/")));
+  const std::set<std::string> remaining = list_part_names(start_live_member("writer"), "t");
+  EXPECT_THAT(parts, IsSupersetOf(remaining));
+  EXPECT_THAT(remaining, IsSupersetOf({"69", "89"}));
+  expect_pool_is_exact();
+}
+
+/// The parameter is the member, and the index modulo 3 of the log objects that it loses.
+struct LostLogObjectTest : RepairTest,
+                           ::testing::WithParamInterface<std::tuple<std::string, std::size_t>> {};
+
+TEST_P(LostLogObjectTest, StoppedMemberIsCompletedFromItsFollowerOrSource) {
+  const auto& [name, remainder] = GetParam();
+  std::set<std::string> parts = fill_writer();
+  stop(follower);
+  stop(*writer);
+  const auto keys = bucket.list_keys("logs/" + get_namespace_id(name));
+  for (std::size_t index = remainder; index < keys.size(); index += 3) replace_object(keys[index]);
+  repair();
+  writer = &start_live_member("writer", {{"follower"}});
+  const Process& restarted = start_live_member("follower", {{"writer"}});
+  expect_pool_is_exact();
+  EXPECT_EQ(list_part_names(*writer, "t"), parts);
+  EXPECT_EQ(list_part_names(restarted, "t"), parts);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostLogObjectTest,
+                         ::testing::Combine(::testing::Values("writer", "follower"),
+                                            ::testing::Values(0, 1, 2)));
+
+}  // namespace
+}  // namespace blobpool
