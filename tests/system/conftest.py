@@ -26,7 +26,6 @@ STORE_SPECIFIC_OPTIONS = {
     "emulator_arguments",
 }
 
-CLUSTERS_KEY = pytest.StashKey[list[Cluster]]()
 CLUSTERS_KEY = pytest.StashKey[list[Cluster | Fleet]]()
 
 
