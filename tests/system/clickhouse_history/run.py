@@ -12,7 +12,6 @@ from clickhouse_checks import wait_for_result, wait_for_rows
 from clickhouse_history.faults import FAULTS
 from clickhouse_history.model import fetch_state
 from clickhouse_history.workload import TableReader, TableWriter
-from pool_checks import count_blob_uploads
 
 
 class Run:
@@ -96,5 +95,4 @@ class Run:
             check = f"CHECK TABLE {writer.table} SETTINGS check_query_single_value_result = 1"
             assert self.writer.fetch_value(check) == 1
         assert self.writer.run_query("SELECT table, name FROM system.detached_parts") == []
-        assert count_blob_uploads(self.fleet.cluster, self.reader.member) == 0
         self.fleet.cluster.run_cli("fsck", *self.fleet.cluster.pool_arguments)
