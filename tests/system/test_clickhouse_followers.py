@@ -68,6 +68,43 @@ def test_writers_of_one_database_and_their_reader_show_the_union(fleet):
         wait_for_row_count(server, "d.b", 30)
 
 
+def test_writers_that_follow_each_other_each_create_the_database(fleet):
+    writers = fleet.start_servers({"first": ["second"], "second": ["first"]})
+    for writer in writers:
+        writer.run_query("CREATE DATABASE IF NOT EXISTS d")
+    for writer in writers:
+        create_table(writer, f"d.{writer.name}")
+    for writer in writers:
+        wait_for_row_count(writer, "d.first, d.second", 100)
+
+
+def test_promotion_of_some_tables_leaves_the_others_with_their_writer(fleet):
+    old, new, reader = fleet.start_servers({"old": [], "new": ["old"], "reader": ["old"]})
+    create_table(old, "d.kept")
+    create_table(old, "d.moved")
+    old.run_query("CREATE VIEW d.moved_view AS SELECT * FROM d.moved")
+    wait_for_row_count(new, "d.moved_view", 10)
+    fleet.cluster.run_cli(
+        "promote", "--from", "old", "--table", "d.moved*", "--server", new.member.url
+    )
+    with pytest.raises(ClickHouseError, match="Code: "):
+        old.run_query("INSERT INTO d.moved VALUES (1, 1)")
+    assert new.run_query("SELECT count() FROM d.moved") == [[10]]
+    new.restart()
+    run_statements(
+        new, "INSERT INTO d.moved VALUES (1, 1)", "ALTER TABLE d.moved ADD COLUMN extra UInt8"
+    )
+    old.run_query("INSERT INTO d.kept VALUES (1, 1), (2, 2)")
+    create_table(old, "d.later", 1)
+    for server in [old, new, reader]:
+        wait_for_row_count(server, "d.kept, d.moved_view, d.later", 12 * 11)
+    expected = summarize_server(new)
+    old.restart()
+    new.restart_with_member()
+    for server in [old, new, reader]:
+        wait_for_summary(server, expected)
+
+
 def test_table_that_a_user_drops_on_a_reader_returns(fleet):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     create_table(writer, "d.t")
