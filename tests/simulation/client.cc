@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "simulation/checkers/handover_checker.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -33,6 +34,10 @@ struct OperationMaker {
   }
 };
 
+bool is_name_error(const Error& error) {
+  return error.code == ErrorCode::not_found || error.code == ErrorCode::conflict;
+}
+
 template <typename T>
 Status get_status(const Result<T>& result) {
   return result.transform([](const T&) {});
@@ -47,21 +52,23 @@ std::string describe_result(const Result<T>& result) {
 
 Task<Result<Acknowledgement>> Client::attempt_write(Write& write) {
   std::shared_ptr<const StagedPart> content;
+  write.plan.is_retry = write.tracked != nullptr;
   for (Step& step : write.steps) {
     if (auto* insert = std::get_if<InsertStep>(&step)) {
       CO_ASSIGN_OR_RETURN(content, co_await stage_part(write.plan));
       insert->value.content_hash = content->get_content_hash();
+      if (write.plan.base) insert->base.emplace(*write.plan.base, base_hash_);
     }
   }
 
   WriteChecker& checker = cluster_.get_write_checker();
   const CallStart start = cluster_.begin_call(server_);
-  if (write.tracked == nullptr) write.tracked = &checker.add_write(write.steps, start);
+  if (write.tracked == nullptr) write.tracked = &checker.add_write(start);
   TrackedWrite& tracked = *write.tracked;
   cluster_.get_recorder().record_event("{} write={} begins: {} key={}", server_.get_name(),
                                        tracked.id, describe_steps(write.steps),
                                        write.idempotency_key);
-  WriteChecker::begin_attempt(tracked, server_.history);
+  WriteChecker::begin_attempt(tracked, server_.history, write.steps);
   const Result<CommitResult> result = co_await send_write(write, std::move(content));
   cluster_.get_recorder().record_event("{} write={} ends: {}", server_.get_name(), tracked.id,
                                        describe_result(result));
@@ -129,8 +136,8 @@ Task<Result<std::shared_ptr<const StagedPart>>> Client::stage_part(PartPlan plan
   const CallStart start = cluster_.begin_call(server_);
   Result<std::shared_ptr<const StagedPart>> part = co_await write_part();
   if (!part) {
-    // keep_files() has checked the absence of its base.
-    if (!plan.base || part.error().code != ErrorCode::not_found) {
+    // keep_files() has checked that its base is absent or conflicted.
+    if (!plan.base || !is_name_error(part.error())) {
       check_error(start, "upload", part.error());
     }
     co_return part;
@@ -148,24 +155,46 @@ Task<Result<PartContent>> Client::keep_files(PartWriter& writer, const PartPlan&
   const RefName& base = plan.base.value();
   const CallStart start = cluster_.begin_call(server_);
   const Status status = co_await writer.keep_files(base.first, base.second, plan.removed_paths);
-  if (has_error(status, ErrorCode::not_found)) check_part(start, base, nullptr);
+  if (!status && is_name_error(status.error()))
+    check_part(start, base, std::unexpected(status.error()));
+  base_hash_ = {};
+  if (plan.is_retry && has_error(status, ErrorCode::not_found)) co_return PartContent();
   CO_RETURN_IF_ERROR(status);
 
-  const RefCatalog& catalog = cluster_.get_history().catalog;
-  for (const RefId id : catalog.list_ids(catalog.get_table_refs(base.first))) {
-    if (catalog.get_ref(id).part != base.second) continue;
-    PartContent content = cluster_.get_contents().at(catalog.get_value(id).content_hash);
-    for (const std::string& path : plan.removed_paths) content.erase(path);
-
-    co_return content;
+  if (!check_lease(cluster_.get_recorder(), server_.history, start)) {
+    co_return make_error(ErrorCode::not_mounted, "the base is from a stale state");
   }
-  co_return make_error(ErrorCode::internal, "base={} was never committed", base.second);
+
+  // The API does not tell which content it has kept, so only one may be possible.
+  const RefCatalog& catalog = cluster_.get_history().catalog;
+  const NamespaceHistory& own = *server_.history.mounted_namespace;
+  const RefState& initial = own.states.at(start.get_index(own));
+  std::set<Hash> hashes;
+  for (const RefId id :
+       catalog.list_ids(catalog.get_table_refs(base.first) & (initial.live | ~initial.seen))) {
+    if (catalog.get_ref(id).part == base.second) hashes.insert(catalog.get_value(id).content_hash);
+  }
+  if (hashes.size() != 1) {
+    co_return make_error(ErrorCode::overloaded, "base={} has {} possible contents", base.second,
+                         hashes.size());
+  }
+  base_hash_ = *hashes.begin();
+  PartContent content = cluster_.get_contents().at(base_hash_);
+  for (const std::string& path : plan.removed_paths) content.erase(path);
+  co_return content;
 }
 
 Task<Result<std::vector<PartInfo>>> Client::list_parts(std::string table,
                                                        std::optional<Acknowledgement> after) {
   const CallStart start = cluster_.begin_call(server_);
-  const std::size_t rule_set_count = server_.history.rule_sets.size();
+  const PoolHistory& history = cluster_.get_history();
+  const std::uint64_t rule_change_count = history.rule_change_count;
+  const auto has_path = [&] {
+    const NamespaceHistory* own = history.find_namespace(server_.scenario.name);
+    return after && own != nullptr &&
+           history.has_follow_path(*own, history.namespaces.at(after->namespace_id), table);
+  };
+  if (!has_path()) after.reset();
   Result<std::vector<PartInfo>> parts =
       co_await member_.list_parts(table, {.min_position = after ? after->position : ""});
   if (!parts) {
@@ -174,10 +203,10 @@ Task<Result<std::vector<PartInfo>>> Client::list_parts(std::string table,
   }
   Observation observation{.table = table};
   // New rules may no longer cover the table.
-  if (after && server_.history.rule_sets.size() == rule_set_count)
+  if (after && has_path() && history.rule_change_count == rule_change_count)
     observation.required = after->state;
   for (const PartInfo& part : *parts) {
-    observation.parts[part.name] = {part.content_hash, part.attributes};
+    observation.parts[part.name] = get_shown_value(part);
   }
   cluster_.get_recorder().record_event("{} lists table={}: part_count={} min_position={}",
                                        server_.get_name(), table, parts->size(),
@@ -193,8 +222,8 @@ Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
       co_await member_.open_part(name.first, name.second, {});
   cluster_.get_recorder().record_event("{} opens {}/{}: {}", server_.get_name(), name.first,
                                        name.second, describe_result(reader));
-  if (reader || has_error(reader, ErrorCode::not_found)) {
-    check_part(start, name, reader ? &(*reader)->get_info() : nullptr);
+  if (reader || is_name_error(reader.error())) {
+    check_part(start, name, reader.transform([](const auto& part) { return part->get_info(); }));
   } else {
     check_error(start, "open_part", reader.error());
   }
@@ -211,8 +240,8 @@ Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
   const bool has_expired =
       has_error(status, ErrorCode::not_found) &&
       !history.has_undropped_ref(initial_refs, name, (*reader)->get_info().content_hash) &&
-      (cluster_.get_scenario().has_faulty_clocks ||
-       cluster_.get_runtime().get_wall_time() - start.time > cluster_.get_scenario().gc_grace);
+      cluster_.get_runtime().get_wall_time() - start.time + history.get_total_clock_error() >
+          cluster_.get_scenario().gc_grace;
   if (!status && !has_expired) check_error(start, "read_file", status.error());
   co_return status;
 }
@@ -261,8 +290,16 @@ Task<Status> Client::read_all_parts() {
     CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await list_parts(table));
     constexpr std::size_t kConcurrency = 16;
     CO_RETURN_IF_ERROR(co_await run_in_parallel(
-        server_.get_runtime(), parts.size(), kConcurrency, [&](std::size_t index) {
-          return read_part({table, parts[index].name}, /*is_whole=*/true);
+        server_.get_runtime(), parts.size(), kConcurrency, [&](std::size_t index) -> Task<Status> {
+          const PartInfo& part = parts[index];
+          if (!part.is_conflicted)
+            co_return co_await read_part({table, part.name}, /*is_whole=*/true);
+          for (const std::string& origin : part.origins) {
+            CO_ASSIGN_OR_RETURN(const auto reader,
+                                co_await member_.open_part(table, part.name, {.origin = origin}));
+            CO_RETURN_IF_ERROR(co_await compare_files(*reader, /*is_whole=*/true));
+          }
+          co_return Status();
         }));
   }
   co_return Status();
@@ -284,18 +321,68 @@ Task<Status> Client::check_pool(bool is_deep) {
   co_return get_status(report);
 }
 
-void Client::check_part(const CallStart& start, const RefName& name, const PartInfo* info) {
+Task<Status> Client::set_follow_rules(std::vector<FollowRule> rules) {
+  const CallStart start = cluster_.begin_call(server_);
+  ProcessHistory& process = server_.history;
+  ++cluster_.get_history().rule_change_count;
+  const auto request = process.requested_rules.insert(process.requested_rules.end(), rules);
+  cluster_.get_recorder().record_event("{} begins to follow {}", process.name,
+                                       describe_rules(rules));
+  const Status status = co_await member_.set_follow_rules(rules);
+  cluster_.get_recorder().record_event("{} follows {}: {}", process.name, describe_rules(rules),
+                                       describe_result(status));
+  if (!has_error(status, ErrorCode::outcome_unknown)) process.requested_rules.erase(request);
+  if (!status) {
+    check_error(start, "set_follow_rules", status.error());
+  } else if (check_lease(cluster_.get_recorder(), process, start)) {
+    NamespaceHistory& own = *process.mounted_namespace;
+    const auto states = own.get_visible_states();
+    const auto state = std::ranges::find_if(
+        states.subspan(start.get_index(own)), [&](const CommittedState& candidate) {
+          return are_equivalent(candidate.follow_rules.current, rules);
+        });
+    if (state == states.end())
+      cluster_.get_recorder().report_violation("follow_rules_lost", "process={}", process.name);
+    own.published_index = std::max<StateIndex>(own.published_index, state - states.begin());
+  }
+  co_return status;
+}
+
+Task<Status> Client::promote(std::string old_writer, std::string table_pattern) {
+  const CallStart start = cluster_.begin_call(server_);
+  Recorder& recorder = cluster_.get_recorder();
+  cluster_.get_history().requested_promotions.insert(
+      {old_writer, server_.scenario.name, table_pattern});
+  recorder.record_event("{} begins to take {} from {}", server_.get_name(), table_pattern,
+                        old_writer);
+  const Result<Promotion> promotion = co_await member_.promote(old_writer, table_pattern);
+  recorder.record_event("{} takes {} from {}: {}", server_.get_name(), table_pattern, old_writer,
+                        describe_result(promotion));
+  if (promotion) {
+    recorder.record_probe(server_.get_name(), "promotion_acknowledged");
+    check_promotion(recorder, *server_.history.mounted_namespace, *promotion);
+  } else if (!is_name_error(promotion.error())) {
+    check_error(start, "promote", promotion.error());
+  }
+  co_return get_status(promotion);
+}
+
+void Client::check_part(const CallStart& start, const RefName& name, const Result<PartInfo>& info) {
   Observation observation{name.first, name.second};
-  if (info != nullptr) observation.parts[info->name] = {info->content_hash, info->attributes};
+  if (info) observation.parts[info->name] = PartValue{info->content_hash, info->attributes};
+  if (has_error(info, ErrorCode::conflict)) observation.parts[name.second] = std::nullopt;
   check_observation(cluster_.get_recorder(), cluster_.get_history(), server_.history, start,
                     observation);
 }
 
 void Client::check_error(const CallStart& start, std::string_view operation, const Error& error) {
   if (error.is_transient() || cluster_.get_history().is_explained_by_damage(error, start)) return;
-  // A holder whose clock stood still answers from a stale state, whose blobs may have been freed.
-  if (error.code == ErrorCode::corrupt && cluster_.get_history().has_faulty_clocks &&
-      cluster_.begin_call(server_).time >= server_.history.lease_end) {
+  // After a fault of a monotonic clock, a replaced holder answers from a stale state, whose blobs
+  // may have been freed.
+  const ProcessHistory& process = server_.history;
+  if (error.code == ErrorCode::corrupt &&
+      process.service_end + process.clock_standstill > std::max(process.lease_end, start.time) &&
+      cluster_.begin_call(server_).time >= process.lease_end) {
     return;
   }
   cluster_.get_recorder().report_violation(fmt::format("permanent_error_in_{}", operation),

@@ -10,13 +10,15 @@ namespace blobpool::simulation {
 /// How to produce the content of an InsertStep.
 struct PartPlan {
   PartContent files;
-  /// A part whose other files are kept, as by a mutation. Its name must only ever have one content.
+  /// A part whose other files are kept, as by a mutation.
   std::optional<RefName> base;
   std::vector<std::string> removed_paths;
   /// The writer idles this long after the first file, and again before the commit.
   Duration delay{};
   /// Is staged as a part of its own first, and then appended, as by a multipart upload.
   std::optional<FileContent> appended_file;
+  /// A retry goes on to the commit if its base is absent, as the first attempt may have dropped it.
+  bool is_retry = false;
 };
 
 /// A write that a client can attempt several times, on any process of one member.
@@ -54,6 +56,8 @@ class Client {
   Task<Status> read_all_parts();
   /// Runs fsck, which must find no problem.
   Task<Status> check_pool(bool is_deep);
+  Task<Status> set_follow_rules(std::vector<FollowRule> rules);
+  Task<Status> promote(std::string old_writer, std::string table_pattern);
 
  private:
   /// Adds the files that it writes to `content`.
@@ -62,13 +66,15 @@ class Client {
   Task<Result<CommitResult>> send_write(const Write& write,
                                         std::shared_ptr<const StagedPart> content);
   Task<Status> compare_files(const PartReader& reader, bool is_whole);
-  void check_part(const CallStart& start, const RefName& name, const PartInfo* info);
+  void check_part(const CallStart& start, const RefName& name, const Result<PartInfo>& info);
   /// Reports an error that no injected fault explains.
   void check_error(const CallStart& start, std::string_view operation, const Error& error);
 
   SimulatedCluster& cluster_;
   Server& server_;
   Member& member_;
+  /// The content that the last call of keep_files() has kept.
+  Hash base_hash_;
 };
 
 }  // namespace blobpool::simulation

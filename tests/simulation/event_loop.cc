@@ -96,7 +96,10 @@ TimePoint Process::get_time() const {
 }
 
 WallTime Process::get_wall_time() const {
-  const Duration jitter = options_.wall_clock_jitter * draw_value(loop_.random_, {-1, 0, 1});
+  const Duration period = options_.wall_clock_jitter_period;
+  const std::int64_t sign = period == 0s ? draw_value(loop_.random_, {-1, 0, 1})
+                                         : (loop_.now_.time_since_epoch() / period % 2 * 2) - 1;
+  const Duration jitter = options_.wall_clock_jitter * sign;
   return std::chrono::floor<WallTime::duration>(
       kStartDate + (get_time() - options_.monotonic_offset).time_since_epoch() +
       options_.wall_clock_offset + jitter);

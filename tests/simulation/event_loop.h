@@ -23,6 +23,8 @@ struct ProcessOptions {
   Duration wall_clock_offset{};
   /// Each reading of the calendar clock may be off by this much, as if from another machine.
   Duration wall_clock_jitter{};
+  /// If not zero, the jitter is not random, but changes its sign after each such period.
+  Duration wall_clock_jitter_period{};
 };
 
 /// A Runtime with its own run queue and clocks, which can be paused and stopped by itself.
@@ -35,6 +37,10 @@ class Process final : private Clock {
   /// Runs no handler for `duration`, as after SIGSTOP. The clocks keep running.
   void pause_for(Duration duration);
   void resume();
+  /// True if it has been neither paused nor stopped since `time`.
+  [[nodiscard]] bool has_run_since(TimePoint time) const {
+    return !runtime_.is_stopped() && resume_time_ <= time;
+  }
   void shift_wall_clock(Duration offset) { options_.wall_clock_offset += offset; }
   /// The calendar clock stays. A negative offset is for a pause of that length, during which they
   /// stand.

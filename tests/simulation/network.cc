@@ -1,5 +1,6 @@
 #include "simulation/network.h"
 
+#include "replication/peer_channel.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -10,6 +11,15 @@ constexpr Duration kMaxLatency = 5ms;
 
 std::unexpected<Error> make_connection_error(std::string_view cause) {
   return make_error(ErrorCode::storage_unavailable, "peer connection: {}", cause);
+}
+
+/// False for a refusal, and for the empty answer to a query about an unknown batch.
+bool is_request_served(const Bytes& request, const Bytes& reply) {
+  // After the HMAC, a request has a version and a method, and a reply has a status and its sender.
+  const auto method = static_cast<PeerMethod>(request.get_view().at(Hash::kSize + 1));
+  const bool has_body = reply.size() > Hash::kSize + 1 + sizeof(PeerIdentity);
+  return reply.get_view().at(Hash::kSize) == 0 &&
+         (has_body || method != PeerMethod::get_batch_status);
 }
 
 Bytes flip_random_bit(RandomGenerator& random, const Bytes& message) {
@@ -26,8 +36,8 @@ Task<Result<Bytes>> Network::Transport::exchange_message(std::string address, By
                                                          TimePoint deadline) {
   if (runtime_.is_stopped()) throw RuntimeStopped();
   const Future<Result<Bytes>> reply(runtime_);
-  network_.runtime_.spawn(
-      network_.deliver_request(address_, std::move(address), std::move(message), reply));
+  network_.runtime_.spawn(network_.deliver_request(pool_location_, address_, std::move(address),
+                                                   std::move(message), reply));
   if (!co_await reply.wait(deadline)) co_return make_connection_error("timed out");
   co_return reply.get_value();
 }
@@ -57,8 +67,8 @@ const NetworkFault* Network::draw_fault(const std::string& sender,
   return nullptr;
 }
 
-Task<> Network::deliver_request(std::string client, std::string server, Bytes message,
-                                Future<Result<Bytes>> reply) {
+Task<> Network::deliver_request(std::string_view pool_location, std::string client,
+                                std::string server, Bytes message, Future<Result<Bytes>> reply) {
   if (const NetworkFault* fault = draw_fault(client, server);
       fault != nullptr && fault->kind == NetworkFault::Kind::duplicate) {
     runtime_.spawn([=, this, delay = fault->delay]() -> Task<> {
@@ -72,7 +82,11 @@ Task<> Network::deliver_request(std::string client, std::string server, Bytes me
   if (result && *result) {
     const Listener* listener = find_listener(server);
     Result<Bytes> answer = make_connection_error("refused");
+    const bool is_foreign = listener != nullptr && listener->pool_location != pool_location;
     if (listener != nullptr) answer = co_await listener->member->handle_peer_message(**result);
+    if (answer && is_foreign && is_request_served(**result, *answer)) {
+      recorder_.report_violation("pools_interact", "client={} server={}", client, server);
+    }
     if (!answer) answer = make_connection_error(answer.error().message);
     result = co_await transmit_message(server, client, std::move(answer));
   }

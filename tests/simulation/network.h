@@ -7,6 +7,7 @@
 #include "base/concurrency.h"
 #include "blobpool/member.h"
 #include "replication/peer_transport.h"
+#include "simulation/recorder.h"
 
 namespace blobpool::simulation {
 
@@ -23,14 +24,19 @@ struct NetworkFault {
   TimePoint end_time;
 };
 
-/// Carries the messages between members. Its runtime has true time and never stops.
+/// Carries the messages between members, and checks that none accepts a message from another pool.
+/// Its runtime has true time and never stops.
 class Network {
  public:
   /// One process's connection to the network.
   class Transport final : public PeerTransport {
    public:
-    Transport(Network& network, Runtime& runtime, std::string address)
-        : network_(network), runtime_(runtime), address_(std::move(address)) {}
+    Transport(Network& network, Runtime& runtime, std::string address,
+              std::string_view pool_location)
+        : network_(network),
+          runtime_(runtime),
+          address_(std::move(address)),
+          pool_location_(pool_location) {}
 
     Task<Result<Bytes>> exchange_message(std::string address, Bytes message,
                                          TimePoint deadline) override;
@@ -39,37 +45,40 @@ class Network {
     Network& network_;
     Runtime& runtime_;
     std::string address_;
+    std::string_view pool_location_;
   };
 
-  explicit Network(Runtime& runtime) : runtime_(runtime) {}
+  struct Listener {
+    Runtime* runtime = nullptr;
+    Member* member = nullptr;
+    std::string_view pool_location;
+  };
+
+  Network(Runtime& runtime, Recorder& recorder) : runtime_(runtime), recorder_(recorder) {}
 
   /// Returns an address at which no running process listens. Addresses are reused, also by other
   /// members, as ports are.
   [[nodiscard]] std::string find_free_address() const;
   /// The member listens until its runtime stops.
-  void add_listener(const std::string& address, Runtime& runtime, Member& member) {
-    listeners_[address] = {&runtime, &member};
+  void add_listener(const std::string& address, Listener listener) {
+    listeners_[address] = listener;
   }
 
   void add_fault(NetworkFault fault) { faults_.push_back(std::move(fault)); }
   void remove_all_faults() { faults_.clear(); }
 
  private:
-  struct Listener {
-    Runtime* runtime = nullptr;
-    Member* member = nullptr;
-  };
-
   [[nodiscard]] const Listener* find_listener(const std::string& address) const;
   [[nodiscard]] const NetworkFault* draw_fault(const std::string& sender,
                                                const std::string& receiver) const;
-  Task<> deliver_request(std::string client, std::string server, Bytes message,
-                         Future<Result<Bytes>> reply);
+  Task<> deliver_request(std::string_view pool_location, std::string client, std::string server,
+                         Bytes message, Future<Result<Bytes>> reply);
   /// Returns nullopt if the message is lost.
   Task<std::optional<Result<Bytes>>> transmit_message(std::string sender, std::string receiver,
                                                       Result<Bytes> message);
 
   Runtime& runtime_;
+  Recorder& recorder_;
   std::map<std::string, Listener> listeners_;
   std::vector<NetworkFault> faults_;
 };

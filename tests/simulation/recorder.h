@@ -44,6 +44,10 @@ class Recorder {
     set_violation({std::string(check), fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
+  [[nodiscard]] std::uint64_t get_probe_count(std::string_view probe) const {
+    const auto entry = result_.probe_counts.find(probe);
+    return entry == result_.probe_counts.end() ? 0 : entry->second;
+  }
   [[nodiscard]] bool has_violation() const { return result_.violation.has_value(); }
   /// Ends the run: later events and violations are ignored.
   RunResult finish();

@@ -76,15 +76,24 @@ Scenario generate_scenario(std::uint64_t seed) {
   scenario.lease_ttl = draw_value<Duration>(random, {5s, 5s, 5s, 8s, 20s});
   scenario.gc_grace = draw_value<Duration>(random, {1s, 1s, 1s, 2s});
   const LatencyProfile local_latency{{1ms, 10ms}, {2ms, 20ms}, {2ms, 20ms}};
-  scenario.bucket.latency = draw_boolean(random) ? LatencyProfile::make_s3() : local_latency;
+  scenario.bucket.latency = draw_value(
+      random,
+      {local_latency, local_latency, LatencyProfile::make_s3(), LatencyProfile::make_s3_strict()});
   scenario.bucket.has_random_etags = draw_boolean(random);
+  scenario.bucket.bucket.has_arrival_stamps =
+      draw_boolean(random, 0.4) || scenario.bucket.latency.is_strict;
+  if (draw_boolean(random, 0.1)) {
+    scenario.bucket.bucket.stamp_offset = draw_value<Duration>(random, {-30s, 30s, 30s, 3h});
+  }
   scenario.tuning = draw_tuning(random);
 
   scenario.cache_size = draw_boolean(random, 0.03) ? 64 * kMiB : 0;
   // Two clocks that drift in opposite directions stay just inside the protocol's bound.
   scenario.max_clock_drift = draw_value(random, {0.0, 0.49 * kMaxClockDrift});
-  if (draw_boolean(random, 0.1))
-    scenario.store_clock_skew = draw_value<Duration>(random, {100ms, scenario.lease_ttl / 4});
+  if (draw_boolean(random, 0.15))
+    scenario.store_clock_skew =
+        draw_value<Duration>(random, {100ms, scenario.lease_ttl / 4, scenario.lease_ttl / 4});
+  scenario.store_node_period = draw_value<Duration>(random, {0s, 3s, scenario.lease_ttl});
   scenario.has_faulty_clocks = draw_boolean(random, 0.1);
   scenario.max_offload_delay =
       draw_value<Duration>(random, {0ms, 1ms, 1ms, 1ms, 20ms, 20ms, 200ms});
@@ -123,12 +132,13 @@ std::string describe_scenario(const Scenario& scenario) {
   return fmt::format(
       "seed={} lease_ttl={} gc_grace={} write_latency={} chunk_size={} pack_size={} "
       "spill_size={} shard_record_count={} memory_divisor={} cache_size={} "
-      "max_clock_drift={} "
+      "max_clock_drift={} has_arrival_stamps={} stamp_offset={} "
       "has_faulty_clocks={} store_clock_skew={} max_offload_delay={} fault_duration={:.1f}",
       scenario.seed, to_seconds(scenario.lease_ttl), to_seconds(scenario.gc_grace),
       to_seconds(scenario.bucket.latency.write.p50), tuning.chunk_size, tuning.pack_size,
       tuning.log_limits.spill_size, tuning.collector.shard_record_count, tuning.memory_divisor,
-      scenario.cache_size, scenario.max_clock_drift, scenario.has_faulty_clocks,
+      scenario.cache_size, scenario.max_clock_drift, scenario.bucket.bucket.has_arrival_stamps,
+      to_seconds(scenario.bucket.bucket.stamp_offset), scenario.has_faulty_clocks,
       to_seconds(scenario.store_clock_skew), to_seconds(scenario.max_offload_delay),
       to_seconds(scenario.fault_duration));
 }

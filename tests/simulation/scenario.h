@@ -38,6 +38,8 @@ struct Scenario {
   bool has_faulty_clocks = false;
   /// The greatest difference between the clocks of the store's nodes.
   Duration store_clock_skew{};
+  /// For how long all requests reach the same node. With zero, each reaches a random one.
+  Duration store_node_period{};
   Duration max_offload_delay{};
   std::vector<MemberScenario> members;
   /// How long the workload runs under faults.

@@ -3,6 +3,8 @@
 #include <cstdlib>
 
 #include "pool/pool.h"
+#include "simulation/checkers/handover_checker.h"
+#include "simulation/checkers/recovery_checker.h"
 #include "simulation/checkers/replication_checker.h"
 #include "simulation/random_choice.h"
 #include "simulation/safety_rules.h"
@@ -27,16 +29,20 @@ SimulatedCluster::SimulatedCluster(Scenario scenario)
       loop_(scenario_.seed),
       recorder_(loop_, scenario_.is_verbose),
       history_{.store_clock_skew = scenario_.store_clock_skew,
-               .has_faulty_clocks = scenario_.has_faulty_clocks},
+               .has_exact_stamps = !scenario_.bucket.bucket.has_arrival_stamps &&
+                                   scenario_.bucket.bucket.stamp_offset == 0s},
       driver_(loop_.add_process()),
-      bucket_(
-          loop_.add_process({.wall_clock_jitter = scenario_.store_clock_skew / 2}).get_runtime(),
-          scenario_.bucket),
+      bucket_(loop_
+                  .add_process({.wall_clock_jitter = scenario_.store_clock_skew / 2,
+                                .wall_clock_jitter_period = scenario_.store_node_period})
+                  .get_runtime(),
+              scenario_.bucket),
       operator_store_(get_runtime(), bucket_, std::string(kOperatorName)),
-      network_(get_runtime()),
+      network_(get_runtime(), recorder_),
       write_checker_(recorder_, history_),
       bucket_checker_(loop_, recorder_, history_, bucket_, scenario_.gc_grace,
-                      std::bind_front(&SimulatedCluster::check_transaction, this)) {
+                      {std::bind_front(&SimulatedCluster::check_transaction, this),
+                       std::bind_front(&WriteChecker::remove_lost_matches, &write_checker_)}) {
   set_disabled_rule(scenario_.disabled_rule);
   if (scenario_.cache_size > 0) disk_directory_ = create_temporary_directory();
   recorder_.record_event("{}", describe_scenario(scenario_));
@@ -82,12 +88,16 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
        .wall_clock_offset = draw_value<Duration>(random, {0s, 0s, -48h, 7s, 48h})});
   Runtime& runtime = process.get_runtime();
   configure_runtime(runtime, name);
-  ProcessHistory& history = history_.processes[name] = {
-      .name = name, .member = member.name, .rule_sets = {member.follow_rules}};
+  ProcessHistory& history =
+      history_.processes[name] = {.name = name,
+                                  .member = member.name,
+                                  .process = &process,
+                                  .has_peer_endpoint = member.has_peer_endpoint,
+                                  .configured_rules = member.follow_rules};
   const std::string address = network_.find_free_address();
   Server& server = servers_.emplace_back(member, process, history, disk.empty() ? name : disk,
                                          address, emulator::SimulatedStore(runtime, bucket_, name),
-                                         Network::Transport(network_, runtime, address));
+                                         Network::Transport(network_, runtime, address, kLocation));
   recorder_.record_event("{} starts: disk={} address={} follow_rules={}", name, server.disk,
                          member.has_peer_endpoint ? address : "",
                          describe_rules(member.follow_rules));
@@ -103,7 +113,7 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
 
                                  .is_gc_enabled = member.is_gc_enabled})
                       .value();
-  network_.add_listener(address, runtime, *server.member);
+  network_.add_listener(address, {&runtime, server.member.get(), kLocation});
   if (start_observer_) start_observer_(server);
   return server;
 }
@@ -132,13 +142,20 @@ std::vector<Server*> SimulatedCluster::list_running_servers(std::string_view mem
   return running;
 }
 
-void SimulatedCluster::check_transaction(const ProcessHistory& writer,
+void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHistory& writer,
                                          const Transaction& transaction) {
   if (recorder_.has_violation()) return;
+  check_handovers(recorder_, history_, own, transaction);
+  if (transaction.follow_rules) {
+    recorder_.record_event("    follows {}", describe_rules(transaction.follow_rules->current));
+    ++history_.rule_change_count;
+    check_follow_rules(recorder_, own, writer);
+  }
   if (transaction.cursor) {
-    check_replicated_transaction(recorder_, history_, writer, transaction, *transaction.cursor);
-  } else {
-    write_checker_.check_transaction(writer);
+    check_replicated_transaction(recorder_, history_, own, writer, transaction,
+                                 *transaction.cursor);
+  } else if (!is_void_snapshot(own, transaction) && !record_reissue(history_, own, transaction)) {
+    write_checker_.check_transaction(own, writer);
   }
 }
 

@@ -53,6 +53,7 @@ class SimulatedCluster {
   Recorder& get_recorder() { return recorder_; }
   PoolHistory& get_history() { return history_; }
   WriteChecker& get_write_checker() { return write_checker_; }
+  BucketChecker& get_bucket_checker() { return bucket_checker_; }
   emulator::SimulatedBucket& get_bucket() { return bucket_; }
   Network& get_network() { return network_; }
   [[nodiscard]] Generation get_generation() const { return bucket_checker_.get_generation(); }
@@ -65,6 +66,7 @@ class SimulatedCluster {
     return history_.begin_call(server.history, loop_.get_wall_time());
   }
 
+  Process& add_process() { return loop_.add_process(); }
   /// No running process may have `disk`. An empty name selects a new, empty disk.
   Server& start_server(MemberScenario& member, std::string disk = {});
   /// As kill -9: it sends nothing more, but what it has sent may still land.
@@ -81,7 +83,8 @@ class SimulatedCluster {
  private:
   Task<Status> create_pool();
   void configure_runtime(Runtime& runtime, const std::string& process_name);
-  void check_transaction(const ProcessHistory& writer, const Transaction& transaction);
+  void check_transaction(NamespaceHistory& own, const ProcessHistory& writer,
+                         const Transaction& transaction);
 
   Scenario scenario_;
   EventLoop loop_;

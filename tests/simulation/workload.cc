@@ -9,7 +9,7 @@ namespace blobpool::simulation {
 namespace {
 
 constexpr std::size_t kClientsPerProcess = 2;
-/// Several members write these names with different content. Every other name has one content.
+/// Several members write these names with different content.
 constexpr std::string_view kSharedPrefix = "shared_";
 constexpr std::uint64_t kRepeatedContentCount = 4;
 
@@ -22,6 +22,7 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::insert_shared_name, 3},
     {&Workload::merge_parts, 4},
     {&Workload::mutate_part, 3},
+    {&Workload::mutate_part_concurrently, 2},
     {&Workload::drop_parts, 6},
     {&Workload::rename_part, 2},
     {&Workload::relink_part, 3},
@@ -32,6 +33,7 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::read_changes, 2, false},
     {&Workload::read_own_write, 4, false},
     {&Workload::change_follow_rules, 1, false},
+    {&Workload::promote_member, 1, false},
     {&Workload::collect_garbage, 1, false},
     {&Workload::configure_collector, 1, false},
     {&Workload::check_pool, 1, false},
@@ -42,14 +44,28 @@ Workload::Workload(SimulatedCluster& cluster)
       random_(cluster.get_random()),
       action_mix_(draw_action_mix(random_, kActions, 0.3)),
       mean_idle_time_(draw_duration(random_, 300ms, 2s)),
-      repeated_content_probability_(draw_value(random_, {0.0, 0.3, 0.9})) {
-  cluster.set_start_observer([this](Server& server) {
-    if (is_stopped_) return;
-    client_counts_[server.get_name()] = kClientsPerProcess;
-    for (std::size_t index = 0; index < kClientsPerProcess; ++index) {
-      server.get_runtime().spawn(run_client(server));
-    }
-  });
+      repeated_content_probability_(draw_value(random_, {0.0, 0.3, 0.9})),
+      promotion_probability_(draw_value(random_, {0.0, 0.0, 0.3, 1.0})) {
+  cluster.set_start_observer(std::bind_front(&Workload::start_clients, this));
+}
+
+void Workload::start_steady_load() {
+  constexpr std::array kSteadyActions = {&Workload::insert_part, &Workload::merge_parts,
+                                         &Workload::mutate_part};
+  action_mix_.clear();
+  for (std::size_t index = 0; index < kActions.size(); ++index) {
+    if (std::ranges::contains(kSteadyActions, kActions[index].action)) action_mix_.push_back(index);
+  }
+  is_stopped_ = false;
+  for (Server* server : cluster_.list_running_servers()) start_clients(*server);
+}
+
+void Workload::start_clients(Server& server) {
+  if (is_stopped_) return;
+  client_counts_[server.get_name()] = kClientsPerProcess;
+  for (std::size_t index = 0; index < kClientsPerProcess; ++index) {
+    server.get_runtime().spawn(run_client(server));
+  }
 }
 
 std::string Workload::find_busy_process() const {
@@ -127,6 +143,23 @@ Task<> Workload::mutate_part(Server& server) {
   co_await submit_write(server, steps, plan);
 }
 
+// Each adds another file to one part, under the same name. One may drop the part instead.
+Task<> Workload::mutate_part_concurrently(Server& server) {
+  const std::vector<RefName> names = co_await pick_parts(server, 1);
+  if (names.empty()) co_return;
+  const RefName& name = names.front();
+  const std::size_t count = draw_integer(random_, 1, 3);
+  std::ignore = co_await run_in_parallel(
+      server.get_runtime(), count, count, [&](std::size_t index) -> Task<Status> {
+        std::vector<Step> steps{DropStep{name}};
+        if (index == 0 || draw_boolean(random_, 0.7)) steps.emplace_back(make_insert(name));
+        const FileContent file{1 + kRepeatedContentCount + next_number_++, 30};
+        co_await submit_write(server, steps,
+                              {.files = {{fmt::format("column_{}", index), file}}, .base = name});
+        co_return Status();
+      });
+}
+
 Task<> Workload::drop_parts(Server& server) {
   std::vector<Step> steps;
   for (int count = draw_value(random_, {1, 1, 2}); count > 0; --count) {
@@ -200,37 +233,38 @@ Task<> Workload::read_changes(Server& server) {
 
 Task<> Workload::read_part(Server& server) {
   for (const RefName& name : co_await pick_parts(server, 1)) {
-    const Duration delay = draw_boolean(random_, 0.1) ? cluster_.get_scenario().gc_grace / 2 : 0s;
+    // The longest outlast the blobs of a part that is dropped or repacked meanwhile.
+    const Duration gc_grace = cluster_.get_scenario().gc_grace;
+    const Duration delay =
+        draw_boolean(random_, 0.1) ? draw_duration(random_, gc_grace / 4, 10 * gc_grace) : 0s;
     std::ignore = co_await Client(cluster_, server).read_part(name, draw_boolean(random_), delay);
   }
 }
 
 Task<> Workload::read_own_write(Server& server) {
   if (acknowledgements_.empty()) co_return;
-  const auto [writer, acknowledgement] = draw_element(random_, acknowledgements_);
-  const std::string& table = draw_element(random_, kTables);
-  const PoolHistory& history = cluster_.get_history();
-  const bool is_applied_here =
-      writer == server.scenario.name || is_followed(server.history.rule_sets.back(), writer, table);
-  if (!is_applied_here || history.namespaces.at(acknowledgement.namespace_id).is_retired())
-    co_return;
-  std::ignore = co_await Client(cluster_, server).list_parts(table, acknowledgement);
+  const Acknowledgement acknowledgement = draw_element(random_, acknowledgements_).second;
+  std::ignore =
+      co_await Client(cluster_, server).list_parts(draw_element(random_, kTables), acknowledgement);
 }
 
 Task<> Workload::change_follow_rules(Server& server) {
   if (draw_boolean(random_, 0.6)) co_return;
   const std::vector<FollowRule> rules =
       draw_follow_rules(random_, cluster_.get_scenario().members, server.scenario.name);
-  cluster_.get_recorder().record_event("{} follows {}", server.get_name(), describe_rules(rules));
-  server.history.add_rule_set(rules);
-  const std::size_t rule_set_count = server.history.rule_sets.size();
-  const Status status = co_await server.member->set_follow_rules(rules);
-  if (status) server.scenario.follow_rules = rules;
-  // A process refuses the call until it has opened the pool, and keeps its initial rules.
-  if (has_error(status, ErrorCode::not_mounted) &&
-      server.history.rule_sets.size() == rule_set_count) {
-    server.history.add_rule_set(server.history.rule_sets.front());
-  }
+  // An operator edits the configuration, runs the command, or does both.
+  if (draw_boolean(random_, 0.4)) server.scenario.follow_rules = rules;
+  if (draw_boolean(random_, 0.8))
+    std::ignore = co_await Client(cluster_, server).set_follow_rules(rules);
+}
+
+Task<> Workload::promote_member(Server& server) {
+  const std::string& old_writer = draw_element(random_, cluster_.get_scenario().members).name;
+  if (old_writer == server.scenario.name || !draw_boolean(random_, promotion_probability_))
+    co_return;
+  std::ignore =
+      co_await Client(cluster_, server)
+          .promote(old_writer, draw_value(random_, {"*", "events*", "events", "metrics"}));
 }
 
 Task<> Workload::collect_garbage(Server& server) {

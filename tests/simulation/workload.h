@@ -16,6 +16,8 @@ class Workload {
 
   /// Clients end after their current operation.
   void stop() { is_stopped_ = true; }
+  /// After stop(): starts clients that only insert, merge, mutate and read.
+  void start_steady_load();
   /// Returns the name of a running process with an operation in progress, or an empty string.
   [[nodiscard]] std::string find_busy_process() const;
 
@@ -36,6 +38,7 @@ class Workload {
     bool is_pending = true;
   };
 
+  void start_clients(Server& server);
   Task<> run_client(Server& server);
 
   Task<> insert_part(Server& server);
@@ -44,6 +47,7 @@ class Workload {
   Task<> insert_shared_name(Server& server);
   Task<> merge_parts(Server& server);
   Task<> mutate_part(Server& server);
+  Task<> mutate_part_concurrently(Server& server);
   Task<> drop_parts(Server& server);
   Task<> rename_part(Server& server);
   Task<> relink_part(Server& server);
@@ -54,6 +58,7 @@ class Workload {
   Task<> read_changes(Server& server);
   Task<> read_own_write(Server& server);
   Task<> change_follow_rules(Server& server);
+  Task<> promote_member(Server& server);
   Task<> collect_garbage(Server& server);
   Task<> configure_collector(Server& server);
   Task<> check_pool(Server& server);
@@ -72,6 +77,7 @@ class Workload {
   std::vector<std::size_t> action_mix_;
   Duration mean_idle_time_;
   double repeated_content_probability_;
+  double promotion_probability_;
   std::uint64_t next_number_ = 1;
   bool is_stopped_ = false;
   std::map<std::string, std::size_t> client_counts_;

@@ -86,7 +86,8 @@ EffectiveHead make_effective_head(Pool& pool, Head written, const GetReply& repl
   HeadObservation& observation = pool.get_head_observation(written.namespace_id);
   record_read(observation, written, reply, earlier_date, pool.get_runtime().get_time());
   // The holder of a copied head is a member of the original pool.
-  if (written.location != pool.get_location()) written.holder.address.clear();
+  if (written.location != pool.get_location())
+    written.holder = {.lock_identity = written.holder.lock_identity};
   EffectiveHead current{.head = std::move(written),
                         .etag = reply.etag,
                         .store_date = reply.store_date,

@@ -1,6 +1,7 @@
 #include "simulation/checkers/bucket_checker.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "format/manifest.h"
 #include "format/pool.h"
@@ -19,16 +20,26 @@ bool is_same_ref(const NamedRef& left, NamedRef right) {
 
 BucketChecker::BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
                              emulator::SimulatedBucket& bucket, Duration gc_grace,
-                             TransactionObserver observe_transaction)
+                             Observer observer)
     : loop_(loop),
       recorder_(recorder),
       history_(history),
       bucket_(bucket),
       gc_grace_(gc_grace),
-      observe_transaction_(std::move(observe_transaction)) {
+      observer_(std::move(observer)) {
   bucket.set_write_observer([this](const emulator::AppliedWrite& write) {
     if (!recorder_.has_violation()) check_write(write);
   });
+}
+
+void BucketChecker::restore_history(const NamespaceHistory& saved) {
+  NamespaceHistory& history = history_.namespaces.at(saved.id);
+  const std::vector<CommittedState> states = std::exchange(history, saved).states;
+  for (const CommittedState& state : states | std::views::drop(saved.states.size())) {
+    history.lost_states[state.sequence] = state;
+    history.highest_sequence = state.sequence;
+  }
+  observer_.observe_truncation(history);
 }
 
 void BucketChecker::check_write(const emulator::AppliedWrite& write) {
@@ -46,6 +57,13 @@ void BucketChecker::check_write(const emulator::AppliedWrite& write) {
   } else if (parse_content_key(key) && contents_.try_emplace(key, body).first->second != body) {
     recorder_.report_violation("immutable_object_changed", "key={}", key);
   }
+  for (auto& [id, history] : history_.namespaces) {
+    if (history.last_batch) history.last_batch->missing_keys.erase(key);
+  }
+  if (const auto content_key = parse_content_key(key);
+      content_key && !is_in_window(content_key->generation, generation_)) {
+    history_.late_keys.insert(key);
+  }
   if (!status) recorder_.report_violation("invalid_log", "key={}: {}", key, status.error());
 }
 
@@ -56,6 +74,7 @@ Status BucketChecker::check_pool_state(const Bytes& body) {
   }
   if (state.generation != generation_) recorder_.record_event("generation={}", state.generation);
   generation_ = state.generation;
+  history_.pool_handovers = state.handovers;
   for (const Registration& registration : state.registrations) {
     history_.namespaces.at(registration.namespace_id).member = registration.name;
   }
@@ -74,12 +93,12 @@ Status BucketChecker::check_head(std::string_view writer_name,
   ASSIGN_OR_RETURN(Head head, decode_head(object.body.flatten()));
   NamespaceHistory& history = history_.namespaces[head.namespace_id];
   history.id = head.namespace_id;
-  history.confirmed_sequence = history.get_sequence();
   ProcessHistory& writer = history_.processes.find(writer_name)->second;
-  remove_void_batch(history, head, object.info.last_modified);
   recorder_.record_event("  head of {}: {} epoch={} generation={} sequence={} carried_count={}",
                          history.member, get_head_state_name(head.state), head.epoch,
                          head.generation, head.get_sequence(), head.carried_blobs.size());
+  exposed_blobs_.clear();
+  resolve_last_batch(history, head, writer);
   if (history.is_retired() || head.epoch < history.head.epoch ||
       head.generation < history.head.generation || head.get_sequence() < history.get_sequence()) {
     recorder_.report_violation("head_regressed", "member={} had epoch={} generation={} sequence={}",
@@ -87,15 +106,23 @@ Status BucketChecker::check_head(std::string_view writer_name,
                                history.get_sequence());
     return {};
   }
-  if (head.get_sequence() > history.get_sequence() &&
-      (holders_[history.id] != &writer ||
-       get_time() >= writer.lease_end + history_.store_clock_skew)) {
-    recorder_.report_violation("late_write_visible", "process={} has committed without a lease",
-                               writer.name);
+  // The write that ends an epoch needs no lease, and its transactions no confirmation.
+  if (head.get_sequence() > history.get_sequence() && head.epoch == history.head.epoch) {
+    LastBatch batch{history.states.size(),
+                    &writer,
+                    loop_.get_time(),
+                    lease_checker_.is_late(history, writer),
+                    {},
+                    history.manifests,
+                    history.chain_checksum};
+    if (batch.is_late) recorder_.record_probe("store", "late_batch");
+    for (const BlobKey& blob : head.required_blobs) {
+      if (!bucket_.find_body(make_blob_key(blob))) batch.missing_keys.insert(make_blob_key(blob));
+    }
+    history.last_batch = std::move(batch);
   }
-  update_leases(history, head, writer);
+  lease_checker_.update_leases(history, head, writer);
 
-  exposed_blobs_.clear();
   for (const CarriedBlob& blob : history.head.carried_blobs) {
     exposed_blobs_.insert(make_blob_key(blob.key));
   }
@@ -103,6 +130,10 @@ Status BucketChecker::check_head(std::string_view writer_name,
     contents_.try_emplace(make_blob_key(blob.key), blob.content);
   }
   RETURN_IF_ERROR(append_batches(history, head, writer));
+  if (history.holder == nullptr || history.holder == &writer) {
+    history.confirmed_index =
+        history.last_batch ? history.last_batch->first_index - 1 : history.get_last_index();
+  }
   check_new_log_keys(history, head);
   history.head = std::move(head);
   if (history.is_retired()) return {};
@@ -116,47 +147,31 @@ Status BucketChecker::check_head(std::string_view writer_name,
   return {};
 }
 
-void BucketChecker::remove_void_batch(const NamespaceHistory& history, Head& head,
-                                      WallTime last_modified) {
-  if (!head.commit_deadline || last_modified + 1s <= *head.commit_deadline) return;
-  const Sequence sequence = history.get_sequence();
-  recorder_.record_probe("store", head.get_sequence() > sequence ? "late_batch" : "late_renewal");
-  head.lease_expires_at = *head.commit_deadline;
-  std::erase_if(head.log, [&](const LogEntry& entry) { return entry.first_sequence > sequence; });
-  std::erase_if(head.carried_blobs,
-                [&](const CarriedBlob& blob) { return blob.sequence > sequence; });
-}
-
-void BucketChecker::update_leases(NamespaceHistory& history, const Head& head,
-                                  ProcessHistory& writer) {
-  ProcessHistory*& holder = holders_[history.id];
-  // Rounded up, because a call can have begun earlier in this millisecond.
-  if (holder != nullptr) holder->lease_end = std::min(holder->lease_end, get_time() + 1ms);
-  if (holder != nullptr && head.epoch > history.head.epoch) {
-    history.replaced_holders.emplace_back(holder->lease_end, history.head.confirmed_sequence);
+void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& head,
+                                       const ProcessHistory& writer) {
+  const std::optional<LastBatch> batch = std::exchange(history.last_batch, std::nullopt);
+  if (!batch) return;
+  // The log's chain of checksums shows whether the head agrees with its verdict.
+  if (!head.verdict || head.verdict->kind == VerdictKind::kept ||
+      head.verdict->last_sequence != history.get_sequence()) {
+    lease_checker_.check_kept_batch(history, *batch, writer);
+    history.committed_manifests.insert_range(history.manifests | std::views::values);
+    return;
   }
-  holder = head.state == HeadState::mounted ? &writer : nullptr;
-  if (holder != nullptr) {
-    writer.mounted_namespace = &history;
-    writer.lease_end = head.lease_expires_at;
+  recorder_.record_event("  the last batch is void: {}", get_verdict_name(head.verdict->kind));
+  lease_checker_.check_void_batch(history, *batch);
+  history.states.resize(batch->first_index);
+  history.manifests = batch->previous_manifests;
+  history.chain_checksum = batch->previous_checksum;
+  for (const ManifestId& manifest : history.manifests | std::views::values) {
+    exposed_blobs_.insert_range(blobs_by_manifest_[manifest]);
   }
-
-  // A relink that was shown but not committed is recovered from its source, so the promise that it
-  // stays requires that the source still exists and is still followed (docs/promises.md).
-  if (head.epoch > history.head.epoch) {
-    if (history_.has_changed_rules(history.member)) history.forget_observations();
-    for (const auto& [id, source] : history_.namespaces) {
-      if (source.is_retired()) history.forget_observations(source.states.back().seen);
-    }
-  }
-  if (head.state == HeadState::retired) {
-    for (auto& [id, follower] : history_.namespaces) follower.forget_observations();
-  }
+  observer_.observe_truncation(history);
 }
 
 Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head,
                                      const ProcessHistory& writer) {
-  std::uint64_t checksum = history.head.get_chain_checksum();
+  std::uint64_t& checksum = history.chain_checksum;
   for (const LogEntry& entry : head.log) {
     if (entry.last_sequence <= history.get_sequence()) continue;
     Bytes segment = entry.segment.inline_content;
@@ -171,7 +186,9 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
       }
       for (const Transaction& transaction : batch.transactions) {
         RETURN_IF_ERROR(append_transaction(history, transaction, batch.generation));
-        observe_transaction_(writer, transaction);
+        if (!transaction.handovers.empty() && head.state == HeadState::fenced)
+          lease_checker_.end_lease(history, writer);
+        observer_.observe_transaction(history, writer, transaction);
       }
     }
   }
@@ -183,11 +200,14 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
 
 Status BucketChecker::append_transaction(NamespaceHistory& history, const Transaction& transaction,
                                          Generation generation) {
-  if (transaction.sequence != history.get_sequence() + 1) {
-    return make_error(ErrorCode::corrupt, "sequence={} leaves a gap", transaction.sequence);
+  if (transaction.sequence <= history.highest_sequence) {
+    return make_error(ErrorCode::corrupt, "sequence={} is used again", transaction.sequence);
   }
   RefCatalog& catalog = history_.catalog;
   CommittedState state = history.states.back();
+  state.sequence = history.highest_sequence = transaction.sequence;
+  state.follow_rules = transaction.follow_rules.value_or(state.follow_rules);
+  merge_handovers(state.handovers, transaction.handovers);
   RefSet drops;
   RefSet puts;
   for (const NamedRef& drop : transaction.drops) {
@@ -287,6 +307,7 @@ Status BucketChecker::index_blobs(const Ref& ref) {
   if (compute_content_hash(manifest) != ref.content_hash) {
     return make_error(ErrorCode::corrupt, "the manifest in key={} has other content", key);
   }
+  history_.manifest_contents[manifest_id] = manifest;
   std::set<std::string>& keys = blobs_by_manifest_[manifest_id] = {key};
   for (const ManifestFile& file : manifest.files) {
     for (const Chunk& chunk : file.chunks) keys.insert(make_blob_key(chunk.location.blob));
@@ -324,6 +345,7 @@ void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
     const RefSet naming_refs = find_naming_refs(history, key);
     const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
     if (naming_refs.none() || bucket_.find_body(key) ||
+        (history.last_batch && history.last_batch->missing_keys.contains(key)) ||
         std::ranges::any_of(history.head.carried_blobs, is_carried)) {
       continue;
     }
@@ -348,8 +370,9 @@ void BucketChecker::check_delete(const std::string& key) {
     }
   }
   const auto release = release_times_.find(key);
-  if (history_.has_faulty_clocks || release == release_times_.end()) return;
-  if (get_time() - release->second + history_.store_clock_skew < gc_grace_ * (1 - kMaxClockDrift)) {
+  if (release == release_times_.end()) return;
+  const Duration clock_error = history_.store_clock_skew + history_.get_total_clock_error();
+  if (get_time() - release->second + clock_error < gc_grace_ * (1 - kMaxClockDrift)) {
     recorder_.report_violation("deleted_within_grace", "key={}", key);
   }
 }

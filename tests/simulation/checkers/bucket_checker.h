@@ -5,25 +5,29 @@
 #include <set>
 
 #include "emulator/simulated_bucket.h"
-#include "simulation/model/pool_history.h"
-#include "simulation/recorder.h"
+#include "simulation/checkers/lease_checker.h"
 
 namespace blobpool::simulation {
 
-/// Observes every write that the bucket applies, and builds the PoolHistory from them. It has its
-/// own implementation of the late-write rule.
+/// Observes every write that the bucket applies, and builds the PoolHistory from them.
 ///
-/// Checks that a committed log only grows, that a late write never becomes part of it, that
-/// immutable objects do not change, and that whatever a head reaches exists at every moment.
+/// Checks that a committed log loses at most its last batch, that immutable objects do not change,
+/// and that whatever a head reaches exists at every moment.
 class BucketChecker {
  public:
-  /// Called once the transaction's state is the newest of the history.
-  using TransactionObserver =
-      std::function<void(const ProcessHistory& writer, const Transaction& transaction)>;
+  struct Observer {
+    /// Called once the transaction's state is the newest of the history.
+    std::function<void(NamespaceHistory&, const ProcessHistory& writer, const Transaction&)>
+        observe_transaction;
+    /// Called once the history has lost its newest states.
+    std::function<void(const NamespaceHistory&)> observe_truncation;
+  };
 
   BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
-                emulator::SimulatedBucket& bucket, Duration gc_grace,
-                TransactionObserver observe_transaction);
+                emulator::SimulatedBucket& bucket, Duration gc_grace, Observer observer);
+
+  /// Records that the head of `saved`, an earlier copy of a history, is in the bucket again.
+  void restore_history(const NamespaceHistory& saved);
 
   /// The generation in pool/state.
   [[nodiscard]] Generation get_generation() const { return generation_; }
@@ -34,8 +38,9 @@ class BucketChecker {
   void check_write(const emulator::AppliedWrite& write);
   Status check_pool_state(const Bytes& body);
   Status check_head(std::string_view writer_name, const emulator::StoredObject& object);
-  void remove_void_batch(const NamespaceHistory& history, Head& head, WallTime last_modified);
-  void update_leases(NamespaceHistory& history, const Head& head, ProcessHistory& writer);
+  /// Keeps the last batch if `head` has it, and otherwise removes it from the history.
+  void resolve_last_batch(NamespaceHistory& history, const Head& head,
+                          const ProcessHistory& writer);
   Status append_batches(NamespaceHistory& history, const Head& head, const ProcessHistory& writer);
   Status append_transaction(NamespaceHistory& history, const Transaction& transaction,
                             Generation generation);
@@ -62,7 +67,8 @@ class BucketChecker {
   PoolHistory& history_;
   emulator::SimulatedBucket& bucket_;
   Duration gc_grace_;
-  TransactionObserver observe_transaction_;
+  Observer observer_;
+  LeaseChecker lease_checker_{loop_, recorder_, history_};
   Generation generation_ = 0;
   Generation delete_generation_ = 0;
   /// Every immutable object that was ever written or carried.
@@ -75,8 +81,6 @@ class BucketChecker {
   std::map<std::string, Generation> evidence_;
   /// When a ref that reached each blob was last dropped or relocated.
   std::map<std::string, WallTime> release_times_;
-  /// The process that has written each namespace's newest mounted head.
-  std::map<NamespaceId, ProcessHistory*> holders_;
 };
 
 }  // namespace blobpool::simulation

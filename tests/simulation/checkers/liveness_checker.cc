@@ -9,24 +9,12 @@ namespace blobpool::simulation {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kRecoveryTimeout = 30s;
-constexpr Duration kConvergenceTimeout = 30s;
 // With the smallest sizes, a round has hundreds of dependent requests.
 constexpr Duration kGenerationTimeout = 180s;
 // It also has thousands of dependent offloads, for which kGenerationTimeout allows this
 // `max_offload_delay`.
 constexpr Duration kReferenceOffloadDelay = 20ms;
-// The collector lists an idle pool in every twelfth generation.
-constexpr Generation kMaxIdleGenerationCount = 16;
-// With the smallest delete lists, the backlog of a long run takes hundreds of generations.
-constexpr Generation kMaxReclamationGenerationCount = 1000;
 constexpr int kMaxExtensionCount = 10;
-
-std::uint64_t count_transactions(const PoolHistory& history) {
-  std::uint64_t count = 0;
-  for (const auto& [id, entry] : history.namespaces) count += entry.get_sequence();
-  return count;
-}
 
 /// Virtual time, less the part of the background workers' delays that is due to a
 /// `max_offload_delay` above kReferenceOffloadDelay. It runs at full rate while they are idle, and
@@ -124,7 +112,10 @@ Task<Status> LivenessChecker::write_and_read(Server& server) {
   const RefName name(kTables.front(), fmt::format("recovery_{}", ++write_count_));
   Write write{{InsertStep{name}}, {.files = {{"file", {kFirstSeed + write_count_, 100}}}}};
   Client client(cluster_, server);
-  CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
+  const Result<Acknowledgement> result = co_await client.attempt_write(write);
+  // The WriteChecker has verified that the member has handed the table over.
+  if (has_error(result, ErrorCode::conflict)) co_return co_await client.read_all_parts();
+  CO_RETURN_IF_ERROR(result);
   co_return co_await client.read_part(name, /*is_whole=*/true);
 }
 
@@ -138,7 +129,11 @@ Task<> LivenessChecker::wait_until_converged() {
       followers.emplace_back(server, (co_await server->member->get_status()).follow_rules);
     }
     for (const auto& [server, rules] : followers) {
-      if (!has_converged(history, *server->history.mounted_namespace, rules)) {
+      const NamespaceHistory& own = *server->history.mounted_namespace;
+      if (!are_equivalent(rules, own.states.back().follow_rules.current)) {
+        co_return fmt::format("process={} has other follow rules than its log", server->get_name());
+      }
+      if (!has_converged(history, own)) {
         co_return fmt::format("process={} lags behind its sources", server->get_name());
       }
     }
@@ -152,14 +147,58 @@ Task<> LivenessChecker::check_convergence() {
                           [this](Server& server) -> Task<Status> {
                             co_return co_await Client(cluster_, server).read_all_parts();
                           });
+  co_await check_agreement();
+}
+
+Task<> LivenessChecker::check_agreement() {
+  const RefCatalog& catalog = cluster_.get_history().catalog;
+  return wait_until_clear("members_disagree", kConvergenceTimeout, [&]() -> Task<std::string> {
+    std::map<std::vector<RefId>, std::pair<Hash, bool>> shown_contents;
+    for (Server* server : cluster_.list_running_servers()) {
+      for (const std::string& table : kTables) {
+        const auto parts = co_await server->member->list_parts(table, {});
+        if (!parts) continue;
+        const RefSet& live = server->history.mounted_namespace->states.back().live;
+        std::map<std::string, std::vector<RefId>> ids_by_part;
+        for (const RefId id : catalog.list_ids(live & catalog.get_table_refs(table))) {
+          ids_by_part[catalog.get_ref(id).part].push_back(id);
+        }
+        for (const PartInfo& part : *parts) {
+          const std::pair content(part.content_hash, part.is_conflicted);
+          if (shown_contents.try_emplace(ids_by_part[part.name], content).first->second == content)
+            continue;
+          co_return fmt::format("process={} table={} part={}", server->get_name(), table,
+                                part.name);
+        }
+      }
+    }
+    co_return "";
+  });
+}
+
+Task<std::string> LivenessChecker::kill_member(MemberScenario& member) {
+  const Server* live_server = co_await find_live_server(member);
+  for (Server* server : cluster_.list_running_servers(member.name)) cluster_.kill_server(*server);
+  co_return live_server == nullptr ? "" : live_server->disk;
+}
+
+Task<> LivenessChecker::recreate_member(MemberScenario& member) {
+  co_await kill_member(member);
+  Maintenance& maintenance =
+      *(co_await cluster_.list_running_servers().front()->member->get_maintenance()).value();
+  co_await wait_until_clear("member_drop_refused",
+                            cluster_.get_scenario().lease_ttl + kRecoveryTimeout,
+                            [&]() -> Task<std::string> {
+                              const auto result = co_await maintenance.drop_member(member.name, {});
+                              co_return result ? "" : format_as(result.error());
+                            });
+  cluster_.start_server(member);
 }
 
 Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
   for (MemberScenario& member : cluster_.get_scenario().members) {
-    const Server* live_server = co_await find_live_server(member);
-    for (Server* server : cluster_.list_running_servers(member.name)) cluster_.kill_server(*server);
-    cluster_.start_server(member,
-                          has_empty_disks || live_server == nullptr ? "" : live_server->disk);
+    const std::string disk = co_await kill_member(member);
+    cluster_.start_server(member, has_empty_disks ? "" : disk);
   }
   co_await check_convergence();
   Server& server = *cluster_.list_running_servers().front();
@@ -170,89 +209,6 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
   };
   co_await wait_until_clear("fsck_failed", kGenerationTimeout, run_fsck,
                             {.scales_offload_delays = true});
-}
-
-Task<> LivenessChecker::check_reclamation() {
-  const PoolHistory& history = cluster_.get_history();
-  co_await run_on_members("drop_failed", kConvergenceTimeout,
-                          std::bind_front(&LivenessChecker::drop_everything, this));
-  co_await wait_until_converged();
-  Server& server = *cluster_.list_running_servers().front();
-  Maintenance& maintenance = *(co_await server.member->get_maintenance()).value();
-  co_await wait_until_clear("collector_stuck", kConvergenceTimeout, [&]() -> Task<std::string> {
-    const Status status =
-        co_await maintenance.configure_collector({.is_paused = false, .delete_rate_limit = 0});
-    co_return status ? "" : format_as(status.error());
-  });
-
-  // Only a full round finds a PUT that has landed late, or a key that a listing has omitted.
-  const Generation first_generation = cluster_.get_generation();
-  const auto is_making_progress = [&] {
-    const Generation generation = cluster_.get_generation();
-    return generation <= std::max(first_generation, cluster_.get_delete_generation()) +
-                             kMaxIdleGenerationCount &&
-           generation <= first_generation + kMaxReclamationGenerationCount;
-  };
-
-  const std::uint64_t transaction_count = count_transactions(history);
-  while (!find_garbage().empty() && is_making_progress()) {
-    const Generation generation = cluster_.get_generation();
-    co_await wait_for_collector("collector_stuck", [&]() -> Task<std::string> {
-      if (cluster_.get_generation() > generation || find_garbage().empty()) co_return "";
-      if (generation == first_generation + (2 * kEvidenceWindow)) {
-        const auto result = co_await maintenance.collect_garbage({.is_full = true});
-        if (!result) co_return format_as(result.error());
-      }
-      co_return fmt::format("generation={} does not end", generation);
-    });
-  }
-  if (const std::string key = find_garbage(); !key.empty()) {
-    cluster_.get_recorder().report_violation("garbage_remains", "key={} generation={}", key,
-                                             cluster_.get_generation());
-  }
-  // Each follower may still log one resynchronization per source.
-  const std::size_t member_count = cluster_.get_scenario().members.size();
-  if (count_transactions(history) > transaction_count + (member_count * member_count)) {
-    cluster_.get_recorder().report_violation("idle_pool_writes", "transaction_count={}",
-                                             count_transactions(history) - transaction_count);
-  }
-}
-
-Task<Status> LivenessChecker::drop_everything(Server& server) {
-  Client client(cluster_, server);
-  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await server.member->list_snapshots());
-  for (const SnapshotInfo& snapshot : snapshots) {
-    Write write{{SnapshotStep{SnapshotStep::Kind::remove, snapshot.name}}};
-    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
-  }
-  // The drop of a name can expose a ref that a conflict has hidden.
-  while (true) {
-    Write write;
-    for (const std::string& table : kTables) {
-      CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await client.list_parts(table));
-      for (const PartInfo& part : parts) write.steps.emplace_back(DropStep{{table, part.name}});
-    }
-    if (write.steps.empty()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
-  }
-}
-
-// A namespace keeps its version vectors and idempotency keys, in its checkpoint's summary.
-std::string LivenessChecker::find_garbage() const {
-  std::set<std::string> summary_keys;
-  for (const auto& [id, history] : cluster_.get_history().namespaces) {
-    const std::optional<LogObject>& summary = history.head.checkpoint.summary;
-    if (summary && summary->key && !history.is_retired())
-      summary_keys.insert(make_log_key(id, *summary->key));
-  }
-  for (const std::string prefix : {"blobs/", "index/", "logs/"}) {
-    const s3::ListPage page = cluster_.get_bucket().get_objects().list_objects(
-        {.prefix = prefix, .max_key_count = summary_keys.size() + 1});
-    for (const s3::ListEntry& entry : page.objects) {
-      if (!summary_keys.contains(entry.key)) return entry.key;
-    }
-  }
-  return {};
 }
 
 }  // namespace blobpool::simulation

@@ -4,6 +4,9 @@
 
 namespace blobpool::simulation {
 
+inline constexpr Duration kRecoveryTimeout = 30s;
+inline constexpr Duration kConvergenceTimeout = 30s;
+
 struct TimeoutOptions {
   /// Counts the delays of background workers as if `max_offload_delay` were at most 20 ms.
   bool scales_offload_delays = false;
@@ -24,6 +27,8 @@ class LivenessChecker {
   Task<> check_convergence();
   /// The same holds after every process is killed and restarted, and fsck finds no problem.
   Task<> check_cold_restart(bool has_empty_disks);
+  /// Repacking bounds the dead space in the blobs that refs reach.
+  Task<> check_dead_space();
   /// Once everything is dropped, no blob, segment or index remains, and no transaction is written.
   Task<> check_reclamation();
 
@@ -36,17 +41,31 @@ class LivenessChecker {
   Task<> wait_for_collector(std::string check, std::function<Task<std::string>()> find_obstacle);
   /// Returns nullptr if no process of the member is live.
   Task<Server*> find_live_server(MemberScenario& member);
-
- private:
   /// Waits until `operation` has succeeded on the live process of each member.
   Task<> run_on_members(std::string check, Duration timeout,
                         std::function<Task<Status>(Server&)> operation);
   Task<> run_on_member(MemberScenario& member, std::string check, Duration timeout,
                        std::function<Task<Status>(Server&)> operation);
-  Task<Status> write_and_read(Server& server);
-  Task<Status> drop_everything(Server& server);
   Task<> wait_until_converged();
-  [[nodiscard]] std::string find_garbage() const;
+  /// Reports the result of `find_obstacle` unless it is empty within `max_count` generations.
+  Task<> wait_for_generations(std::string check, Generation max_count,
+                              std::function<std::string()> find_obstacle);
+  /// Kills every process of the member, and returns the disk of the one that was live.
+  Task<std::string> kill_member(MemberScenario& member);
+  /// Kills the member, drops it from the pool and starts it again. Requires another member.
+  Task<> recreate_member(MemberScenario& member);
+  /// Ends a pause or a rate limit of the collector.
+  Task<> resume_collector();
+  /// The generations in which the collector must delete any garbage that is in the bucket now.
+  [[nodiscard]] Generation get_reclamation_bound() const;
+
+ private:
+  Task<Status> write_and_read(Server& server);
+  /// Members that have the same refs under a name show the same content.
+  Task<> check_agreement();
+  Task<Status> drop_everything(Server& server);
+  /// Without `is_complete`, ignores the blobs that only a full round can find.
+  [[nodiscard]] std::string find_garbage(bool is_complete) const;
 
   SimulatedCluster& cluster_;
   std::uint64_t write_count_ = 0;

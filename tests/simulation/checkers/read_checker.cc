@@ -22,19 +22,18 @@ struct StateHash {
 // Can hold the product of the sources' state counts, so it needs insertion in constant time.
 using StateSet = std::unordered_set<RefState, StateHash>;
 
-/// Returns the states, within `mask`, that `process` can show on top of `committed`.
-StateSet list_showable_states(const PoolHistory& history, const ProcessHistory& process,
-                              const RefState& committed, const std::string& table,
-                              const RefSet& mask) {
+/// Returns the states, within `mask`, that a follower of `sources` can show on top of `committed`.
+StateSet list_showable_states(const PoolHistory& history, const std::set<std::string>& sources,
+                              const RefState& committed, const RefSet& mask) {
   StateSet states{RefState().merge_with(committed, mask)};
   for (const NamespaceHistory& source : history.namespaces | std::views::values) {
-    const auto is_source = [&](const auto& rules) {
-      return is_followed(rules, source.member, table);
-    };
-    if (std::ranges::none_of(process.rule_sets, is_source)) continue;
+    if (!sources.contains(source.member)) continue;
     StateSet source_states;
-    for (const RefState& state : source.states | std::views::reverse) {
+    for (const RefState& state : source.get_visible_states() | std::views::reverse) {
       if (committed.includes(state, mask)) break;
+      source_states.insert(RefState().merge_with(state, mask));
+    }
+    for (const RefState& state : source.lost_states | std::views::values) {
       source_states.insert(RefState().merge_with(state, mask));
     }
     for (const RefState& state : std::ranges::to<std::vector>(states)) {
@@ -46,23 +45,45 @@ StateSet list_showable_states(const PoolHistory& history, const ProcessHistory& 
   return states;
 }
 
-/// Of several refs of one name, the oldest is visible. The order of those that are not committed
-/// yet is unknown.
-bool is_shown_as(const RefCatalog& catalog, const CommittedState& committed, const RefSet& live,
-                 const std::map<std::string, PartValue>& parts) {
-  std::map<std::string_view, bool> matches;
-  const auto is_match = [&](RefId id) {
-    const auto entry = parts.find(catalog.get_ref(id).part);
-    return entry != parts.end() && entry->second == catalog.get_value(id);
+/// `ids` are the refs of one name: the committed ones, oldest first, and then the others, whose
+/// order is unknown. Of several refs with one content, the oldest is visible.
+bool is_part_shown_as(const PoolHistory& history, const RefSet& committed,
+                      const std::vector<RefId>& ids, const ShownValue& shown) {
+  const RefCatalog& catalog = history.catalog;
+  const Hash hash = shown.value_or(catalog.get_value(ids.front())).content_hash;
+  const auto has_other_content = [&](RefId id) {
+    return catalog.get_ref(id).ref.content_hash != hash;
   };
-  for (const RefId id : catalog.list_ids(live & ~committed.live)) {
-    matches[catalog.get_ref(id).part] |= is_match(id);
+  const bool has_several_contents = std::ranges::any_of(ids, has_other_content);
+  if (!shown) return has_several_contents;
+  const auto may_be_ignored = [&](RefId id) {
+    return has_several_contents && history.may_be_ignored(catalog.get_ref(id).ref.version.origin,
+                                                          catalog.get_ref(id).table);
+  };
+  if (!std::ranges::all_of(ids | std::views::filter(has_other_content), may_be_ignored))
+    return false;
+  for (const RefId id : ids) {
+    if (catalog.get_value(id) == shown) return true;
+    if (committed[id] && !may_be_ignored(id)) return false;
   }
-  for (const RefId id : committed.order | std::views::reverse) {
-    if (live[id]) matches[catalog.get_ref(id).part] = is_match(id);
+  return false;
+}
+
+/// `live` has refs of one table.
+bool is_shown_as(const PoolHistory& history, const CommittedState& committed, const RefSet& live,
+                 const std::map<std::string, ShownValue>& parts) {
+  if (live.count() < parts.size()) return false;
+  const RefCatalog& catalog = history.catalog;
+  std::map<std::string, std::vector<RefId>> ids_by_part;
+  for (const RefId id : committed.order) {
+    if (live[id]) ids_by_part[catalog.get_ref(id).part].push_back(id);
   }
-  return matches.size() == parts.size() &&
-         std::ranges::all_of(matches | std::views::values, std::identity());
+  for (const RefId id : catalog.list_ids(live & ~committed.live))
+    ids_by_part[catalog.get_ref(id).part].push_back(id);
+  return std::ranges::equal(ids_by_part, parts, [&](const auto& ids, const auto& shown) {
+    return ids.first == shown.first &&
+           is_part_shown_as(history, committed.live, ids.second, shown.second);
+  });
 }
 
 RefSet get_observed_refs(const RefCatalog& catalog, const Observation& observation) {
@@ -73,51 +94,37 @@ RefSet get_observed_refs(const RefCatalog& catalog, const Observation& observati
   return refs;
 }
 
-using ChangeSet = std::multiset<std::pair<RefName, PartValue>>;
-
-ChangeSet make_change_set(const std::vector<PartChange>& changes) {
-  ChangeSet change_set;
-  for (const auto& [table, part] : changes)
-    change_set.insert({{table, part.name}, {part.content_hash, part.attributes}});
-  return change_set;
-}
-
-ChangeSet make_change_set(const RefCatalog& catalog, const RefSet& refs) {
-  ChangeSet change_set;
-  for (const RefId id : catalog.list_ids(refs)) {
-    if (is_hidden_table(catalog.get_ref(id).table)) continue;
-    change_set.emplace(catalog.get_ref(id).get_name(), catalog.get_value(id));
-  }
-  return change_set;
-}
-
 }  // namespace
 
-bool check_lease(Recorder& recorder, const PoolHistory& history, const ProcessHistory& process,
-                 const CallStart& start) {
-  if (start.time >= process.lease_end + history.store_clock_skew && !history.has_faulty_clocks) {
-    recorder.report_violation("served_without_lease", "process={}", process.name);
-  }
-  return start.time < process.lease_end;
+ShownValue get_shown_value(const PartInfo& part) {
+  if (part.is_conflicted) return std::nullopt;
+  return PartValue{part.content_hash, part.attributes};
 }
 
 void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHistory& process,
                        const CallStart& start, const Observation& observation) {
-  if (!check_lease(recorder, history, process, start)) return;
+  if (!check_lease(recorder, process, start)) return;
   NamespaceHistory& own = *process.mounted_namespace;
   const RefSet mask = get_observed_refs(history.catalog, observation);
   const RefState required = start.observed.merge_with(observation.required, mask);
+
+  const auto committed_states = own.get_visible_states() | std::views::drop(start.get_index(own));
+  const std::vector<Handover> handovers = history.list_handovers();
+  std::set<std::string> sources;
+  for (const CommittedState& committed : committed_states) {
+    sources.merge(list_permitted_sources(committed.follow_rules.current, handovers, own.member,
+                                         observation.table));
+  }
 
   bool has_consistent_state = false;
   // What every state that explains the observation has seen, and what any of them has live.
   std::optional<RefState> certain;
   const RefState* previous = nullptr;
-  for (const CommittedState& committed : own.states | std::views::drop(start.get_sequence(own))) {
+  for (const CommittedState& committed : committed_states) {
     if (previous != nullptr && previous->includes(committed, mask)) continue;
     previous = &committed;
-    for (const RefState& state :
-         list_showable_states(history, process, committed, observation.table, mask)) {
-      if (!is_shown_as(history.catalog, committed, state.live, observation.parts)) continue;
+    for (const RefState& state : list_showable_states(history, sources, committed, mask)) {
+      if (!is_shown_as(history, committed, state.live, observation.parts)) continue;
       has_consistent_state = true;
       if (!state.includes(required, mask)) continue;
       certain = certain ? RefState{certain->live | state.live, certain->seen & state.seen} : state;
@@ -125,8 +132,6 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
   }
 
   if (certain) {
-    if (start.observation_period != own.observation_period) return;
-    own.observed_epoch = own.head.epoch;
     own.observed = own.observed.merge_with({certain->live & certain->seen, certain->seen}, mask);
     return;
   }
@@ -141,23 +146,41 @@ void check_changes(Recorder& recorder, const PoolHistory& history, std::string_v
                    const ChangeList& changes) {
   const Version last = parse_position(changes.position).value();
   const NamespaceHistory& own = history.namespaces.at(last.origin);
-  std::vector<std::pair<ChangeSet, ChangeSet>> actual;
-  for (const CommittedTransaction& transaction : changes.transactions) {
-    actual.emplace_back(make_change_set(transaction.drops), make_change_set(transaction.inserts));
+  const RefCatalog& catalog = history.catalog;
+  StateIndex index = own.find_index(parse_position(after_position).value().sequence);
+  // The feed does not report that a conflict has ended because an origin was dropped, so the replay
+  // starts each name with several contents as conflicted.
+  std::map<std::string, std::map<std::string, ShownValue>> tables;
+  for (const auto& [name, refs] : catalog.make_parts(own.states.at(index), own.id)) {
+    tables[name.first][name.second] =
+        has_several_contents(refs) ? ShownValue() : refs.front().value;
   }
-  std::vector<std::pair<ChangeSet, ChangeSet>> expected;
-  for (Sequence sequence = parse_position(after_position).value().sequence;
-       sequence < std::min(last.sequence, own.get_sequence()); ++sequence) {
-    const RefSet& before = own.states[sequence].live;
-    const RefSet& after = own.states[sequence + 1].live;
-    const auto& [drops, inserts] =
-        expected.emplace_back(make_change_set(history.catalog, before & ~after),
-                              make_change_set(history.catalog, after & ~before));
-    if (drops.empty() && inserts.empty()) expected.pop_back();
+  const auto equals_state = [&](const CommittedState& state) {
+    for (const RefId id : state.order) tables.try_emplace(catalog.get_ref(id).table);
+    return std::ranges::all_of(tables, [&](const auto& table) {
+      return is_hidden_table(table.first) ||
+             is_shown_as(history, state, state.live & catalog.get_table_refs(table.first),
+                         table.second);
+    });
+  };
+
+  auto transaction = changes.transactions.begin();
+  for (const CommittedState& state : own.get_visible_states() | std::views::drop(index + 1)) {
+    if (state.sequence > last.sequence) break;
+    if (transaction != changes.transactions.end() &&
+        parse_position(transaction->position).value().sequence == state.sequence) {
+      for (const auto& [table, part] : transaction->drops) tables[table].erase(part.name);
+      for (const auto& [table, part] : transaction->inserts)
+        tables[table][part.name] = get_shown_value(part);
+      ++transaction;
+    }
+    if (!equals_state(state)) break;
+    ++index;
   }
-  if (actual == expected && last.sequence <= own.get_sequence()) return;
-  recorder.report_violation("wrong_change_feed", "member={} after_position={}", own.member,
-                            after_position);
+  if (transaction == changes.transactions.end() && index == own.find_index(last.sequence)) return;
+  recorder.report_violation("wrong_change_feed",
+                            "member={} after_position={} differs after sequence={}", own.member,
+                            after_position, own.states.at(index).sequence);
 }
 
 }  // namespace blobpool::simulation

@@ -1,56 +1,67 @@
 #include "simulation/checkers/replication_checker.h"
 
 #include <algorithm>
-
-#include "replication/table_filter.h"
+#include <ranges>
 
 namespace blobpool::simulation {
 namespace {
 
-std::uint64_t get_filter_checksum(const std::vector<FollowRule>& rules, std::string_view source) {
-  TableFilter filter;
-  for (const FollowRule& rule : rules) {
-    if (rule.member == source) filter.add_pattern(rule.table_pattern);
-  }
-  return filter.get_checksum();
-}
-
 RefSet get_refs_of_changed_tables(const RefCatalog& catalog, const Transaction& transaction) {
   RefSet refs;
   transaction.visit_refs([&](const NamedRef& ref) { refs |= catalog.get_table_refs(ref.table); });
-  for (const TableVersion& skipped : transaction.skipped_versions) {
+  for (const SkippedVersions& skipped : transaction.skipped_versions) {
     refs |= catalog.get_table_refs(skipped.table);
   }
   return refs;
 }
 
+/// Omits the rules that the last change has added for a source that was already followed: relinks
+/// that were made during the change can be committed after it.
+StoredFollowRules get_established_rules(const NamespaceHistory& follower,
+                                        const std::string& source) {
+  StoredFollowRules rules = follower.states.back().follow_rules;
+  for (const CommittedState& state : follower.states | std::views::reverse) {
+    const std::vector<FollowRule>& previous = state.follow_rules.current;
+    if (previous == rules.current) continue;
+    if (std::ranges::contains(previous, source, &FollowRule::member))
+      remove_other_rules(rules.current, previous);
+    break;
+  }
+  return rules;
+}
+
 }  // namespace
 
 void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
-                                  const ProcessHistory& writer, const Transaction& transaction,
-                                  const FollowCursor& cursor) {
-  NamespaceHistory& follower = *writer.mounted_namespace;
-  const NamespaceHistory& source = history.namespaces.at(cursor.source);
+                                  NamespaceHistory& follower, const ProcessHistory& writer,
+                                  const Transaction& transaction, const FollowCursor& cursor) {
+  NamespaceHistory& source = history.namespaces.at(cursor.source);
   recorder.record_event("    relinked from {}:{}", source.member, cursor.sequence);
-  if (cursor.sequence > source.get_sequence()) {
+  const StateIndex index = source.find_index(cursor.sequence);
+  const auto lost_state = source.lost_states.find(cursor.sequence);
+  const CommittedState& source_state =
+      lost_state == source.lost_states.end() ? source.states.at(index) : lost_state->second;
+  if (source_state.sequence != cursor.sequence || index >= source.get_visible_states().size()) {
     recorder.report_violation("uncommitted_transaction_replicated", "member={} source={}:{}",
                               follower.member, source.member, cursor.sequence);
     return;
   }
+  source.published_index = std::max(source.published_index, index);
 
-  const auto rules = std::ranges::find(
-      writer.rule_sets, cursor.filter_checksum,
-      [&](const auto& candidate) { return get_filter_checksum(candidate, source.member); });
-  if (rules == writer.rule_sets.end()) {
-    recorder.report_violation("wrong_replication", "member={} does not follow source={}",
-                              follower.member, source.member);
-    return;
-  }
-  RefSet mask = history.catalog.get_followed_refs(*rules, source.member);
-  if (cursor.is_partial) mask &= get_refs_of_changed_tables(history.catalog, transaction);
   CommittedState& current = follower.states.back();
-  const RefState expected = follower.states.at(follower.get_sequence() - 1)
-                                .merge_with(source.states.at(cursor.sequence), mask);
+  const std::vector<Handover> handovers = history.list_handovers();
+  RefSet mask = get_refs_of_changed_tables(history.catalog, transaction) &
+                history.catalog.select_tables([&](const std::string& table) {
+                  return list_permitted_sources(current.follow_rules.current, handovers,
+                                                follower.member, table)
+                      .contains(source.member);
+                });
+  const StoredFollowRules rules = get_established_rules(follower, source.member);
+  mask |= history.catalog.select_tables([&](const std::string& table) {
+    return !cursor.is_partial && writer.is_surely_following(rules, source.member, table);
+  });
+  const RefState expected =
+      follower.states.at(follower.get_last_index() - 1).merge_with(source_state, mask);
   current.seen = expected.seen;
   if (expected.live == current.live) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",
@@ -59,21 +70,39 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
                             history.catalog.describe_refs(current.live & ~expected.live));
 }
 
-bool has_converged(const PoolHistory& history, const NamespaceHistory& follower,
-                   const std::vector<FollowRule>& rules) {
-  const RefState& state = follower.states.back();
-  return std::ranges::all_of(rules, [&](const FollowRule& rule) {
-    const NamespaceHistory* source = history.find_namespace(rule.member);
-    if (source == nullptr) return true;
-    const RefSet followed = history.catalog.get_followed_refs(rules, rule.member);
-    const auto is_relocated = [&](const auto& entry) {
-      const auto replica = follower.manifests.find(entry.first);
-      return !followed[entry.first] || replica == follower.manifests.end() ||
-             replica->second >= entry.second;
-    };
-    return state.merge_with(source->states.back(), followed).live == state.live &&
-           std::ranges::all_of(source->manifests, is_relocated);
-  });
+void check_follow_rules(Recorder& recorder, const NamespaceHistory& own,
+                        const ProcessHistory& writer) {
+  const StoredFollowRules& previous = own.states.at(own.get_last_index() - 1).follow_rules;
+  const auto is_stored = std::bind_front(are_equivalent, own.states.back().follow_rules.current);
+  if (is_stored(apply_configured_rules(previous, writer.configured_rules)) ||
+      std::ranges::any_of(writer.requested_rules, is_stored)) {
+    return;
+  }
+  recorder.report_violation("unrequested_follow_rules", "process={}", writer.name);
+}
+
+bool has_converged(const PoolHistory& history, const NamespaceHistory& follower) {
+  const CommittedState& state = follower.states.back();
+  const std::vector<Handover> handovers = history.list_handovers();
+  return std::ranges::all_of(
+      history.namespaces | std::views::values, [&](const NamespaceHistory& source) {
+        if (source.is_retired()) return true;
+        const RefSet followed = history.catalog.select_tables([&](const std::string& table) {
+          return is_followed(state.follow_rules.current, source.member, table) ||
+                 std::ranges::any_of(handovers, [&](const Handover& handover) {
+                   return handover.new_writer == source.member && is_covered(handover, table) &&
+                          (handover.old_writer == follower.member ||
+                           is_followed(state.follow_rules.current, handover.old_writer, table));
+                 });
+        });
+        const auto is_relocated = [&](const auto& entry) {
+          const auto replica = follower.manifests.find(entry.first);
+          return !followed[entry.first] || replica == follower.manifests.end() ||
+                 replica->second >= entry.second;
+        };
+        return state.merge_with(source.states.back(), followed).live == state.live &&
+               std::ranges::all_of(source.manifests, is_relocated);
+      });
 }
 
 }  // namespace blobpool::simulation

@@ -3,12 +3,70 @@
 #include <algorithm>
 #include <ranges>
 
-#include "simulation/checkers/read_checker.h"
+#include "simulation/checkers/handover_checker.h"
+#include "simulation/checkers/lease_checker.h"
+#include "simulation/scenario.h"
 
 namespace blobpool::simulation {
+namespace {
 
-TrackedWrite& WriteChecker::add_write(std::vector<Step> steps, CallStart start) {
-  return writes_.emplace_back(writes_.size() + 1, std::move(steps), std::move(start));
+const RelinkStep* find_relink(const TrackedWrite& write) {
+  for (const Step& step : write.attempted_steps.front()) {
+    if (const auto* relink = std::get_if<RelinkStep>(&step)) return relink;
+  }
+  return nullptr;
+}
+
+std::set<std::string> list_written_tables(const TrackedWrite& write) {
+  std::set<std::string> tables;
+  for (const Step& step : write.attempted_steps.front()) {
+    std::visit(
+        [&]<typename Kind>(const Kind& typed) {
+          if constexpr (std::is_same_v<Kind, SnapshotStep>) {
+            if (typed.kind == SnapshotStep::Kind::restore) tables.insert_range(kTables);
+          } else {
+            tables.insert(typed.name.first);
+          }
+          if constexpr (std::is_same_v<Kind, RenameStep>) tables.insert(typed.target.first);
+        },
+        step);
+  }
+  return tables;
+}
+
+/// The refs that `state` has under `name`. If it has none, a follower may also be showing any one
+/// or two that it has not committed yet.
+std::vector<PartRefs> list_provable_refs(const PoolHistory& history, const NamespaceHistory& source,
+                                         const CommittedState& state, const RefName& name) {
+  const RefCatalog& catalog = history.catalog;
+  const auto select_refs = [&](const std::vector<RefId>& ids) {
+    PartRefs refs;
+    for (const RefId id : ids) {
+      const NamedRef& ref = catalog.get_ref(id);
+      if (ref.part != name.second || ref.table != name.first) continue;
+      refs.emplace_back(catalog.get_value(id), /*is_own=*/false, ref.ref.version.origin);
+    }
+    return refs;
+  };
+  std::vector<PartRefs> versions{select_refs(state.order)};
+  if (!versions.front().empty() ||
+      list_permitted_sources(state.follow_rules.current, history.list_handovers(), source.member,
+                             name.first)
+          .empty()) {
+    return versions;
+  }
+  const PartRefs unseen = select_refs(catalog.list_ids(~state.seen));
+  for (const PartRef& first : unseen) {
+    for (const PartRef& second : unseen) versions.push_back({first, second});
+  }
+  return versions;
+}
+
+}  // namespace
+
+TrackedWrite& WriteChecker::add_write(CallStart start) {
+  return writes_.emplace_back(
+      TrackedWrite{.id = writes_.size() + 1, .first_start = std::move(start)});
 }
 
 RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& process,
@@ -22,21 +80,27 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
     // A retry of a committed write may fail, but only with a transient error.
     retract_matches(write, [&](TransactionId transaction) {
       return is_settled || (!is_retriable && transaction.first == process.mounted_namespace &&
-                            transaction.second <= start.get_sequence(*transaction.first));
+                            transaction.second <= start.get_index(*transaction.first));
     });
   }
-  if (is_retriable || !check_lease(recorder_, history_, process, start)) return {};
+  if (is_retriable || !check_lease(recorder_, process, start)) return {};
 
   NamespaceHistory& own = *process.mounted_namespace;
+  if (has_error(status, ErrorCode::conflict) &&
+      std::ranges::any_of(list_written_tables(write), [&](const std::string& table) {
+        return may_refuse_table(history_, own, start, table);
+      })) {
+    return {};
+  }
   // A retry repeats the answer of an earlier attempt, which may have changed nothing.
-  std::optional<Sequence> sequence =
+  std::optional<StateIndex> index =
       status ? find_idle_outcome(write, own, write.first_start, std::nullopt)
              : find_idle_outcome(write, own, start, status.error().code);
-  for (const auto& [history, matched_sequence] : write.matches) {
-    if (!status || history != &own) continue;
-    sequence = std::min(matched_sequence, sequence.value_or(matched_sequence));
+  for (const auto& [history, matched_index] : write.matches) {
+    if (!status || history != &own || matched_index >= own.get_visible_states().size()) continue;
+    index = std::min(matched_index, index.value_or(matched_index));
   }
-  if (!sequence) {
+  if (!index) {
     recorder_.report_violation(status ? "acknowledged_write_missing" : "wrong_write_error",
                                "process={} write={} error={}", process.name, write.id,
                                status ? "none" : format_as(status.error()));
@@ -45,13 +109,13 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
   if (!status) return {};
   write.acknowledging_namespace = &own;
   check_single_effect(write);
-  own.confirmed_sequence = std::max(own.confirmed_sequence, *sequence);
-  return own.states.at(*sequence);
+  own.confirmed_index = std::max(own.confirmed_index, *index);
+  own.published_index = std::max(own.published_index, *index);
+  return own.states.at(*index);
 }
 
-void WriteChecker::check_transaction(const ProcessHistory& writer) {
-  const NamespaceHistory& own = *writer.mounted_namespace;
-  const Sequence previous = own.get_sequence() - 1;
+void WriteChecker::check_transaction(const NamespaceHistory& own, const ProcessHistory& writer) {
+  const StateIndex previous = own.get_last_index() - 1;
   if (own.states.at(previous).live == own.states.back().live) return;
   const Outcome outcome = history_.catalog.make_parts(own.states.back(), own.id);
   bool has_cause = false;
@@ -60,7 +124,7 @@ void WriteChecker::check_transaction(const ProcessHistory& writer) {
         !has_outcome(write, own, previous, outcome)) {
       continue;
     }
-    write.matches.emplace_back(&own, own.get_sequence());
+    write.matches.emplace_back(&own, own.get_last_index());
     has_cause = true;
   }
   if (has_cause) return;
@@ -68,48 +132,79 @@ void WriteChecker::check_transaction(const ProcessHistory& writer) {
                              own.get_sequence());
 }
 
-std::set<std::optional<PartValue>> WriteChecker::list_source_parts(
-    const TrackedWrite& write) const {
-  const auto step = std::ranges::find_if(
-      write.steps, [](const Step& step) { return std::holds_alternative<RelinkStep>(step); });
-  if (step == write.steps.end()) return {std::nullopt};
-  const auto& relink = std::get<RelinkStep>(*step);
-  const auto has_name = [&](RefId id) {
-    const NamedRef& ref = history_.catalog.get_ref(id);
-    return ref.part == relink.name.second && ref.table == relink.name.first;
-  };
+void WriteChecker::remove_lost_matches(const NamespaceHistory& own) {
+  for (TrackedWrite& write : writes_) {
+    std::erase_if(write.matches, [&](TransactionId match) {
+      return match.first == &own && match.second > own.get_last_index();
+    });
+  }
+}
 
-  std::set<std::optional<PartValue>> values;
+std::vector<PartRefs> WriteChecker::list_source_refs(const TrackedWrite& write) const {
+  const RelinkStep* relink = find_relink(write);
+  std::vector<PartRefs> versions;
   for (const NamespaceHistory& source : history_.namespaces | std::views::values) {
-    if (source.member != relink.source) continue;
-    if (source.is_retired()) values.emplace();
-    // A replaced holder can answer a peer for as long as it can answer a read (docs/promises.md).
-    const Duration skew = history_.store_clock_skew;
-    Sequence first_sequence = write.first_start.get_sequence(source);
-    for (const auto& [lease_end, sequence] : source.replaced_holders) {
-      if ((skew > 0s && write.first_start.time < lease_end + skew) || history_.has_faulty_clocks) {
-        first_sequence = std::min(first_sequence, sequence);
+    if (relink == nullptr || source.member != relink->source) continue;
+    if (source.is_retired()) versions.emplace_back();
+    StateIndex first_index = write.first_start.get_index(source);
+    // After a fault of a monotonic clock, a replaced holder can still answer.
+    for (const auto& [holder, lease_end, service_end, index] : source.replaced_holders) {
+      if (service_end + holder->clock_standstill > std::max(lease_end, write.first_start.time)) {
+        first_index = std::min(first_index, index);
       }
     }
-    for (const CommittedState& state : source.states | std::views::drop(first_sequence)) {
-      const auto id = std::ranges::find_if(state.order, has_name);
-      values.insert(id == state.order.end() ? std::nullopt
-                                            : std::optional(history_.catalog.get_value(*id)));
+    for (const CommittedState& state :
+         source.get_visible_states() | std::views::drop(first_index)) {
+      for (PartRefs& refs : list_provable_refs(history_, source, state, relink->name)) {
+        if (!std::ranges::contains(versions, refs)) versions.push_back(std::move(refs));
+      }
     }
   }
-  if (values.empty()) values.emplace();
-  return values;
+  if (versions.empty()) versions.emplace_back();
+  return versions;
+}
+
+std::vector<OriginRoles> WriteChecker::list_origin_roles(const NamespaceHistory& own,
+                                                         const Parts& parts) const {
+  std::vector<OriginRoles> subsets(1);
+  const auto add_role = [&](const OriginRoles::value_type& role) {
+    if (subsets.back().contains(role)) return;
+    for (OriginRoles subset : std::vector(subsets)) {
+      subset.insert(role);
+      subsets.push_back(std::move(subset));
+    }
+  };
+  for (const auto& [name, refs] : parts) {
+    if (!has_several_contents(refs)) continue;
+    for (const PartRef& ref : refs) {
+      if (history_.may_be_ignored(ref.origin, name.first))
+        add_role({OriginRole::ignored, ref.origin, name.first});
+      if (ref.origin != own.id &&
+          history_.list_writers(ref.origin, name.first).contains(own.member)) {
+        add_role({OriginRole::inherited, ref.origin, name.first});
+      }
+    }
+  }
+  return subsets;
 }
 
 bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory& own,
-                               Sequence sequence, const Outcome& expected) const {
+                               StateIndex index, const Outcome& expected) const {
   const RefCatalog& catalog = history_.catalog;
-  const CommittedState& state = own.states.at(sequence);
+  const CommittedState& state = own.states.at(index);
   const Parts parts = catalog.make_parts(state, own.id);
-  for (const std::optional<PartValue>& source_part : list_source_parts(write)) {
-    if (apply_steps(parts, write.steps, source_part) == expected) return true;
+  const RelinkStep* relink = find_relink(write);
+  for (const PartRefs& source_refs : list_source_refs(write)) {
+    Parts read_parts = parts;
+    if (!source_refs.empty()) read_parts[relink->name].append_range(source_refs);
+    for (const OriginRoles& roles : list_origin_roles(own, read_parts)) {
+      for (const std::vector<Step>& steps : write.attempted_steps) {
+        if (apply_steps(parts, steps, source_refs, roles) == expected) return true;
+      }
+    }
   }
-  if (!std::holds_alternative<SnapshotStep>(write.steps.front())) return false;
+  const std::vector<Step>& steps = write.attempted_steps.front();
+  if (!std::holds_alternative<SnapshotStep>(steps.front())) return false;
 
   // A snapshot covers what the member shows, which lacks the parts whose drop it has relinked but
   // not committed yet.
@@ -126,21 +221,23 @@ bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory
                   [&](const auto& entry) { return dropped_parts.contains(entry.first.second); });
     return remaining;
   };
-  const auto apply_to = [&](const Parts& shown) {
-    return apply_steps(shown, write.steps, std::nullopt).transform(omit_dropped_parts);
-  };
   const Outcome remaining = expected.transform(omit_dropped_parts);
-  return apply_to(parts) == remaining || apply_to(omit_dropped_parts(parts)) == remaining;
+  return std::ranges::any_of(list_origin_roles(own, parts), [&](const OriginRoles& roles) {
+    const auto apply_to = [&](const Parts& shown) {
+      return apply_steps(shown, steps, {}, roles).transform(omit_dropped_parts);
+    };
+    return apply_to(parts) == remaining || apply_to(omit_dropped_parts(parts)) == remaining;
+  });
 }
 
-std::optional<Sequence> WriteChecker::find_idle_outcome(const TrackedWrite& write,
-                                                        const NamespaceHistory& own,
-                                                        const CallStart& start,
-                                                        std::optional<ErrorCode> error) const {
-  for (Sequence sequence = start.get_sequence(own); sequence <= own.get_sequence(); ++sequence) {
+std::optional<StateIndex> WriteChecker::find_idle_outcome(const TrackedWrite& write,
+                                                          const NamespaceHistory& own,
+                                                          const CallStart& start,
+                                                          std::optional<ErrorCode> error) const {
+  for (StateIndex index = start.get_index(own); index < own.get_visible_states().size(); ++index) {
     const Outcome expected = error ? Outcome(std::unexpected(*error))
-                                   : history_.catalog.make_parts(own.states[sequence], own.id);
-    if (has_outcome(write, own, sequence, expected)) return sequence;
+                                   : history_.catalog.make_parts(own.states[index], own.id);
+    if (has_outcome(write, own, index, expected)) return index;
   }
   return std::nullopt;
 }

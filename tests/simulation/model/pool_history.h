@@ -1,45 +1,81 @@
 #pragma once
 
-#include <algorithm>
 #include <list>
 #include <map>
+#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "format/head.h"
+#include "format/manifest.h"
+#include "simulation/event_loop.h"
+#include "simulation/model/follow_model.h"
 #include "simulation/model/ref_model.h"
 
 namespace blobpool::simulation {
+
+struct ProcessHistory;
+
+/// A holder whose lease another process has ended.
+struct ReplacedHolder {
+  const ProcessHistory* process = nullptr;
+  /// Those of ProcessHistory, at that time.
+  WallTime lease_end;
+  WallTime service_end;
+  /// A state that it had confirmed.
+  StateIndex index = 0;
+};
+
+/// The batch of a namespace's newest head write, until another write keeps or voids it.
+struct LastBatch {
+  StateIndex first_index = 0;
+  const ProcessHistory* writer = nullptr;
+  TimePoint landed_at;
+  /// It has landed after the end of its writer's lease.
+  bool is_late = false;
+  /// The blobs that were uploaded beside it, and have not landed yet.
+  std::set<std::string> missing_keys;
+  /// Of the namespace before it.
+  std::map<RefId, ManifestId> previous_manifests;
+  std::uint64_t previous_checksum = 0;
+};
 
 /// Everything that one namespace has committed.
 struct NamespaceHistory {
   NamespaceId id{};
   /// The member's name. Empty until the namespace is registered.
   std::string member;
-  /// Indexed by sequence.
+  /// Includes those of `last_batch`.
   std::vector<CommittedState> states{1};
+  /// Those that a restore of an earlier head has removed, by sequence. Followers may have them.
+  std::map<Sequence, CommittedState> lost_states;
   /// Of the live refs. Replicas of one ref differ while a relocation spreads.
   std::map<RefId, ManifestId> manifests;
-  /// The newest version, without a void batch.
+  /// Those that were live after any batch that was kept.
+  std::set<ManifestId> committed_manifests;
+  std::uint64_t chain_checksum = 0;
+  /// Includes the transactions of void batches.
+  Sequence highest_sequence = 0;
+  /// The newest version.
   Head head;
-  /// The holder may not know of later transactions yet, because their reply is in flight.
-  Sequence confirmed_sequence = 0;
-  /// The end of each replaced holder's lease, and a sequence that it had confirmed by then.
-  std::vector<std::pair<WallTime, Sequence>> replaced_holders;
+  std::optional<LastBatch> last_batch;
+  /// Null while no process may serve it.
+  ProcessHistory* holder = nullptr;
+  /// The holder may not know of later states yet, because their reply is in flight.
+  StateIndex confirmed_index = 0;
+  /// The newest state that a client or another namespace has depended on.
+  StateIndex published_index = 0;
+  std::vector<ReplacedHolder> replaced_holders;
   /// What clients have observed. No later read may show less.
   RefState observed;
-  /// Counts the calls of forget_observations().
-  std::uint64_t observation_period = 0;
-  /// The newest epoch in which it has answered a read, and so has caught up with its sources.
-  std::uint64_t observed_epoch = 0;
 
-  /// Also forgets what the calls that are pending will observe.
-  void forget_observations(const RefSet& refs = ~RefSet()) {
-    observed = {observed.live & ~refs, observed.seen & ~refs};
-    ++observation_period;
-  }
-
-  [[nodiscard]] Sequence get_sequence() const { return states.size() - 1; }
+  [[nodiscard]] StateIndex get_last_index() const { return states.size() - 1; }
+  [[nodiscard]] Sequence get_sequence() const { return states.back().sequence; }
+  /// The newest state whose sequence is not above `sequence`.
+  [[nodiscard]] StateIndex find_index(Sequence sequence) const;
+  /// All but those of a last batch that is late or incomplete.
+  [[nodiscard]] std::span<const CommittedState> get_visible_states() const;
   [[nodiscard]] bool is_retired() const { return head.state == HeadState::retired; }
 };
 
@@ -47,32 +83,37 @@ struct NamespaceHistory {
 struct ProcessHistory {
   std::string name;
   std::string member;
+  const Process* process = nullptr;
+  bool has_peer_endpoint = true;
+  std::vector<FollowRule> configured_rules;
+  /// The arguments of the calls of set_follow_rules() that may still take effect.
+  std::list<std::vector<FollowRule>> requested_rules;
   /// Null until its first mount has landed.
   NamespaceHistory* mounted_namespace = nullptr;
-  /// When its newest lease expires or was taken, on the store's clock.
+  /// When its newest lease expires on the slowest node of the store, or when another process took
+  /// the namespace or changed it, if that is earlier.
   WallTime lease_end;
-  /// Every list of follow rules that it has been given.
-  std::vector<std::vector<FollowRule>> rule_sets;
+  /// Later than `lease_end` only if the clock of the process that replaced it has jumped.
+  WallTime service_end;
+  /// The total time by which its monotonic clock has jumped ahead, and for which it has stood
+  /// still.
+  Duration clock_jump{};
+  Duration clock_standstill{};
 
-  /// New rules can end a catch-up before it has recovered what an earlier epoch has shown.
-  void add_rule_set(std::vector<FollowRule> rules) {
-    rule_sets.push_back(std::move(rules));
-    if (mounted_namespace != nullptr &&
-        mounted_namespace->observed_epoch < mounted_namespace->head.epoch)
-      mounted_namespace->forget_observations();
-  }
+  /// True if a stored rule has the table, and no change in progress removes that rule.
+  [[nodiscard]] bool is_surely_following(const StoredFollowRules& stored, std::string_view source,
+                                         const std::string& table) const;
 };
 
 /// The state of the pool when a client's call began.
 struct CallStart {
   WallTime time;
-  std::map<NamespaceId, Sequence> confirmed_sequences;
+  std::map<NamespaceId, StateIndex> confirmed_indexes;
   RefState observed;
-  std::uint64_t observation_period = 0;
 
-  [[nodiscard]] Sequence get_sequence(const NamespaceHistory& history) const {
-    const auto entry = confirmed_sequences.find(history.id);
-    return entry == confirmed_sequences.end() ? 0 : entry->second;
+  [[nodiscard]] StateIndex get_index(const NamespaceHistory& history) const {
+    const auto entry = confirmed_indexes.find(history.id);
+    return entry == confirmed_indexes.end() ? 0 : entry->second;
   }
 };
 
@@ -81,56 +122,48 @@ struct PoolHistory {
   RefCatalog catalog;
   std::map<NamespaceId, NamespaceHistory> namespaces;
   std::map<std::string, ProcessHistory, std::less<>> processes;
+  std::map<ManifestId, Manifest> manifest_contents;
+  /// Those in pool/state.
+  std::vector<Handover> pool_handovers;
+  /// The old writer, new writer and table pattern of every call of promote().
+  std::set<std::array<std::string, 3>> requested_promotions;
+  /// Counts the requests for, and the commits of, a change of any member's follow rules.
+  std::uint64_t rule_change_count = 0;
+
+  /// The objects whose PUT has landed after their generation had left the window.
+  std::set<std::string> late_keys;
+  /// The newest generation in which a fault can have omitted a key from a listing.
+  std::optional<Generation> omission_generation;
 
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
+  /// When the last fault of the peers' network ended, or will end.
+  TimePoint network_fault_end;
   /// What depends on the store's clock is uncertain by this much.
   Duration store_clock_skew{};
-  /// Nothing that depends on a member's monotonic clock is certain.
-  bool has_faulty_clocks = false;
+  /// Last-Modified is the time at which the store applies a PUT, on the clock of its Date.
+  bool has_exact_stamps = true;
 
-  [[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const {
-    // A call can join the load of a manifest that began up to a request timeout earlier.
-    return error.code == ErrorCode::corrupt && start.time - 10s <= damage_end;
-  }
-
-  [[nodiscard]] CallStart begin_call(const ProcessHistory& process, WallTime now) const {
-    CallStart start{.time = now};
-    for (const auto& [id, history] : namespaces) {
-      start.confirmed_sequences[id] = history.confirmed_sequence;
-      if (history.member == process.member && !history.is_retired()) {
-        start.observed = history.observed;
-        start.observation_period = history.observation_period;
-      }
-    }
-    return start;
-  }
-
+  [[nodiscard]] Duration get_total_clock_error() const;
+  [[nodiscard]] bool is_explained_by_damage(const Error& error, const CallStart& start) const;
+  [[nodiscard]] CallStart begin_call(const ProcessHistory& process, WallTime now) const;
   /// Returns nullptr if the member is not registered, or is retired.
-  [[nodiscard]] const NamespaceHistory* find_namespace(std::string_view member) const {
-    const auto entry = std::ranges::find_if(namespaces, [&](const auto& candidate) {
-      return candidate.second.member == member && !candidate.second.is_retired();
-    });
-    return entry == namespaces.end() ? nullptr : &entry->second;
-  }
-
+  [[nodiscard]] const NamespaceHistory* find_namespace(std::string_view member) const;
   /// True if `refs` has a ref with this name and content that no namespace has dropped.
   [[nodiscard]] bool has_undropped_ref(RefSet refs, const RefName& name,
-                                       const Hash& content_hash) const {
-    for (const auto& [id, other] : namespaces) {
-      refs &= other.states.back().live | ~other.states.back().seen;
-    }
-    return std::ranges::any_of(catalog.list_ids(refs), [&](RefId id) {
-      return catalog.get_ref(id).get_name() == name &&
-             catalog.get_value(id).content_hash == content_hash;
-    });
-  }
-
-  [[nodiscard]] bool has_changed_rules(std::string_view member) const {
-    return std::ranges::any_of(processes, [&](const auto& entry) {
-      return entry.second.member == member && entry.second.rule_sets.size() > 1;
-    });
-  }
+                                       const Hash& content_hash) const;
+  /// Those in any log or in pool/state, in the order of their terms.
+  [[nodiscard]] std::vector<Handover> list_handovers() const;
+  /// The member of `origin`, and those to which `table` has been handed on from it.
+  [[nodiscard]] std::set<std::string> list_writers(NamespaceId origin,
+                                                   const std::string& table) const;
+  /// True if `origin` has been dropped from the pool, or a member that it may have handed `table`
+  /// to has. In a conflict of names, a member that knows this ignores its refs.
+  [[nodiscard]] bool may_be_ignored(NamespaceId origin, const std::string& table) const;
+  /// True if follow rules that are not changing carry `table` from `source` to `follower`.
+  [[nodiscard]] bool has_follow_path(const NamespaceHistory& follower,
+                                     const NamespaceHistory& source,
+                                     const std::string& table) const;
 };
 
 }  // namespace blobpool::simulation

@@ -1,7 +1,5 @@
 #include "simulation/model/ref_model.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 
 #include "base/errors.h"
@@ -23,13 +21,12 @@ RefSet RefCatalog::get_table_refs(const std::string& table) const {
   return entry == refs_by_table_.end() ? RefSet() : entry->second;
 }
 
-RefSet RefCatalog::get_followed_refs(const std::vector<FollowRule>& rules,
-                                     std::string_view source) const {
-  RefSet followed;
+RefSet RefCatalog::select_tables(const std::function<bool(const std::string&)>& is_selected) const {
+  RefSet selected;
   for (const auto& [table, refs] : refs_by_table_) {
-    if (is_followed(rules, source, table)) followed |= refs;
+    if (is_selected(table)) selected |= refs;
   }
-  return followed;
+  return selected;
 }
 
 std::vector<RefId> RefCatalog::list_ids(const RefSet& refs) const {
@@ -44,7 +41,8 @@ Parts RefCatalog::make_parts(const CommittedState& state, NamespaceId owner) con
   Parts parts;
   for (const RefId id : state.order) {
     const NamedRef& ref = get_ref(id);
-    parts[ref.get_name()].emplace_back(get_value(id), ref.ref.version.origin == owner);
+    parts[ref.get_name()].emplace_back(get_value(id), ref.ref.version.origin == owner,
+                                       ref.ref.version.origin);
   }
   return parts;
 }
@@ -60,10 +58,9 @@ std::string RefCatalog::describe_refs(const RefSet& refs) const {
   return "[" + text + "]";
 }
 
-bool is_followed(const std::vector<FollowRule>& rules, std::string_view source,
-                 const std::string& table) {
-  return !is_hidden_table(table) && std::ranges::any_of(rules, [&](const FollowRule& rule) {
-    return rule.member == source && fnmatch(rule.table_pattern.c_str(), table.c_str(), 0) == 0;
+bool has_several_contents(const PartRefs& refs) {
+  return std::ranges::any_of(refs, [&](const PartRef& ref) {
+    return ref.value.content_hash != refs.front().value.content_hash;
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -30,12 +31,20 @@ struct PartRef {
   PartValue value;
   /// False for a replica of another member's ref.
   bool is_own = true;
+  NamespaceId origin{};
 
-  friend bool operator==(const PartRef&, const PartRef&) = default;
+  friend bool operator==(const PartRef& left, const PartRef& right) {
+    return left.value == right.value && left.is_own == right.is_own;
+  }
 };
 
-/// The refs of each name, oldest first. The first is visible, and no list is empty.
-using Parts = std::map<RefName, std::vector<PartRef>>;
+/// The refs of one name, oldest first.
+using PartRefs = std::vector<PartRef>;
+/// No list is empty.
+using Parts = std::map<RefName, PartRefs>;
+
+/// True if the refs have several contents.
+bool has_several_contents(const PartRefs& refs);
 
 /// An observed-remove set.
 struct RefState {
@@ -55,10 +64,17 @@ struct RefState {
   friend bool operator==(const RefState&, const RefState&) = default;
 };
 
+/// Numbers the transactions of a namespace without gaps, unlike a Sequence.
+using StateIndex = std::size_t;
+
 /// A namespace after one transaction.
 struct CommittedState : RefState {
   /// The live refs, in the order of their puts.
   std::vector<RefId> order;
+  Sequence sequence = 0;
+  StoredFollowRules follow_rules;
+  /// Those that the log has up to here.
+  std::vector<Handover> handovers;
 };
 
 /// Every ref that any namespace has committed.
@@ -73,9 +89,8 @@ class RefCatalog {
     return {get_ref(id).ref.content_hash, get_ref(id).ref.attributes};
   }
   [[nodiscard]] RefSet get_table_refs(const std::string& table) const;
-  /// The refs of the tables that `rules` replicate from `source`.
-  [[nodiscard]] RefSet get_followed_refs(const std::vector<FollowRule>& rules,
-                                         std::string_view source) const;
+  [[nodiscard]] RefSet select_tables(
+      const std::function<bool(const std::string&)>& is_selected) const;
   [[nodiscard]] std::vector<RefId> list_ids(const RefSet& refs) const;
 
   [[nodiscard]] Parts make_parts(const CommittedState& state, NamespaceId owner) const;
@@ -86,8 +101,5 @@ class RefCatalog {
   std::map<std::pair<RefName, Version>, RefId> ids_;
   std::map<std::string, RefSet> refs_by_table_;
 };
-
-bool is_followed(const std::vector<FollowRule>& rules, std::string_view source,
-                 const std::string& table);
 
 }  // namespace blobpool::simulation

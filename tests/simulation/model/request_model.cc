@@ -13,42 +13,57 @@ using StepStatus = std::expected<void, ErrorCode>;
 
 class StepApplier {
  public:
-  StepApplier(Parts& parts, const std::optional<PartValue>& source_part)
-      : parts_(parts), source_part_(source_part) {}
+  StepApplier(Parts& parts, const PartRefs& source_refs, const OriginRoles& roles)
+      : parts_(parts), source_refs_(source_refs), roles_(roles) {}
+
+  [[nodiscard]] StepStatus check_base(const RefName& name, const Hash& hash) const {
+    return read_value(name, get_refs(name)).and_then([&](const PartValue& value) {
+      return value.content_hash == hash ? StepStatus() : std::unexpected(ErrorCode::conflict);
+    });
+  }
 
   StepStatus operator()(const InsertStep& step) {
     if (step.is_overwrite) parts_.erase(step.name);
-    std::vector<PartRef>& refs = parts_[step.name];
+    PartRefs& refs = parts_[step.name];
     const auto has_content = [&](const PartRef& ref) {
       return ref.value.content_hash == step.value.content_hash;
     };
-    if (!refs.empty() && !has_content(refs.front())) return std::unexpected(ErrorCode::conflict);
+    if ((!refs.empty() && std::ranges::none_of(refs, has_content)) ||
+        !std::ranges::all_of(refs | std::views::filter(&PartRef::is_own), has_content))
+      return std::unexpected(ErrorCode::conflict);
     // An insert over a replica must survive the drop of that replica by its origin.
     if (std::ranges::none_of(refs | std::views::filter(has_content), &PartRef::is_own))
       refs.emplace_back(step.value);
     return {};
   }
 
+  // Of a conflicted part, an origin drops its own content, and any other member all contents.
   StepStatus operator()(const DropStep& step) {
-    const auto entry = parts_.find(step.name);
-    if (entry == parts_.end()) return {};
-    std::erase_if(entry->second,
-                  [hash = entry->second.front().value.content_hash](const PartRef& ref) {
-                    return ref.value.content_hash == hash;
-                  });
-    if (entry->second.empty()) parts_.erase(entry);
+    const PartRefs refs = omit_ignored_refs(step.name, get_refs(step.name));
+    const auto own = std::ranges::find_if(refs, [&](const PartRef& ref) {
+      return ref.is_own || roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
+    });
+    if (!has_several_contents(refs) || own == refs.end()) {
+      parts_.erase(step.name);
+      return {};
+    }
+    std::erase_if(parts_.at(step.name), [&](const PartRef& ref) {
+      return ref.value.content_hash == own->value.content_hash;
+    });
     return {};
   }
 
   StepStatus operator()(const RenameStep& step) {
-    if (!parts_.contains(step.name)) return std::unexpected(ErrorCode::not_found);
-    const InsertStep insert{step.target, parts_.at(step.name).front().value};
-    return (*this)(DropStep{step.name}).and_then([&] { return (*this)(insert); });
+    return read_value(step.name, get_refs(step.name)).and_then([&](const PartValue& value) {
+      parts_.erase(step.name);
+      return (*this)(InsertStep{step.target, value});
+    });
   }
 
   StepStatus operator()(const RelinkStep& step) {
-    if (!source_part_) return std::unexpected(ErrorCode::not_found);
-    return (*this)(InsertStep{step.name, *source_part_});
+    return read_value(step.name, source_refs_).and_then([&](const PartValue& value) {
+      return (*this)(InsertStep{step.name, value});
+    });
   }
 
   StepStatus operator()(const SnapshotStep& step) {
@@ -65,20 +80,42 @@ class StepApplier {
     for (const auto& [name, refs] : Parts(parts_)) {
       if (is_hidden_table(name.first) || (!step.table.empty() && name.first != step.table))
         continue;
-      parts_[{prefix + name.first, name.second}] = {{refs.front().value}};
+      const auto value = read_value(name, refs);
+      if (!value) return std::unexpected(value.error());
+      parts_[{prefix + name.first, name.second}] = {{*value}};
     }
     if (parts_.size() == part_count) return std::unexpected(ErrorCode::not_found);
     return {};
   }
 
  private:
+  [[nodiscard]] PartRefs get_refs(const RefName& name) const {
+    return parts_.contains(name) ? parts_.at(name) : PartRefs();
+  }
+
+  [[nodiscard]] PartRefs omit_ignored_refs(const RefName& name, const PartRefs& refs) const {
+    PartRefs remaining = refs;
+    std::erase_if(remaining, [&](const PartRef& ref) {
+      return roles_.contains({OriginRole::ignored, ref.origin, name.first});
+    });
+    return has_several_contents(refs) && !remaining.empty() ? remaining : refs;
+  }
+
+  [[nodiscard]] std::expected<PartValue, ErrorCode> read_value(const RefName& name,
+                                                               const PartRefs& all_refs) const {
+    const PartRefs refs = omit_ignored_refs(name, all_refs);
+    if (refs.empty()) return std::unexpected(ErrorCode::not_found);
+    if (has_several_contents(refs)) return std::unexpected(ErrorCode::conflict);
+    return refs.front().value;
+  }
+
   StepStatus restore_snapshot(const Parts& saved, const std::string& prefix) {
     if (saved.empty()) return std::unexpected(ErrorCode::not_found);
     std::set<std::string> tables;
     for (const auto& [name, refs] : saved) {
       const std::string& table = *tables.insert(name.first.substr(prefix.size())).first;
-      std::vector<PartRef>& current = parts_[{table, name.second}];
-      if (current.empty() || current.front().value != refs.front().value) current = refs;
+      const RefName target(table, name.second);
+      if (read_value(target, get_refs(target)) != refs.front().value) parts_[target] = refs;
     }
     std::erase_if(parts_, [&](const auto& entry) {
       const auto& [table, part] = entry.first;
@@ -88,7 +125,8 @@ class StepApplier {
   }
 
   Parts& parts_;
-  const std::optional<PartValue>& source_part_;
+  const PartRefs& source_refs_;
+  const OriginRoles& roles_;
 };
 
 struct StepDescriber {
@@ -115,9 +153,16 @@ struct StepDescriber {
 }  // namespace
 
 std::expected<Parts, ErrorCode> apply_steps(Parts parts, const std::vector<Step>& steps,
-                                            const std::optional<PartValue>& source_part) {
+                                            const PartRefs& source_refs, const OriginRoles& roles) {
+  StepApplier applier(parts, source_refs, roles);
   for (const Step& step : steps) {
-    const StepStatus status = std::visit(StepApplier(parts, source_part), step);
+    const auto* insert = std::get_if<InsertStep>(&step);
+    if (insert == nullptr || !insert->base) continue;
+    const StepStatus status = applier.check_base(insert->base->first, insert->base->second);
+    if (!status) return std::unexpected(status.error());
+  }
+  for (const Step& step : steps) {
+    const StepStatus status = std::visit(applier, step);
     if (!status) return std::unexpected(status.error());
   }
   return parts;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -15,6 +16,8 @@ struct InsertStep {
   RefName name;
   PartValue value;
   bool is_overwrite = false;
+  /// For a mutation: the part whose files it keeps, and the content that the part had then.
+  std::optional<std::pair<RefName, Hash>> base;
 };
 
 struct DropStep {
@@ -44,10 +47,18 @@ struct SnapshotStep {
 
 using Step = std::variant<InsertStep, DropStep, RenameStep, RelinkStep, SnapshotStep>;
 
-/// Returns the parts after the steps, or the error of the request. `source_part` is what the
+/// How a member regards the refs of another origin in a conflict of names.
+enum class OriginRole : std::uint8_t {
+  ignored,    ///< The origin has been dropped from the pool.
+  inherited,  ///< The member writes the table in the origin's place.
+};
+/// Each with an origin and a table.
+using OriginRoles = std::set<std::tuple<OriginRole, NamespaceId, std::string>>;
+
+/// Returns the parts after the steps, or the error of the request. `source_refs` is what the
 /// source of a RelinkStep has under its name.
 std::expected<Parts, ErrorCode> apply_steps(Parts parts, const std::vector<Step>& steps,
-                                            const std::optional<PartValue>& source_part);
+                                            const PartRefs& source_refs, const OriginRoles& roles);
 
 std::string describe_steps(const std::vector<Step>& steps);
 

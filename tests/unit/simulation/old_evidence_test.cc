@@ -72,7 +72,7 @@ TEST(OldEvidenceTest, FollowerWithAnUncommittedRelinkHoldsTheGenerationBack) {
     const Generation evidence = source.history.mounted_namespace->head.generation;
     co_await cluster.get_runtime().sleep_for(30s);
     const NamespaceHistory& history = *follower.history.mounted_namespace;
-    EXPECT_EQ(history.get_sequence(), 0);
+    EXPECT_TRUE(history.states.back().seen.none());
     EXPECT_EQ(history.head.generation, evidence + kEvidenceWindow);
 
     cluster.get_bucket().remove_all_faults();

@@ -1,6 +1,4 @@
-#include "simulation/fault_injector.h"
-
-#include <fmt/ranges.h>
+#include "simulation/faults/fault_injector.h"
 
 #include <algorithm>
 #include <ranges>
@@ -10,12 +8,7 @@
 namespace blobpool::simulation {
 namespace {
 
-using emulator::FaultKind;
-using emulator::FaultOperation;
-using emulator::FaultRule;
-
 constexpr std::size_t kMaxProcessesPerMember = 2;
-constexpr Duration kMaxStallAfterFaults = 5s;
 
 }  // namespace
 
@@ -29,6 +22,7 @@ const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
     {&FaultInjector::shut_down_process, 2},   {&FaultInjector::start_duplicate, 2},
     {&FaultInjector::shift_clock, 2},         {&FaultInjector::drop_member, 1},
     {&FaultInjector::damage_manifest, 1},     {&FaultInjector::damage_metadata, 1},
+    {&FaultInjector::copy_head_in_place, 2},  {&FaultInjector::copy_pool, 1},
 };
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
@@ -56,6 +50,7 @@ Task<> FaultInjector::wait_for_faulted_requests() {
   while (cluster_.get_bucket().get_faulted_request_count() > 0) {
     co_await cluster_.get_runtime().sleep_for(100ms);
   }
+  if (has_omitted_keys_) cluster_.get_history().omission_generation = cluster_.get_generation();
 }
 
 void FaultInjector::end_faults() {
@@ -68,92 +63,6 @@ void FaultInjector::end_faults() {
   }
   for (MemberScenario& member : cluster_.get_scenario().members) {
     if (cluster_.list_running_servers(member.name).empty()) cluster_.start_server(member);
-  }
-}
-
-void FaultInjector::add_error_rule() {
-  FaultRule rule = draw_store_rule(
-      draw_value(random_, {FaultKind::throttle, FaultKind::error, FaultKind::lost_reply}));
-  if (rule.kind == FaultKind::throttle && draw_boolean(random_)) {
-    rule.max_requests_per_second = draw_magnitude(random_, 2, 100);
-  }
-  rule.status = draw_value(random_, {500, 409, 503});
-  rule.applied_probability = draw_value(random_, {0.0, 0.5, 1.0});
-  add_store_rule(rule);
-}
-
-void FaultInjector::add_delay_rule() {
-  FaultRule rule = draw_store_rule(
-      draw_value(random_, {FaultKind::stall, FaultKind::stall_reply, FaultKind::bandwidth}));
-  rule.delay = draw_fault_duration();
-  rule.bytes_per_second = draw_magnitude(random_, 2e3, 1e6);
-  add_store_rule(rule);
-}
-
-// Head writes land around the end of their lease. Other writes land up to many generations late.
-void FaultInjector::add_late_write_rule() {
-  const Duration lease_ttl = cluster_.get_scenario().lease_ttl;
-  FaultRule rule = draw_store_rule(FaultKind::stall);
-  rule.key_prefix = draw_value(random_, {"heads/", "heads/", "blobs/", "pool/", "logs/", ""});
-  rule.operations = {rule.key_prefix.empty() ? FaultOperation::remove : FaultOperation::put};
-  rule.delay = draw_duration(random_, 3s, 40s);
-  if (rule.key_prefix == "heads/") {
-    rule.delay = draw_duration(random_, lease_ttl / 2, lease_ttl * 3 / 2);
-    rule.duration = rule.delay;
-    rule.probability = 1;
-    rule.max_count.reset();
-  }
-  add_store_rule(rule);
-}
-
-// Heads stay writable, so blobs stay carried and relinks pending while generations pass. Then one
-// process may die for longer than its lease, with the only other copy of a blob.
-void FaultInjector::block_uploads() {
-  const Duration lease_ttl = cluster_.get_scenario().lease_ttl;
-  FaultRule rule{
-      .kind = draw_value(random_, {FaultKind::error, FaultKind::throttle, FaultKind::stall_reply}),
-      .duration = draw_duration(random_, 1s, 15s),
-      .key_prefix = draw_value(random_, {"blobs/", "blobs/", "blobs/", "logs/"}),
-      .delay = draw_duration(random_, 3s, 9s)};
-  Server* blocked_server = nullptr;
-  for (Server* server : cluster_.list_running_servers()) {
-    if (draw_boolean(random_, 0.35)) continue;
-    rule.access_key = server->get_name();
-    add_store_rule(rule);
-    if (blocked_server == nullptr || draw_boolean(random_)) blocked_server = server;
-  }
-  if (blocked_server == nullptr || draw_boolean(random_)) return;
-  schedule_action(*rule.duration / 2, [=, this] {
-    if (draw_boolean(random_)) return blocked_server->process.pause_for(2 * lease_ttl);
-    if (!blocked_server->is_running()) return;
-    cluster_.kill_server(*blocked_server);
-    schedule_action(2 * lease_ttl, [=, this] { restart_member(*blocked_server); });
-  });
-}
-
-void FaultInjector::add_listing_rule() {
-  FaultRule rule = draw_store_rule(draw_value(
-      random_, {FaultKind::short_list, FaultKind::omit_list_keys, FaultKind::partial_delete}));
-  rule.operations.clear();
-  add_store_rule(rule);
-}
-
-void FaultInjector::add_body_rule() {
-  FaultRule rule =
-      draw_store_rule(draw_value(random_, {FaultKind::truncate_body, FaultKind::corrupt_body}));
-  rule.operations.clear();
-  add_store_rule(rule);
-}
-
-void FaultInjector::refuse_connections() {
-  const Server* only_server = draw_boolean(random_) ? draw_server() : nullptr;
-  const Duration duration = draw_fault_duration();
-  for (Server* server : cluster_.list_running_servers()) {
-    if (only_server != nullptr && server != only_server) continue;
-    recorder_.record_event("{} cannot connect for {:.3f} s", server->get_name(),
-                           to_seconds(duration));
-    server->store.set_connection_refused(true);
-    schedule_action(duration, [server] { server->store.set_connection_refused(false); });
   }
 }
 
@@ -172,6 +81,8 @@ void FaultInjector::add_network_fault() {
   recorder_.record_event("network fault: kind={} sender={} receiver={} until {:.3f}",
                          std::to_underlying(fault.kind), fault.sender, fault.receiver,
                          to_seconds(fault.end_time.time_since_epoch()));
+  TimePoint& fault_end = cluster_.get_history().network_fault_end;
+  fault_end = std::max(fault_end, fault.end_time);
   cluster_.get_network().add_fault(fault);
 }
 
@@ -181,20 +92,6 @@ void FaultInjector::pause_process() {
     recorder_.record_event("{} is paused for {:.3f} s", server.get_name(), to_seconds(duration));
     server.process.pause_for(duration);
   });
-}
-
-// The collector's requests are the only ones to these prefixes. While one process is stuck in a
-// round, its member stays live, so others take the collector's lease and advance the generation.
-void FaultInjector::pause_collector() {
-  const Server* server = draw_server();
-  if (server == nullptr) return;
-  FaultRule rule = draw_store_rule(draw_value(random_, {FaultKind::stall, FaultKind::stall_reply}));
-  rule.access_key = server->get_name();
-  rule.key_prefix = draw_value(random_, {"index/", "pool/", ""});
-  rule.operations.clear();
-  if (rule.key_prefix.empty()) rule.operations = {FaultOperation::list};
-  rule.delay = draw_duration(random_, 1s, 20s);
-  add_store_rule(rule);
 }
 
 void FaultInjector::crash_process() {
@@ -248,6 +145,7 @@ void FaultInjector::shift_clock() {
     }
     recorder_.record_event("{} has its clock shifted by {:.3f} s", server.get_name(),
                            to_seconds(offset));
+    (offset > 0s ? server.history.clock_jump : server.history.clock_standstill) += abs(offset);
     process.shift_monotonic_clock(offset);
   });
 }
@@ -276,71 +174,6 @@ void FaultInjector::drop_member() {
                            result ? "ok" : format_as(result.error()));
     if (result) recorder_.record_probe(client->get_name(), "member_dropped");
   });
-}
-
-void FaultInjector::damage_manifest() {
-  const Server* server = draw_server();
-  if (server == nullptr || server->history.mounted_namespace == nullptr) return;
-  const std::vector<RefId>& ids = server->history.mounted_namespace->states.back().order;
-  if (ids.empty()) return;
-  const ManifestId& manifest = server->history.mounted_namespace->manifests.at(ids.back());
-  damage_object(make_blob_key(manifest.blob), ByteRange{manifest.offset, manifest.length});
-}
-
-void FaultInjector::damage_metadata() {
-  const std::vector<std::string> keys =
-      cluster_.get_bucket().list_keys(draw_value(random_, {"index/", "logs/"}));
-  if (!keys.empty()) damage_object(draw_element(random_, keys), std::nullopt);
-}
-
-void FaultInjector::damage_object(const std::string& key, std::optional<ByteRange> range) {
-  PoolHistory& history = cluster_.get_history();
-  emulator::SimulatedBucket& bucket = cluster_.get_bucket();
-  const std::optional<Bytes> body = bucket.find_body(key);
-  if (!body || cluster_.get_runtime().get_wall_time() <= history.damage_end) return;
-
-  std::string damaged(body->get_view());
-  const auto [offset, length] = range.value_or(ByteRange{0, damaged.size()});
-  damaged.at(offset + random_.generate_below(length)) ^= 1;
-  bucket.put_body(key, Bytes(std::move(damaged)));
-  recorder_.record_event("key={} is damaged", key);
-  history.damage_end = WallTime::max();
-  schedule_action(draw_duration(random_, 2s, 20s), [=, this, &bucket, &history] {
-    recorder_.record_event("key={} is repaired", key);
-    if (bucket.find_body(key)) bucket.put_body(key, *body);
-    history.damage_end = cluster_.get_runtime().get_wall_time();
-  });
-}
-
-void FaultInjector::add_store_rule(FaultRule rule) {
-  rule.duration = std::min(rule.duration.value(), end_time_ - cluster_.get_time());
-  const TimePoint rule_end_time = cluster_.get_time() + *rule.duration;
-  rule.delay = std::min(rule.delay, end_time_ + kMaxStallAfterFaults - rule_end_time);
-  recorder_.record_event(
-      "store fault: kind={} duration={:.3f} probability={} max_count={} access_key={} "
-      "key_prefix={} operations={} delay={:.3f}",
-      std::to_underlying(rule.kind), to_seconds(*rule.duration), rule.probability,
-      rule.max_count.value_or(0), rule.access_key, rule.key_prefix,
-      rule.operations | std::views::transform(&std::to_underlying<FaultOperation>),
-      to_seconds(rule.delay));
-  cluster_.get_bucket().add_fault(std::move(rule));
-}
-
-FaultRule FaultInjector::draw_store_rule(FaultKind kind) {
-  FaultRule rule{.kind = kind,
-                 .duration = draw_fault_duration(),
-                 .probability = draw_value(random_, {0.1, 0.5, 0.8, 1.0, 1.0})};
-  if (draw_boolean(random_, 0.2)) rule.max_count = draw_integer(random_, 1, 3);
-  if (const Server* server = draw_server(); server != nullptr && draw_boolean(random_)) {
-    rule.access_key = server->get_name();
-  }
-  rule.key_prefix =
-      draw_value(random_, {"", "", "", "heads/", "blobs/", "logs/", "pool/", "index/"});
-  using enum FaultOperation;
-  if (draw_boolean(random_)) {
-    rule.operations = {draw_value(random_, {put, put, conditional_put, get, list, remove})};
-  }
-  return rule;
 }
 
 void FaultInjector::interrupt_process(std::function<void(Server&)> fault) {

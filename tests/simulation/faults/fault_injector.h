@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "simulation/faults/pool_copy.h"
 #include "simulation/simulated_cluster.h"
 
 namespace blobpool::simulation {
@@ -43,6 +44,8 @@ class FaultInjector {
   void drop_member();
   void damage_manifest();
   void damage_metadata();
+  void copy_head_in_place();
+  void copy_pool();
 
   /// Flips a bit in `range`, and later restores the object, as an operator would from a backup.
   void damage_object(const std::string& key, std::optional<ByteRange> range);
@@ -67,6 +70,8 @@ class FaultInjector {
   Recorder& recorder_;
   std::vector<std::size_t> fault_mix_;
   TimePoint end_time_;
+  bool has_omitted_keys_ = false;
+  std::optional<PoolCopy> pool_copy_;
 };
 
 }  // namespace blobpool::simulation

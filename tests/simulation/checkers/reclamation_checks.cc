@@ -1,0 +1,175 @@
+// The checks of LivenessChecker that concern the collector.
+
+#include <algorithm>
+#include <ranges>
+
+#include "simulation/checkers/liveness_checker.h"
+
+namespace blobpool::simulation {
+namespace {
+
+// The collector lists an idle pool in every twelfth generation.
+constexpr Generation kMaxIdleGenerationCount = 16;
+// Per referenced byte.
+constexpr double kMaxDeadSpaceRatio = 0.1;
+
+std::uint64_t count_transactions(const PoolHistory& history) {
+  std::uint64_t count = 0;
+  for (const auto& [id, entry] : history.namespaces) count += entry.get_sequence();
+  return count;
+}
+
+std::string find_excess_dead_space(const PoolHistory& history) {
+  std::map<BlobKey, std::uint64_t> blob_sizes;
+  std::map<std::pair<BlobKey, std::uint64_t>, std::uint64_t> extent_sizes;
+  for (const NamespaceHistory& member : history.namespaces | std::views::values) {
+    if (member.is_retired()) continue;
+    for (const ManifestId& id : member.manifests | std::views::values) {
+      blob_sizes[id.blob] = id.blob_size;
+      extent_sizes[{id.blob, id.offset}] = id.length;
+      for (const ManifestFile& file : history.manifest_contents.at(id).files) {
+        for (const Chunk& chunk : file.chunks) {
+          blob_sizes[chunk.location.blob] = chunk.location.blob_size;
+          extent_sizes[{chunk.location.blob, chunk.location.offset}] = chunk.size;
+        }
+      }
+    }
+  }
+  const auto sum_sizes = [](const auto& sizes) {
+    return std::ranges::fold_left(sizes | std::views::values, 0.0, std::plus());
+  };
+  if (sum_sizes(blob_sizes) <= (1 + kMaxDeadSpaceRatio) * sum_sizes(extent_sizes)) return {};
+  return fmt::format("stored_bytes={} referenced_bytes={}", sum_sizes(blob_sizes),
+                     sum_sizes(extent_sizes));
+}
+
+}  // namespace
+
+Task<> LivenessChecker::resume_collector() {
+  return run_on_member(cluster_.get_scenario().members.back(), "collector_stuck",
+                       kConvergenceTimeout, [](Server& server) -> Task<Status> {
+                         CO_ASSIGN_OR_RETURN(Maintenance* const maintenance,
+                                             co_await server.member->get_maintenance());
+                         co_return co_await maintenance->configure_collector(
+                             {.is_paused = false, .delete_rate_limit = 0});
+                       });
+}
+
+// With the smallest delete lists there is a backlog, of which each generation must finish a list.
+Generation LivenessChecker::get_reclamation_bound() const {
+  return kMaxIdleGenerationCount + (cluster_.get_bucket().get_objects().get_usage().object_count /
+                                    cluster_.get_scenario().tuning.collector.delete_list_key_count);
+}
+
+Task<> LivenessChecker::wait_for_generations(std::string check, Generation max_count,
+                                             std::function<std::string()> find_obstacle) {
+  const Generation last_generation = cluster_.get_generation() + max_count;
+  while (!find_obstacle().empty() && cluster_.get_generation() <= last_generation) {
+    const Generation generation = cluster_.get_generation();
+    co_await wait_for_collector("collector_stuck", [&]() -> Task<std::string> {
+      if (cluster_.get_generation() > generation || find_obstacle().empty()) co_return "";
+      co_return fmt::format("generation={} does not end", generation);
+    });
+  }
+  if (const std::string obstacle = find_obstacle(); !obstacle.empty()) {
+    cluster_.get_recorder().report_violation(check, "{} after {} generations", obstacle, max_count);
+  }
+}
+
+Task<> LivenessChecker::check_dead_space() {
+  // A pass of the repacker reads a bounded number of index shards.
+  const CollectorTuning& tuning = cluster_.get_scenario().tuning.collector;
+  const Generation pass_count = 4 * cluster_.get_bucket().list_keys("blobs/").size() /
+                                (tuning.shard_record_count * tuning.window_shard_count);
+  return wait_for_generations("dead_space_remains", kMaxIdleGenerationCount + pass_count,
+                              [this] { return find_excess_dead_space(cluster_.get_history()); });
+}
+
+Task<> LivenessChecker::check_reclamation() {
+  const PoolHistory& history = cluster_.get_history();
+  co_await run_on_members("drop_failed", kConvergenceTimeout,
+                          std::bind_front(&LivenessChecker::drop_everything, this));
+  co_await wait_until_converged();
+  // A member cannot drop the replicas of a former source from a table that it has handed over.
+  for (MemberScenario& member : cluster_.get_scenario().members) {
+    if (history.list_handovers().empty() ||
+        history.find_namespace(member.name)->states.back().live.none())
+      continue;
+    cluster_.get_recorder().record_probe("operator", "undroppable_replica");
+    co_return;
+  }
+  co_await resume_collector();
+
+  const std::uint64_t transaction_count = count_transactions(history);
+  co_await wait_for_generations("garbage_remains", get_reclamation_bound(),
+                                [this] { return find_garbage(/*is_complete=*/false); });
+  if (!find_garbage(/*is_complete=*/true).empty()) {
+    cluster_.get_recorder().record_probe("operator", "full_round_requested");
+    Maintenance& maintenance =
+        *(co_await cluster_.list_running_servers().front()->member->get_maintenance()).value();
+    co_await wait_for_collector("collector_stuck", [&]() -> Task<std::string> {
+      const auto result = co_await maintenance.collect_garbage({.is_full = true});
+      co_return result ? "" : format_as(result.error());
+    });
+    co_await wait_for_generations("garbage_remains", get_reclamation_bound(),
+                                  [this] { return find_garbage(/*is_complete=*/true); });
+  }
+  // Each follower may still log one resynchronization per source.
+  const std::size_t member_count = cluster_.get_scenario().members.size();
+  if (count_transactions(history) > transaction_count + (member_count * member_count)) {
+    cluster_.get_recorder().report_violation("idle_pool_writes", "transaction_count={}",
+                                             count_transactions(history) - transaction_count);
+  }
+}
+
+Task<Status> LivenessChecker::drop_everything(Server& server) {
+  Client client(cluster_, server);
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await server.member->list_snapshots());
+  for (const SnapshotInfo& snapshot : snapshots) {
+    Write write{{SnapshotStep{SnapshotStep::Kind::remove, snapshot.name}}};
+    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
+  }
+  const std::vector<Handover> handovers = cluster_.get_history().list_handovers();
+  // The drop of a name can expose a ref that a conflict has hidden.
+  while (true) {
+    Write write;
+    for (const std::string& table : kTables) {
+      if (has_handed_over(handovers, server.scenario.name, table)) continue;
+      CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await client.list_parts(table));
+      for (const PartInfo& part : parts) write.steps.emplace_back(DropStep{{table, part.name}});
+    }
+    if (write.steps.empty()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
+  }
+}
+
+// A namespace keeps its version vectors and idempotency keys, in its checkpoint's summary.
+std::string LivenessChecker::find_garbage(bool is_complete) const {
+  const PoolHistory& history = cluster_.get_history();
+  std::set<std::string> summary_keys;
+  std::set<std::string> logged_keys;
+  for (const auto& [id, member] : history.namespaces) {
+    for (const ManifestId& manifest : member.committed_manifests) {
+      if (history.omission_generation && !member.is_retired())
+        logged_keys.insert(make_blob_key(manifest.blob));
+    }
+    const std::optional<LogObject>& summary = member.head.checkpoint.summary;
+    if (summary && summary->key && !member.is_retired())
+      summary_keys.insert(make_log_key(id, *summary->key));
+  }
+  const auto needs_full_round = [&](const std::string& key) {
+    return key.starts_with("blobs/") &&
+           (history.late_keys.contains(key) ||
+            (!logged_keys.contains(key) &&
+             parse_content_key(key).value().generation <= history.omission_generation));
+  };
+  for (const std::string prefix : {"blobs/", "index/", "logs/"}) {
+    for (const std::string& key : cluster_.get_bucket().list_keys(prefix)) {
+      if (!summary_keys.contains(key) && (is_complete || !needs_full_round(key)))
+        return "key=" + key;
+    }
+  }
+  return {};
+}
+
+}  // namespace blobpool::simulation

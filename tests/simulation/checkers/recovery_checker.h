@@ -1,0 +1,18 @@
+#pragma once
+
+#include "simulation/model/pool_history.h"
+
+// The two kinds of transactions that change refs without a client's request. Each function takes
+// the newest transaction of `own`.
+
+namespace blobpool::simulation {
+
+/// True if it ends an epoch, and only adds refs to the snapshot of a void batch.
+bool is_void_snapshot(const NamespaceHistory& own, const Transaction& transaction);
+
+/// True if it follows a rollback, and only gives refs new versions. Then records that it drops the
+/// refs that the rollback has lost.
+bool record_reissue(const PoolHistory& history, NamespaceHistory& own,
+                    const Transaction& transaction);
+
+}  // namespace blobpool::simulation

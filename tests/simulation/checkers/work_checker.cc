@@ -1,0 +1,74 @@
+#include "simulation/checkers/work_checker.h"
+
+#include <algorithm>
+
+namespace blobpool::simulation {
+namespace {
+
+constexpr std::chrono::seconds kSettlingDuration = 6s;
+constexpr std::chrono::seconds kMeasuredDuration = 8s;
+
+struct WorkCounts {
+  std::uint64_t epoch_count = 0;
+  std::uint64_t transaction_count = 0;
+  std::uint64_t write_count = 0;
+  std::uint64_t round_count = 0;
+  std::uint64_t resynchronization_count = 0;
+  std::uint64_t head_request_count = 0;
+  std::uint64_t pool_request_count = 0;
+};
+
+WorkCounts count_work(SimulatedCluster& cluster) {
+  const Recorder& recorder = cluster.get_recorder();
+  WorkCounts counts{
+      .write_count = recorder.get_probe_count("write_acknowledged") +
+                     recorder.get_probe_count("part_repacked"),
+      .round_count = cluster.get_generation(),
+      .resynchronization_count = recorder.get_probe_count("follower_resynchronized"),
+      .head_request_count = cluster.get_bucket().get_report("heads/").total.get_total_count(),
+      .pool_request_count = cluster.get_bucket().get_report("pool/").total.get_total_count()};
+  for (const auto& [id, history] : cluster.get_history().namespaces) {
+    counts.epoch_count += history.head.epoch;
+    counts.transaction_count += history.states.size();
+  }
+  return counts;
+}
+
+}  // namespace
+
+Task<> check_bounded_work(SimulatedCluster& cluster) {
+  co_await cluster.get_runtime().sleep_for(kSettlingDuration);
+  const WorkCounts first = count_work(cluster);
+  co_await cluster.get_runtime().sleep_for(kMeasuredDuration);
+  const WorkCounts last = count_work(cluster);
+  const auto check_count = [&](std::string_view name, std::uint64_t WorkCounts::* count,
+                               std::uint64_t max_count) {
+    if (std::getenv("SIM_WORK"))
+      fmt::println(stderr, "work {} {} {} {:.2f}", name, last.*count - first.*count, max_count,
+                   double(last.*count - first.*count) / double(max_count + 0.001));
+    if (last.*count - first.*count <= max_count) return;
+    cluster.get_recorder().report_violation("unbounded_work", "{}={} exceeds {}", name,
+                                            last.*count - first.*count, max_count);
+  };
+
+  const Scenario& scenario = cluster.get_scenario();
+  const std::uint64_t member_count = scenario.members.size();
+  const std::uint64_t process_seconds =
+      cluster.list_running_servers().size() * kMeasuredDuration.count();
+  check_count("epoch_count", &WorkCounts::epoch_count, 0);
+  check_count("round_count", &WorkCounts::round_count, 1 + (kMeasuredDuration / scenario.gc_grace));
+  // A follower that polls the bucket can fall behind the simulator's short generations.
+  if (std::ranges::all_of(scenario.members, &MemberScenario::has_peer_endpoint)) {
+    check_count("resynchronization_count", &WorkCounts::resynchronization_count, 0);
+  }
+  // Each member logs each write once, and may touch pinned blobs or move a cursor once a second.
+  check_count("transaction_count", &WorkCounts::transaction_count,
+              member_count * (last.write_count - first.write_count + process_seconds));
+  check_count("head_request_count", &WorkCounts::head_request_count,
+              (2 * (last.transaction_count - first.transaction_count)) +
+                  (4 * member_count * process_seconds));
+  check_count("pool_request_count", &WorkCounts::pool_request_count,
+              (20 * kMeasuredDuration.count()) + (10 * process_seconds));
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,319 @@
+#include "simulation/faults/incidents.h"
+
+#include <algorithm>
+
+#include "simulation/random_choice.h"
+
+namespace blobpool::simulation {
+namespace {
+
+InsertStep& get_insert(Write& write) { return std::get<InsertStep>(write.steps.front()); }
+
+}  // namespace
+
+Task<> Incidents::run_random_incident() {
+  using NamedIncident = std::pair<std::string_view, Task<> (Incidents::*)()>;
+  const auto [name, run] = draw_value<NamedIncident>(
+      cluster_.get_random(), {{"stopped_head_damaged", &Incidents::damage_stopped_head},
+                              {"earlier_head_restored", &Incidents::restore_earlier_head},
+                              {"dead_head_restamped", &Incidents::restamp_dead_head},
+                              {"dead_writer_replaced", &Incidents::replace_dead_writer},
+                              {"manifest_lost", &Incidents::lose_manifest},
+                              {"blob_lost", &Incidents::lose_blob},
+                              {"member_recreated", &Incidents::recreate_member},
+                              {"orphaned_parts_dropped", &Incidents::drop_most_orphaned_parts}});
+  co_await liveness_.resume_collector();
+  recorder_.record_probe("operator", name);
+  co_await (this->*run)();
+  co_await liveness_.check_convergence();
+}
+
+Task<> Incidents::change_follow_rules() {
+  MemberScenario& member = draw_element(cluster_.get_random(), cluster_.get_scenario().members);
+  const std::vector<FollowRule> rules =
+      draw_follow_rules(cluster_.get_random(), cluster_.get_scenario().members, member.name);
+  co_await liveness_.run_on_member(
+      member, "follow_failed", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        co_return co_await Client(cluster_, server).set_follow_rules(rules);
+      });
+  cluster_.start_server(member, co_await liveness_.kill_member(member));
+  co_await liveness_.check_recovery_of(member);
+}
+
+// The other members restart, and must serve a table that does not depend on the damaged head.
+Task<> Incidents::damage_stopped_head() {
+  MemberScenario& source = draw_writer();
+  const std::string disk = co_await liveness_.kill_member(source);
+  co_await cluster_.get_runtime().sleep_for(2s);
+  const std::string key = make_head_key(history_.find_namespace(source.name)->id);
+  const Bytes body = bucket_.find_body(key).value();
+  std::string damaged(body.get_view());
+  damaged.back() ^= 1;
+  bucket_.put_body(key, Bytes(std::move(damaged)));
+  for (MemberScenario& member : cluster_.get_scenario().members) {
+    if (&member == &source) continue;
+    cluster_.start_server(member, co_await liveness_.kill_member(member));
+    Write write = make_insert();
+    get_insert(write).name.first = "own_" + member.name;
+    if (!can_write(member, get_insert(write).name.first)) continue;
+    co_await commit_write(member, write);
+    co_await drop_parts(member, {get_insert(write).name});
+  }
+  bucket_.put_body(key, body);
+  cluster_.start_server(source, disk);
+}
+
+// The writes after the restored version are lost. Those after the restore are as safe as any.
+Task<> Incidents::restore_earlier_head() {
+  MemberScenario& member = draw_writer();
+  Write first = make_insert();
+  co_await commit_write(member, first);
+  const NamespaceHistory saved = *history_.find_namespace(member.name);
+  const std::string key = make_head_key(saved.id);
+  const emulator::StoredObject object = *bucket_.get_objects().find_object(key);
+  const auto insert_parts = [&]() -> Task<> {
+    for (int count = 0; count < 5; ++count) {
+      Write write = make_insert();
+      co_await commit_write(member, write);
+    }
+  };
+  co_await insert_parts();
+  if (draw_boolean(cluster_.get_random())) co_await drop_parts(member, {get_insert(first).name});
+  co_await cluster_.get_runtime().sleep_for(draw_duration(cluster_.get_random(), 100ms, 2s));
+  const std::string disk = co_await liveness_.kill_member(member);
+  // Otherwise the collector may delete objects that the version names, and the pool needs a repair.
+  const std::vector<ContentKey> log_keys = history_.namespaces.at(saved.id).head.get_log_keys();
+  const auto is_retained = [&](const ContentKey& log_key) {
+    return is_in_window(log_key.generation, cluster_.get_generation()) ||
+           std::ranges::contains(log_keys, log_key);
+  };
+  if (is_in_window(saved.head.generation, cluster_.get_generation()) &&
+      std::ranges::all_of(saved.head.get_log_keys(), is_retained)) {
+    recorder_.record_probe("operator", "head_rolled_back");
+    std::ignore = bucket_.get_objects().put_object(key, object);
+    cluster_.get_bucket_checker().restore_history(saved);
+  }
+  cluster_.start_server(member, disk);
+  co_await insert_parts();
+}
+
+// The new stamp makes an acknowledged batch look late, and only a follower can tell that it was
+// not.
+Task<> Incidents::restamp_dead_head() {
+  MemberScenario& member = draw_writer();
+  if ((co_await list_followers(member)).empty()) co_return;
+  Write write = make_insert();
+  const std::string key = make_head_key((co_await commit_write(member, write)).namespace_id);
+  co_await cluster_.get_runtime().sleep_for(draw_duration(cluster_.get_random(), 1ms, 100ms));
+  const std::string disk = co_await liveness_.kill_member(member);
+  // So that nobody fences or confirms the head first.
+  const Duration outage = 2 * cluster_.get_scenario().lease_ttl;
+  bucket_.add_fault({.kind = emulator::FaultKind::error,
+                     .duration = outage,
+                     .key_prefix = key,
+                     .operations = {emulator::FaultOperation::put}});
+  co_await cluster_.get_runtime().sleep_for(outage);
+  const RefId id = history_.catalog.get_ref_count() - 1;
+  const auto has_ref = [&](const auto& entry) { return entry.second.states.back().live[id]; };
+  if (std::ranges::count_if(history_.namespaces, has_ref) > 1)
+    bucket_.put_body(key, bucket_.find_body(key).value());
+  cluster_.start_server(member, disk);
+}
+
+// The followers get the new writer's parts while the old one is dead. It returns with its old
+// configuration, and must refuse a write.
+Task<> Incidents::replace_dead_writer() {
+  MemberScenario& old_writer = draw_writer();
+  MemberScenario& new_writer = draw_element(cluster_.get_random(), cluster_.get_scenario().members);
+  if (&new_writer == &old_writer) co_return;
+  const std::vector<MemberScenario*> followers = co_await list_followers(old_writer);
+  Write last_write = make_insert();
+  co_await commit_write(old_writer, last_write);
+  const std::string disk = co_await liveness_.kill_member(old_writer);
+  co_await liveness_.run_on_member(
+      new_writer, "promotion_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        co_return co_await Client(cluster_, server).promote(old_writer.name, "*");
+      });
+
+  Write merge = make_insert();
+  merge.steps.emplace_back(DropStep{get_insert(last_write).name});
+  co_await commit_write(new_writer, merge);
+  for (MemberScenario* follower : followers) {
+    co_await liveness_.run_on_member(*follower, "new_writer_not_followed", kConvergenceTimeout,
+                                     [&](Server& server) -> Task<Status> {
+                                       co_return co_await Client(cluster_, server)
+                                           .read_part(get_insert(merge).name, /*is_whole=*/true);
+                                     });
+  }
+  cluster_.start_server(old_writer, disk);
+  co_await liveness_.check_recovery();
+}
+
+// The collector must free a later part, which the lost manifest cannot name.
+Task<> Incidents::lose_manifest() {
+  MemberScenario& member = draw_writer();
+  Write damaged = make_insert();
+  co_await commit_write(member, damaged);
+  const ManifestId manifest = co_await wait_for_upload(member, get_insert(damaged).name);
+  bucket_.delete_key(make_blob_key(manifest.blob));
+  co_await liveness_.wait_for_generations("collector_stuck", 3 * kEvidenceWindow, [&] {
+    return history_.find_namespace(member.name)->head.generation >
+                   manifest.blob.generation + kEvidenceWindow + 1
+               ? ""
+               : "no later generation";
+  });
+
+  Write garbage = make_insert();
+  co_await commit_write(member, garbage);
+  const std::string key =
+      make_blob_key((co_await wait_for_upload(member, get_insert(garbage).name)).blob);
+  co_await drop_part_everywhere(get_insert(garbage).name);
+  co_await liveness_.wait_for_generations(
+      "damage_stops_collection", liveness_.get_reclamation_bound(),
+      [&] { return bucket_.find_body(key) ? "key=" + key : ""; });
+  co_await drop_part_everywhere(get_insert(damaged).name);
+}
+
+// Once fsck has reported a lost blob, an insert of the same bytes must upload them again.
+Task<> Incidents::lose_blob() {
+  MemberScenario& member = draw_writer();
+  const std::size_t chunk_size = cluster_.get_scenario().tuning.chunk_size;
+  Write write = make_insert(draw_value<std::size_t>(
+      cluster_.get_random(), {100, chunk_size == 0 ? kMinDeduplicatedChunkSize : 10 * chunk_size}));
+  Write repeated{write.steps, write.plan};
+  const RefName name = get_insert(write).name;
+  co_await commit_write(member, write);
+  const Manifest& manifest = history_.manifest_contents.at(co_await wait_for_upload(member, name));
+  const std::string key = make_blob_key(manifest.files.front().chunks.front().location.blob);
+  bucket_.delete_key(key);
+
+  co_await liveness_.wait_for_collector("damage_not_reported", [&]() -> Task<std::string> {
+    Member& reporter = *cluster_.list_running_servers(member.name).front()->member;
+    const auto report = co_await (co_await reporter.get_maintenance()).value()->check_pool({});
+    if (!report) co_return format_as(report.error());
+    co_return std::ranges::contains(report->problems, key, &Problem::key) ? "" : "key=" + key;
+  });
+  co_await drop_parts(member, {name});
+  co_await commit_write(member, repeated);
+}
+
+// The followers keep the replicas of the dropped namespace, but must show the new one's content.
+Task<> Incidents::recreate_member() {
+  MemberScenario& member = draw_writer();
+  const std::vector<MemberScenario*> followers = co_await list_followers(member);
+  if (followers.empty()) co_return;
+  Write old_write = make_insert();
+  co_await commit_write(member, old_write);
+  co_await liveness_.wait_until_converged();
+  co_await liveness_.recreate_member(member);
+
+  Write write = make_insert();
+  const RefName name = get_insert(write).name = get_insert(old_write).name;
+  co_await liveness_.check_recovery_of(member);
+  co_await liveness_.wait_until_converged();
+  // A member that follows its followers has got the old part back.
+  get_insert(write).is_overwrite = true;
+  const Acknowledgement acknowledgement = co_await commit_write(member, write);
+  for (MemberScenario* follower : followers) {
+    co_await liveness_.run_on_member(
+        *follower, "unreadable_part", kConvergenceTimeout, [&](Server& server) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(const PartInfo part,
+                              co_await server.member->find_part(name.first, name.second,
+                                                                {acknowledgement.position}));
+          if (part.content_hash != get_insert(write).value.content_hash) {
+            recorder_.report_violation("retired_content_shown", "process={} part={}",
+                                       server.get_name(), name.second);
+          }
+          co_return Status();
+        });
+  }
+}
+
+// The parts share packs, and their origin is gone. A reader of the remaining one stays open.
+Task<> Incidents::drop_most_orphaned_parts() {
+  constexpr std::size_t kPartCount = 12;
+  MemberScenario& member = draw_writer();
+  const std::vector<MemberScenario*> followers = co_await list_followers(member);
+  std::vector<RefName> names;
+  std::ignore = co_await run_in_parallel(cluster_.get_runtime(), kPartCount, kPartCount,
+                                         [&](std::size_t) -> Task<Status> {
+                                           Write write = make_insert();
+                                           co_await commit_write(member, write);
+                                           names.push_back(get_insert(write).name);
+                                           co_return Status();
+                                         });
+  co_await liveness_.wait_until_converged();
+  if (!followers.empty()) co_await liveness_.recreate_member(member);
+  names.pop_back();
+  for (MemberScenario& holder : cluster_.get_scenario().members) co_await drop_parts(holder, names);
+  co_await liveness_.check_dead_space();
+}
+
+MemberScenario& Incidents::draw_writer() {
+  while (true) {
+    MemberScenario& member = draw_element(cluster_.get_random(), cluster_.get_scenario().members);
+    if (can_write(member, kTables.front())) return member;
+  }
+}
+
+bool Incidents::can_write(const MemberScenario& member, const std::string& table) const {
+  return !has_handed_over(history_.list_handovers(), member.name, table);
+}
+
+Task<std::vector<MemberScenario*>> Incidents::list_followers(const MemberScenario& source) {
+  std::vector<MemberScenario*> followers;
+  co_await liveness_.run_on_members(
+      "no_recovery", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        if (is_followed((co_await server.member->get_status()).follow_rules, source.name,
+                        kTables.front())) {
+          followers.push_back(&server.scenario);
+        }
+        co_return Status();
+      });
+  co_return followers;
+}
+
+Write Incidents::make_insert(std::size_t byte_count) {
+  constexpr std::uint64_t kFirstSeed = 2'000'000;
+  const std::string part = fmt::format("incident_{}", ++insert_count_);
+  return {{InsertStep{{kTables.front(), part}}},
+          {.files = {{"file", {kFirstSeed + insert_count_, byte_count}}}},
+          part};
+}
+
+Task<Acknowledgement> Incidents::commit_write(MemberScenario& member, Write& write) {
+  Acknowledgement acknowledgement;
+  co_await liveness_.run_on_member(
+      member, "write_refused", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        CO_ASSIGN_OR_RETURN(acknowledgement,
+                            co_await Client(cluster_, server).attempt_write(write));
+        co_return Status();
+      });
+  co_return acknowledgement;
+}
+
+Task<> Incidents::drop_parts(MemberScenario& member, std::vector<RefName> names) {
+  if (!can_write(member, names.front().first)) co_return;
+  Write write;
+  for (const RefName& name : names) write.steps.emplace_back(DropStep{name});
+  co_await commit_write(member, write);
+}
+
+Task<> Incidents::drop_part_everywhere(RefName name) {
+  for (MemberScenario& member : cluster_.get_scenario().members)
+    co_await drop_parts(member, {name});
+}
+
+Task<ManifestId> Incidents::wait_for_upload(const MemberScenario& member, RefName name) {
+  const NamespaceHistory& own = *history_.find_namespace(member.name);
+  co_await liveness_.wait_until_converged();
+  co_await liveness_.wait_until_clear(
+      "blob_stays_carried", kRecoveryTimeout, [&]() -> Task<std::string> {
+        co_return own.head.carried_blobs.empty() ? "" : "member=" + member.name;
+      });
+  co_return std::ranges::find(own.manifests, name, [&](const auto& entry) {
+    return history_.catalog.get_ref(entry.first).get_name();
+  })->second;
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "simulation/checkers/liveness_checker.h"
+
+namespace blobpool::simulation {
+
+/// Faults that last until an operator acts, and operators' procedures of several steps. Each starts
+/// from the converged state that a random run has left, and ends with every member running.
+class Incidents {
+ public:
+  Incidents(SimulatedCluster& cluster, LivenessChecker& liveness)
+      : cluster_(cluster), liveness_(liveness) {}
+
+  Task<> run_random_incident();
+  /// Changes a member's rules at run time, and restarts it with its unchanged configuration.
+  Task<> change_follow_rules();
+
+ private:
+  Task<> damage_stopped_head();
+  Task<> restore_earlier_head();
+  Task<> restamp_dead_head();
+  Task<> replace_dead_writer();
+  Task<> lose_manifest();
+  Task<> lose_blob();
+  Task<> recreate_member();
+  Task<> drop_most_orphaned_parts();
+
+  /// Returns a member that can write the first table.
+  MemberScenario& draw_writer();
+  [[nodiscard]] bool can_write(const MemberScenario& member, const std::string& table) const;
+  /// Returns the other members that follow the first table of `source`.
+  Task<std::vector<MemberScenario*>> list_followers(const MemberScenario& source);
+  /// An insert into the first table, with a new name and new content.
+  Write make_insert(std::size_t byte_count = 100);
+  /// Repeats the write until it is acknowledged.
+  Task<Acknowledgement> commit_write(MemberScenario& member, Write& write);
+  Task<> drop_parts(MemberScenario& member, std::vector<RefName> names);
+  Task<> drop_part_everywhere(RefName name);
+  /// Waits until the part's blobs are in the bucket and no head carries them.
+  Task<ManifestId> wait_for_upload(const MemberScenario& member, RefName name);
+
+  SimulatedCluster& cluster_;
+  LivenessChecker& liveness_;
+  Recorder& recorder_ = cluster_.get_recorder();
+  PoolHistory& history_ = cluster_.get_history();
+  emulator::SimulatedBucket& bucket_ = cluster_.get_bucket();
+  std::uint64_t insert_count_ = 0;
+};
+
+}  // namespace blobpool::simulation
