@@ -22,10 +22,10 @@ constexpr std::uint64_t kMemoryPerIdleStream = 96 * kMiB;
 constexpr std::uint64_t kMaxStagingCount = 256;
 // A program that only happens to use a staging name loses nothing, if it stops for this long.
 constexpr Duration kStagingTimeout = 60s;
-// With a commit this old, or a lease margin below this share of its maximum, which is one missed
-// renewal, a new write would block.
-constexpr Duration kOutageCommitLag = 5s;
-constexpr double kOutageLeaseMarginShare = 0.65;
+// A store that has failed for this long, or a commit this old, is an outage. A shorter failure only
+// delays a write.
+constexpr Duration kOutageStoreAge = 2s;
+constexpr Duration kOutageCommitLag = 10s;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
 constexpr Duration kFeedTimeout = 1s;
 
@@ -42,7 +42,6 @@ Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOption
                                                      [&] { return member.open_part_feed(); }));
   const MemberStatus status = co_await member.get_status();
   result = std::make_unique<FileSystem>(runtime, member, status.name, feed, options);
-  result->max_lease_margin_ = status.statistics.refs.lease_margin;
   CO_RETURN_IF_ERROR(co_await result->recover_tables());
   runtime.spawn(result->follow_feed());
   co_return Status();
@@ -151,10 +150,10 @@ FileSystemStatistics FileSystem::get_statistics() const {
 
 Task<bool> FileSystem::is_in_outage() {
   const MemberStatus status = co_await uploads_.member.get_status();
-  const Duration margin = status.statistics.refs.lease_margin;
-  max_lease_margin_ = std::max(max_lease_margin_, margin);
-  co_return status.state != MemberState::live || log_.get_lag() >= kOutageCommitLag ||
-      margin < max_lease_margin_* kOutageLeaseMarginShare;
+  const StoreHealthStatus& store = status.statistics.store.health;
+  const bool is_store_down = store.state == StoreState::unavailable || store.state == StoreState::stalled;
+  co_return status.state != MemberState::live || (is_store_down && store.state_age >= kOutageStoreAge) ||
+      (store.state == StoreState::throttled && log_.get_lag() >= kOutageCommitLag);
 }
 
 NodeStatus FileSystem::describe_node(Node& node) {

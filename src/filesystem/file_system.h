@@ -144,7 +144,6 @@ class FileSystem {
   TreeCommitter committer_;
   /// By inode.
   std::map<Inode, NodePointer> open_nodes_;
-  Duration max_lease_margin_{};
   std::uint64_t refused_call_count_ = 0;
 };
 

@@ -5,6 +5,7 @@
 
 #include "base/io_threads.h"
 #include "base/log.h"
+#include "base/stop_runtime.h"
 #include "fuse/mount_point.h"
 #include "fuse/session.h"
 
@@ -13,17 +14,6 @@ namespace {
 
 // Each copies about 2 GB/s to the page cache or the spool.
 constexpr std::size_t kWorkerCount = 6;
-
-/// Blocks the calling thread until the runtime's tasks have ended.
-void stop_runtime(Runtime& runtime) {
-  const auto stop_and_count_tasks = [&]() -> Task<std::size_t> {
-    runtime.stop();
-    co_return runtime.get_task_count();
-  };
-  while (asio::co_spawn(runtime.get_executor(), stop_and_count_tasks, asio::use_future).get() > 0) {
-    std::this_thread::sleep_for(1ms);
-  }
-}
 
 class ThreadedMount final : public Mount, public HandoverListener {
  public:
@@ -41,10 +31,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
   ThreadedMount(const ThreadedMount&) = delete;
   ThreadedMount& operator=(const ThreadedMount&) = delete;
   ~ThreadedMount() override {
-    asio::post(runtime_.get_executor(), [this] {
-      if (session_) session_->stop_receiving();
-    });
-    stop_runtime(runtime_);
+    const auto remove_listener = [this]() -> Task<> { std::ignore = co_await member_.set_handover_listener(nullptr); };
+    stop_runtime(runtime_, [this] { if (session_) session_->stop_receiving(); });
+    asio::co_spawn(runtime_.get_executor(), remove_listener, asio::use_future).get();
     workers_.join();
     thread_.stop();
   }
@@ -100,7 +89,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
  private:
   Task<Status> mount_directory() {
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
-    // The member is released before this object is destroyed, so the pointer need not own it.
+    // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
         runtime_, member_, {options_.spool_directory, options_.memory_limit}, file_system_));

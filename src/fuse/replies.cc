@@ -15,12 +15,14 @@ constexpr std::uint64_t kSectorSize = 512;
 constexpr std::size_t kMinSharedSize = kMaxTransferSize / 8 * 7;
 constexpr std::size_t kMaxSegmentCount = 256;
 
-Task<> run_call(fuse_req_t request, CallStatistics& statistics, Task<filesystem::FileStatus> task) {
-  const Runtime& runtime = get_context(request).runtime;
+Task<> run_call(fuse_req_t request, PendingCalls::CallId id, CallStatistics& statistics, Task<filesystem::FileStatus> task) {
+  RequestContext& context = get_context(request);
+ const Runtime& runtime = context.runtime;
   const TimePoint start_time = runtime.get_time();
   filesystem::FileStatus status = filesystem::make_errno(ENOTCONN);
   const absl::Cleanup finish_call = [&] {
     if (!status) fuse_reply_err(request, status.error());
+    context.pending_calls.remove_call(id);
     ++statistics.count;
     statistics.total_duration += runtime.get_time() - start_time;
     if (!status && status.error() != ENOENT) ++statistics.error_count;
@@ -31,10 +33,11 @@ Task<> run_call(fuse_req_t request, CallStatistics& statistics, Task<filesystem:
 }  // namespace
 
 Bytes take_request_bytes(fuse_req_t request, std::string_view data) {
-  MutableBuffer& received = get_context(request).receive_buffer;
+  const MutableBuffer& received = get_context(request).receive_buffer;
   if (data.size() >= kMinSharedSize) {
     const std::size_t offset = data.data() - received.data();
-    return std::exchange(received, {}).share_range(offset, data.size());
+    get_context(request).is_receive_buffer_shared = true;
+    return received.share_range(offset, data.size());
   }
   const MutableBuffer copy(data.size());
   std::ranges::copy(data, copy.data());
@@ -86,7 +89,9 @@ void reply_bytes(fuse_req_t request, const ByteChain& bytes) {
 
 void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
-  context.runtime.spawn(run_call(request, context.calls[call_name], std::move(task)));
+  const MutableBuffer& buffer = context.receive_buffer;
+ const auto id = context.pending_calls.add_call({buffer.data(), buffer.size()}, context.runtime.get_time());
+  context.runtime.spawn(run_call(request, id, context.calls[call_name], std::move(task)));
 }
 
 }  // namespace blobpool::fuse

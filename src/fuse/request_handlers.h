@@ -5,6 +5,7 @@
 #include "filesystem/file_system.h"
 #include "fuse/libfuse.h"
 #include "fuse/mount.h"
+#include "fuse/pending_calls.h"
 
 namespace blobpool::fuse {
 
@@ -15,9 +16,12 @@ struct RequestContext {
   Runtime& runtime;
   filesystem::FileSystem& file_system;
   const MountOptions& options;
-  /// Holds the request that is being dispatched. A handler may take it.
+  /// Holds the request that is being dispatched.
   MutableBuffer receive_buffer;
+  /// The next request needs a new buffer.
+  bool is_receive_buffer_shared = true;
   std::map<std::string_view, CallStatistics> calls;
+  PendingCalls pending_calls;
   /// The listing of each open directory, by its handle.
   absl::flat_hash_map<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings;
   std::uint64_t directory_handle_count = 0;

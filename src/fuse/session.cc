@@ -11,6 +11,7 @@ namespace {
 
 // For the headers before the data of a write.
 constexpr std::size_t kRequestHeaderSize = 4 * kKiB;
+constexpr Duration kKillCheckInterval = 1s;
 
 }  // namespace
 
@@ -41,7 +42,16 @@ Status Session::mount_directory() {
   device_.assign(fuse_session_fd(session_.get()));
   device_.non_blocking(true);
   receive_request();
+  context_.runtime.spawn(release_killed_callers());
   return {};
+}
+
+Task<> Session::release_killed_callers() {
+  while (true) {
+    const TimePoint time = context_.runtime.get_time();
+    co_await context_.runtime.sleep_for(kKillCheckInterval);
+    context_.pending_calls.release_killed_callers(fuse_session_fd(session_.get()), time);
+  }
 }
 
 void Session::stop_receiving() {
@@ -51,7 +61,7 @@ void Session::stop_receiving() {
 void Session::receive_request() {
   if (!device_.is_open()) return;
   MutableBuffer& buffer = context_.receive_buffer;
-  if (buffer.size() == 0) buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize);
+  if (std::exchange(context_.is_receive_buffer_shared, false)) { buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize); }
   const ssize_t size = ::read(device_.native_handle(), buffer.data(), buffer.size());
   if (size < 0 && errno == EAGAIN) {
     device_.async_wait(asio::posix::descriptor_base::wait_read,

@@ -28,6 +28,7 @@ class Session {
 
  private:
   void receive_request();
+  Task<> release_killed_callers();
 
   RequestContext context_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/stop_runtime.h"
+
 namespace blobpool {
 namespace {
 
@@ -35,16 +37,7 @@ Host::Host()
 
 void Host::stop() {
   if (std::exchange(is_stopped_, true)) return;
-  const auto stop_and_count_tasks = [&]() -> Task<std::size_t> {
-    runtime_.stop();
-    if (store_) store_->close();
-    co_return runtime_.get_task_count();
-  };
-  const auto poll_task_count = [&] {
-    return asio::co_spawn(runtime_.get_executor(), stop_and_count_tasks, asio::use_future).get();
-  };
-  while (poll_task_count() > 0) std::this_thread::sleep_for(1ms);
-  poll_task_count();  // Runs the destructors that the last tasks have posted.
+  stop_runtime(runtime_, [this] { if (store_) store_->close(); });
   workers_.join();
   background_workers_.join();
   runtime_thread_.stop();

@@ -4,6 +4,7 @@ import errno
 import hashlib
 import os
 import random
+import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -109,6 +110,17 @@ def test_calls_block_through_a_lapse_and_new_inserts_are_refused(cluster):
         assert read.result() == stored_files
         rename.result()
     assert writer.client.read_part("events", "p") == files
+
+
+def test_client_that_is_blocked_by_an_outage_can_be_killed(cluster):
+    writer = cluster.start_member("writer", mount=True)
+    publish_part(writer.mount / "events", "p", {"a": b"1"})
+    with cluster.emulator.inject_fault("throttle"):
+        client = subprocess.Popen(["mv", writer.mount / "events/p", writer.mount / "events/q"])
+        wait_until(lambda: get_metric(writer, "mount_pending_transactions"), "the rename waits")
+        client.terminate()
+        assert client.wait(timeout=60) == -signal.SIGTERM
+    wait_for_files(writer.mount / "events", {"q/a": b"1"})
 
 
 def test_promotion_drains_the_old_mount_and_opens_the_new_one(cluster):
