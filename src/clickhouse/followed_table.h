@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "blobpool/part_feed.h"
-#include "clickhouse/part_name.h"
+#include "filesystem/clickhouse/part_name.h"
 
 namespace blobpool::clickhouse {
 

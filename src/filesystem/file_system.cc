@@ -151,8 +151,10 @@ FileSystemStatistics FileSystem::get_statistics() const {
 Task<bool> FileSystem::is_in_outage() {
   const MemberStatus status = co_await uploads_.member.get_status();
   const StoreHealthStatus& store = status.statistics.store.health;
-  const bool is_store_down = store.state == StoreState::unavailable || store.state == StoreState::stalled;
-  co_return status.state != MemberState::live || (is_store_down && store.state_age >= kOutageStoreAge) ||
+  const bool is_store_down =
+      store.state == StoreState::unavailable || store.state == StoreState::stalled;
+  co_return status.state != MemberState::live ||
+      (is_store_down && store.state_age >= kOutageStoreAge) ||
       (store.state == StoreState::throttled && log_.get_lag() >= kOutageCommitLag);
 }
 

@@ -99,7 +99,11 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, record_entry_change(*parent));
   }
-  co_return co_await finish_call(durability);
+  if (durability == Durability::deferred) co_return FileStatus();
+  CO_RETURN_IF_ERROR(co_await committer_.commit_changes());
+  if (co_await check_node_writable(node) && node->is_linked())
+    get_policy(*node).observe_durable_rename(*node);
+  co_return FileStatus();
 }
 
 Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries) {

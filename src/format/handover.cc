@@ -7,6 +7,7 @@
 
 #include "base/hashing.h"
 #include "format/handover.pb.h"
+#include "format/private_table.h"
 #include "format/proto_conversion.h"
 
 namespace blobpool {
@@ -16,7 +17,8 @@ bool matches_table_pattern(const std::string& pattern, const std::string& table)
 }
 
 bool Handover::covers_table(const std::string& table) const {
-  return !is_hidden_table(table) && matches_table_pattern(table_pattern, table) &&
+  return !is_hidden_table(table) && !table.starts_with(kPrivateTablePrefix) &&
+         matches_table_pattern(table_pattern, table) &&
          !std::ranges::binary_search(excluded_tables, compute_checksum(table));
 }
 

@@ -31,8 +31,12 @@ class ThreadedMount final : public Mount, public HandoverListener {
   ThreadedMount(const ThreadedMount&) = delete;
   ThreadedMount& operator=(const ThreadedMount&) = delete;
   ~ThreadedMount() override {
-    const auto remove_listener = [this]() -> Task<> { std::ignore = co_await member_.set_handover_listener(nullptr); };
-    stop_runtime(runtime_, [this] { if (session_) session_->stop_receiving(); });
+    const auto remove_listener = [this]() -> Task<> {
+      std::ignore = co_await member_.set_handover_listener(nullptr);
+    };
+    stop_runtime(runtime_, [this] {
+      if (session_) session_->stop_receiving();
+    });
     asio::co_spawn(runtime_.get_executor(), remove_listener, asio::use_future).get();
     workers_.join();
     thread_.stop();

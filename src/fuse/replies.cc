@@ -15,9 +15,10 @@ constexpr std::uint64_t kSectorSize = 512;
 constexpr std::size_t kMinSharedSize = kMaxTransferSize / 8 * 7;
 constexpr std::size_t kMaxSegmentCount = 256;
 
-Task<> run_call(fuse_req_t request, PendingCalls::CallId id, CallStatistics& statistics, Task<filesystem::FileStatus> task) {
+Task<> run_call(fuse_req_t request, PendingCalls::CallId id, CallStatistics& statistics,
+                Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
- const Runtime& runtime = context.runtime;
+  const Runtime& runtime = context.runtime;
   const TimePoint start_time = runtime.get_time();
   filesystem::FileStatus status = filesystem::make_errno(ENOTCONN);
   const absl::Cleanup finish_call = [&] {
@@ -90,7 +91,8 @@ void reply_bytes(fuse_req_t request, const ByteChain& bytes) {
 void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
   const MutableBuffer& buffer = context.receive_buffer;
- const auto id = context.pending_calls.add_call({buffer.data(), buffer.size()}, context.runtime.get_time());
+  const auto id =
+      context.pending_calls.add_call({buffer.data(), buffer.size()}, context.runtime.get_time());
   context.runtime.spawn(run_call(request, id, context.calls[call_name], std::move(task)));
 }
 

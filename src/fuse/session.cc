@@ -61,7 +61,9 @@ void Session::stop_receiving() {
 void Session::receive_request() {
   if (!device_.is_open()) return;
   MutableBuffer& buffer = context_.receive_buffer;
-  if (std::exchange(context_.is_receive_buffer_shared, false)) { buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize); }
+  if (std::exchange(context_.is_receive_buffer_shared, false)) {
+    buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize);
+  }
   const ssize_t size = ::read(device_.native_handle(), buffer.data(), buffer.size());
   if (size < 0 && errno == EAGAIN) {
     device_.async_wait(asio::posix::descriptor_base::wait_read,

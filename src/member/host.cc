@@ -37,7 +37,9 @@ Host::Host()
 
 void Host::stop() {
   if (std::exchange(is_stopped_, true)) return;
-  stop_runtime(runtime_, [this] { if (store_) store_->close(); });
+  stop_runtime(runtime_, [this] {
+    if (store_) store_->close();
+  });
   workers_.join();
   background_workers_.join();
   runtime_thread_.stop();

@@ -4,19 +4,22 @@
 
 #include <array>
 
-#include "filesystem/clickhouse/part_names.h"
+#include "filesystem/clickhouse/table_directory.h"
 
 namespace blobpool::filesystem {
 namespace {
 
 constexpr std::string_view kMergePrefix = "tmp_merge_";
 constexpr auto kMutationPrefixes = std::to_array<std::string_view>({"tmp_mut_", "tmp_clone_"});
+constexpr std::string_view kEmptyPartPrefix = "tmp_empty_";
 constexpr auto kGroupPrefixes = std::to_array<std::string_view>(
-    {"tmp_empty_", "tmp_replace_from_", "tmp_move_from_", "attaching_"});
+    {kEmptyPartPrefix, kReplacementPrefix, "tmp_move_from_", "attaching_"});
 constexpr std::string_view kDeduplicationLogDirectory = "deduplication_logs";
 constexpr std::string_view kSchemaMutationLabel = "schema_mutation";
+constexpr std::string_view kPublishedReplacementLabel = "published_replacement";
 // Bounds the wait of a statement's first parts, if it fails before it publishes the last.
 constexpr Duration kMaxGroupHold = 1s;
+constexpr Duration kMaxCoveringPartDelay = 30s;
 // Above ClickHouse's max_query_size by a factor of 64.
 constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
 
@@ -67,25 +70,21 @@ Task<> ClickHousePolicy::recover_units(std::vector<NodePointer> units) {
     publish_committed_inserts(tree_, *inserts.front()->parent, inserts);
   }
   for (const NodePointer& unit : units) {
-    if (!unit->is_linked() || !unit->ref || unit->ref->name.second != kDefinitionRef) continue;
+    if (!unit->is_linked() || !unit->ref) continue;
     const std::optional<RefLocation> location = locate_ref(*unit);
-    if (location && location->tag != unit->ref->value.attributes.tag) {
-      co_await recover_definition(unit);
-    }
+    if (!location || location->tag == unit->ref->value.attributes.tag) continue;
+    if (unit->ref->name.second == kDefinitionRef) co_await recover_definition(unit);
+    tree_.mark_dirty(*unit);
   }
 }
 
-// The table is a copy of another, so its definition and its refs get the new UUID.
+// The table is a copy of another, so its definition gets the new UUID.
 Task<> ClickHousePolicy::recover_definition(NodePointer definition) {
   const auto text = co_await contents_.read_text(*definition->content, kMaxStatementSize);
   if (!text || !definition->is_linked()) co_return;
   definition->content = std::make_shared<FileContent>(
       absl::StrReplaceAll(*text, {{parse_definition_uuid(*text), definition->label}}));
   definition->version.reset();
-  tree_.mark_dirty(*definition);
-  if (Node* directory = layout_.find_uuid_directory(definition->label)) {
-    tree_.mark_subtree_dirty(*directory);
-  }
 }
 
 DirectoryRole ClickHousePolicy::get_directory_role(const Path& path) const {
@@ -120,6 +119,8 @@ bool ClickHousePolicy::is_uploaded_at_set_time(const Node& staging) const {
 
 Durability ClickHousePolicy::observe_creation(Node& unit, ThreadId thread) {
   add_to_group(unit, thread);
+  if (unit.name.starts_with(kEmptyPartPrefix))
+    hold_replacements(*unit.parent, kMaxCoveringPartDelay);
   return to_durability(unit.name.ends_with(".sql.detached") && locate_ref(unit));
 }
 
@@ -180,10 +181,11 @@ Durability ClickHousePolicy::observe_part_rename(const CompletedRename& rename) 
     return Durability::deferred;
   }
   if (!find_prefix(rename.old_name, kMutationPrefixes).empty()) {
-    const std::uint64_t version = parse_mutation_version(part.name).value_or(0);
+    const std::uint64_t version =
+        clickhouse::PartName::parse(part.name).value_or(clickhouse::PartName()).mutation;
     Node* mutation = part.parent->find_child(fmt::format("mutation_{}.txt", version));
     if (mutation != nullptr) mutation->held_until = TimePoint::min();
-    return Durability::deferred;
+    return to_durability(locate_ref(part) && completes_mutation(part));
   }
   release_entries(part.parent->find_child(kDeduplicationLogDirectory));
   if (rename.was_committed_early || !locate_ref(part)) return Durability::deferred;
@@ -215,7 +217,28 @@ Durability ClickHousePolicy::publish_from_group(Node& part, ThreadId thread) {
   const TimePoint hold_end = is_complete ? TimePoint::min() : runtime_.get_time() + kMaxGroupHold;
   for (const NodePointer& node : published) node->held_until = hold_end;
   if (is_complete) groups_.erase(group);
+  if (is_complete && part.label == kEmptyPartPrefix) hold_replacements(*part.parent, 0s);
   return to_durability(is_complete);
+}
+
+// REPLACE PARTITION goes on to publish covering parts, and ATTACH PARTITION FROM does not. Readers
+// wait for them while a part's tag says that it is a replacement.
+void ClickHousePolicy::observe_durable_rename(Node& node) {
+  if (node.label != kReplacementPrefix) return;
+  for (const auto& [name, part] : node.parent->children) {
+    if (part->label != kReplacementPrefix) continue;
+    part->label = kPublishedReplacementLabel;
+    tree_.mark_dirty(*part);
+  }
+  hold_replacements(*node.parent, kMaxGroupHold);
+}
+
+void ClickHousePolicy::hold_replacements(Node& directory, Duration duration) {
+  for (const auto& [inode, part] : tree_.get_dirty_nodes()) {
+    if (part->parent == &directory && part->label == kPublishedReplacementLabel) {
+      part->held_until = runtime_.get_time() + duration;
+    }
+  }
 }
 
 void ClickHousePolicy::release_entries(Node* directory) {

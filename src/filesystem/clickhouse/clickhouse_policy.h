@@ -12,6 +12,7 @@ namespace blobpool::filesystem {
 /// - An INSERT is committed at its fsync, before that lock, as `tmp_insert_*`. Its rename is
 ///   deferred, and recovery repeats it.
 /// - The renames of merges and mutations are deferred, because ClickHouse repeats that work.
+///   That of a mutation's last part is not, because ClickHouse then reports the mutation as done.
 /// - What must not be durable alone is held until the change that completes it: a record of the
 ///   deduplication log, a mutation that renames or drops a column, and the parts of one statement.
 class ClickHousePolicy final : public Policy {
@@ -50,6 +51,7 @@ class ClickHousePolicy final : public Policy {
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent,
                                   std::string new_name) override;
   Durability observe_rename(const CompletedRename& rename) override;
+  void observe_durable_rename(Node& node) override;
 
  private:
   /// The parts that one thread stages for a statement, and then publishes one by one.
@@ -62,6 +64,8 @@ class ClickHousePolicy final : public Policy {
   Durability observe_part_rename(const CompletedRename& rename);
   void add_to_group(Node& part, ThreadId thread);
   Durability publish_from_group(Node& part, ThreadId thread);
+  /// Delays the commit that clears the tags of the published replacements.
+  void hold_replacements(Node& directory, Duration duration);
   void release_entries(Node* directory);
 
   Runtime& runtime_;

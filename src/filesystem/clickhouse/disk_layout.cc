@@ -116,7 +116,7 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& unit) const {
   if (*table == private_table_) return RefLocation{{*table, absl::StrJoin(path, "/")}};
   return RefLocation{
       {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
-      make_clickhouse_tag(*table, path[kUuidPathSize - 1], unit.label == "tmp_replace_from_"),
+      make_clickhouse_tag(*table, path[kUuidPathSize - 1], unit.label == kReplacementPrefix),
       unit.name == "format_version.txt" || unit.name.starts_with("mutation_")};
 }
 
@@ -125,7 +125,8 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
                                                          std::string_view uuid) const {
   const Node* database = find_database(directory.name);
   const std::string_view database_name = get_stem(database != nullptr ? database->name : name);
-  if (is_local_uuid(uuid) || is_system_database(database_name)) return std::nullopt;
+  if (is_local_uuid(uuid) || local_databases_.contains(uuid) || is_system_database(database_name))
+    return std::nullopt;
   RefName ref_name;
   if (database != nullptr) {
     ref_name = {make_pool_table_name(database_name, get_stem(name)),
@@ -177,7 +178,14 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   const std::string& pool_table = change.part->get_table();
   const std::string& name = change.part->get_info().name;
   const ClickHouseRef ref = parse_clickhouse_ref(pool_table, change.part->get_info()).value();
-  if (ref.table.empty()) return change.is_own ? find_database_path(ref) : std::nullopt;
+  if (ref.table.empty()) {
+    if (change.is_own) return find_database_path(ref);
+    if (Node* definition = refs_.find_node({pool_table, name})) {
+      refs_.unbind_ref(*definition);
+      local_databases_.insert(ref.uuid);
+    }
+    return std::nullopt;
+  }
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
@@ -198,6 +206,7 @@ std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) 
     const std::string directory = format_uuid_path(ref.uuid);
     tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
   }
+  local_databases_.erase(ref.uuid);
   return RefPath{path, ref.uuid};
 }
 

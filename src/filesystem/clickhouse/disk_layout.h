@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "filesystem/clickhouse/ref_names.h"
@@ -10,6 +11,9 @@
 #include "filesystem/tree/tree.h"
 
 namespace blobpool::filesystem {
+
+/// The label of a part whose tag says that it is a replacement.
+inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
 
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
 /// in SQL.
@@ -58,6 +62,8 @@ class DiskLayout {
   Node& disk_;
   /// The pool table of each UUID. nullopt keeps the directory in memory.
   std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
+  /// The UUIDs of databases whose refs have been handed over. ClickHouse still uses them.
+  std::set<std::string, std::less<>> local_databases_;
 };
 
 /// Returns the UUID in the first line of a definition, or an empty string.

@@ -1,12 +1,9 @@
 #pragma once
 
 #include "filesystem/policy/policy.h"
+#include "format/private_table.h"
 
 namespace blobpool::filesystem {
-
-/// What belongs to no table, such as a file in the mount's root, is in the member's *private table*
-/// under its whole path. That table is named by this prefix and the member.
-inline constexpr std::string_view kPrivateTablePrefix = ".mount.";
 
 /// The table that a directory of the mount's root shows.
 std::string get_table_name(std::string_view directory_name);

@@ -85,6 +85,8 @@ class Policy {
   virtual Durability observe_rename(const CompletedRename& /*rename*/) {
     return Durability::immediate;
   }
+  /// Called just before an `immediate` rename returns.
+  virtual void observe_durable_rename(Node& /*node*/) {}
 };
 
 }  // namespace blobpool::filesystem

@@ -134,6 +134,57 @@ TEST_F(ClickHousePolicyTest, PartsOfOneStatementAreOneTransaction) {
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_1"));
 }
 
+TEST_F(ClickHousePolicyTest, MutationIsDurableWithItsLastPart) {
+  for (const std::string name : {"all_1_1_0", "all_2_2_0", "all_1_2_1", "all_3_3_0"}) {
+    stage_part("tmp_merge_" + name);
+    rename_part("tmp_merge_" + name, name);
+  }
+  publish_file(make_table_path("mutation_4.txt"), "commands: DELETE WHERE 1");
+  stage_part("tmp_mut_all_1_2_1_4");
+  rename_part("tmp_mut_all_1_2_1_4", "all_1_2_1_4");
+  EXPECT_EQ(list_refs().size(), 5);
+  stage_part("tmp_clone_all_3_3_0_4");
+  rename_part("tmp_clone_all_3_3_0_4", "all_3_3_0_4");
+  EXPECT_EQ(list_refs().size(), 7);
+}
+
+TEST_F(ClickHousePolicyTest, PartIsAReplacementOnlyWhileItsCoveringPartMayFollow) {
+  const auto is_replacement = [&](const std::string& name) {
+    const auto part = fixture.time.run(mount->process.member->find_part("d.t", name, {}));
+    return parse_clickhouse_ref("d.t", part.value()).value().is_replacement;
+  };
+  const auto publish_replacement = [&](const std::string& name) {
+    stage_part("tmp_replace_from_" + name);
+    rename_part("tmp_replace_from_" + name, name);
+    EXPECT_TRUE(is_replacement(name));
+  };
+  publish_replacement("1_2_2_0");
+  stage_part("tmp_empty_1_0_1_9");
+  fixture.time.run_for(5s);
+  EXPECT_TRUE(is_replacement("1_2_2_0"));
+  rename_part("tmp_empty_1_0_1_9", "1_0_1_9");
+  EXPECT_FALSE(is_replacement("1_2_2_0"));
+
+  publish_replacement("1_3_3_0");
+  fixture.time.run_for(2s);
+  EXPECT_FALSE(is_replacement("1_3_3_0"));
+
+  publish_replacement("1_4_4_0");
+  crash_and_restart();
+  EXPECT_FALSE(is_replacement("1_4_4_0"));
+}
+
+TEST_F(ClickHousePolicyTest, OldWriterKeepsItsDatabaseAndItsPrivateTable) {
+  const MountedMember& successor = fixture.start_mount("successor", {{"writer"}});
+  ASSERT_TRUE(fixture.time.run(successor.process.member->promote("writer", "*")));
+  mount->file_system->refresh_access();
+
+  EXPECT_THAT(fixture.read_tree(*mount, make_database_path("")), IsEmpty());
+  publish_file(make_database_path("t.sql"),
+               make_definition("a", "b10b9001-0000-4000-8000-000000000001"));
+  commit_other_change();
+}
+
 TEST_F(ClickHousePolicyTest, NewInsertIsRefusedOnlyDuringAnOutage) {
   const std::string path = make_table_path("tmp_insert_all_1_1_0");
   fixture.bucket.add_fault({.duration = 40s});

@@ -1,4 +1,4 @@
-#include "clickhouse/part_name.h"
+#include "filesystem/clickhouse/part_name.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>

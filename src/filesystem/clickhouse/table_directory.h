@@ -1,8 +1,8 @@
 #pragma once
 
-#include <optional>
 #include <string_view>
 
+#include "filesystem/clickhouse/part_name.h"
 #include "filesystem/tree/tree.h"
 
 namespace blobpool::filesystem {
@@ -16,7 +16,7 @@ bool is_part_name(std::string_view name);
 /// numbers above every block and mutation. Their INSERTs may have been acknowledged.
 void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts);
 
-/// Returns N for the name of a part that mutation N has produced.
-std::optional<std::uint64_t> parse_mutation_version(std::string_view part_name);
+/// True if `part`, which a mutation has just published, is the last that some mutation lacked.
+bool completes_mutation(const Node& part);
 
 }  // namespace blobpool::filesystem

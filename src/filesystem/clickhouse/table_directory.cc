@@ -1,0 +1,85 @@
+#include "filesystem/clickhouse/table_directory.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include "base/log.h"
+#include "http/fields.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+using clickhouse::parse_mutation_number;
+using clickhouse::PartName;
+
+std::uint64_t get_max_block(std::string_view name) {
+  const std::optional<PartName> part = PartName::parse(name);
+  return part ? std::max(part->max_block, part->mutation) : parse_mutation_number(name).value_or(0);
+}
+
+/// The least data version of the parts that no other covers.
+std::uint64_t get_min_data_version(std::vector<PartName> parts) {
+  // A part then directly precedes those that it covers.
+  std::ranges::sort(parts, [](const PartName& left, const PartName& right) {
+    return std::tie(left.partition, left.min_block, right.max_block, right.level, right.mutation) <
+           std::tie(right.partition, right.min_block, left.max_block, left.level, left.mutation);
+  });
+  std::uint64_t version = std::numeric_limits<std::uint64_t>::max();
+  const PartName* active = nullptr;
+  for (const PartName& part : parts) {
+    if (active != nullptr && active->covers(part)) continue;
+    active = &part;
+    version = std::min(version, part.get_data_version());
+  }
+  return version;
+}
+
+std::optional<PartName> parse_insert_name(const Node& insert) {
+  return PartName::parse(absl::StripPrefix(insert.name, kInsertPrefix));
+}
+
+}  // namespace
+
+bool is_part_name(std::string_view name) {
+  const std::vector<std::string_view> fields = absl::StrSplit(name, '_');
+  const auto is_number = [](std::string_view field) {
+    return http::parse_decimal(field).has_value();
+  };
+  return !std::ranges::search_n(std::span(fields).subspan(1), 3, true, {}, is_number).empty();
+}
+
+bool completes_mutation(const Node& part) {
+  const std::optional<PartName> result = PartName::parse(part.name);
+  if (!result) return true;
+  std::vector<PartName> parts;
+  std::vector<std::uint64_t> mutations;
+  for (const auto& [name, child] : part.parent->children) {
+    if (const auto mutation = parse_mutation_number(name)) mutations.push_back(*mutation);
+    const std::optional<PartName> other = PartName::parse(name);
+    if (other && other != result && !name.starts_with("patch-")) parts.push_back(*other);
+  }
+  const std::uint64_t old_version = get_min_data_version(parts);
+  parts.push_back(*result);
+  const std::uint64_t new_version = get_min_data_version(std::move(parts));
+  return std::ranges::any_of(mutations, [&](std::uint64_t mutation) {
+    return old_version < mutation && mutation <= new_version;
+  });
+}
+
+void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts) {
+  std::uint64_t block = 0;
+  for (const auto& [name, child] : directory.children) block = std::max(block, get_max_block(name));
+  std::erase_if(inserts, [](const NodePointer& insert) { return !parse_insert_name(*insert); });
+  std::ranges::sort(
+      inserts, {}, [](const NodePointer& insert) { return parse_insert_name(*insert)->max_block; });
+  for (const NodePointer& insert : inserts) {
+    const PartName part = parse_insert_name(*insert).value();
+    const std::string name = fmt::format("{0}_{1}_{1}_{2}", part.partition, ++block, part.level);
+    log_event(LogLevel::info, "mount_insert_recovered", "table={} part={} new_part={}",
+              insert->ref->name.first, insert->name, name);
+    Tree::link_node(directory, name, Tree::unlink_node(*insert));
+    tree.mark_dirty(*insert);
+  }
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string_view>
+
+namespace blobpool {
+
+/// A mount keeps what belongs to no table, such as a file in its root, in the member's *private
+/// table*. That is named by this prefix and the member, and is never handed over.
+inline constexpr std::string_view kPrivateTablePrefix = ".mount.";
+
+}  // namespace blobpool
