@@ -125,16 +125,13 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
                                                          std::string_view uuid) const {
   const Node* database = find_database(directory.name);
   const std::string_view database_name = get_stem(database != nullptr ? database->name : name);
-  if (is_local_uuid(uuid) || local_databases_.contains(uuid) || is_system_database(database_name))
-    return std::nullopt;
+  if (is_local_uuid(uuid) || is_system_database(database_name)) return std::nullopt;
   RefName ref_name;
   if (database != nullptr) {
     ref_name = {make_pool_table_name(database_name, get_stem(name)),
                 std::string(name.ends_with(kDetachedSuffix) ? kDetachedFlagRef : kDefinitionRef)};
   } else if (database_name != "default") {
-    // The name differs between writers that have each created the database.
-    ref_name = {make_pool_table_name(database_name, ""),
-                fmt::format("{}{}", uuid.empty() ? private_table_ : uuid, kDefinitionSuffix)};
+    ref_name = {private_table_, fmt::format("{}.{}{}", database_name, uuid, kDefinitionSuffix)};
   } else {
     return std::nullopt;
   }
@@ -178,14 +175,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   const std::string& pool_table = change.part->get_table();
   const std::string& name = change.part->get_info().name;
   const ClickHouseRef ref = parse_clickhouse_ref(pool_table, change.part->get_info()).value();
-  if (ref.table.empty()) {
-    if (change.is_own) return find_database_path(ref);
-    if (Node* definition = refs_.find_node({pool_table, name})) {
-      refs_.unbind_ref(*definition);
-      local_databases_.insert(ref.uuid);
-    }
-    return std::nullopt;
-  }
+  if (ref.table.empty()) return change.is_own ? find_database_path(ref) : std::nullopt;
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
@@ -206,7 +196,6 @@ std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) 
     const std::string directory = format_uuid_path(ref.uuid);
     tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
   }
-  local_databases_.erase(ref.uuid);
   return RefPath{path, ref.uuid};
 }
 

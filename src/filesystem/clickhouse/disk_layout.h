@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "filesystem/clickhouse/ref_names.h"
@@ -18,9 +17,9 @@ inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
 /// in SQL.
 ///
-///     metadata/d.sql                  d.    DATABASE_UUID.sql
-///     store/abc/DATABASE_UUID/t.sql   d.t   table.sql
-///     store/def/TABLE_UUID/NAME       d.t   NAME
+///     metadata/d.sql                  the private table, d.DATABASE_UUID.sql
+///     store/abc/DATABASE_UUID/t.sql   d.t, table.sql
+///     store/def/TABLE_UUID/NAME       d.t, NAME
 ///
 /// The label of a *definition*, a `.sql` file, is the UUID in it. A definition *binds* that UUID's
 /// directory to its pool table, so that one transaction renames or drops both.
@@ -62,8 +61,6 @@ class DiskLayout {
   Node& disk_;
   /// The pool table of each UUID. nullopt keeps the directory in memory.
   std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
-  /// The UUIDs of databases whose refs have been handed over. ClickHouse still uses them.
-  std::set<std::string, std::less<>> local_databases_;
 };
 
 /// Returns the UUID in the first line of a definition, or an empty string.

@@ -6,6 +6,7 @@
 
 #include "base/hashing.h"
 #include "filesystem/ref_attributes.h"
+#include "format/private_table.h"
 #include "http/url.h"
 
 namespace blobpool::filesystem {
@@ -25,10 +26,13 @@ std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                                                   const PartInfo& part) {
   const std::string tag = decode_attributes(part).tag;
   const std::vector<std::string_view> fields = absl::StrSplit(tag, ' ');
-  const std::size_t dot = pool_table.find('.');
-  if (fields.size() < 3 || fields[0] != kTagPrefix || dot == 0 || dot == std::string_view::npos) {
-    return std::nullopt;
+  if (fields.size() < 3 || fields[0] != kTagPrefix) return std::nullopt;
+  if (pool_table.starts_with(kPrivateTablePrefix)) {
+    return ClickHouseRef{.database = unescape_file_name(part.name.substr(0, part.name.find('.'))),
+                         .uuid = std::string(fields[1])};
   }
+  const std::size_t dot = pool_table.find('.');
+  if (dot == 0 || dot == std::string_view::npos) return std::nullopt;
   return ClickHouseRef{unescape_file_name(pool_table.substr(0, dot)),
                        std::string(pool_table.substr(dot + 1)),
                        fields[2] == format_table_checksum(pool_table)

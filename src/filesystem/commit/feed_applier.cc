@@ -86,7 +86,6 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
                       value.attributes == decode_attributes(info)));
   if (is_current && node->is_followed == change.is_own) {
     const std::optional<RefPath> path = state_.policies.find_ref_path(change);
-    if (!node->ref) return false;  // The policy keeps the node without its ref.
     is_current = path && state_.tree.find_path(split_path(path->path)) == node;
     node->is_followed = !change.is_own;
     if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());
