@@ -11,6 +11,8 @@ import argparse
 import base64
 import ctypes
 import os
+import sys
+import traceback
 from collections import deque
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -123,6 +125,11 @@ class Server(ThreadingHTTPServer):
         host, _, port = listen_address.rpartition(":")
         super().__init__((host, int(port)), RequestHandler)
         self.engine = engine
+
+    def handle_error(self, *request: object) -> None:
+        """A killed client is no error."""
+        if not isinstance(sys.exc_info()[1], ConnectionError):
+            traceback.print_exc()
 
 
 def main() -> None:

@@ -17,6 +17,7 @@ SMALL_INSERT, LARGE_INSERT = SHAPES["44kb"], Shape(10, 1_000_000)
 INSERT_WEIGHTS = {SMALL_INSERT: 80, SHAPES["2mb"]: 18, LARGE_INSERT: 2}
 # Of each kind. An arrival beyond this fails, as it would in a client's connection pool.
 MAX_PENDING_COUNT = 256
+TABLES_PER_QUERY = 10
 
 
 @dataclass
@@ -76,13 +77,18 @@ class Traffic:
 
     def read_every_table(self, server: ClickHouseClient) -> None:
         """Reads and verifies the first insert of every table."""
-        row_count = len(self.tables) * SMALL_INSERT.row_count
-        [actual] = server.run_query(
-            f"SELECT uniqExact(_table), countIf(c1 = {format_value(1)}) FROM merge('d', '^t')"
-            f" WHERE id < {row_count}"
-        )
-        if actual != [len(self.tables), row_count]:
-            raise AssertionError(f"server={server.url} has [table_count, row_count]={actual}")
+        id_limit = len(self.tables) * SMALL_INSERT.row_count
+
+        def read_tables(first_index: int) -> None:
+            tables = self.tables[first_index : first_index + TABLES_PER_QUERY]
+            query = " UNION ALL ".join(
+                f"SELECT countIf(c1 = {format_value(1)}) FROM {table.name} WHERE id < {id_limit}"
+                for table in tables
+            )
+            if (counts := server.run_query(query)) != [[SMALL_INSERT.row_count]] * len(tables):
+                raise AssertionError(f"server={server.url} has row_counts={counts}")
+
+        map_in_parallel(read_tables, range(0, len(self.tables), TABLES_PER_QUERY), thread_count=16)
 
     def wait_for_acknowledged_rows(self, server: ClickHouseClient) -> None:
         """Waits until `server` has, in every table, the rows that are acknowledged now."""

@@ -61,8 +61,10 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     return !std::ranges::contains(renamed_inserts, parts_.at(part).handle->get_info().content_hash);
   };
   if (is_conflicted() || std::ranges::count_if(added_parts, is_not_insert) > 1) require_reload();
-  std::ranges::sort(added_parts, {}, [](const PartName& part) {
-    return std::tie(part.max_block, part.level, part.mutation);
+  // The other part either was the last, because its statement waited for this commit, or is the
+  // result of a background job, which is concurrent with the inserts.
+  std::ranges::sort(added_parts, {}, [&](const PartName& part) {
+    return std::pair(is_not_insert(part), part.max_block);
   });
   for (const PartName& part : added_parts) add_step(part);
   for (const PartName& part : dropped_parts) {

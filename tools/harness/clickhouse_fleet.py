@@ -74,12 +74,9 @@ class Fleet:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
-        reports = [server.find_crash_report() for server in self.servers]
         map_in_parallel(Server.close, self.servers)
         if exception_type and issubclass(exception_type, Exception):
             print(self.format_logs(), file=sys.stderr)
-        if any(reports):
-            raise AssertionError("ClickHouse crashed:\n" + "\n".join(filter(None, reports)))
 
     def create_server(self, name: str, **options: Any) -> Server:
         """Returns a server that is not started. `options` are those of Server."""

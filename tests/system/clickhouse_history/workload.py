@@ -192,5 +192,8 @@ class TableReader:
             if self._run.was_disrupted(self._server, start_time):
                 return
             raise
-        self._step_index = self._history.find_step(state, self._step_index)
+        try:
+            self._step_index = self._history.find_step(state, self._step_index)
+        except ViolationError as error:
+            raise ViolationError(f"at {time.strftime('%T')} on {self._server}: {error}") from None
         self.answer_count += 1

@@ -77,6 +77,11 @@ TEST_F(FollowedTableTest, InsertsAreLoadedInTheOrderOfTheirBlocks) {
   EXPECT_EQ(take_update(), "[b_9_9_0 / ][a_10_10_0 a_11_11_0 / ][b_12_12_0 / ]");
 }
 
+TEST_F(FollowedTableTest, DropOfPartitionFollowsTheInsertThatIsCommittedWithIt) {
+  apply_changes("+a_1_1_1 +b_3_3_0 -tmp_insert_b_3_3_0");
+  EXPECT_EQ(take_update(), "[b_3_3_0 / ][a_1_1_1 / a_1_1_0]");
+}
+
 TEST_F(FollowedTableTest, MergeFollowsThePartsThatItCovers) {
   for (const char* changes : {"+a_3_3_0", "+a_1_3_1", "-a_1_1_0 -a_3_3_0"}) apply_changes(changes);
   EXPECT_EQ(take_update(), "[a_3_3_0 / ][a_1_3_1 / a_1_1_0 a_3_3_0]");
