@@ -16,7 +16,15 @@ from collector import phases
 from collector.fleet import Fleet
 from collector.timeline import Timeline
 
-from harness import BIN_DIRECTORY, BUCKET, POOL_PREFIX, SECRET_KEY, Cluster, wait_until
+from harness import (
+    BIN_DIRECTORY,
+    BUCKET,
+    POOL_PREFIX,
+    SECRET_KEY,
+    Cluster,
+    restart_members,
+    wait_until,
+)
 
 TARGET_MERGE_RATE = 120_000 / 3600
 TARGET_GRACE_SECONDS = 300
@@ -35,6 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--insert-rate", type=float, default=100, help="real parts per second")
     parser.add_argument("--baseline-seconds", type=float, default=60)
     parser.add_argument("--idle-rounds", type=int, default=0, help="instead of the other phases")
+    parser.add_argument("--full-only", action="store_true", help="stop after the full round")
     parser.add_argument("--kill-leader", action="store_true", help="halfway through the full round")
     parser.add_argument("--fsck", action="store_true", help="check the pool at the end")
     parser.add_argument("--timeline", type=Path, help="a JSON file for bench/plot_collector.py")
@@ -44,9 +53,7 @@ def parse_arguments() -> argparse.Namespace:
 def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
     fleet = Fleet(cluster, arguments.readers - arguments.stopped_readers, arguments.insert_rate)
     cluster.run_cli("gc", "pause", *cluster.pool_arguments)
-    for member in fleet.writers + fleet.readers:
-        member.start()
-        member.wait_until_live()
+    restart_members(fleet.writers + fleet.readers)
     if arguments.idle_rounds:
         phases.measure_idle_rounds(fleet, arguments.idle_rounds)
         return
@@ -54,6 +61,8 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
         time.sleep(arguments.baseline_seconds)
     with Timeline(fleet) as timeline:
         phases.measure_full_round(fleet, timeline, arguments.kill_leader)
+        if arguments.full_only:
+            return
         with fleet.run_inserts("during deletes and incremental rounds"):
             phases.measure_backlog(fleet)
             phases.measure_incremental_rounds(fleet, timeline, arguments.rounds)
