@@ -1,13 +1,28 @@
 #include "format/keys.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <utility>
-#include <vector>
 
 namespace blobpool {
+namespace {
+
+constexpr std::size_t kGenerationDigitCount = 10;
+constexpr std::string_view kHexDigits = "0123456789abcdef";
+/// By character; 255 for one that is no digit.
+constexpr auto kHexDigitValues = [] {
+  std::array<std::uint8_t, 256> values{};
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    values.at(index) = static_cast<std::uint8_t>(kHexDigits.find(static_cast<char>(index)));
+  }
+  return values;
+}();
+
+}  // namespace
 
 std::string format_content_key(const ContentKey& key) {
   return fmt::format("{}/{}", format_generation(key.generation), key.hash.to_hex());
@@ -35,19 +50,30 @@ std::string make_log_key(NamespaceId id, const ContentKey& key) {
 
 std::string make_index_key(const ContentKey& key) { return "index/" + format_content_key(key); }
 
-std::string format_generation(Generation generation) { return fmt::format("{:010}", generation); }
+std::string format_generation(Generation generation) {
+  return fmt::format("{:0{}}", generation, kGenerationDigitCount);
+}
 
 std::optional<ContentKey> parse_content_key(std::string_view object_key) {
-  const std::vector<std::string_view> components = absl::StrSplit(object_key, '/');
-  if (components.size() < 2) return std::nullopt;
-  const std::optional<Hash> hash = Hash::parse_hex(components.back());
-  Generation generation = 0;
-  if (!hash || !absl::SimpleAtoi(components[components.size() - 2], &generation)) {
-    return std::nullopt;
+  // The collector parses a million keys a second, so this allocates nothing.
+  constexpr std::size_t kHashSize = 2 * Hash::kSize;
+  constexpr std::size_t kKeySize = kGenerationDigitCount + 1 + kHashSize;
+  if (object_key.size() < kKeySize) return std::nullopt;
+  const std::string_view directory = object_key.substr(0, object_key.size() - kKeySize);
+  const std::string_view generation = object_key.substr(directory.size(), kGenerationDigitCount);
+  const std::string_view hash = object_key.substr(object_key.size() - kHashSize);
+  ContentKey key;
+  bool is_valid = (directory.empty() || directory.ends_with('/')) &&
+                  object_key[directory.size() + kGenerationDigitCount] == '/' &&
+                  std::ranges::all_of(generation, absl::ascii_isdigit) &&
+                  absl::SimpleAtoi(generation, &key.generation);
+  for (std::size_t index = 0; index < kHashSize; ++index) {
+    const std::uint8_t value = kHexDigitValues.at(static_cast<unsigned char>(hash[index]));
+    is_valid = is_valid && value < kHexDigits.size();
+    unsigned char& byte = key.hash.bytes.at(index / 2);
+    byte = (byte * kHexDigits.size()) + value;
   }
-  const ContentKey key{generation, *hash};
-  if (!object_key.ends_with(format_content_key(key))) return std::nullopt;
-  return key;
+  return is_valid ? std::optional(key) : std::nullopt;
 }
 
 }  // namespace blobpool

@@ -126,26 +126,30 @@ Task<Result<std::vector<WrittenShard<Record>>>> write_shards(IndexStore& store,
   co_return shards;
 }
 
-/// Visits windows that cover `range`. A window may also hold records outside the range.
+/// Visits windows that cover `range`, in order if `concurrency` is 1. A window may also hold
+/// records outside the range.
 template <IndexRecord Record>
 Task<Status> scan_run(IndexStore& store, const IndexRun& run, KeyRange range,
-                      WindowVisitor<Record> visit) {
+                      WindowVisitor<Record> visit, std::size_t concurrency = 1) {
   auto shards = std::span(run.shards).subspan(run.find_shard(range.first));
   while (range.end && !shards.empty() && shards.back().first_key >= *range.end) {
     shards = shards.first(shards.size() - 1);
   }
-  while (true) {
-    const std::size_t count =
-        std::min(shards.size(), store.get_job().get_tuning().window_shard_count);
-    std::vector<Record> records;
-    CO_RETURN_IF_ERROR(co_await read_shards(store, shards.first(count), records));
-    shards = shards.subspan(count);
-    const KeyRange window{range.first, shards.empty() ? range.end : shards.front().first_key};
-    CO_RETURN_IF_ERROR(co_await visit(window, records));
-    co_await store.get_job().free_buffer(std::move(records));
-    if (shards.empty()) co_return Status();
-    range.first = shards.front().first_key;
-  }
+  Job& job = store.get_job();
+  const std::size_t window_size = job.get_tuning().window_shard_count;
+  const std::size_t window_count = std::max(1UZ, (shards.size() + window_size - 1) / window_size);
+  co_return co_await run_in_parallel(
+      job.get_runtime(), window_count, concurrency, [&](std::size_t index) -> Task<Status> {
+        const auto rest = shards.subspan(index * window_size);
+        const KeyRange window{index == 0 ? range.first : rest.front().first_key,
+                              rest.size() <= window_size ? range.end : rest[window_size].first_key};
+        std::vector<Record> records;
+        CO_RETURN_IF_ERROR(
+            co_await read_shards(store, rest.first(std::min(rest.size(), window_size)), records));
+        CO_RETURN_IF_ERROR(co_await visit(window, records));
+        co_await job.free_buffer(std::move(records));
+        co_return Status();
+      });
 }
 
 }  // namespace blobpool::gc

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/when_all.h"
 #include "gc/index/shard_io.h"
 
 namespace blobpool::gc {
@@ -113,7 +114,8 @@ class Sorter {
   }
 
   /// Shards are read in the order of their first keys, so every record before the first key of the
-  /// next unread shard is final. At most about one shard per run stays `pending`.
+  /// next unread shard is final. At most about one shard per run stays `pending`. The next window
+  /// is read and sorted during a visit.
   Task<Status> merge_runs(std::vector<IndexRun> runs, std::vector<Record> pending,
                           WindowVisitor<Record> visit) {
     const std::size_t window_size = std::max(job_.get_tuning().window_shard_count, runs.size());
@@ -121,12 +123,14 @@ class Sorter {
     for (const IndexRun& run : runs) shards.append_range(run.shards);
     std::ranges::stable_sort(shards, {}, &IndexShard::first_key);
     std::span<const IndexShard> unread = shards;
-    for (KeyRange range;; range.first = *range.end) {
+    KeyRange range{.end = ContentKey()};
+    std::vector<Record> window;
+    const auto read_window = [&]() -> Task<Status> {
       const std::size_t count = std::min(unread.size(), window_size);
       CO_RETURN_IF_ERROR(co_await read_shards(store_, unread.first(count), pending));
       unread = unread.subspan(count);
-      range.end = unread.empty() ? std::nullopt : std::optional(unread.front().first_key);
-      std::vector<Record> window = std::exchange(pending, {});
+      range = {*range.end, unread.empty() ? std::nullopt : std::optional(unread.front().first_key)};
+      window = std::exchange(pending, {});
       co_await job_.offload([&] {
         sort_and_combine(window);
         if (!range.end) return;
@@ -134,10 +138,19 @@ class Sorter {
         pending.assign_range(std::span(window).subspan(final_count));
         window.resize(final_count);
       });
-      CO_RETURN_IF_ERROR(co_await visit(range, window));
-      co_await job_.free_buffer(std::move(window));
-      if (!range.end) co_return Status();
+      co_return Status();
+    };
+    const auto visit_window = [&](KeyRange keys, std::vector<Record> records) -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await visit(keys, records));
+      co_await job_.free_buffer(std::move(records));
+      co_return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await read_window());
+    while (range.end) {
+      CO_RETURN_IF_ERROR(co_await when_all(
+          job_.get_runtime(), visit_window(range, std::exchange(window, {})), read_window()));
     }
+    co_return co_await visit_window(range, std::move(window));
   }
 
   IndexStore& store_;

@@ -22,13 +22,21 @@ std::vector<KeyRange> split_range(KeyRange range, std::span<const BlobRecord> kn
   return ranges;
 }
 
+/// True if `object_key`, which parse_content_key() accepts, is one that make_blob_key() returns.
+bool has_blob_directory(std::string_view object_key) {
+  static const std::size_t kKeySize = make_blob_key({}).size();
+  constexpr std::string_view kDirectory = "blobs/";
+  return object_key.size() == kKeySize && object_key.starts_with(kDirectory) &&
+         object_key[kDirectory.size()] == object_key[kKeySize - (2 * Hash::kSize)];
+}
+
 std::vector<ListedBlob> match_page(const std::vector<ListedObject>& page, const KeyRange& range,
                                    std::span<const BlobRecord> known) {
   std::vector<ListedBlob> blobs;
   blobs.reserve(page.size());
   for (const ListedObject& object : page) {
     const std::optional<BlobKey> key = parse_content_key(object.key);
-    if (!key || !range.contains(*key) || make_blob_key(*key) != object.key) continue;
+    if (!key || !range.contains(*key) || !has_blob_directory(object.key)) continue;
     ListedBlob& blob = blobs.emplace_back(*key, object.size);
     const std::size_t index = count_records_before(known, *key);
     if (index < known.size() && known[index].key == *key) blob.known_index = index;

@@ -11,6 +11,8 @@ namespace {
 
 // Formatting this many keys takes about a millisecond of the runtime's thread.
 constexpr std::size_t kKeysPerTimeSlice = 4096;
+// One window of a million keys takes 1.8 s, most of it waiting for its slowest range.
+constexpr std::size_t kListedWindowConcurrency = 3;
 
 }  // namespace
 
@@ -31,7 +33,8 @@ Task<Status> Sweep::find_orphans(const IndexRun& blobs, Generation first_generat
       store_, blobs, {{first_generation}, BlobKey{end_generation}},
       [&](KeyRange range, std::vector<BlobRecord>& known) -> Task<Status> {
         co_return co_await list_blobs(job_, range, known, is_small, visit_page);
-      });
+      },
+      kListedWindowConcurrency);
 }
 
 Task<Status> Sweep::remove_expired_blobs(IndexRun& blobs) {

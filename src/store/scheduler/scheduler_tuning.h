@@ -42,7 +42,8 @@ struct SchedulerTuning {
       {.refill_rate = 4, .success_gain = 0.6},
       {.refill_rate = 1.5, .success_gain = 0.5},
       {.refill_rate = 1.5, .success_gain = 0.4},
-      {.refill_rate = 0.5, .success_gain = 0.2},
+      // A full round of the collector then reads 25,000 manifests a second.
+      {.max_concurrency = 768, .refill_rate = 0.5, .success_gain = 0.2},
   }};
 
   struct Credits {
