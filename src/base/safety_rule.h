@@ -15,6 +15,10 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   void_late_write,
   holder_stops_first,
   takeover_needs_expiry,
+  takeover_waits_out_skew,
+  hide_unconfirmed_batch,
+  verdict_asks_holder,
+  verdict_asks_followers,
   reconcile_on_mount,
   holder_needs_promise,
   confirm_needs_required_blobs,
@@ -26,13 +30,21 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   mark_dropped_refs,
   publish_before_delete,
   damage_forbids_deletes,
+  collector_compares_histories,
   // Blobs.
   carry_unconfirmed_blobs,
   verify_reads,
+  probe_reused_blobs,
   // Replication.
   skip_seen_versions,
   catch_up_before_live,
   relink_needs_uploaded_blobs,
+  verify_peers,
+  catch_up_before_rule_change,
+  // Commits and handovers.
+  commit_rechecks_base,
+  old_writer_refuses_writes,
+  acceptance_needs_old_state,
 )
 // clang-format on
 

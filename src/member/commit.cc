@@ -54,7 +54,8 @@ class PendingCommit {
     committed_parts_.clear();
     // Before any operation, because a mutation usually drops its base.
     for (const Operation& operation : operations_) {
-      if (const auto* insert = std::get_if<InsertOperation>(&operation)) {
+      const auto* insert = std::get_if<InsertOperation>(&operation);
+      if (insert != nullptr && services_.runtime.is_enforced(SafetyRule::commit_rechecks_base)) {
         RETURN_IF_ERROR(get_part_bases(*insert->content).check_unchanged(builder, get_writers()));
       }
     }

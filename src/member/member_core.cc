@@ -221,7 +221,7 @@ Task<Result<std::vector<SnapshotInfo>>> MemberCore::list_snapshots() {
 
 Task<Status> MemberCore::set_follow_rules(std::vector<FollowRule> rules) {
   CO_RETURN_IF_ERROR(check_follow_rules(rules, options_.name));
-  co_return co_await call_services<void>(
+  co_return co_await call_services<void, ErrorCode::outcome_unknown>(
       [&](Services& services) { return services.follower.set_rules(std::move(rules)); });
 }
 

@@ -120,7 +120,9 @@ bool Follower::has_handed_over_state(const Handover& handover) const {
   const auto is_applied = [&](const Handover& prerequisite) {
     const NamespaceId id = prerequisite.old_namespace_id;
     const auto source = sources_.find(id);
-    if (source == sources_.end()) return true;
+    if (source == sources_.end() || !runtime_.is_enforced(SafetyRule::acceptance_needs_old_state)) {
+      return true;
+    }
     // The log of a dropped member may end earlier.
     return get_applied_sequence(id) >= prerequisite.sequence ||
            (applied_pool_state_->find_registration(id)->is_dropped && source->second->is_stopped());
@@ -163,7 +165,8 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
     co_await retry_forever(runtime_, "follow_failed", read_registrations);
   }
   // After a crash, a rule that the configuration removes must first recover what it had relinked.
-  bool can_change_rules = rules == stored || own_namespace_.was_drained();
+  bool can_change_rules = rules == stored || own_namespace_.was_drained() ||
+                          !runtime_.is_enforced(SafetyRule::catch_up_before_rule_change);
 
   while (lease.is_valid()) {
     if (configured_rules_ && can_change_rules) {

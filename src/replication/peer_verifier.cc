@@ -16,7 +16,8 @@ Task<Status> PeerVerifier::verify_peer(PeerIdentity peer, TimePoint deadline) {
   if (peer.instance_id == 0) {
     co_return make_error(ErrorCode::not_mounted, "the peer has not mounted a namespace");
   }
-  if (is_holder(peer)) co_return Status();
+  if (is_holder(peer) || !pool_.get_runtime().is_enforced(SafetyRule::verify_peers))
+    co_return Status();
   const auto [entry, is_new] = results_.try_emplace(peer, pool_.get_runtime());
   const Future<Status> result = entry->second;
   if (is_new) pool_.get_runtime().spawn(read_holder(peer));

@@ -123,7 +123,8 @@ void SourceFollower::resolve_head(EffectiveHead& current) {
                                                 current.store_date.date + kMaxBucketPollInterval >=
                                                     current.head.lease_expires_at);
   const auto cursor = context_.memory.get_state().summary.find_cursor(source_.namespace_id);
-  if (current.unconfirmed && cursor && current.unconfirmed->get_id().is_covered_by(*cursor)) {
+  if ((current.unconfirmed && cursor && current.unconfirmed->get_id().is_covered_by(*cursor)) ||
+      !runtime_.is_enforced(SafetyRule::hide_unconfirmed_batch)) {
     current.accept_batch();
   }
   const bool is_awaited = !has_read_head_ || awaited_write_id_ == current.head.write_id;

@@ -218,6 +218,8 @@ Task<Result<std::vector<PartInfo>>> Client::list_parts(std::string table,
 
 Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
   const CallStart start = cluster_.begin_call(server_);
+  // No change makes it shorter than this.
+  const Duration grace_window = cluster_.get_scenario().gc_grace;
   const Result<std::shared_ptr<const PartReader>> reader =
       co_await member_.open_part(name.first, name.second, {});
   cluster_.get_recorder().record_event("{} opens {}/{}: {}", server_.get_name(), name.first,
@@ -241,7 +243,7 @@ Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
       has_error(status, ErrorCode::not_found) &&
       !history.has_undropped_ref(initial_refs, name, (*reader)->get_info().content_hash) &&
       cluster_.get_runtime().get_wall_time() - start.time + history.get_total_clock_error() >
-          cluster_.get_scenario().gc_grace;
+          grace_window;
   if (!status && !has_expired) check_error(start, "read_file", status.error());
   co_return status;
 }

@@ -32,6 +32,9 @@ std::vector<MemberScenario> draw_members(RandomGenerator& random) {
                       .is_writer = index == 0 || draw_boolean(random, 0.7),
                       .is_gc_enabled = index + 1 == members.size() || draw_boolean(random, 0.7),
                       .has_peer_endpoint = draw_boolean(random, 0.85)};
+    if (members[index].has_peer_endpoint && draw_boolean(random, 0.15)) {
+      members[index].takeover_timeout = draw_value<Duration>(random, {1s, 2s});
+    }
   }
   using enum Topology;
   const Topology topology =

@@ -18,6 +18,8 @@ struct MemberScenario {
   bool is_writer = true;
   bool is_gc_enabled = true;
   bool has_peer_endpoint = true;
+  /// Such a member starts with a standby.
+  std::optional<Duration> takeover_timeout;
 };
 
 /// The configuration of one run. The defaults give a healthy pool with production sizes.

@@ -3,6 +3,8 @@
 #include <cstdlib>
 
 #include "pool/pool.h"
+#include "refs/log/log_reader.h"
+#include "refs/state/namespace_state.h"
 #include "simulation/checkers/handover_checker.h"
 #include "simulation/checkers/recovery_checker.h"
 #include "simulation/checkers/replication_checker.h"
@@ -28,7 +30,8 @@ SimulatedCluster::SimulatedCluster(Scenario scenario)
     : scenario_(std::move(scenario)),
       loop_(scenario_.seed),
       recorder_(loop_, scenario_.is_verbose),
-      history_{.store_clock_skew = scenario_.store_clock_skew,
+      history_{.grace_windows = {scenario_.gc_grace},
+               .store_clock_skew = scenario_.store_clock_skew,
                .has_exact_stamps = !scenario_.bucket.bucket.has_arrival_stamps &&
                                    scenario_.bucket.bucket.stamp_offset == 0s},
       driver_(loop_.add_process()),
@@ -40,9 +43,10 @@ SimulatedCluster::SimulatedCluster(Scenario scenario)
       operator_store_(get_runtime(), bucket_, std::string(kOperatorName)),
       network_(get_runtime(), recorder_),
       write_checker_(recorder_, history_),
-      bucket_checker_(loop_, recorder_, history_, bucket_, scenario_.gc_grace,
+      bucket_checker_(loop_, recorder_, history_, bucket_,
                       {std::bind_front(&SimulatedCluster::check_transaction, this),
-                       std::bind_front(&WriteChecker::remove_lost_matches, &write_checker_)}) {
+                       std::bind_front(&WriteChecker::remove_lost_matches, &write_checker_),
+                       std::bind_front(&SimulatedCluster::load_rebuilt_head, this)}) {
   set_disabled_rule(scenario_.disabled_rule);
   if (scenario_.cache_size > 0) disk_directory_ = create_temporary_directory();
   recorder_.record_event("{}", describe_scenario(scenario_));
@@ -110,8 +114,8 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                                      disk_directory_.empty() ? "" : disk_directory_ / server.disk,
                                  .follow_rules = member.follow_rules,
                                  .cache_size = scenario_.cache_size,
-
-                                 .is_gc_enabled = member.is_gc_enabled})
+                                 .is_gc_enabled = member.is_gc_enabled,
+                                 .takeover_timeout = member.takeover_timeout})
                       .value();
   network_.add_listener(address, {&runtime, server.member.get(), kLocation});
   if (start_observer_) start_observer_(server);
@@ -142,6 +146,23 @@ std::vector<Server*> SimulatedCluster::list_running_servers(std::string_view mem
   return running;
 }
 
+// No member may act on the head before the checkers know its state.
+void SimulatedCluster::load_rebuilt_head(const Head& head) {
+  for (Server* server : list_running_servers()) server->process.pause_for(1h);
+  get_runtime().spawn([this, head]() -> Task<> {
+    const auto pool =
+        co_await Pool::open(get_runtime(), operator_store_, std::string(kLocation), kNoDeadline);
+    std::vector<NamedRef> refs;
+    const auto summary = co_await scan_refs(*pool.value(), head, {},
+                                            [&](std::vector<NamedRef> page) -> Task<Status> {
+                                              refs.append_range(page);
+                                              co_return Status();
+                                            });
+    bucket_checker_.rebuild_history(head, refs, summary.value());
+    for (Server* server : list_running_servers()) server->process.resume();
+  });
+}
+
 void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHistory& writer,
                                          const Transaction& transaction) {
   if (recorder_.has_violation()) return;
@@ -154,7 +175,8 @@ void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHis
   if (transaction.cursor) {
     check_replicated_transaction(recorder_, history_, own, writer, transaction,
                                  *transaction.cursor);
-  } else if (!is_void_snapshot(own, transaction) && !record_reissue(history_, own, transaction)) {
+  } else if (!record_reissue(history_, own, transaction) && !is_void_snapshot(own, transaction) &&
+             !is_drop_of_lost_parts(history_, transaction)) {
     write_checker_.check_transaction(own, writer);
   }
 }

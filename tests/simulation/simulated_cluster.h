@@ -83,6 +83,7 @@ class SimulatedCluster {
  private:
   Task<Status> create_pool();
   void configure_runtime(Runtime& runtime, const std::string& process_name);
+  void load_rebuilt_head(const Head& head);
   void check_transaction(NamespaceHistory& own, const ProcessHistory& writer,
                          const Transaction& transaction);
 

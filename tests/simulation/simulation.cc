@@ -21,12 +21,16 @@ RunResult run_simulation(const Scenario& scenario) {
         "call_hangs", [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
   };
   return cluster.run_script([&]() -> Task<> {
-    for (MemberScenario& member : cluster.get_scenario().members) cluster.start_server(member);
+    for (MemberScenario& member : cluster.get_scenario().members) {
+      cluster.start_server(member);
+      if (member.takeover_timeout) cluster.start_server(member);
+    }
     co_await faults.run();
     workload.stop();
     co_await liveness.check_recovery();
     co_await wait_for_clients();
     co_await faults.wait_for_faulted_requests();
+    co_await liveness.complete_promotions();
     co_await liveness.check_convergence();
     if (draw_boolean(cluster.get_random(), 0.4)) co_await incidents.run_random_incident();
     if (draw_boolean(cluster.get_random(), 0.2)) {

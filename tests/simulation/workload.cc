@@ -36,6 +36,7 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::promote_member, 1, false},
     {&Workload::collect_garbage, 1, false},
     {&Workload::configure_collector, 1, false},
+    {&Workload::change_grace_window, 1, false},
     {&Workload::check_pool, 1, false},
 };
 
@@ -270,7 +271,9 @@ Task<> Workload::promote_member(Server& server) {
 Task<> Workload::collect_garbage(Server& server) {
   const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
   if (!maintenance) co_return;
-  const CollectionOptions options{draw_boolean(random_), draw_boolean(random_, 0.2)};
+  CollectionOptions options{.is_full = draw_boolean(random_),
+                            .is_dry_run = draw_boolean(random_, 0.2)};
+  if (draw_boolean(random_, 0.15)) options = {.is_erasure = true};
   const Result<CollectionResult> result = co_await (*maintenance)->collect_garbage(options);
   cluster_.get_recorder().record_event("{} collects: {}", server.get_name(),
                                        result ? "ok" : format_as(result.error()));
@@ -284,6 +287,19 @@ Task<> Workload::configure_collector(Server& server) {
   cluster_.get_recorder().record_event("{} configures the collector: is_paused={}",
                                        server.get_name(), settings.is_paused == true);
   std::ignore = co_await (*maintenance)->configure_collector(settings);
+}
+
+Task<> Workload::change_grace_window(Server& server) {
+  const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
+  std::multiset<Duration>& windows = cluster_.get_history().grace_windows;
+  if (!maintenance || windows.size() > 1 || draw_boolean(random_)) co_return;
+  const Duration initial = cluster_.get_scenario().gc_grace;
+  const Duration window = *windows.insert(windows.contains(initial) ? 3 * initial : initial);
+  cluster_.get_recorder().record_event("{} sets grace_window={}", server.get_name(),
+                                       to_seconds(window));
+  if (!co_await (*maintenance)->configure_collector({.grace_window = window})) co_return;
+  cluster_.get_recorder().record_probe(server.get_name(), "grace_window_changed");
+  windows = {window};
 }
 
 Task<> Workload::check_pool(Server& server) {

@@ -61,6 +61,7 @@ class Workload {
   Task<> promote_member(Server& server);
   Task<> collect_garbage(Server& server);
   Task<> configure_collector(Server& server);
+  Task<> change_grace_window(Server& server);
   Task<> check_pool(Server& server);
 
   Task<> submit_write(Server& server, std::vector<Step> steps, PartPlan plan = {});

@@ -78,6 +78,7 @@ Task<std::set<BlobKey>> Deduplicator::find_unusable_blobs(std::vector<ChunkLocat
   locations.erase(std::ranges::unique(locations, {}, &ChunkLocation::blob).begin(),
                   locations.end());
   std::set<BlobKey> unusable_blobs;
+  if (!context_.runtime.is_enforced(SafetyRule::probe_reused_blobs)) co_return unusable_blobs;
   std::ignore = co_await run_in_parallel(context_.runtime, locations.size(), kProbeConcurrency,
                                          [&](std::size_t index) -> Task<Status> {
                                            const ChunkLocation& location = locations[index];

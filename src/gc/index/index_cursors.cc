@@ -17,6 +17,7 @@ Task<Result<HistoryRelation>> compare_history(Job& job, const proto::LogCursor& 
   if (cursor.is_retired() != member.is_retired() && (cursor.is_retired() || member.is_lost())) {
     co_return diverged;
   }
+  if (!job.get_runtime().is_enforced(SafetyRule::collector_compares_histories)) co_return continued;
   const Result<bool> is_continued = co_await is_in_history(
       job.get_pool(), member.head, {cursor.sequence(), cursor.chain_checksum()}, Job::kBulkOptions);
   if (!is_continued && !is_damage_error(is_continued.error())) {

@@ -70,8 +70,10 @@ void evaluate_lease(const Pool& pool, HeadObservation::Write& write, EffectiveHe
   // A fence of format version 1 keeps the lease of a released head.
   const bool has_lease = head.state == HeadState::mounted ||
                          (head.state == HeadState::fenced && current.format_version > 1);
-  current.may_be_served = has_lease && current.unchanged_duration < lease_ttl &&
-                          date < head.lease_expires_at + get_max_store_skew(lease_ttl);
+  const bool waits_out_skew = pool.get_runtime().is_enforced(SafetyRule::takeover_waits_out_skew);
+  current.may_be_served =
+      has_lease && current.unchanged_duration < lease_ttl &&
+      date < head.lease_expires_at + (waits_out_skew ? get_max_store_skew(lease_ttl) : 0s);
   if (head.state != HeadState::mounted || (current.has_live_lease() && current.may_be_served))
     return;
   Runtime& runtime = pool.get_runtime();

@@ -71,7 +71,10 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& bat
   const BatchId id = batch.get_id();
   const BatchStatus status = co_await pool.query_batch_status(batch.head.holder, id);
   if (status == BatchStatus::confirmed) co_return kept;
-  if (status == BatchStatus::abandoned) co_return abandoned;
+  if (status == BatchStatus::abandoned &&
+      pool.get_runtime().is_enforced(SafetyRule::verdict_asks_holder)) {
+    co_return abandoned;
+  }
 
   CO_ASSIGN_OR_RETURN(const bool is_complete,
                       co_await has_required_blobs(pool, batch.head, options));
@@ -85,7 +88,9 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& bat
   }
   CO_ASSIGN_OR_RETURN(const bool is_received,
                       co_await has_any_member_received_batch(pool, id, options));
-  if (is_received) co_return kept;
+  if (is_received && pool.get_runtime().is_enforced(SafetyRule::verdict_asks_followers)) {
+    co_return kept;
+  }
   if (!is_complete) co_return incomplete;
   co_return batch.was_absent ? absent : late_stamp;
 }

@@ -16,6 +16,7 @@ NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits)
 Status NamespaceMemory::check_table_writer(const std::string& table, NamespaceId id) const {
   const HandoverSet& handovers = state_.summary.get_handover_set();
   if (handovers.get_handovers().empty()) return {};
+  if (!pool_.get_runtime().is_enforced(SafetyRule::old_writer_refuses_writes)) return {};
   const std::shared_ptr<const PoolState> pool_state = pool_.get_cached_state();
   if (const Registration* registration = pool_state->find_registration(id)) {
     return handovers.check_write(table, registration->name);

@@ -19,27 +19,16 @@ bool is_same_ref(const NamedRef& left, NamedRef right) {
 }  // namespace
 
 BucketChecker::BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
-                             emulator::SimulatedBucket& bucket, Duration gc_grace,
-                             Observer observer)
+                             emulator::SimulatedBucket& bucket, Observer observer)
     : loop_(loop),
       recorder_(recorder),
       history_(history),
       bucket_(bucket),
-      gc_grace_(gc_grace),
+
       observer_(std::move(observer)) {
   bucket.set_write_observer([this](const emulator::AppliedWrite& write) {
     if (!recorder_.has_violation()) check_write(write);
   });
-}
-
-void BucketChecker::restore_history(const NamespaceHistory& saved) {
-  NamespaceHistory& history = history_.namespaces.at(saved.id);
-  const std::vector<CommittedState> states = std::exchange(history, saved).states;
-  for (const CommittedState& state : states | std::views::drop(saved.states.size())) {
-    history.lost_states[state.sequence] = state;
-    history.highest_sequence = state.sequence;
-  }
-  observer_.observe_truncation(history);
 }
 
 void BucketChecker::check_write(const emulator::AppliedWrite& write) {
@@ -54,7 +43,8 @@ void BucketChecker::check_write(const emulator::AppliedWrite& write) {
     status = check_head(write.access_key, *write.object);
   } else if (key == kPoolStateKey) {
     status = check_pool_state(body);
-  } else if (parse_content_key(key) && contents_.try_emplace(key, body).first->second != body) {
+  } else if (parse_content_key(key) && !history_.lost_keys.contains(key) &&
+             contents_.try_emplace(key, body).first->second != body) {
     recorder_.report_violation("immutable_object_changed", "key={}", key);
   }
   for (auto& [id, history] : history_.namespaces) {
@@ -97,10 +87,15 @@ Status BucketChecker::check_head(std::string_view writer_name,
   recorder_.record_event("  head of {}: {} epoch={} generation={} sequence={} carried_count={}",
                          history.member, get_head_state_name(head.state), head.epoch,
                          head.generation, head.get_sequence(), head.carried_blobs.size());
+  if (history_.lost_keys.contains(make_head_key(history.id))) {
+    observer_.observe_rebuilt_head(head);
+    return {};
+  }
   exposed_blobs_.clear();
   resolve_last_batch(history, head, writer);
-  if (history.is_retired() || head.epoch < history.head.epoch ||
-      head.generation < history.head.generation || head.get_sequence() < history.get_sequence()) {
+  if ((history.is_retired() && head.state != HeadState::retired) ||
+      head.epoch < history.head.epoch || head.generation < history.head.generation ||
+      head.get_sequence() < history.get_sequence()) {
     recorder_.report_violation("head_regressed", "member={} had epoch={} generation={} sequence={}",
                                history.member, history.head.epoch, history.head.generation,
                                history.get_sequence());
@@ -277,7 +272,8 @@ Status BucketChecker::release_manifest(NamespaceHistory& history, const NamedRef
   }
   for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
     evidence_[key] = std::max(evidence_[key], generation);
-    release_times_[key] = get_time();
+    grace_ends_[key] = get_time() + std::chrono::floor<WallTime::duration>(
+                                        *history_.grace_windows.begin() * (1 - kMaxClockDrift));
   }
   return {};
 }
@@ -369,10 +365,10 @@ void BucketChecker::check_delete(const std::string& key) {
                                  history.member, history_.catalog.describe_refs(live_refs));
     }
   }
-  const auto release = release_times_.find(key);
-  if (release == release_times_.end()) return;
+  const auto grace_end = grace_ends_.find(key);
+  if (grace_end == grace_ends_.end()) return;
   const Duration clock_error = history_.store_clock_skew + history_.get_total_clock_error();
-  if (get_time() - release->second + clock_error < gc_grace_ * (1 - kMaxClockDrift)) {
+  if (get_time() + clock_error < grace_end->second) {
     recorder_.report_violation("deleted_within_grace", "key={}", key);
   }
 }

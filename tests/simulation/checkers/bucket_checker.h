@@ -21,13 +21,18 @@ class BucketChecker {
         observe_transaction;
     /// Called once the history has lost its newest states.
     std::function<void(const NamespaceHistory&)> observe_truncation;
+    /// Called with the head that replaces a lost one. It must lead to a call of rebuild_history().
+    std::function<void(const Head&)> observe_rebuilt_head;
   };
 
   BucketChecker(const EventLoop& loop, Recorder& recorder, PoolHistory& history,
-                emulator::SimulatedBucket& bucket, Duration gc_grace, Observer observer);
+                emulator::SimulatedBucket& bucket, Observer observer);
 
   /// Records that the head of `saved`, an earlier copy of a history, is in the bucket again.
   void restore_history(const NamespaceHistory& saved);
+  /// Records that a repair has written `head`, whose checkpoint has `refs` and `summary`.
+  void rebuild_history(const Head& head, const std::vector<NamedRef>& refs,
+                       const SummaryRecords& summary);
 
   /// The generation in pool/state.
   [[nodiscard]] Generation get_generation() const { return generation_; }
@@ -66,7 +71,6 @@ class BucketChecker {
   Recorder& recorder_;
   PoolHistory& history_;
   emulator::SimulatedBucket& bucket_;
-  Duration gc_grace_;
   Observer observer_;
   LeaseChecker lease_checker_{loop_, recorder_, history_};
   Generation generation_ = 0;
@@ -79,8 +83,8 @@ class BucketChecker {
   std::set<std::string> exposed_blobs_;
   /// The newest generation in which a dropped ref or a touch has named each blob.
   std::map<std::string, Generation> evidence_;
-  /// When a ref that reached each blob was last dropped or relocated.
-  std::map<std::string, WallTime> release_times_;
+  /// One grace window after a ref that reached each blob was last dropped or relocated.
+  std::map<std::string, WallTime> grace_ends_;
 };
 
 }  // namespace blobpool::simulation

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "simulation/checkers/recovery_checker.h"
+
 namespace blobpool::simulation {
 namespace {
 
@@ -51,7 +53,7 @@ void check_handovers(Recorder& recorder, const PoolHistory& history, const Names
       check_acceptance(recorder, history, own, handover);
     }
   }
-  if (transaction.cursor) return;
+  if (transaction.cursor || is_drop_of_lost_parts(history, transaction)) return;
   const std::vector<Handover> handovers = list_binding_handovers(history, own);
   for (const std::vector<NamedRef>* refs : {&transaction.drops, &transaction.puts}) {
     for (const NamedRef& ref : *refs) {

@@ -119,6 +119,21 @@ Task<Status> LivenessChecker::write_and_read(Server& server) {
   co_return co_await client.read_part(name, /*is_whole=*/true);
 }
 
+Task<> LivenessChecker::complete_promotions() {
+  return run_on_members(
+      "promotion_incomplete", kRecoveryTimeout, [this](Server& server) -> Task<Status> {
+        for (const Handover& handover : cluster_.get_history().list_handovers()) {
+          if (handover.accepted_sequence > 0 || handover.new_writer != server.scenario.name)
+            continue;
+          const Status status = co_await Client(cluster_, server)
+                                    .promote(handover.old_writer, handover.table_pattern);
+          // The tables may have been handed on since.
+          if (!has_error(status, ErrorCode::conflict)) CO_RETURN_IF_ERROR(status);
+        }
+        co_return Status();
+      });
+}
+
 Task<> LivenessChecker::wait_until_converged() {
   const PoolHistory& history = cluster_.get_history();
   co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
@@ -182,7 +197,7 @@ Task<std::string> LivenessChecker::kill_member(MemberScenario& member) {
   co_return live_server == nullptr ? "" : live_server->disk;
 }
 
-Task<> LivenessChecker::recreate_member(MemberScenario& member) {
+Task<> LivenessChecker::drop_member(MemberScenario& member) {
   co_await kill_member(member);
   Maintenance& maintenance =
       *(co_await cluster_.list_running_servers().front()->member->get_maintenance()).value();
@@ -192,7 +207,6 @@ Task<> LivenessChecker::recreate_member(MemberScenario& member) {
                               const auto result = co_await maintenance.drop_member(member.name, {});
                               co_return result ? "" : format_as(result.error());
                             });
-  cluster_.start_server(member);
 }
 
 Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {

@@ -23,6 +23,8 @@ class LivenessChecker {
   /// Within 30 s and without a restart, every member is live and serves a write and a read.
   Task<> check_recovery();
   Task<> check_recovery_of(MemberScenario& member);
+  /// A repeated call completes each promotion that a fault has interrupted.
+  Task<> complete_promotions();
   /// Every follower commits all that its sources have, and every part reads back right.
   Task<> check_convergence();
   /// The same holds after every process is killed and restarted, and fsck finds no problem.
@@ -52,8 +54,9 @@ class LivenessChecker {
                               std::function<std::string()> find_obstacle);
   /// Kills every process of the member, and returns the disk of the one that was live.
   Task<std::string> kill_member(MemberScenario& member);
-  /// Kills the member, drops it from the pool and starts it again. Requires another member.
-  Task<> recreate_member(MemberScenario& member);
+  /// Kills the member and drops it from the pool. Requires another member.
+  Task<> drop_member(MemberScenario& member);
+  Task<> delete_snapshots();
   /// Ends a pause or a rate limit of the collector.
   Task<> resume_collector();
   /// The generations in which the collector must delete any garbage that is in the bucket now.

@@ -46,12 +46,14 @@ std::string find_excess_dead_space(const PoolHistory& history) {
 }  // namespace
 
 Task<> LivenessChecker::resume_collector() {
+  const Duration window = cluster_.get_scenario().gc_grace;
+  cluster_.get_history().grace_windows.insert(window);
   return run_on_member(cluster_.get_scenario().members.back(), "collector_stuck",
-                       kConvergenceTimeout, [](Server& server) -> Task<Status> {
+                       kConvergenceTimeout, [window](Server& server) -> Task<Status> {
                          CO_ASSIGN_OR_RETURN(Maintenance* const maintenance,
                                              co_await server.member->get_maintenance());
                          co_return co_await maintenance->configure_collector(
-                             {.is_paused = false, .delete_rate_limit = 0});
+                             {.is_paused = false, .delete_rate_limit = 0, .grace_window = window});
                        });
 }
 
@@ -87,17 +89,23 @@ Task<> LivenessChecker::check_dead_space() {
 
 Task<> LivenessChecker::check_reclamation() {
   const PoolHistory& history = cluster_.get_history();
+  co_await delete_snapshots();
   co_await run_on_members("drop_failed", kConvergenceTimeout,
                           std::bind_front(&LivenessChecker::drop_everything, this));
   co_await wait_until_converged();
   // A member cannot drop the replicas of a former source from a table that it has handed over.
+  std::vector<MemberScenario*> blocked_members;
   for (MemberScenario& member : cluster_.get_scenario().members) {
     if (history.list_handovers().empty() ||
         history.find_namespace(member.name)->states.back().live.none())
       continue;
     cluster_.get_recorder().record_probe("operator", "undroppable_replica");
-    co_return;
+    blocked_members.push_back(&member);
   }
+  if (blocked_members.size() == cluster_.get_scenario().members.size()) co_return;
+  for (MemberScenario* member : blocked_members) co_await drop_member(*member);
+  for (MemberScenario* member : blocked_members) cluster_.start_server(*member);
+  co_await wait_until_converged();
   co_await resume_collector();
 
   const std::uint64_t transaction_count = count_transactions(history);
@@ -122,13 +130,19 @@ Task<> LivenessChecker::check_reclamation() {
   }
 }
 
+Task<> LivenessChecker::delete_snapshots() {
+  return run_on_members("drop_failed", kConvergenceTimeout, [this](Server& server) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto snapshots, co_await server.member->list_snapshots());
+    for (const SnapshotInfo& snapshot : snapshots) {
+      Write write{{SnapshotStep{SnapshotStep::Kind::remove, snapshot.name}}};
+      CO_RETURN_IF_ERROR(co_await Client(cluster_, server).attempt_write(write));
+    }
+    co_return Status();
+  });
+}
+
 Task<Status> LivenessChecker::drop_everything(Server& server) {
   Client client(cluster_, server);
-  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await server.member->list_snapshots());
-  for (const SnapshotInfo& snapshot : snapshots) {
-    Write write{{SnapshotStep{SnapshotStep::Kind::remove, snapshot.name}}};
-    CO_RETURN_IF_ERROR(co_await client.attempt_write(write));
-  }
   const std::vector<Handover> handovers = cluster_.get_history().list_handovers();
   // The drop of a name can expose a ref that a conflict has hidden.
   while (true) {

@@ -21,18 +21,30 @@ bool is_void_snapshot(const NamespaceHistory& own, const Transaction& transactio
                              [&](const NamedRef& put) { return put.table.starts_with(prefix); });
 }
 
+bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transaction) {
+  const auto is_lost = [&](const BlobKey& blob) {
+    return history.lost_keys.contains(make_blob_key(blob));
+  };
+  return transaction.puts.empty() &&
+         std::ranges::all_of(transaction.drops, [&](const NamedRef& drop) {
+           const auto has_lost_chunk = [&](const ManifestFile& file) {
+             return std::ranges::any_of(
+                 file.chunks, [&](const Chunk& chunk) { return is_lost(chunk.location.blob); });
+           };
+           return is_lost(drop.ref.manifest.blob) ||
+                  std::ranges::any_of(history.manifest_contents.at(drop.ref.manifest).files,
+                                      has_lost_chunk);
+         });
+}
+
 bool record_reissue(const PoolHistory& history, NamespaceHistory& own,
                     const Transaction& transaction) {
   if (own.lost_states.empty() || transaction.skipped_versions.empty() ||
       list_contents(transaction.drops) != list_contents(transaction.puts)) {
     return false;
   }
-  const RefCatalog& catalog = history.catalog;
-  for (const auto& [table, skipped, first_sequence] : transaction.skipped_versions) {
-    for (const RefId id : catalog.list_ids(catalog.get_table_refs(table))) {
-      const Version& version = catalog.get_ref(id).ref.version;
-      if (version.origin == own.id && version <= skipped) own.states.back().seen.set(id);
-    }
+  for (const SkippedVersions& skipped : transaction.skipped_versions) {
+    own.states.back().seen |= history.catalog.select_versions(skipped.table, skipped.version);
   }
   return true;
 }

@@ -2,13 +2,16 @@
 
 #include "simulation/model/pool_history.h"
 
-// The two kinds of transactions that change refs without a client's request. Each function takes
+// The kinds of transactions that change refs without a client's request. Each function takes
 // the newest transaction of `own`.
 
 namespace blobpool::simulation {
 
 /// True if it ends an epoch, and only adds refs to the snapshot of a void batch.
 bool is_void_snapshot(const NamespaceHistory& own, const Transaction& transaction);
+
+/// True if it only drops parts that a fault has damaged for good, as a repair does.
+bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transaction);
 
 /// True if it follows a rollback, and only gives refs new versions. Then records that it drops the
 /// refs that the rollback has lost.

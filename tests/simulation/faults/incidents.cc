@@ -5,23 +5,22 @@
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
-namespace {
-
-InsertStep& get_insert(Write& write) { return std::get<InsertStep>(write.steps.front()); }
-
-}  // namespace
 
 Task<> Incidents::run_random_incident() {
   using NamedIncident = std::pair<std::string_view, Task<> (Incidents::*)()>;
   const auto [name, run] = draw_value<NamedIncident>(
-      cluster_.get_random(), {{"stopped_head_damaged", &Incidents::damage_stopped_head},
-                              {"earlier_head_restored", &Incidents::restore_earlier_head},
-                              {"dead_head_restamped", &Incidents::restamp_dead_head},
-                              {"dead_writer_replaced", &Incidents::replace_dead_writer},
-                              {"manifest_lost", &Incidents::lose_manifest},
-                              {"blob_lost", &Incidents::lose_blob},
-                              {"member_recreated", &Incidents::recreate_member},
-                              {"orphaned_parts_dropped", &Incidents::drop_most_orphaned_parts}});
+      cluster_.get_random(),
+      {{"stopped_head_damaged", &Incidents::damage_stopped_head},
+       {"earlier_head_restored", &Incidents::restore_earlier_head},
+       {"dead_head_restamped", &Incidents::restamp_dead_head},
+       {"dead_writer_replaced", &Incidents::replace_dead_writer},
+       {"manifest_lost", &Incidents::lose_manifest},
+       {"blob_lost", &Incidents::lose_blob},
+       {"head_lost", &Incidents::lose_head},
+       {"part_erased", &Incidents::erase_part},
+       {"source_of_dead_follower_dropped", &Incidents::drop_source_of_dead_follower},
+       {"member_recreated", &Incidents::recreate_member},
+       {"orphaned_parts_dropped", &Incidents::drop_most_orphaned_parts}});
   co_await liveness_.resume_collector();
   recorder_.record_probe("operator", name);
   co_await (this->*run)();
@@ -155,7 +154,7 @@ Task<> Incidents::lose_manifest() {
   Write damaged = make_insert();
   co_await commit_write(member, damaged);
   const ManifestId manifest = co_await wait_for_upload(member, get_insert(damaged).name);
-  bucket_.delete_key(make_blob_key(manifest.blob));
+  lose_object(make_blob_key(manifest.blob));
   co_await liveness_.wait_for_generations("collector_stuck", 3 * kEvidenceWindow, [&] {
     return history_.find_namespace(member.name)->head.generation >
                    manifest.blob.generation + kEvidenceWindow + 1
@@ -171,7 +170,7 @@ Task<> Incidents::lose_manifest() {
   co_await liveness_.wait_for_generations(
       "damage_stops_collection", liveness_.get_reclamation_bound(),
       [&] { return bucket_.find_body(key) ? "key=" + key : ""; });
-  co_await drop_part_everywhere(get_insert(damaged).name);
+  if (!co_await try_repair()) co_await drop_part_everywhere(get_insert(damaged).name);
 }
 
 // Once fsck has reported a lost blob, an insert of the same bytes must upload them again.
@@ -185,16 +184,46 @@ Task<> Incidents::lose_blob() {
   co_await commit_write(member, write);
   const Manifest& manifest = history_.manifest_contents.at(co_await wait_for_upload(member, name));
   const std::string key = make_blob_key(manifest.files.front().chunks.front().location.blob);
-  bucket_.delete_key(key);
+  lose_object(key);
 
   co_await liveness_.wait_for_collector("damage_not_reported", [&]() -> Task<std::string> {
     Member& reporter = *cluster_.list_running_servers(member.name).front()->member;
-    const auto report = co_await (co_await reporter.get_maintenance()).value()->check_pool({});
+    const auto report =
+        co_await (co_await reporter.get_maintenance()).value()->check_pool({.is_deep = true});
     if (!report) co_return format_as(report.error());
     co_return std::ranges::contains(report->problems, key, &Problem::key) ? "" : "key=" + key;
   });
-  co_await drop_parts(member, {name});
+  if (!co_await try_repair()) co_await drop_parts(member, {name});
   co_await commit_write(member, repeated);
+}
+
+// The follower has shown a part, but could not commit it. It must recover it generations later.
+Task<> Incidents::drop_source_of_dead_follower() {
+  MemberScenario& source = draw_writer();
+  const std::vector<MemberScenario*> followers = co_await list_followers(source);
+  // The last member runs the collector.
+  const MemberScenario* collector = &cluster_.get_scenario().members.back();
+  if (followers.empty() || followers.front() == collector || &source == collector) co_return;
+  MemberScenario& follower = *followers.front();
+  Write write = make_insert();
+  for (const Server* server : cluster_.list_running_servers(follower.name)) {
+    bucket_.add_fault(
+        {.access_key = server->get_name(), .operations = {emulator::FaultOperation::put}});
+  }
+  const Acknowledgement acknowledgement = co_await commit_write(source, write);
+  if (Server* server = co_await liveness_.find_live_server(follower)) {
+    Client client(cluster_, *server);
+    std::ignore =
+        co_await server->get_runtime().call(client.list_parts(kTables.front(), acknowledgement));
+  }
+  const std::string disk = co_await liveness_.kill_member(follower);
+  co_await liveness_.drop_member(source);
+  const Generation last_generation = cluster_.get_generation() + (2 * kEvidenceWindow);
+  co_await liveness_.wait_for_generations("collector_stuck", 2 * kEvidenceWindow, [&] {
+    return cluster_.get_generation() > last_generation ? "" : "no later generation";
+  });
+  cluster_.start_server(follower, disk);
+  cluster_.start_server(source);
 }
 
 // The followers keep the replicas of the dropped namespace, but must show the new one's content.
@@ -205,7 +234,8 @@ Task<> Incidents::recreate_member() {
   Write old_write = make_insert();
   co_await commit_write(member, old_write);
   co_await liveness_.wait_until_converged();
-  co_await liveness_.recreate_member(member);
+  co_await liveness_.drop_member(member);
+  cluster_.start_server(member);
 
   Write write = make_insert();
   const RefName name = get_insert(write).name = get_insert(old_write).name;
@@ -243,7 +273,10 @@ Task<> Incidents::drop_most_orphaned_parts() {
                                            co_return Status();
                                          });
   co_await liveness_.wait_until_converged();
-  if (!followers.empty()) co_await liveness_.recreate_member(member);
+  if (!followers.empty()) {
+    co_await liveness_.drop_member(member);
+    cluster_.start_server(member);
+  }
   names.pop_back();
   for (MemberScenario& holder : cluster_.get_scenario().members) co_await drop_parts(holder, names);
   co_await liveness_.check_dead_space();

@@ -22,6 +22,9 @@ class Incidents {
   Task<> replace_dead_writer();
   Task<> lose_manifest();
   Task<> lose_blob();
+  Task<> lose_head();
+  Task<> erase_part();
+  Task<> drop_source_of_dead_follower();
   Task<> recreate_member();
   Task<> drop_most_orphaned_parts();
 
@@ -32,6 +35,16 @@ class Incidents {
   Task<std::vector<MemberScenario*>> list_followers(const MemberScenario& source);
   /// An insert into the first table, with a new name and new content.
   Write make_insert(std::size_t byte_count = 100);
+  static InsertStep& get_insert(Write& write) { return std::get<InsertStep>(write.steps.front()); }
+  /// Deletes the object, or inverts all its bytes.
+  void lose_object(const std::string& key);
+  /// True if every member answers peers, as a repair and an erasure require.
+  [[nodiscard]] bool has_all_endpoints() const;
+  /// Repeats `call` on a running member until it succeeds.
+  Task<> run_maintenance(std::string check, std::function<Task<Status>(Maintenance&)> call);
+  Task<RepairReport> repair_pool();
+  /// Repairs the pool in half of the runs that allow it, and otherwise returns false.
+  Task<bool> try_repair();
   /// Repeats the write until it is acknowledged.
   Task<Acknowledgement> commit_write(MemberScenario& member, Write& write);
   Task<> drop_parts(MemberScenario& member, std::vector<RefName> names);

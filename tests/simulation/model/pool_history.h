@@ -135,6 +135,11 @@ struct PoolHistory {
   /// The newest generation in which a fault can have omitted a key from a listing.
   std::optional<Generation> omission_generation;
 
+  /// Those that may be in effect: the last acknowledged one, and those of unfinished changes.
+  std::multiset<Duration> grace_windows;
+
+  /// The objects that a fault has removed or damaged for good.
+  std::set<std::string> lost_keys;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
   /// When the last fault of the peers' network ended, or will end.

@@ -29,6 +29,15 @@ RefSet RefCatalog::select_tables(const std::function<bool(const std::string&)>& 
   return selected;
 }
 
+RefSet RefCatalog::select_versions(const std::string& table, const Version& last) const {
+  RefSet selected;
+  for (const RefId id : list_ids(get_table_refs(table))) {
+    const Version& version = get_ref(id).ref.version;
+    selected[id] = version.origin == last.origin && version <= last;
+  }
+  return selected;
+}
+
 std::vector<RefId> RefCatalog::list_ids(const RefSet& refs) const {
   std::vector<RefId> ids;
   for (RefId id = 0; id < refs_.size(); ++id) {

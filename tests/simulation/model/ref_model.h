@@ -91,6 +91,8 @@ class RefCatalog {
   [[nodiscard]] RefSet get_table_refs(const std::string& table) const;
   [[nodiscard]] RefSet select_tables(
       const std::function<bool(const std::string&)>& is_selected) const;
+  /// The refs of `table` that the origin of `last` has created up to it.
+  [[nodiscard]] RefSet select_versions(const std::string& table, const Version& last) const;
   [[nodiscard]] std::vector<RefId> list_ids(const RefSet& refs) const;
 
   [[nodiscard]] Parts make_parts(const CommittedState& state, NamespaceId owner) const;

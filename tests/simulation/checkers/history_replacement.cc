@@ -1,0 +1,56 @@
+// The part of BucketChecker that concerns restored and rebuilt heads.
+
+#include <ranges>
+
+#include "simulation/checkers/bucket_checker.h"
+
+namespace blobpool::simulation {
+
+void BucketChecker::restore_history(const NamespaceHistory& saved) {
+  NamespaceHistory& history = history_.namespaces.at(saved.id);
+  const std::vector<CommittedState> states = std::exchange(history, saved).states;
+  for (const CommittedState& state : states | std::views::drop(saved.states.size())) {
+    history.lost_states[state.sequence] = state;
+    history.highest_sequence = state.sequence;
+  }
+  observer_.observe_truncation(history);
+}
+
+void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef>& refs,
+                                    const SummaryRecords& summary) {
+  RefCatalog& catalog = history_.catalog;
+  NamespaceHistory& history = history_.namespaces.at(head.namespace_id);
+  restore_history({.id = history.id,
+                   .member = history.member,
+                   .chain_checksum = head.get_chain_checksum(),
+                   .head = head,
+                   .confirmed_index = 1});
+  history_.lost_keys.erase(make_head_key(history.id));
+
+  CommittedState& state = history.states.emplace_back();
+  state.sequence = head.get_sequence();
+  state.follow_rules = summary.follow_rules;
+  state.handovers = summary.handovers;
+  const std::size_t ref_count = catalog.get_ref_count();
+  exposed_blobs_.clear();
+  for (const NamedRef& named : refs) {
+    const RefId id = state.order.emplace_back(catalog.intern_ref(named));
+    state.live.set(id);
+    history.manifests[id] = named.ref.manifest;
+    exposed_blobs_.insert_range(blobs_by_manifest_[named.ref.manifest]);
+  }
+  state.seen = state.live;
+  for (const auto& [table, version] : summary.table_versions)
+    state.seen |= catalog.select_versions(table, version);
+  recorder_.record_event("  rebuilt with refs={}", catalog.describe_refs(state.live));
+  if (catalog.get_ref_count() > ref_count || state.sequence <= history.highest_sequence) {
+    recorder_.report_violation("invalid_repair", "member={} has an unknown ref or a used sequence",
+                               history.member);
+  }
+  // A part whose drop only the lost head held is back, until the repair finds its blobs missing.
+  for (const std::string& key : exposed_blobs_) {
+    if (!bucket_.find_body(key)) history_.lost_keys.insert(key);
+  }
+}
+
+}  // namespace blobpool::simulation

@@ -1,0 +1,118 @@
+// The incidents in which an operator repairs the pool or erases a part.
+
+#include <algorithm>
+
+#include "simulation/faults/incidents.h"
+#include "simulation/random_choice.h"
+
+namespace blobpool::simulation {
+
+// The repair must recover every own part that a follower has, and all refs if it reports no loss.
+Task<> Incidents::lose_head() {
+  if (!has_all_endpoints() || cluster_.get_scenario().members.size() < 2) co_return;
+  MemberScenario& member = draw_writer();
+  const bool is_followed = !(co_await list_followers(member)).empty();
+  Write write = make_insert();
+  const NamespaceHistory& own =
+      history_.namespaces.at((co_await commit_write(member, write)).namespace_id);
+  co_await liveness_.wait_until_converged();
+  if (draw_boolean(cluster_.get_random())) co_await liveness_.kill_member(member);
+  const RefSet previous_refs = own.states.at(own.confirmed_index).live & own.states.back().live;
+  lose_object(make_head_key(own.id));
+
+  const RepairReport report = co_await repair_pool();
+  RefSet required;
+  if (is_followed)
+    required = history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()});
+  if (report.namespaces.size() == 1 && report.namespaces.front().losses.empty()) required.set();
+  if (const RefSet missing = required & previous_refs & ~own.states.at(1).live; missing.any()) {
+    recorder_.report_violation("repair_lost_refs", "member={} refs={}", member.name,
+                               history_.catalog.describe_refs(missing));
+  }
+  if (cluster_.list_running_servers(member.name).empty()) cluster_.start_server(member);
+  co_await liveness_.check_recovery();
+}
+
+// The part shares a pack with live ones. Its bytes must leave the bucket by the end of an erasure,
+// or without one in a bounded time.
+Task<> Incidents::erase_part() {
+  constexpr Generation kErasureGenerationCount = 18;
+  MemberScenario& member = draw_writer();
+  std::vector<Write> writes(draw_value<std::size_t>(cluster_.get_random(), {4, 30}));
+  std::ignore = co_await run_in_parallel(
+      cluster_.get_runtime(), writes.size(), writes.size(), [&](std::size_t index) -> Task<Status> {
+        co_await commit_write(member, writes[index] = make_insert(/*byte_count=*/40));
+        co_return Status();
+      });
+  Write& erased = draw_element(cluster_.get_random(), writes);
+  const Bytes content = erased.plan.files.begin()->second.generate_bytes();
+  const auto find_content = [&]() -> std::string {
+    for (const std::string& key : bucket_.list_keys()) {
+      if (bucket_.find_body(key).value().get_view().contains(content.get_view()))
+        return "key=" + key;
+    }
+    return {};
+  };
+  co_await liveness_.delete_snapshots();
+  co_await drop_parts(member, {get_insert(erased).name});
+
+  if (!has_all_endpoints() || draw_boolean(cluster_.get_random(), 0.3)) {
+    co_return co_await liveness_.wait_for_generations(
+        "dropped_bytes_remain", kErasureGenerationCount + liveness_.get_reclamation_bound(),
+        find_content);
+  }
+  co_await run_maintenance("erasure_failed", [](Maintenance& maintenance) -> Task<Status> {
+    CO_RETURN_IF_ERROR(co_await maintenance.collect_garbage({.is_erasure = true}));
+    co_return Status();
+  });
+  if (const std::string location = find_content(); !location.empty()) {
+    recorder_.report_violation("erased_bytes_remain", "{}", location);
+  }
+}
+
+void Incidents::lose_object(const std::string& key) {
+  recorder_.record_event("key={} is lost", key);
+  history_.lost_keys.insert(key);
+  if (draw_boolean(cluster_.get_random())) return bucket_.delete_key(key);
+  std::string body(bucket_.find_body(key).value().get_view());
+  for (char& byte : body) byte = static_cast<char>(~byte);
+  bucket_.put_body(key, Bytes(std::move(body)));
+}
+
+bool Incidents::has_all_endpoints() const {
+  return std::ranges::all_of(cluster_.get_scenario().members, &MemberScenario::has_peer_endpoint);
+}
+
+Task<> Incidents::run_maintenance(std::string check,
+                                  std::function<Task<Status>(Maintenance&)> call) {
+  return liveness_.wait_for_collector(
+      std::move(check), [this, call = std::move(call)]() -> Task<std::string> {
+        const std::vector<Server*> servers = cluster_.list_running_servers();
+        const auto maintenance =
+            co_await draw_element(cluster_.get_random(), servers)->member->get_maintenance();
+        if (!maintenance) co_return format_as(maintenance.error());
+        const Status status = co_await call(**maintenance);
+        if (status) co_return "";
+        if (!status.error().is_transient())
+          recorder_.report_violation("permanent_error_in_maintenance", "{}", status.error());
+        co_return format_as(status.error());
+      });
+}
+
+Task<RepairReport> Incidents::repair_pool() {
+  RepairReport report;
+  co_await run_maintenance("repair_failed", [&](Maintenance& maintenance) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(report, co_await maintenance.repair_pool({.is_deep = true}));
+    co_return Status();
+  });
+  recorder_.record_probe("operator", "pool_repaired");
+  co_return report;
+}
+
+Task<bool> Incidents::try_repair() {
+  if (!has_all_endpoints() || draw_boolean(cluster_.get_random())) co_return false;
+  co_await repair_pool();
+  co_return true;
+}
+
+}  // namespace blobpool::simulation
