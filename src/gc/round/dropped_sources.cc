@@ -6,10 +6,8 @@ namespace blobpool::gc {
 namespace {
 
 bool has_lagging_follower(const HeadSet& heads, const Head& source) {
-  return std::ranges::any_of(heads, [&](const MemberHead& follower) {
-    const FollowCursor* cursor = follower.head.find_cursor(source.namespace_id);
-    return !follower.is_retired() && cursor != nullptr && cursor->sequence < source.get_sequence();
-  });
+  return std::ranges::any_of(
+      heads, [&](const MemberHead& follower) { return follower.is_behind(source); });
 }
 
 Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generation,

@@ -34,7 +34,8 @@ class Erasure {
     const Generation orphan_generation = result_.generation + kEvidenceWindow;
     CO_ASSIGN_OR_RETURN(SparseBlobs blobs, co_await list_remaining_blobs(nullptr));
     Generation stalled_count = 0;
-    while (!blobs.keys.empty() || result_.generation < orphan_generation) {
+    while (!blobs.keys.empty() || result_.generation < orphan_generation ||
+           get_retained_bound(shared_.get_cached()->collector.index()) > 0) {
       CO_RETURN_IF_ERROR(co_await call_running_members([&](const MemberHead& member) {
         return members_.wait_for_repacking(member, result_.generation, true);
       }));
@@ -42,7 +43,7 @@ class Erasure {
       const std::pair previous_size(blobs.keys.size(), referenced_bytes_);
       CO_ASSIGN_OR_RETURN(blobs, co_await list_remaining_blobs(&blobs));
       const bool has_progress = std::pair(blobs.keys.size(), referenced_bytes_) < previous_size;
-      stalled_count = has_progress ? 0 : stalled_count + 1;
+      stalled_count = has_progress || blobs.keys.empty() ? 0 : stalled_count + 1;
       if (stalled_count > kMaxStalledRoundCount) co_return co_await explain_stall(blobs);
     }
     CO_RETURN_IF_ERROR(co_await wait_for_deletes());
@@ -85,11 +86,7 @@ class Erasure {
     std::set<std::string> names;
     for (const MemberHead& member : heads) {
       for (const MemberHead& source : sources) {
-        const FollowCursor* cursor = member.head.find_cursor(source.head.namespace_id);
-        if (member.is_running && cursor != nullptr &&
-            cursor->sequence < source.head.get_sequence()) {
-          names.insert(member.name);
-        }
+        if (member.is_running && member.is_behind(source.head)) names.insert(member.name);
       }
     }
     return names;

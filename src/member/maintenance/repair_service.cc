@@ -108,7 +108,10 @@ Task<> save_head_after_damage(const MaintenanceContext& context) {
     }
     MemberStatus status;
     context.own_namespace.describe_status(status);
-    if (!status.mount_error || status.mount_error->code != ErrorCode::corrupt) continue;
+    // Another process has taken over, so this version is outdated.
+    if (status.state == MemberState::standby) last_queue.reset();
+    if (!last_queue || !status.mount_error || status.mount_error->code != ErrorCode::corrupt)
+      continue;
     const Head head = last_queue->get_lease().get_head();
     if (co_await store_log_object(context.pool, head, encode_head(head), RequestClass::metadata)) {
       log_event(LogLevel::warning, "head_saved", "sequence={} is saved for `blobpool repair`",
