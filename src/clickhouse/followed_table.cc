@@ -111,6 +111,13 @@ void FollowedTable::add_step(const PartName& part) {
   pending.step.covered_parts.append_range(*covered_parts);
 }
 
+bool FollowedTable::is_conflicted() const {
+  return ref_counts_by_uuid_.size() > 1 ||
+         std::ranges::any_of(std::views::values(metadata_files_), [](const TableRef& ref) {
+           return ref.handle->get_info().is_conflicted;
+         });
+}
+
 bool FollowedTable::is_replacement_incomplete() const {
   // REPLACE PARTITION, unlike ATTACH PARTITION FROM, reserves the block before its new parts. The
   // covering part will end with that block.

@@ -55,10 +55,8 @@ class FollowedTable {
   [[nodiscard]] bool has_refs() const { return !ref_counts_by_uuid_.empty(); }
   /// The count of active parts once the steps have been loaded. Requires not needs_reload().
   [[nodiscard]] std::size_t get_active_part_count() const { return active_parts_.size(); }
-  /// Several writers have a table of this name. The feed omits the names that they share.
-  [[nodiscard]] bool is_conflicted() const {
-    return ref_counts_by_uuid_.size() > 1 || (has_refs() && metadata_files_.empty());
-  }
+  /// Several writers have a table of this name.
+  [[nodiscard]] bool is_conflicted() const;
   /// The new parts of a REPLACE PARTITION have arrived, but not the part that covers the old ones.
   [[nodiscard]] bool is_replacement_incomplete() const;
 
