@@ -36,7 +36,7 @@ bool FollowedTable::update_ref(std::map<Key, TableRef>& refs, const Key& key,
 }
 
 void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
-  if (is_conflicted()) require_reload();
+  if (is_conflicted() || has_omitted_replacement_) require_reload();
   std::vector<PartName> added_parts;
   std::vector<PartName> dropped_parts;
   std::vector<Hash> renamed_inserts;
@@ -118,24 +118,27 @@ bool FollowedTable::is_conflicted() const {
          });
 }
 
-bool FollowedTable::is_replacement_incomplete() const {
+std::optional<std::uint64_t> FollowedTable::find_incomplete_replacement() const {
   // REPLACE PARTITION, unlike ATTACH PARTITION FROM, reserves the block before its new parts. The
   // covering part will end with that block.
   const auto newest =
       std::ranges::max_element(parts_, {}, [](const auto& entry) { return entry.first.max_block; });
-  if (newest == parts_.end() || !newest->second.is_replacement) return false;
+  if (newest == parts_.end() || !newest->second.is_replacement) return std::nullopt;
   std::uint64_t reserved_block = newest->first.min_block - 1;
   auto older = std::make_reverse_iterator(newest);
   for (; older != parts_.rend() && older->second.is_replacement; ++older) {
     if (older->first.min_block != reserved_block) break;
     --reserved_block;
   }
-  if (older == parts_.rend() || older->first.partition != newest->first.partition) return false;
+  if (older == parts_.rend() || older->first.partition != newest->first.partition) {
+    return std::nullopt;
+  }
   const auto has_reserved_block = [&](const PartName& part) {
     return part.min_block <= reserved_block && reserved_block <= part.max_block;
   };
-  return mutations_.lower_bound(reserved_block) == mutations_.end() &&
-         std::ranges::none_of(std::views::keys(parts_), has_reserved_block);
+  const bool is_reserved = mutations_.lower_bound(reserved_block) == mutations_.end() &&
+                           std::ranges::none_of(std::views::keys(parts_), has_reserved_block);
+  return is_reserved ? std::optional(reserved_block) : std::nullopt;
 }
 
 std::optional<TableSnapshot> FollowedTable::take_snapshot() {
@@ -147,7 +150,11 @@ std::optional<TableSnapshot> FollowedTable::take_snapshot() {
     return std::nullopt;
   }
   TableSnapshot snapshot{.definition = definition->second.handle};
-  for (const PartName& part : std::views::keys(parts_)) activate_part(part);
+  const std::optional<std::uint64_t> reserved_block = find_incomplete_replacement();
+  has_omitted_replacement_ = reserved_block.has_value();
+  for (const PartName& part : std::views::keys(parts_)) {
+    if (!reserved_block || part.min_block < *reserved_block) activate_part(part);
+  }
   std::uint64_t min_data_version = std::numeric_limits<std::uint64_t>::max();
   for (const auto& [part, handle] : active_parts_) {
     snapshot.entries.push_back(handle);

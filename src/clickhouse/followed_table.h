@@ -57,8 +57,6 @@ class FollowedTable {
   [[nodiscard]] std::size_t get_active_part_count() const { return active_parts_.size(); }
   /// Several writers have a table of this name.
   [[nodiscard]] bool is_conflicted() const;
-  /// The new parts of a REPLACE PARTITION have arrived, but not the part that covers the old ones.
-  [[nodiscard]] bool is_replacement_incomplete() const;
 
   /// Returns the current state, or nullopt if the table is dropped, detached or conflicted. Later
   /// steps are relative to it.
@@ -77,6 +75,9 @@ class FollowedTable {
   /// Returns the parts that `part` covers, or nullopt if it is covered itself.
   std::optional<std::vector<std::shared_ptr<PartHandle>>> activate_part(const PartName& part);
   void add_step(const PartName& part);
+  /// If the new parts of a REPLACE PARTITION have arrived, but not the part that covers the old
+  /// ones, returns the block that precedes them.
+  [[nodiscard]] std::optional<std::uint64_t> find_incomplete_replacement() const;
 
   /// The definition and the flag of DETACH TABLE PERMANENTLY.
   std::map<std::string, TableRef> metadata_files_;
@@ -91,6 +92,7 @@ class FollowedTable {
   std::deque<PendingStep> steps_;
   /// The highest mutation that the last snapshot has left out.
   std::uint64_t omitted_mutation_ = 0;
+  bool has_omitted_replacement_ = false;
 };
 
 }  // namespace blobpool::clickhouse

@@ -3,25 +3,13 @@
 #include "base/log.h"
 
 namespace blobpool::clickhouse {
-namespace {
-
-// The covering part of a REPLACE PARTITION never arrives if the writer crashes before it. The wait
-// outlasts a storm, and is counted in intervals so that a pause of this process does not end it.
-constexpr Duration kReplacementWaitInterval = 1s;
-constexpr int kReplacementWaitIntervalCount = 60;
-
-}  // namespace
 
 Replica::Replica(Context& context, TableName name, std::string source_uuid)
-    : context_(context),
-      name_(std::move(name)),
-      source_uuid_(std::move(source_uuid)),
-      source_changed_(context.runtime) {
+    : context_(context), name_(std::move(name)), source_uuid_(std::move(source_uuid)) {
   ++context_.new_replica_count;
 }
 
 void Replica::start_update() {
-  source_changed_.notify_all();
   if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
   context_.runtime.spawn(run_update());
 }
@@ -46,7 +34,6 @@ Task<> Replica::run_update() {
   Backoff permanent_backoff(context_.runtime, 20ms, 10s);
   while (source_.has_changes()) {
     co_await context_.catalog.wait_until_connected();
-    co_await wait_for_complete_statement();
     Status status;
     if (source_.needs_reload() || view_uuid_.empty()) {
       status = co_await reload_table();
@@ -61,14 +48,6 @@ Task<> Replica::run_update() {
   }
   is_updating_ = false;
   update_end_time_ = context_.runtime.get_time();
-}
-
-Task<> Replica::wait_for_complete_statement() {
-  const auto is_complete = [this] { return !source_.is_replacement_incomplete(); };
-  for (int index = 0; index < kReplacementWaitIntervalCount && !is_complete(); ++index) {
-    co_await source_changed_.wait_until(is_complete,
-                                        context_.runtime.get_time() + kReplacementWaitInterval);
-  }
 }
 
 Task<Status> Replica::reload_table() {

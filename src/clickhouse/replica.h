@@ -43,7 +43,6 @@ class Replica {
 
  private:
   Task<> run_update();
-  Task<> wait_for_complete_statement();
   Task<Status> reload_table();
   Task<Status> install_view(Definition definition, std::string uuid);
   Task<Status> remove_table();
@@ -54,7 +53,6 @@ class Replica {
   TableName name_;
   std::string source_uuid_;
   FollowedTable source_;
-  Condition source_changed_;
   /// The view that ClickHouse has under the name. Empty if there is none, or if that is unknown.
   std::string view_uuid_;
   TimePoint update_end_time_;

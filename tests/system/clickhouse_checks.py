@@ -55,9 +55,8 @@ def wait_for_result(fetch_result, expected):
             actual = error
         return actual == expected
 
-    # The timeout is below that of a REPLACE PARTITION whose covering part never arrives.
     with contextlib.suppress(TimeoutError):
-        wait_until(is_expected, "the result is as expected", timeout=50, interval=0.02)
+        wait_until(is_expected, "the result is as expected", interval=0.02)
     assert actual == expected, f"expected={expected}, actual={actual}"
 
 
