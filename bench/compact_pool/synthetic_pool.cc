@@ -80,7 +80,7 @@ struct SharedCheckpoint {
     for (const NamedRef& named : refs) versions[named.table] = named.ref.version;
     for (const auto& [table, version] : versions)
       summary.table_versions.push_back({table, version});
-    const std::size_t shard_size = LogLimits().shard_ref_count;
+    const std::size_t shard_size = 32768;
     shards.resize((refs.size() + shard_size - 1) / shard_size);
     run_on_all_cores(shards.size(), [&](std::uint64_t index) {
       const auto rest = std::span(refs).subspan(index * shard_size);

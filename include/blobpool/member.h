@@ -75,6 +75,16 @@ struct ListOptions {
   std::size_t limit = std::numeric_limits<std::size_t>::max();
 };
 
+/// The parts that a table had when the listing was opened. Its memory does not grow with their
+/// number.
+class PartListing {
+ public:
+  virtual ~PartListing() = default;
+
+  /// Returns the next parts, sorted by name, and none at the end. One call may be pending.
+  virtual Task<Result<std::vector<PartInfo>>> read_parts() = 0;
+};
+
 struct SnapshotInfo {
   std::string name;
   std::uint64_t table_count = 0;
@@ -114,7 +124,10 @@ class Member {
   virtual Task<Result<std::vector<TableInfo>>> list_tables(ListOptions options) = 0;
   virtual Task<Result<std::vector<PartInfo>>> list_parts(std::string table,
                                                          ListOptions options) = 0;
-  /// Needs no request to the store, unlike open_part().
+  /// The same list as a stream, for a large table.
+  virtual Task<Result<std::shared_ptr<PartListing>>> open_listing(std::string table,
+                                                                  ListOptions options) = 0;
+  /// Reads no manifest, unlike open_part().
   virtual Task<Result<PartInfo>> find_part(std::string table, std::string part,
                                            ReadOptions options) = 0;
   virtual Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table,

@@ -28,6 +28,10 @@ enum class ObjectType : std::uint8_t {
   delete_list = 10,
   saved_round = 11,
   filter_page = 12,
+  table_directory = 16,
+  node_pack = 17,
+  run_leaf = 18,
+  run_index = 19,
 };
 
 enum class Compression : std::uint8_t { none, zstd };

@@ -29,11 +29,16 @@ static void write_message(const LogEntry& entry, proto::LogEntry& message) {
   message.set_generation(entry.generation);
   message.set_chain_checksum(entry.chain_checksum);
   write_message(entry.segment, *message.mutable_segment());
+  write_messages(entry.directories, *message.mutable_directories());
 }
 
 static LogEntry read_message(const proto::LogEntry& message) {
-  return {message.first_sequence(), message.last_sequence(), message.generation(),
-          message.chain_checksum(), read_message(message.segment())};
+  return {message.first_sequence(),
+          message.last_sequence(),
+          message.generation(),
+          message.chain_checksum(),
+          read_message(message.segment()),
+          read_messages<ContentKey>(message.directories(), read_message)};
 }
 
 static void write_message(const CheckpointShard& shard, proto::CheckpointShard& message) {
@@ -49,6 +54,9 @@ static void write_message(const Checkpoint& checkpoint, proto::Checkpoint& messa
   message.set_sequence(checkpoint.sequence);
   message.set_chain_checksum(checkpoint.chain_checksum);
   write_messages(checkpoint.shards, *message.mutable_shards());
+  if (checkpoint.directory) write_message(*checkpoint.directory, *message.mutable_directory());
+  message.set_ref_count(checkpoint.ref_count);
+  write_messages(checkpoint.idempotency_shards, *message.mutable_idempotency_shards());
   if (checkpoint.summary) write_message(*checkpoint.summary, *message.mutable_summary());
 }
 
@@ -56,6 +64,10 @@ static Checkpoint read_message(const proto::Checkpoint& message) {
   Checkpoint checkpoint{message.sequence(), message.chain_checksum(),
                         read_messages<CheckpointShard>(message.shards(), read_message)};
   if (message.has_summary()) checkpoint.summary = read_message(message.summary());
+  if (message.has_directory()) checkpoint.directory = read_message(message.directory());
+  checkpoint.ref_count = message.ref_count();
+  checkpoint.idempotency_shards =
+      read_messages<CheckpointShard>(message.idempotency_shards(), read_message);
   return checkpoint;
 }
 
@@ -63,6 +75,8 @@ std::vector<LogObject> Checkpoint::get_objects() const {
   std::vector<LogObject> objects;
   objects.reserve(shards.size() + 1);
   for (const CheckpointShard& shard : shards) objects.push_back(shard.content);
+  for (const CheckpointShard& shard : idempotency_shards) objects.push_back(shard.content);
+  if (directory) objects.push_back(*directory);
   if (summary) objects.push_back(*summary);
   return objects;
 }
@@ -124,10 +138,18 @@ bool Head::has_log_after(Sequence sequence) const {
   return sequence >= (log.empty() ? checkpoint.sequence : log.front().first_sequence - 1);
 }
 
-std::vector<ContentKey> Head::get_log_keys() const {
+std::vector<ContentKey> Head::get_directory_keys() const {
   std::vector<ContentKey> keys;
+  if (checkpoint.directory && checkpoint.directory->key) keys.push_back(*checkpoint.directory->key);
+  if (release_generation >= generation) keys.append_range(released_directories);
+  for (const LogEntry& entry : log) keys.append_range(entry.directories);
+  return keys;
+}
+
+std::vector<ContentKey> Head::get_log_keys() const {
+  std::vector<ContentKey> keys = get_directory_keys();
   for (const LogObject& object : checkpoint.get_objects()) {
-    if (object.key) keys.push_back(*object.key);
+    if (object.key && object != checkpoint.directory) keys.push_back(*object.key);
   }
   for (const LogEntry& entry : log) {
     if (entry.segment.key) keys.push_back(*entry.segment.key);
@@ -156,6 +178,8 @@ Bytes encode_head(const Head& head) {
   write_messages(head.log, *message.mutable_log());
   write_messages(head.carried_blobs, *message.mutable_carried_blobs());
   message.set_reserved_sequence(head.reserved_sequence);
+  write_messages(head.released_directories, *message.mutable_released_directories());
+  message.set_release_generation(head.release_generation);
   write_messages(head.cursors, *message.mutable_cursors());
   if (head.verdict) {
     proto::Verdict& verdict = *message.mutable_verdict();
@@ -190,7 +214,10 @@ Result<Head> decode_head(const Bytes& object) {
             .log = read_messages<LogEntry>(message.log(), read_message),
             .carried_blobs = read_messages<CarriedBlob>(message.carried_blobs(), read_message),
             .reserved_sequence = message.reserved_sequence(),
-            .cursors = read_messages<FollowCursor>(message.cursors(), read_message)};
+            .cursors = read_messages<FollowCursor>(message.cursors(), read_message),
+            .released_directories =
+                read_messages<ContentKey>(message.released_directories(), read_message),
+            .release_generation = message.release_generation()};
   if (message.has_commit_deadline_ms()) {
     head.commit_deadline = WallTime(WallTime::duration(message.commit_deadline_ms()));
   }

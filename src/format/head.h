@@ -29,6 +29,8 @@ struct LogEntry {
   Generation generation = 0;
   std::uint64_t chain_checksum = 0;
   LogObject segment;
+  /// Those that its transactions name.
+  std::vector<ContentKey> directories;
 };
 
 struct CheckpointShard {
@@ -40,10 +42,15 @@ struct CheckpointShard {
 struct Checkpoint {
   Sequence sequence = 0;
   std::uint64_t chain_checksum = 0;
-  /// In the order of their refs. All refs of one name are in one shard.
+  /// The refs in format version 1, in order.
   std::vector<CheckpointShard> shards;
   /// Absent while `sequence` is 0.
   std::optional<LogObject> summary;
+  /// A TableDirectory. Absent if there is no ref.
+  std::optional<LogObject> directory;
+  std::uint64_t ref_count = 0;
+  /// Summaries that hold only idempotency records, older than those of `summary`. Oldest first.
+  std::vector<CheckpointShard> idempotency_shards;
 
   [[nodiscard]] std::vector<LogObject> get_objects() const;
   /// The stored bytes of all objects.
@@ -116,6 +123,10 @@ struct Head {
   Sequence reserved_sequence = 0;
   /// For each followed source, how much of its log this namespace's log reflects.
   std::vector<FollowCursor> cursors;
+  /// Directories that the head stopped using in `release_generation`. They stay named until that
+  /// ends, because another namespace may be about to name their packs.
+  std::vector<ContentKey> released_directories;
+  Generation release_generation = 0;
   /// The newest verdict on a batch of this namespace.
   std::optional<Verdict> verdict;
   /// The holder has not found the store's Last-Modified to agree with its Date.
@@ -144,6 +155,8 @@ struct Head {
   [[nodiscard]] bool has_log_after(Sequence sequence) const;
   /// The keys under logs/<namespace_id>/ that this version names.
   [[nodiscard]] std::vector<ContentKey> get_log_keys() const;
+  /// Those of them that are directories, which name node packs.
+  [[nodiscard]] std::vector<ContentKey> get_directory_keys() const;
 };
 
 Bytes encode_head(const Head& head);

@@ -48,6 +48,10 @@ std::string make_log_key(NamespaceId id, const ContentKey& key) {
   return fmt::format("logs/{}/{}", id, format_content_key(key));
 }
 
+std::string make_node_pack_key(const ContentKey& key) {
+  return fmt::format("{}{}", kNodePackPrefix, format_content_key(key));
+}
+
 std::string make_index_key(const ContentKey& key) { return "index/" + format_content_key(key); }
 
 std::string format_generation(Generation generation) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "blobpool/hash.h"
+#include "blobpool/time.h"
 
 namespace blobpool {
 
@@ -23,6 +24,12 @@ constexpr bool is_in_window(Generation evidence, Generation generation) {
 
 /// Orders the transactions of one namespace. Numbers between two batches may be unused.
 using Sequence = std::uint64_t;
+
+/// The time in microseconds. No namespace commits a million transactions a second, so this exceeds
+/// every sequence that was used earlier, even one that a restored head has forgotten.
+constexpr Sequence get_sequence_at(WallTime time) {
+  return std::chrono::microseconds(time.time_since_epoch()).count();
+}
 
 /// Random, and never reused.
 enum class NamespaceId : std::uint64_t {};
@@ -47,6 +54,7 @@ using BlobKey = ContentKey;
 
 inline constexpr std::string_view kPoolConfigKey = "pool/config";
 inline constexpr std::string_view kPoolStateKey = "pool/state";
+inline constexpr std::string_view kNodePackPrefix = "logs/shared/";
 
 /// heads/<namespace id>
 std::string make_head_key(NamespaceId id);
@@ -54,6 +62,8 @@ std::string make_head_key(NamespaceId id);
 std::string make_blob_key(const BlobKey& key);
 /// logs/<namespace id>/<generation>/<hash>
 std::string make_log_key(NamespaceId id, const ContentKey& key);
+/// logs/shared/<generation>/<hash>
+std::string make_node_pack_key(const ContentKey& key);
 /// index/<generation>/<hash>
 std::string make_index_key(const ContentKey& key);
 

@@ -58,6 +58,11 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
   write_refs(transaction.retained_refs, *message.mutable_retained_refs());
+  transaction.visit_links([&](const DirectoryLink& link, int weight) {
+    write_message(link.key, weight > 0 ? *message.mutable_attached_tables()
+                                       : *message.mutable_detached_tables());
+  });
+  for (const std::string& table : transaction.dependent_tables) message.add_dependent_tables(table);
   message.set_reissued_sequence(transaction.reissued_sequence);
   write_messages(transaction.handovers, *message.mutable_handovers());
   if (transaction.follow_rules) {
@@ -78,6 +83,13 @@ static Transaction read_message(const proto::Transaction& message) {
       .retained_refs = read_refs(message.retained_refs())};
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
+  if (message.has_attached_tables()) {
+    transaction.attached_tables.emplace(read_message(message.attached_tables()));
+  }
+  if (message.has_detached_tables()) {
+    transaction.detached_tables.emplace(read_message(message.detached_tables()));
+  }
+  transaction.dependent_tables.insert_range(message.dependent_tables());
   transaction.reissued_sequence = message.reissued_sequence();
   transaction.handovers = read_messages<Handover>(message.handovers(), read_message);
   if (message.has_follow_rules()) transaction.follow_rules = read_message(message.follow_rules());
@@ -168,6 +180,7 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_messages(records.handovers, *message.mutable_handovers());
   write_message(records.follow_rules, *message.mutable_follow_rules());
   write_messages(records.table_relays, *message.mutable_table_relays());
+  write_messages(records.table_dependencies, *message.mutable_table_dependencies());
   return seal_envelope(ObjectType::namespace_summary, message, Compression::zstd);
 }
 
@@ -181,7 +194,8 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
       message.reissued_sequence(),
       read_messages<Handover>(message.handovers(), read_message),
       read_message(message.follow_rules()),
-      read_messages<TableVersion>(message.table_relays(), read_message)};
+      read_messages<TableVersion>(message.table_relays(), read_message),
+      read_messages<TableVersion>(message.table_dependencies(), read_message)};
 }
 
 }  // namespace blobpool

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "blobpool/time.h"
 #include "format/handover.h"
 #include "format/manifest_id.h"
+#include "format/stored_table.h"
 
 namespace blobpool {
 
@@ -147,7 +149,18 @@ struct Transaction {
   std::vector<Handover> handovers;
   /// Replaces the namespace's follow rules.
   std::optional<StoredFollowRules> follow_rules;
+  /// Tables that the source of `cursor` is about to change for the first time.
+  std::set<std::string> dependent_tables;
+  /// Whole tables that it adds, which were absent, and that it removes, with exactly those refs.
+  std::optional<DirectoryLink> attached_tables;
+  std::optional<DirectoryLink> detached_tables;
 
+  [[nodiscard]] bool changes_whole_tables() const { return attached_tables || detached_tables; }
+  /// Calls `visit` with each DirectoryLink, and with 1 or -1 for attached or detached tables.
+  void visit_links(this auto& self, const auto& visit) {
+    if (self.attached_tables) visit(*self.attached_tables, 1);
+    if (self.detached_tables) visit(*self.detached_tables, -1);
+  }
   [[nodiscard]] std::size_t get_change_count() const {
     return drops.size() + puts.size() + relocations.size();
   }
@@ -157,7 +170,7 @@ struct Transaction {
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
            idempotency.has_value() || reissued_sequence > 0 || !handovers.empty() ||
-           follow_rules.has_value();
+           follow_rules.has_value() || changes_whole_tables() || !dependent_tables.empty();
   }
   /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
@@ -197,8 +210,8 @@ bool continues_cursor(const Batch& batch, const Bytes& encoded_batch, const LogC
 Bytes encode_segment(std::span<const Bytes> encoded_batches);
 Result<std::vector<Bytes>> decode_segment(const Bytes& segment);
 
-/// A checkpoint shard: refs sorted by table and part, and within one name in the order of their
-/// puts.
+/// A checkpoint shard of format version 1: refs sorted by table and part, and within one name in
+/// the order of their puts.
 Bytes encode_ref_shard(std::span<const NamedRef> refs);
 Result<std::vector<NamedRef>> decode_ref_shard(const Bytes& shard);
 
@@ -212,6 +225,8 @@ struct SummaryRecords {
   StoredFollowRules follow_rules;
   /// Each `version.origin` is a source that has passed on another origin's ref to the table.
   std::vector<TableVersion> table_relays;
+  /// Likewise for Transaction::dependent_tables.
+  std::vector<TableVersion> table_dependencies;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

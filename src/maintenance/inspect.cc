@@ -10,6 +10,7 @@
 
 #include "format/head.pb.h"
 #include "format/pool.pb.h"
+#include "format/stored_table.pb.h"
 #include "gc/index/shard_io.h"
 #include "gc/leader/shared_state.h"
 #include "gc/round/manifest_reader.h"
@@ -118,6 +119,12 @@ Result<json::object> describe_envelope(const Bytes& object) {
       return describe_payload<proto::Segment>(type, object);
     case ref_shard:
       return describe_payload<proto::RefShard>(type, object);
+    case table_directory:
+      return describe_payload<proto::TableDirectory>(type, object);
+    case node_pack:
+      return open_envelope(type, object).transform([](const Bytes& payload) {
+        return json::object{{"type", "NodePack"}, {"content", {{"size", payload.size()}}}};
+      });
     case namespace_summary:
       return describe_payload<proto::NamespaceSummary>(type, object);
     case index_root:

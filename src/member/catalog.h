@@ -2,7 +2,7 @@
 
 #include "member/services.h"
 
-// The lookups of Member, which need no request to the store.
+// The lookups of Member.
 
 namespace blobpool {
 
@@ -10,8 +10,8 @@ PartInfo make_part_info(std::string part, const Ref& ref);
 std::unexpected<Error> make_part_not_found(const RefName& name);
 
 Task<Result<std::vector<TableInfo>>> list_tables(Services& services, ListOptions options);
-Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string table,
-                                               ListOptions options);
+/// Fails unless the member is live.
+Task<Result<RefList>> read_live_refs(Services& services, RefName name);
 /// Returns the part's visible ref.
 Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options);
 

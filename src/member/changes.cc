@@ -3,6 +3,7 @@
 #include "member/conflicts.h"
 #include "member/position.h"
 #include "refs/log/log_reader.h"
+#include "refs/state/name_changes.h"
 
 namespace blobpool {
 namespace {
@@ -12,26 +13,10 @@ constexpr Duration kLogReadTimeout = 30s;
 /// Returns the transaction's effect on listings, which show one part for all refs of a name.
 CommittedTransaction describe_transaction(const Services& services,
                                           const Transaction& transaction) {
-  struct NameChange {
-    RefList previous_refs;
-    RefList refs;
-    bool has_retained_ref = false;
-  };
-  std::map<RefName, NameChange> changes;
-  for (const NamedRef& retained : transaction.retained_refs) {
-    NameChange& change = changes[retained.get_name()];
-    change.previous_refs.push_back(retained.ref);
-    change.refs.push_back(retained.ref);
-    change.has_retained_ref = true;
-  }
-  for (const NamedRef& drop : transaction.drops)
-    changes[drop.get_name()].previous_refs.push_back(drop.ref);
-  for (const NamedRef& put : transaction.puts) changes[put.get_name()].refs.push_back(put.ref);
-
   const TableWriters writers = services.follower.get_table_writers();
   CommittedTransaction committed{format_position(services, transaction.sequence)};
-  for (const auto& [name, change] : changes) {
-    const auto& [table, part] = name;
+  for (const auto& [name, change] : list_name_changes(transaction)) {
+    const auto [table, part] = RefName(name);
     const auto describe = [&](const RefList& refs) {
       return refs.empty() ? std::nullopt : std::optional(describe_part(writers, table, part, refs));
     };
@@ -105,6 +90,10 @@ Task<Result<ChangeList>> read_changes(Services& services, std::string after_posi
         co_return make_position_error(services, sequence);
       for (const Transaction& transaction : batch.transactions) {
         if (transaction.sequence <= sequence) continue;
+        // Only the attachment of a source's tables has a cursor. It does not name their parts.
+        if (transaction.attached_tables && transaction.cursor) {
+          co_return make_position_error(services, sequence);
+        }
         sequence = transaction.sequence;
         CommittedTransaction committed = describe_transaction(services, transaction);
         if (committed.drops.empty() && committed.inserts.empty()) continue;

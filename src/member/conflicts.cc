@@ -60,16 +60,27 @@ PartInfo describe_part(const TableWriters& writers, const std::string& table, st
   return info;
 }
 
-void describe_conflicts(const TableWriters& writers, const RefTable& refs, MemberStatus& status) {
-  for (const auto& [table, part] : refs.get_divergent_names()) {
-    if (!is_divergent(select_live_refs(writers, table, refs.get_refs(table, part)))) {
-      continue;
-    }
-    ++status.conflicted_part_count;
-    if (status.conflicted_tables.empty() || status.conflicted_tables.back() != table) {
-      status.conflicted_tables.push_back(table);
-    }
+void describe_conflicts(const TableWriters& writers, const LayeredRefs& refs,
+                        MemberStatus& status) {
+  for (const auto& [name, table] : refs.get_tables()) {
+    if (is_hidden_table(name)) continue;
+    const std::size_t part_count = list_conflicted_parts(writers, name, table).size();
+    status.conflicted_part_count += part_count;
+    if (part_count > 0) status.conflicted_tables.push_back(name);
   }
+}
+
+std::vector<std::string> list_conflicted_parts(const TableWriters& writers, const std::string& name,
+                                               const StoredTable& table) {
+  std::vector<std::string> parts;
+  for (const auto& [part, contents] : table.divergent_parts) {
+    RefList refs;
+    for (const auto& [origin, content_hash] : contents) {
+      refs.push_back({.content_hash = content_hash, .version = {origin}});
+    }
+    if (is_divergent(select_live_refs(writers, name, std::move(refs)))) parts.push_back(part);
+  }
+  return parts;
 }
 
 }  // namespace blobpool

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "blobpool/member.h"
-#include "refs/state/ref_table.h"
+#include "refs/state/layered_refs.h"
 #include "replication/table_writers.h"
 
 // A name is conflicted if live origins have given it different content. The ref of an origin that
@@ -21,7 +21,10 @@ Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList
 PartInfo describe_part(const TableWriters& writers, const std::string& table, std::string part,
                        RefList refs);
 
+std::vector<std::string> list_conflicted_parts(const TableWriters& writers, const std::string& name,
+                                               const StoredTable& table);
+
 /// Fills in the fields of `status` about conflicted parts.
-void describe_conflicts(const TableWriters& writers, const RefTable& refs, MemberStatus& status);
+void describe_conflicts(const TableWriters& writers, const LayeredRefs& refs, MemberStatus& status);
 
 }  // namespace blobpool

@@ -10,6 +10,7 @@
 #include "member/conflicts.h"
 #include "member/feed/part_tracker.h"
 #include "member/names.h"
+#include "member/part_listing.h"
 #include "member/part_reader.h"
 #include "member/part_writer.h"
 #include "member/snapshots.h"
@@ -171,6 +172,12 @@ Task<Result<std::vector<TableInfo>>> MemberCore::list_tables(ListOptions options
 Task<Result<std::vector<PartInfo>>> MemberCore::list_parts(std::string table, ListOptions options) {
   return call_services<std::vector<PartInfo>>(blobpool::list_parts, std::move(table),
                                               std::move(options));
+}
+
+Task<Result<std::shared_ptr<PartListing>>> MemberCore::open_listing(std::string table,
+                                                                    ListOptions options) {
+  return call_services<std::shared_ptr<PartListing>>(blobpool::open_listing, std::move(table),
+                                                     std::move(options));
 }
 
 Task<Result<PartInfo>> MemberCore::find_part(std::string table, std::string part,

@@ -23,6 +23,8 @@ class MemberCore : public Member {
   Task<Result<CommitResult>> find_commit(std::string idempotency_key) override;
   Task<Result<std::vector<TableInfo>>> list_tables(ListOptions options) override;
   Task<Result<std::vector<PartInfo>>> list_parts(std::string table, ListOptions options) override;
+  Task<Result<std::shared_ptr<PartListing>>> open_listing(std::string table,
+                                                          ListOptions options) override;
   Task<Result<PartInfo>> find_part(std::string table, std::string part,
                                    ReadOptions options) override;
   Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table, std::string part,

@@ -10,21 +10,19 @@ namespace {
 
 /// Returns the ref to which the content of `ref` has moved, if `error` says that a blob of `ref` is
 /// gone. Otherwise returns what `error` means for the caller.
-Result<Ref> find_relocated_ref(Services& services, const RefName& name, const Ref& ref,
-                               Error error) {
-  if (error.code != ErrorCode::not_found) return std::unexpected(std::move(error));
-  ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
-  const RefList refs = state->refs.get_refs(name.first, name.second);
+Task<Result<Ref>> find_relocated_ref(Services& services, RefName name, Ref ref, Error error) {
+  if (error.code != ErrorCode::not_found) co_return std::unexpected(std::move(error));
+  CO_ASSIGN_OR_RETURN(const RefList refs, co_await read_live_refs(services, name));
   if (std::ranges::contains(refs, ref.manifest, &Ref::manifest)) {
-    return make_missing_blob_error(name, error);
+    co_return make_missing_blob_error(name, error);
   }
   const auto* const relocated = std::ranges::find(refs, ref.content_hash, &Ref::content_hash);
-  if (relocated != refs.end()) return *relocated;
-  if (refs.empty()) return make_part_not_found(name);
+  if (relocated != refs.end()) co_return *relocated;
+  if (refs.empty()) co_return make_part_not_found(name);
   // An overwritten name has existed throughout, so `not_found` would be a wrong answer.
-  return make_error(ErrorCode::storage_unavailable,
-                    "table={} part={} was replaced during the read; open it again", name.first,
-                    name.second);
+  co_return make_error(ErrorCode::storage_unavailable,
+                       "table={} part={} was replaced during the read; open it again", name.first,
+                       name.second);
 }
 
 /// Shared by a PartReader and its streams. Only the member's thread may use `current`, which
@@ -132,7 +130,7 @@ Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, Re
     Ref failed = ref;
     failed.manifest = id;
     CO_ASSIGN_OR_RETURN(const Ref relocated,
-                        find_relocated_ref(services, name, failed, std::move(error)));
+                        co_await find_relocated_ref(services, name, failed, std::move(error)));
     CO_ASSIGN_OR_RETURN(auto loaded, co_await load_part_manifest(services, name, relocated));
     co_return LoadedManifest{relocated.manifest, std::move(loaded)};
   };
@@ -157,7 +155,7 @@ Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(Services& servi
                                                                  Ref ref) {
   auto manifest = co_await services.blobs->load_manifest(ref.manifest);
   if (manifest) co_return manifest;
-  CO_RETURN_IF_ERROR(find_relocated_ref(services, name, ref, manifest.error()));
+  CO_RETURN_IF_ERROR(co_await find_relocated_ref(services, name, ref, manifest.error()));
   co_return make_error(ErrorCode::storage_unavailable,
                        "table={} part={} was repacked while its manifest was loading", name.first,
                        name.second);

@@ -6,6 +6,19 @@
 #include "replication/succession.h"
 
 namespace blobpool {
+namespace {
+
+// 128 MiB by default: the indexes of 27 million refs, or the leaves of 1.2 million.
+constexpr std::uint64_t kMemoryToNodeCacheRatio = 16;
+
+LogLimits make_log_limits(const MemberTuning& tuning, const MemberOptions& options) {
+  LogLimits limits = tuning.log_limits;
+  limits.max_node_cache_size =
+      std::min(limits.max_node_cache_size, options.memory_limit / kMemoryToNodeCacheRatio);
+  return limits;
+}
+
+}  // namespace
 
 Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& environment,
                    const MemberOptions& options)
@@ -15,7 +28,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       own_namespace(
           *pool, options.name,
           {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
-          environment.tuning.log_limits),
+          make_log_limits(environment.tuning, options)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
       rollback_recovery(*pool, own_namespace, follower),

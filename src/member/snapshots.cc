@@ -4,6 +4,7 @@
 #include "member/idempotency.h"
 #include "member/names.h"
 #include "member/position.h"
+#include "member/shared_snapshots.h"
 #include "refs/head/void_snapshot.h"
 
 namespace blobpool {
@@ -34,12 +35,14 @@ Task<Result<CommitResult>> commit_snapshot_change(Services& services, std::strin
 /// Makes the parts of `to_table` equal to those of `from_table`, which must not be conflicted.
 Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
                   const std::string& from_table, const std::string& to_table) {
-  for (const RefName& name : builder.list_parts(to_table)) {
-    if (builder.find_ref({from_table, name.second}) == nullptr) builder.drop_part(name);
-  }
-  for (const RefName& name : builder.list_parts(from_table)) {
+  for (const std::string& part : builder.list_differing_parts(from_table, to_table)) {
+    const RefName name(from_table, part);
+    const RefName target(to_table, part);
+    if (builder.find_ref(name) == nullptr) {
+      if (builder.find_ref(target) != nullptr) builder.drop_part(target);
+      continue;
+    }
     ASSIGN_OR_RETURN(Ref ref, select_ref(writers, name, builder.get_refs(name)));
-    const RefName target(to_table, name.second);
     const RefList current = select_live_refs(writers, to_table, builder.get_refs(target));
     if (current.empty() || is_divergent(current) ||
         current.front().content_hash != ref.content_hash ||
@@ -59,14 +62,23 @@ Task<Result<CommitResult>> create_snapshot(Services& services, std::string name,
                          "snapshot names that start with {} are reserved", kVoidSnapshotPrefix);
   }
   if (!table.empty()) CO_RETURN_IF_ERROR(check_name("table", table));
+  CO_RETURN_IF_ERROR(check_name("snapshot", name));
+  const auto idempotency =
+      make_idempotency_record(idempotency_key, compute_request_checksum({"create", name, table}));
+  const auto check_absence = [name](TransactionBuilder& builder) -> Status {
+    if (builder.list_tables(make_table_prefix(name)).empty()) return {};
+    return make_error(ErrorCode::conflict, "snapshot={} exists", name);
+  };
+  QueuedRequest precondition{.build = check_absence, .idempotency = idempotency};
+  CO_ASSIGN_OR_RETURN(
+      const auto outcome,
+      co_await attach_snapshot(services, make_table_prefix(name), table, std::move(precondition)));
+  if (outcome) co_return CommitResult{format_position(services, outcome->sequence)};
   co_return co_await commit_snapshot_change(
-      services, name,
-      make_idempotency_record(idempotency_key, compute_request_checksum({"create", name, table})),
+      services, name, idempotency,
       [=, &follower = services.follower](TransactionBuilder& builder,
                                          const std::string& prefix) -> Status {
-        if (!builder.list_tables(prefix).empty()) {
-          return make_error(ErrorCode::conflict, "snapshot={} exists", name);
-        }
+        RETURN_IF_ERROR(check_absence(builder));
         for (const std::string& candidate : builder.list_tables(table)) {
           if (table.empty() ? !is_hidden_table(candidate) : candidate == table) {
             RETURN_IF_ERROR(
@@ -102,10 +114,14 @@ Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name
 
 Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name,
                                            std::string idempotency_key) {
-  return commit_snapshot_change(
-      services, name,
-      make_idempotency_record(idempotency_key, compute_request_checksum({"delete", name})),
-      [](TransactionBuilder& builder, const std::string& prefix) {
+  CO_RETURN_IF_ERROR(check_name("snapshot", name));
+  const auto idempotency =
+      make_idempotency_record(idempotency_key, compute_request_checksum({"delete", name}));
+  CO_ASSIGN_OR_RETURN(const auto outcome,
+                      co_await detach_snapshot(services, make_table_prefix(name), idempotency));
+  if (outcome) co_return CommitResult{format_position(services, outcome->sequence)};
+  co_return co_await commit_snapshot_change(
+      services, name, idempotency, [](TransactionBuilder& builder, const std::string& prefix) {
         for (const std::string& table : builder.list_tables(prefix)) {
           for (const RefName& part : builder.list_parts(table)) builder.drop_part(part);
         }
@@ -121,7 +137,7 @@ Result<std::vector<SnapshotInfo>> list_snapshots(Services& services) {
     const std::string name = table_name.substr(1, table_name.find(kHiddenTablePrefix, 1) - 1);
     if (snapshots.empty() || snapshots.back().name != name) snapshots.push_back({name});
     ++snapshots.back().table_count;
-    snapshots.back().part_count += table.parts.size();
+    snapshots.back().part_count += table.part_count;
     snapshots.back().byte_count += table.byte_count;
   }
   return snapshots;

@@ -24,11 +24,23 @@ struct LogLimits {
   /// Above this count, the smallest `merge_width` adjacent segments are merged.
   std::size_t max_segment_count = 48;
   std::size_t merge_width = 16;
-  std::uint64_t max_merged_size = 16 * kMiB;
-  /// A log that is shorter than this loads in one round trip, so it needs no checkpoint.
-  std::uint64_t min_checkpoint_log_size = 4 * kMiB;
-  /// About 3 MB a shard.
-  std::size_t shard_ref_count = 32768;
+  /// A merge writes its bytes again, which for larger segments costs more than their entries in
+  /// heads.
+  std::uint64_t max_merged_size = 4 * kMiB;
+  /// A checkpoint follows this many bytes of the member's own transactions. Each of its followers'
+  /// checkpoints repeats half as many, on average.
+  std::uint64_t min_checkpoint_log_size = 3 * kMiB / 2;
+  /// Bounds the log that a start replays, and the changes in memory: about 110,000.
+  std::uint64_t max_tail_size = 12 * kMiB;
+  /// A lookup decodes one leaf, in about 30 us.
+  std::size_t leaf_record_count = 64;
+  /// A cache miss reads one pack, whose transfer takes a tenth of the request's latency.
+  std::size_t node_pack_size = 255 * kKiB;
+  /// The member also limits it to a part of its memory.
+  std::uint64_t max_node_cache_size = 16 * kGiB;
+  /// From this many refs on, followers and snapshots name existing runs. Fewer are copied, which
+  /// takes fewer requests.
+  std::uint64_t min_shared_ref_count = 4096;
   /// The log kept in memory for followers: 10 s of a burst of 10,000 parts a second.
   std::uint64_t recent_log_size = 16 * kMiB;
   /// A larger difference from a source is relinked in steps of whole tables, because a transaction

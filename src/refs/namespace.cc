@@ -63,7 +63,7 @@ void Namespace::describe_status(MemberStatus& status) const {
     if (const auto snapshot = find_void_snapshot(name)) status.void_snapshots.insert(*snapshot);
     if (is_hidden_table(name)) continue;
     ++status.table_count;
-    status.part_count += table.parts.size();
+    status.part_count += table.part_count;
     status.byte_count += table.byte_count;
   }
   NamespaceStatistics& statistics = status.statistics.refs = statistics_;
@@ -219,8 +219,8 @@ Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
   generation_ = lease->get_head().generation;
   memory_.get_changed().notify_all();
   if (status) {
-    release_status_ =
-        co_await lease->release(release_deadline_.value(), memory_.get_relinks().is_empty());
+    release_status_ = co_await lease->release(release_deadline_.value(),
+                                              was_drained_ && memory_.get_relinks().is_empty());
     co_return;
   }
   ++lapse_count_;

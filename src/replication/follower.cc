@@ -55,7 +55,7 @@ Status Follower::check_table_sources(const std::string& table, bool is_write) co
   for (const auto& [id, source] : sources_) {
     if (!source->is_unreadable() || !source->get_filter().matches_table(table)) continue;
     const bool is_unknown = !get_summary().get_version_vectors().contains(table);
-    if (get_summary().has_table_from(table, id) || (is_unknown && !is_write)) {
+    if (get_summary().depends_on_source(table, id) || (is_unknown && !is_write)) {
       return make_error(ErrorCode::storage_unavailable,
                         "table={} depends on source={}, which is unreadable: {}", table,
                         source->get_statistics().source, source->get_error().value_or({}).message);
@@ -184,6 +184,9 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
       co_await retry_forever(runtime_, "follow_failed", read_registrations);
     } else if (lease.is_valid() && are_sources_current()) {
       can_change_rules = true;
+      if (std::ranges::all_of(sources_ | std::views::values, &SourceFollower::has_caught_up)) {
+        own_namespace_.mark_relinks_recovered();
+      }
       if (!configured_rules_) live_commit_queue_ = commit_queue;
       changed.notify_all();
     }

@@ -4,7 +4,9 @@
 
 #include "base/log.h"
 #include "refs/log/log_reader.h"
+#include "refs/state/name_changes.h"
 #include "replication/relink_resolution.h"
+#include "replication/table_adoption.h"
 
 namespace blobpool {
 
@@ -33,7 +35,11 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
 
   const RequestOptions options{RequestClass::metadata};
   FollowCursor cursor = get_cursor();
-  if (is_cursor_valid() && cursor.lost_sequence == 0 && is_replayable(head, cursor.sequence)) {
+  const bool can_adopt_runs =
+      cursor.sequence == 0 &&
+      head.checkpoint.ref_count >= commit_queue_->get_limits().min_shared_ref_count;
+  if (!can_adopt_runs && is_cursor_valid() && cursor.lost_sequence == 0 &&
+      is_replayable(head, cursor.sequence)) {
     const Status status =
         co_await read_batches(context_.pool, head, cursor.get_log_cursor(), options,
                               std::bind_front(&RelinkApplier::apply_batch, this));
@@ -52,7 +58,7 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
               source_, cursor.sequence);
     runtime_.record_probe("source_rolled_back");
     cursor.lost_sequence = cursor.sequence;
-    CO_RETURN_IF_ERROR(co_await set_cursor(cursor));
+    CO_RETURN_IF_ERROR(co_await apply_relink({}, cursor, 0));
   }
   // Before the reissue, a comparison would drop the output of a lost merge, and not restore its
   // inputs.
@@ -76,12 +82,8 @@ bool RelinkApplier::needs_retired_head(const Head& head) const {
           std::ranges::any_of(summary.get_handover_set().get_handovers(), is_inherited));
 }
 
-Task<Status> RelinkApplier::set_cursor(FollowCursor cursor) {
-  return apply_relink(0, 0, [cursor] { return Transaction{.cursor = cursor}; });
-}
-
 Task<Status> RelinkApplier::record_source() {
-  CO_RETURN_IF_ERROR(co_await set_cursor(get_cursor()));
+  CO_RETURN_IF_ERROR(co_await apply_relink({}, get_cursor(), 0));
   commit_queue_->notify_work();
   co_await context_.memory.get_changed().wait_until([&] {
     return !check_active() || commit_queue_->get_lease().get_head().find_cursor(source_) != nullptr;
@@ -93,38 +95,53 @@ Task<Status> RelinkApplier::resynchronize(const Head& head) {
   runtime_.record_probe("follower_resynchronized");
   ++context_.statistics.resynchronization_count;
   const auto permit = co_await context_.source_copies.acquire(get_scan_size(head));
-  CO_ASSIGN_OR_RETURN(const NamespaceState source_state,
-                      co_await load_state(context_.pool, head, {RequestClass::metadata}));
-  auto tables = source_state.summary.get_version_vectors() | std::views::keys |
-                std::ranges::to<std::set<std::string>>();
+  const NamespaceState& own = get_own_state();
+  CO_ASSIGN_OR_RETURN(const NamespaceState source,
+                      co_await load_state(own.refs.get_cache(), head, {RequestClass::metadata}));
   // After a rollback, the source may not know every table that it has written.
-  tables.insert_range(get_own_state().summary.get_version_vectors() | std::views::keys);
-  const Version reissued{source_, source_state.summary.get_reissued_sequence()};
-  const Sequence lost_sequence = get_cursor().lost_sequence;
-  auto first_table = tables.begin();
-  auto end_table = first_table;
-  const auto resolve_tables = [&] {
-    Transaction transaction;
-    for (end_table = first_table;
-         end_table != tables.end() &&
-         transaction.get_change_count() < commit_queue_->get_limits().max_atomic_change_count;
-         ++end_table) {
-      if (!filter_.matches_table(*end_table)) continue;
-      resolve_table(*end_table, source_state, reissued, get_own_state(), transaction);
-    }
-    transaction.cursor = make_cursor(head.get_cursor());
-    if (lost_sequence > reissued.sequence) transaction.cursor->lost_sequence = lost_sequence;
-    transaction.cursor->is_partial = end_table != tables.end();
-    transaction.handovers = get_own_state().summary.get_handover_set().select_unknown(
-        source_state.summary.get_handover_set().get_handovers());
-    if (transaction.cursor->is_partial) runtime_.record_probe("resynchronized_in_steps");
-    return transaction;
+  std::vector<std::string> tables;
+  std::ranges::set_union(source.summary.get_version_vectors() | std::views::keys,
+                         own.summary.get_version_vectors() | std::views::keys,
+                         std::back_inserter(tables));
+  std::erase_if(tables, [&](const std::string& table) {
+    return !filter_.matches_table(table) ||
+           (!source.summary.get_version_vectors().contains(table) &&
+            own.summary.get_seen_sequence(table, source_) == 0);
+  });
+  FollowCursor cursor = make_cursor(head.get_cursor());
+  cursor.is_partial = true;
+  if (get_cursor().lost_sequence > source.summary.get_reissued_sequence()) {
+    cursor.lost_sequence = get_cursor().lost_sequence;
+  }
+  CO_RETURN_IF_ERROR(check_active());
+  CO_ASSIGN_OR_RETURN(
+      tables, co_await adopt_tables(*commit_queue_, own, head, source, std::move(tables), cursor));
+
+  const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
+  const FollowCursor reverse = source.summary.find_cursor(own_id).value_or({});
+  const Sequence lost_sequence = context_.memory.get_load_gap().contains(reverse.sequence)
+                                     ? reverse.sequence
+                                     : reverse.lost_sequence;
+  const bool has_lost_transactions = lost_sequence > own.summary.get_reissued_sequence();
+  const auto apply_step = [&](Comparison step, std::size_t table_count) -> Task<Status> {
+    cursor.is_partial = table_count < tables.size();
+    if (cursor.is_partial) runtime_.record_probe("resynchronized_in_steps");
+    // As in apply_transaction(). The reissue replaces these refs.
+    std::erase_if(step.transaction.drops, [&](const NamedRef& drop) {
+      return has_lost_transactions && drop.ref.version.origin == own_id &&
+             own.summary.get_seen_sequence(drop.table, own_id) > lost_sequence;
+    });
+    step.transaction.handovers = source.summary.get_handover_set().get_handovers();
+    CO_RETURN_IF_ERROR(co_await apply_relink(step, cursor, head.generation));
+    tables.erase(tables.begin(), tables.begin() + static_cast<std::ptrdiff_t>(table_count));
+    co_return Status();
   };
-  do {
-    CO_RETURN_IF_ERROR(co_await apply_relink(head.get_sequence(), head.generation, resolve_tables));
-    first_table = end_table;
-  } while (first_table != tables.end());
-  co_return Status();
+  while (true) {
+    const Status status =
+        co_await compare_tables(tables, source_, source, own,
+                                commit_queue_->get_limits().max_atomic_change_count, apply_step);
+    if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
+  }
 }
 
 FollowCursor RelinkApplier::make_cursor(const LogCursor& position) const {
@@ -140,7 +157,8 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
                          get_cursor().sequence);
   }
   const std::uint64_t chain_checksum = get_chain_checksum(encoded);
-  for (const Transaction& transaction : batch.transactions) {
+  CO_RETURN_IF_ERROR(co_await load_nodes(batch));
+  for (Transaction& transaction : batch.transactions) {
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor().sequence) continue;
     const auto is_unbounded = [&](const SkippedVersions& skipped) {
@@ -151,18 +169,78 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
       co_return make_error(ErrorCode::unproven, "sequence={} drops refs that it does not name",
                            transaction.sequence);
     }
-    const auto resolve = [&] {
-      Transaction resolved = resolve_transaction(transaction, filter_, get_own_state(), runtime_);
-      resolved.cursor = make_cursor({transaction.sequence, chain_checksum});
-      return resolved;
-    };
-    CO_RETURN_IF_ERROR(co_await apply_relink(transaction.sequence, batch.generation, resolve));
+    const FollowCursor cursor = make_cursor({transaction.sequence, chain_checksum});
+    CO_RETURN_IF_ERROR(
+        co_await apply_transaction(std::move(transaction), cursor, batch.generation));
   }
   co_return Status();
 }
 
-Task<Status> RelinkApplier::apply_relink(Sequence sequence, Generation evidence,
-                                         std::function<Transaction()> resolve) {
+// One transaction after the other would wait for one request after the other.
+Task<Status> RelinkApplier::load_nodes(const Batch& batch) {
+  co_return co_await read_with_nodes(
+      get_own_state().refs, make_lookup_options(runtime_), [&](RefReader& reader) {
+        for (const Transaction& transaction : batch.transactions) {
+          transaction.visit_refs(
+              [&](const NamedRef& named) { reader.require_name(named.table, named.part); });
+        }
+        return Status();
+      });
+}
+
+Task<Status> RelinkApplier::apply_transaction(Transaction transaction, FollowCursor cursor,
+                                              Generation evidence) {
+  // The source's replica of an own transaction has an effect only if a rollback has lost that. Once
+  // a newer version hides the output of a lost merge, its inputs must stay.
+  const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
+  const auto is_seen = [&](const NamedRef& put) {
+    return put.ref.version.origin == own_id &&
+           get_own_state().summary.has_seen(put.table, put.ref.version);
+  };
+  if (transaction.cursor && transaction.cursor->source == own_id &&
+      std::ranges::any_of(transaction.puts, is_seen)) {
+    transaction = {.handovers = std::move(transaction.handovers)};
+  }
+  if (transaction.skipped_versions.empty()) {
+    co_return co_await apply_relink({std::move(transaction)}, cursor, evidence);
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Comparison expanded,
+                        co_await expand_skipped_versions(transaction, filter_, get_own_state()));
+    const Status status = co_await apply_relink(expanded, cursor, evidence);
+    if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
+  }
+}
+
+// A table that the member has never had needs no record: it is refused while a source is
+// unreadable.
+std::set<std::string> RelinkApplier::list_new_dependencies(const Transaction& transaction) const {
+  const NamespaceSummary& summary = get_own_state().summary;
+  std::set<std::string> tables;
+  transaction.visit_refs([&](const NamedRef& named) {
+    if (!summary.depends_on_source(named.table, source_) &&
+        summary.get_version_vectors().contains(named.table)) {
+      tables.insert(named.table);
+    }
+  });
+  return tables;
+}
+
+Task<Status> RelinkApplier::commit_dependencies(std::set<std::string> tables) {
+  const Transaction change{.cursor = FollowCursor{.source = source_, .is_partial = true},
+                           .dependent_tables = std::move(tables)};
+  const auto build = [change](TransactionBuilder& builder) {
+    builder.set_table_change(change);
+    return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await commit_queue_->commit({.build = build}));
+  co_return Status();
+}
+
+Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor cursor,
+                                         Generation evidence) {
+  const NamespaceState& own = get_own_state();
+  RefReader reader(own.refs);
   while (true) {
     // Resolving can be expensive, so it waits until the commit queue accepts at least an empty
     // relink.
@@ -170,7 +248,22 @@ Task<Status> RelinkApplier::apply_relink(Sequence sequence, Generation evidence,
       co_await context_.memory.get_changed().wait();
     }
     CO_RETURN_IF_ERROR(check_active());
-    Transaction transaction = resolve();
+    if (!change.is_current(own.summary)) {
+      runtime_.record_probe("comparison_repeated");
+      co_return make_error(ErrorCode::precondition_failed, "the compared tables have changed");
+    }
+    Transaction transaction =
+        resolve_transaction(change.transaction, filter_, own.summary, reader, runtime_);
+    transaction.cursor = cursor;
+    add_retained_refs(transaction, reader);
+    if (!reader.is_complete()) {
+      CO_RETURN_IF_ERROR(co_await reader.load_missing_nodes(make_lookup_options(runtime_)));
+      continue;
+    }
+    if (auto tables = list_new_dependencies(transaction); !tables.empty()) {
+      CO_RETURN_IF_ERROR(co_await commit_dependencies(std::move(tables)));
+      continue;
+    }
     ReplicationStatistics& statistics = context_.statistics;
     if (transaction.needs_evidence() && !commit_queue_->get_pins().accepts_evidence(evidence)) {
       runtime_.record_probe("proof_too_old");
@@ -179,9 +272,9 @@ Task<Status> RelinkApplier::apply_relink(Sequence sequence, Generation evidence,
     }
     if (commit_queue_->can_apply_relink(transaction)) {
       statistics.proof_count += transaction.puts.size();
-      statistics.conflict_count += count_conflicts(transaction, get_own_state().refs);
-      add_retained_refs(transaction, get_own_state().refs);
-      const auto is_uploaded = [&blobs = context_.source_blobs, source = source_, sequence] {
+      statistics.conflict_count += count_conflicts(transaction);
+      const auto is_uploaded = [&blobs = context_.source_blobs, source = source_,
+                                sequence = cursor.sequence] {
         return blobs.is_uploaded(source, sequence);
       };
       commit_queue_->apply_relink(

@@ -6,7 +6,7 @@
 #include "refs/namespace.h"
 #include "replication/peer_channel.h"
 #include "replication/source_blobs.h"
-#include "replication/table_filter.h"
+#include "replication/table_comparison.h"
 
 namespace blobpool {
 
@@ -51,13 +51,17 @@ class RelinkApplier {
   [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
   [[nodiscard]] bool needs_retired_head(const Head& head) const;
 
-  Task<Status> set_cursor(FollowCursor cursor);
   /// Waits until this member's head names the source, which keeps it from being collected.
   Task<Status> record_source();
   Task<Status> resynchronize(const Head& head);
-  /// Waits until the commit queue accepts what `resolve` returns, and applies it.
-  Task<Status> apply_relink(Sequence sequence, Generation evidence,
-                            std::function<Transaction()> resolve);
+  [[nodiscard]] std::set<std::string> list_new_dependencies(const Transaction& transaction) const;
+  /// After a crash, this tells which tables to refuse if the source is unreadable.
+  Task<Status> commit_dependencies(std::set<std::string> tables);
+  Task<Status> load_nodes(const Batch& batch);
+  Task<Status> apply_transaction(Transaction transaction, FollowCursor cursor, Generation evidence);
+  /// Waits until the commit queue accepts the resolved change, and applies it. Fails with
+  /// `precondition_failed` unless the comparison is current.
+  Task<Status> apply_relink(const Comparison& change, FollowCursor cursor, Generation evidence);
 
   FollowContext context_;
   Runtime& runtime_;

@@ -26,16 +26,17 @@ Task<Status> update_copy(Pool& pool, const Head& head, NamespaceState& state) {
                                             return true;
                                           }));
   if (is_replayed) co_return Status();
-  CO_ASSIGN_OR_RETURN(state, co_await load_state(pool, head, options));
+  CO_ASSIGN_OR_RETURN(state, co_await load_state(state.refs.get_cache(), head, options));
   co_return Status();
 }
 
-RelinkProof make_proof(const NamespaceState& state, const std::vector<RefName>& names,
-                       Generation evidence, const SourceFilters& filters) {
+RelinkProof make_proof(const NamespaceState& state, RefReader& reader,
+                       const std::vector<RefName>& names, Generation evidence,
+                       const SourceFilters& filters) {
   RelinkProof proof{.evidence = evidence, .filters = filters};
   const auto& version_vectors = state.summary.get_version_vectors();
   for (const RefName& name : names) {
-    const RefList found = state.refs.get_refs(name.first, name.second);
+    const RefList found = reader.get_refs(name.first, name.second);
     if (!found.empty()) proof.refs.emplace(name, found);
     if (const auto vector = version_vectors.find(name.first); vector != version_vectors.end()) {
       proof.version_vectors.insert(*vector);
@@ -141,10 +142,19 @@ Task<> RelinkProver::serve_waiters(std::string source_name) {
       const SourceFilters filters = source.is_released
                                         ? SourceFilters()
                                         : make_filters(pool_, source.state.summary, source_name);
-      for (const auto& [names, proof] : waiters) {
-        proof.set_value(evidence.transform([&](Generation generation) {
-          return make_proof(source.state, names, generation, filters);
-        }));
+      const auto make_proofs = [&](RefReader& reader) -> Result<std::vector<RelinkProof>> {
+        RETURN_IF_ERROR(evidence);
+        std::vector<RelinkProof> proofs;
+        for (const auto& [names, proof] : waiters) {
+          proofs.push_back(make_proof(source.state, reader, names, *evidence, filters));
+        }
+        return proofs;
+      };
+      const auto proofs =
+          co_await read_with_nodes(source.state.refs, make_lookup_options(runtime_), make_proofs);
+      for (std::size_t index = 0; index < waiters.size(); ++index) {
+        waiters[index].second.set_value(
+            proofs.transform([&](const auto& all) { return all[index]; }));
       }
       expiry_time = runtime_.get_time() + kCopyLifetime;
     }
@@ -181,6 +191,11 @@ Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_
   source.is_released = head.state == HeadState::released;
   source.namespace_id = head.namespace_id;
   source.address = head.state == HeadState::mounted ? head.holder.address : "";
+  // Only the current checkpoint keeps its packs in the bucket.
+  if (std::exchange(source.directory, head.checkpoint.directory) != head.checkpoint.directory ||
+      !source.state.refs.get_cache()) {
+    source.state = {LayeredRefs(node_cache_)};
+  }
   const Status status = co_await update_copy(pool_, head, source.state);
   if (has_error(status, ErrorCode::not_found)) {
     co_return make_error(ErrorCode::unproven, "its log was compacted during the read");

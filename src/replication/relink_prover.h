@@ -43,6 +43,7 @@ class RelinkProver {
     bool is_refreshing = false;
     /// Kept only while refreshes follow one another.
     NamespaceState state;
+    std::optional<LogObject> directory;
     /// The calls that the next refresh answers.
     std::vector<std::pair<std::vector<RefName>, Future<Result<RelinkProof>>>> waiters;
   };
@@ -59,6 +60,7 @@ class RelinkProver {
   Runtime& runtime_;
   PeerChannel& channel_;
   ReplicationStatistics& statistics_;
+  std::shared_ptr<NodeCache> node_cache_ = std::make_shared<NodeCache>(pool_);
   std::map<std::string, Source> sources_;
 };
 

@@ -10,19 +10,13 @@
 
 namespace blobpool {
 
-/// Returns the part of a source's transaction that changes `own`.
+/// Returns the part of a source's transaction that changes this namespace. Skipped versions only
+/// move the version vectors: see expand_skipped_versions().
 Transaction resolve_transaction(const Transaction& source_transaction, const TableFilter& filter,
-                                const NamespaceState& own, const Runtime& runtime);
-
-/// Adds to `transaction` the effect of the source's whole log on one table. `reissued` is the
-/// source's own version at its reissued sequence.
-void resolve_table(const std::string& table, const NamespaceState& source, const Version& reissued,
-                   const NamespaceState& own, Transaction& transaction);
-
-/// Fills in Transaction::retained_refs.
-void add_retained_refs(Transaction& transaction, const RefTable& own_refs);
+                                const NamespaceSummary& own, RefReader& own_refs,
+                                const Runtime& runtime);
 
 /// Counts the puts of `transaction` whose name already has other content.
-std::size_t count_conflicts(const Transaction& transaction, const RefTable& own_refs);
+std::size_t count_conflicts(const Transaction& transaction);
 
 }  // namespace blobpool

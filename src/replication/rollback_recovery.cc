@@ -62,7 +62,7 @@ Task<Status> RollbackRecovery::reissue_refs(Sequence lost_sequence) {
     for (const NamespaceId origin : vector | std::views::keys) {
       if (!follower_.get_table_writers().is_own_origin(table, origin)) continue;
       steps.back()[table].insert(origin);
-      change_count += 2 * state.refs.get_parts(table).size();
+      change_count += 2 * state.refs.get_table(table).ref_count;
     }
   }
   for (const TableOrigins& step : steps) {

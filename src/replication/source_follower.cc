@@ -127,9 +127,6 @@ void SourceFollower::resolve_head(EffectiveHead& current) {
       !runtime_.is_enforced(SafetyRule::hide_unconfirmed_batch)) {
     current.accept_batch();
   }
-  const bool is_awaited = !has_read_head_ || awaited_write_id_ == current.head.write_id;
-  awaited_write_id_ =
-      current.unconfirmed && is_awaited ? std::optional(current.head.write_id) : std::nullopt;
 }
 
 Task<Status> SourceFollower::follow_head() {
@@ -153,6 +150,9 @@ Task<Status> SourceFollower::follow_head() {
   context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
 
   CO_ASSIGN_OR_RETURN(const bool is_current, co_await applier_.apply_head(current));
+  const bool is_awaited = !has_read_head_ || awaited_write_id_ == current.head.write_id;
+  awaited_write_id_ =
+      current.unconfirmed && is_awaited ? std::optional(current.head.write_id) : std::nullopt;
   if (is_current) synchronized_at_ = start_time;
   if (head.state == HeadState::retired) stop();
   co_return Status();

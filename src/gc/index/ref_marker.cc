@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gc/index/index_damage.h"
+#include "refs/runs/record_scanner.h"
 
 namespace blobpool::gc {
 namespace {
@@ -36,6 +37,8 @@ class LogMarker {
           sequence = batch.get_last_sequence();
           for (const Transaction& transaction : batch.transactions) {
             change_count_ += 1 + transaction.get_change_count();
+            if (!transaction.changes_whole_tables()) continue;
+            CO_RETURN_IF_ERROR(co_await mark_tables(transaction, batch.generation));
           }
           batches_.push_back(std::move(batch));
           if (change_count_ < kConvertedChangeCount) co_return Status();
@@ -46,6 +49,19 @@ class LogMarker {
   }
 
  private:
+  /// Marks attached or detached tables as if a batch put or dropped each page of their refs.
+  Task<Status> mark_tables(const Transaction& transaction, Generation generation) {
+    if (ref_weight_ == 0 && (transaction.attached_tables || generation < window_start_)) {
+      co_return Status();
+    }
+    co_return co_await expand_table_change(
+        job_.get_pool(), transaction, Job::kBulkOptions, [&](Transaction page) {
+          change_count_ += page.get_change_count();
+          batches_.emplace_back(generation).transactions.push_back(std::move(page));
+          return flush_batches();
+        });
+  }
+
   Task<Status> flush_batches() {
     CO_RETURN_IF_ERROR(job_.check_active());
     if (std::exchange(change_count_, 0) == 0) co_return Status();

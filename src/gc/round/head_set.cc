@@ -5,6 +5,7 @@
 #include "gc/round/dropped_sources.h"
 #include "refs/head/fence.h"
 #include "refs/log/log_reader.h"
+#include "refs/state/namespace_state.h"
 
 namespace blobpool::gc {
 namespace {

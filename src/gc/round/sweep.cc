@@ -5,6 +5,7 @@
 #include "format/proto_conversion.h"
 #include "gc/index/table_update.h"
 #include "gc/round/blob_listing.h"
+#include "gc/round/named_packs.h"
 
 namespace blobpool::gc {
 namespace {
@@ -72,6 +73,12 @@ Task<Status> Sweep::find_unnamed_log_objects(const HeadSet& heads) {
     for (const ContentKey& key : member.head.get_log_keys()) {
       named_keys.insert(make_log_key(member.head.namespace_id, key));
     }
+  }
+  CO_ASSIGN_OR_RETURN(const auto pack_keys, co_await list_named_packs(job_, heads));
+  if (pack_keys) {
+    for (const ContentKey& key : *pack_keys) named_keys.insert(make_node_pack_key(key));
+  } else {
+    damaged_prefixes.emplace_back(kNodePackPrefix);
   }
   co_return co_await list_objects(
       job_, "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {

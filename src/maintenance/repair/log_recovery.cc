@@ -4,6 +4,7 @@
 
 #include "gc/round/blob_listing.h"
 #include "refs/log/log_reader.h"
+#include "refs/runs/record_scanner.h"
 
 namespace blobpool::gc {
 namespace {
@@ -28,7 +29,7 @@ class LogRecovery {
       CO_RETURN_IF_ERROR(co_await read_checkpoint(log_.head->checkpoint));
       CO_RETURN_IF_ERROR(co_await read_log(*log_.head));
     } else {
-      merge_unnamed_objects(objects);
+      CO_RETURN_IF_ERROR(co_await merge_unnamed_objects(objects));
     }
     log_.may_be_incomplete = member_.damage || !log_.losses.empty();
     co_return std::move(log_);
@@ -69,28 +70,93 @@ class LogRecovery {
   Task<Status> read_checkpoint(const Checkpoint& checkpoint) {
     if (checkpoint.summary) {
       CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(*checkpoint.summary));
-      const Result<SummaryRecords> records = decode_summary(content);
+      Result<SummaryRecords> records = decode_summary(content);
+      for (const CheckpointShard& shard : checkpoint.idempotency_shards | std::views::reverse) {
+        CO_ASSIGN_OR_RETURN(const Bytes keys, co_await read_object(shard.content));
+        if (!records) break;
+        records->idempotency_records.insert_range(
+            records->idempotency_records.begin(),
+            decode_summary(keys).value_or({}).idempotency_records);
+      }
       if (!records) log_.losses.emplace_back("the follow rules and idempotency keys");
       log_.state.summary = log_.checkpoint_summary = NamespaceSummary(records.value_or({}));
     }
-    std::string previous_name = "the start";
-    bool has_gap = false;
-    const auto close_gap = [&](const std::string& next_name) {
-      if (!std::exchange(has_gap, false)) return;
-      log_.losses.push_back(fmt::format("the refs between {} and {}", previous_name, next_name));
-    };
+    if (checkpoint.directory) {
+      CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(*checkpoint.directory));
+      const Result<TableDirectory> directory = decode_directory(content);
+      has_gap_ = !directory;
+      co_return co_await read_tables(directory.value_or({}));
+    }
     for (const CheckpointShard& shard : checkpoint.shards) {
       CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_object(shard.content));
       const std::vector<NamedRef> refs = decode_ref_shard(content).value_or({});
-      has_gap = has_gap || refs.empty();
-      if (refs.empty()) continue;
-      close_gap(format_ref_name(member_.name, refs.front()));
-      previous_name = format_ref_name(member_.name, refs.back());
-      log_.intact_ranges.emplace_back(refs.front().get_name(), refs.back().get_name());
-      for (const NamedRef& named : refs) log_.state.put_ref(named);
+      has_gap_ = has_gap_ || refs.empty();
+      add_intact_range(refs);
     }
     close_gap("the end");
     co_return Status();
+  }
+
+  Status record_loss(Status status, std::string loss) {
+    if (status || !is_damage_error(status.error())) return status;
+    log_.losses.push_back(std::move(loss));
+    return {};
+  }
+
+  Task<Status> read_tables(TableDirectory directory) {
+    const auto cache = std::make_shared<NodeCache>(job_.get_pool());
+    for (const auto& [name, table] : directory.tables) {
+      CO_RETURN_IF_ERROR(co_await read_table(name, {cache, RecordSum::from_table({table})}));
+    }
+    close_gap("the end");
+    co_return Status();
+  }
+
+  /// Reads a leaf at a time, to lose only the ranges that a damaged pack covers.
+  Task<Status> read_table(std::string name, RecordScanner scanner) {
+    while (scanner.has_next_page()) {
+      auto records = co_await scanner.read_page(Job::kBulkOptions, 1);
+      if (!records && !is_damage_error(records.error())) co_return std::unexpected(records.error());
+      if (!records) scanner.skip_page();
+      has_gap_ = has_gap_ || !records;
+      std::vector<NamedRef> refs;
+      for (RefRecord& record : std::move(records).value_or({})) {
+        refs.emplace_back(std::move(record.named)).table = name;
+      }
+      add_intact_range(refs);
+    }
+    co_return Status();
+  }
+
+  void add_intact_range(const std::vector<NamedRef>& refs) {
+    if (refs.empty()) return;
+    close_gap(format_ref_name(member_.name, refs.front()));
+    previous_name_ = format_ref_name(member_.name, refs.back());
+    if (std::exchange(starts_range_, false)) {
+      log_.intact_ranges.emplace_back().first = refs.front().get_name();
+    }
+    log_.intact_ranges.back().second = refs.back().get_name();
+    for (const NamedRef& named : refs) log_.state.put_ref(named);
+  }
+
+  void close_gap(const std::string& next_name) {
+    if (!std::exchange(has_gap_, false)) return;
+    starts_range_ = true;
+    log_.losses.push_back(fmt::format("the refs between {} and {}", previous_name_, next_name));
+  }
+
+  Task<Status> replay_batch(Batch batch) {
+    const std::string loss =
+        fmt::format("the tables that sequence={} attaches", batch.get_last_sequence());
+    if (const Status loaded = co_await load_directories(job_.get_pool(), member_.head.namespace_id,
+                                                        batch, Job::kBulkOptions);
+        !loaded) {
+      CO_RETURN_IF_ERROR(record_loss(loaded, loss));
+      for (Transaction& entry : batch.transactions)
+        entry.attached_tables = entry.detached_tables = {};
+    }
+    co_return record_loss(co_await log_.state.replay_batch(job_.get_pool(), std::move(batch)),
+                          loss);
   }
 
   Task<Status> read_log(const Head& head) {
@@ -105,7 +171,9 @@ class LogRecovery {
                                           entry.first_sequence, entry.last_sequence));
       }
       for (const Batch& batch : batches) {
-        if (batch.get_last_sequence() > head.checkpoint.sequence) log_.state.replay_batch(batch);
+        if (batch.get_last_sequence() > head.checkpoint.sequence) {
+          CO_RETURN_IF_ERROR(co_await replay_batch(batch));
+        }
       }
     }
     co_return Status();
@@ -113,7 +181,7 @@ class LogRecovery {
 
   /// The collector deletes a checkpoint before the log that follows it, so the segments hold the
   /// drops of whatever an older checkpoint adds.
-  void merge_unnamed_objects(const std::multimap<ObjectType, Bytes>& objects) {
+  Task<Status> merge_unnamed_objects(const std::multimap<ObjectType, Bytes>& objects) {
     for (const Bytes& content : select_objects(objects, ObjectType::namespace_summary)) {
       log_.state.summary = NamespaceSummary(decode_summary(content).value_or({}));
     }
@@ -121,6 +189,12 @@ class LogRecovery {
       for (const NamedRef& named : decode_ref_shard(content).value_or({}))
         log_.state.put_ref(named);
     }
+    TableDirectory newest_directory;
+    for (const Bytes& content : select_objects(objects, ObjectType::table_directory)) {
+      TableDirectory directory = decode_directory(content).value_or({});
+      if (directory.sequence > newest_directory.sequence) newest_directory = std::move(directory);
+    }
+    CO_RETURN_IF_ERROR(co_await read_tables(std::move(newest_directory)));
     std::map<Sequence, Batch> batches;
     for (const Bytes& content : select_objects(objects, ObjectType::log_segment)) {
       for (Batch& batch : decode_batches(content)) {
@@ -129,12 +203,13 @@ class LogRecovery {
       }
     }
     for (const auto& [sequence, batch] : batches) {
-      log_.state.replay_batch(batch);
+      CO_RETURN_IF_ERROR(co_await replay_batch(batch));
       log_.intact_sequence = sequence;
     }
     log_.losses.push_back(
         fmt::format("what only the head held, such as the transactions after sequence={}",
                     log_.intact_sequence));
+    co_return Status();
   }
 
   static std::vector<Batch> decode_batches(const Bytes& segment) {
@@ -148,6 +223,10 @@ class LogRecovery {
   Job& job_;
   const MemberHead& member_;
   RecoveredLog log_;
+  /// The progress through the checkpoint's refs.
+  std::string previous_name_ = "the start";
+  bool has_gap_ = false;
+  bool starts_range_ = true;
 };
 
 }  // namespace

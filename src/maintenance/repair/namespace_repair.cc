@@ -1,5 +1,7 @@
 #include "maintenance/repair/namespace_repair.h"
 
+#include <ranges>
+
 #include "maintenance/reachability.h"
 #include "maintenance/repair/replica_merge.h"
 #include "refs/head/fence.h"
@@ -61,8 +63,8 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
   if (log.may_be_incomplete) summary.cursors.clear();
   CO_RETURN_IF_ERROR(
       co_await upload_carried_blobs(pool, previous.carried_blobs, make_request_options(pool)));
-  CO_ASSIGN_OR_RETURN(head.checkpoint, co_await write_checkpoint(
-                                           pool, head, std::move(log.state.refs), summary, {}));
+  CO_ASSIGN_OR_RETURN(head.checkpoint,
+                      co_await log.state.store_checkpoint(pool, head, summary, {}));
   head.confirm_log();
 
   CO_ASSIGN_OR_RETURN(const std::string etag, co_await read_replaceable_etag(pool, member));
@@ -105,6 +107,18 @@ Task<Result<std::optional<Transaction>>> make_replacing_transaction(
   Transaction transaction;
   CO_RETURN_IF_ERROR(
       co_await scan_member_refs(job, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
+        const auto is_lost = [&](const NamedRef& named) {
+          const auto entry = replacements.find(named.ref.manifest);
+          return entry != replacements.end() && !entry->second.manifest;
+        };
+        const auto is_same_name = [](const NamedRef& left, const NamedRef& right) {
+          return left.part == right.part && left.table == right.table;
+        };
+        for (const auto group : refs | std::views::chunk_by(is_same_name)) {
+          if (std::ranges::none_of(group, is_lost)) continue;
+          std::ranges::remove_copy_if(group, std::back_inserter(transaction.retained_refs),
+                                      is_lost);
+        }
         for (NamedRef& named : refs) {
           const auto entry = replacements.find(named.ref.manifest);
           if (entry == replacements.end()) continue;

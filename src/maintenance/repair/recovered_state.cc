@@ -1,5 +1,7 @@
 #include "maintenance/repair/recovered_state.h"
 
+#include "refs/log/checkpoint_writer.h"
+
 namespace blobpool::gc {
 
 void RecoveredState::put_ref(const NamedRef& named) {
@@ -7,11 +9,7 @@ void RecoveredState::put_ref(const NamedRef& named) {
   if (!summary.has_seen(named.table, named.ref.version))
     summary.apply_transaction({.puts = {named}});
   const std::optional<Ref> existing = refs.find_version(named);
-  if (!existing) {
-    refs.put_ref(named);
-  } else if (existing->manifest < named.ref.manifest) {
-    refs.relocate_ref({{named.table, named.part, *existing}, named.ref.manifest});
-  }
+  if (!existing || existing->manifest < named.ref.manifest) refs.put_ref(named);
 }
 
 void RecoveredState::drop_ref(const NamedRef& named) {
@@ -19,16 +17,39 @@ void RecoveredState::drop_ref(const NamedRef& named) {
   if (!drops.find_version(named)) drops.put_ref(named);
 }
 
-void RecoveredState::replay_batch(const Batch& batch) {
-  for (Transaction transaction : batch.transactions) {
+Task<Status> RecoveredState::replay_batch(Pool& pool, Batch batch) {
+  Status status;
+  for (Transaction& transaction : batch.transactions) {
     if (transaction.idempotency && summary.find_idempotency_record(*transaction.idempotency)) {
       transaction.idempotency.reset();
     }
     summary.apply_transaction(transaction);
-    for (const NamedRef& drop : transaction.drops) drop_ref(drop);
-    for (const NamedRef& put : transaction.puts) put_ref(put);
-    for (const Relocation& relocation : transaction.relocations) put_ref(relocation.get_result());
+    replay_changes(transaction);
+    if (!transaction.changes_whole_tables()) continue;
+    const Status expanded = co_await expand_table_change(
+        pool, transaction, {RequestClass::background}, [&](Transaction page) -> Task<Status> {
+          // A snapshot that is created again has the same versions.
+          for (const NamedRef& put : page.puts) drops.drop_ref(put);
+          replay_changes(page);
+          co_return Status();
+        });
+    if (status) status = expanded;
   }
+  co_return status;
+}
+
+void RecoveredState::replay_changes(const Transaction& transaction) {
+  for (const NamedRef& drop : transaction.drops) drop_ref(drop);
+  for (const NamedRef& put : transaction.puts) put_ref(put);
+  for (const Relocation& relocation : transaction.relocations) put_ref(relocation.get_result());
+}
+
+Task<Result<Checkpoint>> RecoveredState::store_checkpoint(Pool& pool, const Head& head,
+                                                          SummaryRecords records,
+                                                          LogLimits limits) {
+  LayeredRefs layered_refs(std::make_shared<NodeCache>(pool));
+  co_await pool.get_runtime().offload([&] { refs.move_to(layered_refs); }, WorkerPool::background);
+  co_return co_await write_checkpoint(head, std::move(layered_refs), std::move(records), limits);
 }
 
 }  // namespace blobpool::gc

@@ -1,7 +1,10 @@
 #pragma once
 
+#include "format/head.h"
+#include "maintenance/repair/ref_table.h"
+#include "pool/pool.h"
+#include "refs/limits.h"
 #include "refs/state/namespace_summary.h"
-#include "refs/state/ref_table.h"
 
 namespace blobpool::gc {
 
@@ -16,7 +19,14 @@ struct RecoveredState {
   /// Of two manifests of one ref it keeps the greater, as a follower does.
   void put_ref(const NamedRef& named);
   void drop_ref(const NamedRef& named);
-  void replay_batch(const Batch& batch);
+  /// The directories of `batch` must be loaded.
+  Task<Status> replay_batch(Pool& pool, Batch batch);
+  /// Consumes the refs. The checkpoint is at the sequence of `head`.
+  Task<Result<Checkpoint>> store_checkpoint(Pool& pool, const Head& head, SummaryRecords records,
+                                            LogLimits limits);
+
+ private:
+  void replay_changes(const Transaction& transaction);
 };
 
 }  // namespace blobpool::gc

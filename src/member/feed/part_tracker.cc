@@ -1,5 +1,9 @@
 #include "member/feed/part_tracker.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <ranges>
+
 #include "member/catalog.h"
 #include "member/commit.h"
 #include "member/conflicts.h"
@@ -64,9 +68,11 @@ PartTracker::PartTracker(Services& services) : services_(services) {
     } else if (!std::exchange(is_stale_, true)) {
       services_.runtime.spawn([this]() -> Task<> {
         Namespace& own_namespace = services_.own_namespace;
-        co_await own_namespace.get_memory().get_changed().wait_until(
-            [&] { return services_.get_live_state().has_value(); });
-        reconcile_with_state();
+        co_await retry_forever(services_.runtime, "part_listing_failed", [&]() -> Task<Status> {
+          co_await own_namespace.get_memory().get_changed().wait_until(
+              [&] { return services_.get_live_state().has_value(); });
+          co_return co_await reconcile_with_state();
+        });
         own_namespace.get_memory().get_changed().notify_all();
       });
     }
@@ -75,7 +81,6 @@ PartTracker::PartTracker(Services& services) : services_(services) {
 }
 
 std::shared_ptr<PartFeed> PartTracker::open_feed() {
-  reconcile_with_state();
   const auto feed = make_shared_on<Feed>(services_.runtime, services_);
   VisibleTransaction transaction;
   for (const PartPointer& part : parts_) {
@@ -100,25 +105,38 @@ void PartTracker::apply_transaction(const Transaction& transaction) {
   publish_changes(changed);
 }
 
-void PartTracker::reconcile_with_state() {
-  if (!std::exchange(is_stale_, false)) return;
-  const RefTable& refs = services_.get_live_state().value()->refs;
+Task<Status> PartTracker::reconcile_with_state() {
+  return read_with_nodes(services_.own_namespace.get_memory().get_state().refs,
+                         make_lookup_options(services_.runtime),
+                         std::bind_front(&PartTracker::try_reconcile, this));
+}
+
+Status PartTracker::try_reconcile(RefReader& reader) {
+  if (!is_stale_) return {};
+  RETURN_IF_ERROR(services_.get_live_state());
+  auto tables = reader.get_layered_refs().get_tables() | std::views::keys |
+                std::views::filter(std::not_fn(is_hidden_table));
+  for (const std::string& table : tables) reader.require_table(table);
+  if (!reader.is_complete()) return {};
   ChangedNames changed;
-  for (const PartPointer& part : std::vector(parts_.begin(), parts_.end())) {
-    if (!std::ranges::contains(refs.get_refs(part->get_table(), part->get_info().name),
-                               part->get_version(), &Ref::version)) {
-      drop_part(part, changed);
+  absl::flat_hash_set<const TrackedPart*> kept_parts;
+  const std::vector previous_parts(parts_.begin(), parts_.end());
+  for (const std::string& table : tables) {
+    for (const NamedRef& named : reader.list_refs(table)) {
+      if (!previous_parts.empty()) {
+        kept_parts.insert(find_part(named.get_name(), named.ref.version).get());
+      }
+      put_part(named.get_name(), named.ref, changed);
     }
   }
-  for (const auto& [table_name, table] : refs.get_tables()) {
-    for (const PartEntry& entry : table.parts) {
-      const RefName name(table_name, entry.get_name());
-      for (const Ref& ref : entry.get_refs()) put_part(name, ref, changed);
-    }
+  is_stale_ = !reader.is_complete();
+  for (const PartPointer& part : previous_parts) {
+    if (!is_stale_ && !kept_parts.contains(part.get())) drop_part(part, changed);
   }
   evidence_ = services_.own_namespace.get_commit_queue()->get_lease().get_head().generation;
   add_ownership_changes(changed);
   publish_changes(changed);
+  return {};
 }
 
 PartTracker::PartPointer PartTracker::find_part(const RefName& name, Version version) const {
@@ -221,10 +239,11 @@ Task<> PartTracker::maintain_pins() {
   }
 }
 
-Result<std::shared_ptr<PartFeed>> open_part_feed(Services& services) {
-  RETURN_IF_ERROR(services.get_live_state());
+Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(Services& services) {
+  CO_RETURN_IF_ERROR(services.get_live_state());
   if (!services.part_tracker) services.part_tracker = std::make_shared<PartTracker>(services);
-  return services.part_tracker->open_feed();
+  CO_RETURN_IF_ERROR(co_await services.part_tracker->reconcile_with_state());
+  co_return services.part_tracker->open_feed();
 }
 
 }  // namespace blobpool

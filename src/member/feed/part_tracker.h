@@ -15,7 +15,7 @@ class PartTracker {
   /// The member must be live.
   std::shared_ptr<PartFeed> open_feed();
   /// Catches up if the namespace's state has been replaced. The member must be live.
-  void reconcile_with_state();
+  Task<Status> reconcile_with_state();
 
  private:
   class Feed;
@@ -35,6 +35,7 @@ class PartTracker {
   /// The names that a transaction has changed, each with its visible part if that was removed.
   using ChangedNames = std::map<RefName, PartPointer>;
 
+  Status try_reconcile(RefReader& reader);
   void apply_transaction(const Transaction& transaction);
   [[nodiscard]] PartPointer find_part(const RefName& name, Version version) const;
   void put_part(const RefName& name, const Ref& ref, ChangedNames& changed);
@@ -53,6 +54,6 @@ class PartTracker {
   bool is_stale_ = true;
 };
 
-Result<std::shared_ptr<PartFeed>> open_part_feed(Services& services);
+Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(Services& services);
 
 }  // namespace blobpool

@@ -53,7 +53,7 @@ Error TrackedPart::explain_missing_blob(const Error& error) const {
 
 Task<Result<UploadedPart>> TrackedPart::pin_for_commit() {
   CO_ASSIGN_OR_RETURN(const auto queue, services_.follower.get_live_commit_queue());
-  services_.part_tracker->reconcile_with_state();
+  CO_RETURN_IF_ERROR(co_await services_.part_tracker->reconcile_with_state());
   // A dropped replica may never have been committed here, so it is no evidence.
   if (dropped_evidence_ && !is_own) co_return make_part_not_found(get_name());
   const Generation evidence = dropped_evidence_.value_or(queue->get_lease().get_head().generation);

@@ -1,46 +1,18 @@
 #include "member/maintenance/maintenance_context.h"
 
 namespace blobpool {
-namespace {
-
-// Under a millisecond on the member's thread.
-constexpr std::size_t kNamesPerPage = 4096;
-
-/// Returns the selected refs among the names from `next_name` on, and advances or resets it.
-std::vector<NamedRef> read_page(const RefTable::Tables& tables, std::optional<RefName>& next_name,
-                                const MaintenanceContext::RefPredicate& is_selected) {
-  const RefName first_name = std::exchange(next_name, std::nullopt).value();
-  std::vector<NamedRef> page;
-  std::size_t name_count = 0;
-  for (auto table = tables.lower_bound(first_name.first); table != tables.end(); ++table) {
-    const RefTable::Parts& parts = table->second.parts;
-    auto part =
-        table->first == first_name.first ? parts.lower_bound(first_name.second) : parts.begin();
-    for (; part != parts.end(); ++part) {
-      if (++name_count > kNamesPerPage) {
-        next_name.emplace(table->first, part->get_name());
-        return page;
-      }
-      for (const Ref& ref : part->get_refs()) {
-        if (!is_selected(table->first, ref)) continue;
-        page.push_back({table->first, std::string(part->get_name()), ref});
-      }
-    }
-  }
-  return page;
-}
-
-}  // namespace
 
 Task<Status> MaintenanceContext::scan_refs(
     RefPredicate is_selected, std::function<Task<Status>(std::vector<NamedRef>)> visit) const {
-  for (std::optional<RefName> next_name(std::in_place); next_name;) {
-    co_await get_runtime().sleep_for(0s);
-    std::vector<NamedRef> page =
-        read_page(own_namespace.get_memory().get_state().refs.get_tables(), next_name, is_selected);
-    if (!page.empty()) CO_RETURN_IF_ERROR(co_await visit(std::move(page)));
-  }
-  co_return Status();
+  const Status status = co_await scan_tables(
+      own_namespace.get_memory().get_state().refs, {RequestClass::background},
+      [&](std::vector<NamedRef> page) -> Task<Status> {
+        std::erase_if(page,
+                      [&](const NamedRef& named) { return !is_selected(named.table, named.ref); });
+        if (page.empty()) co_return Status();
+        co_return co_await visit(std::move(page));
+      });
+  co_return status.transform_error(make_node_error_transient);
 }
 
 Task<Status> MaintenanceContext::replace_manifests(std::vector<NamedRef> refs,

@@ -61,11 +61,10 @@ Task<Result<gc::RecoveredState>> copy_state(const MaintenanceContext& context,
   CO_RETURN_IF_ERROR(
       co_await flush_relinks(memory, commit_queue, context.get_runtime().get_time()));
   head = commit_queue.get_lease().get_head();
-  CO_RETURN_IF_ERROR(co_await read_batches(context.pool, head, first_sequence, {},
-                                           [&](Batch batch, Bytes) -> Task<Status> {
-                                             state.replay_batch(batch);
-                                             co_return Status();
-                                           }));
+  CO_RETURN_IF_ERROR(
+      co_await read_batches(context.pool, head, first_sequence, {}, [&](Batch batch, const Bytes&) {
+        return state.replay_batch(context.pool, std::move(batch));
+      }));
   co_return state;
 }
 
@@ -76,8 +75,8 @@ Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& con
   CO_ASSIGN_OR_RETURN(gc::RecoveredState state, co_await copy_state(context, *commit_queue, head));
   CO_ASSIGN_OR_RETURN(
       const Checkpoint checkpoint,
-      co_await write_checkpoint(context.pool, head, std::move(state.refs),
-                                state.summary.to_records(), commit_queue->get_limits()));
+      co_await state.store_checkpoint(context.pool, head, state.summary.to_records(),
+                                      commit_queue->get_limits()));
   commit_queue->get_compactor().replace_checkpoint(checkpoint);
   const auto is_installed = [&] {
     const Head& current = commit_queue->get_lease().get_head();

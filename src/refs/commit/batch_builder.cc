@@ -31,17 +31,17 @@ BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime t
   }
 }
 
-std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedRequest& request) {
+std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedRequest& request,
+                                                               RefReader& reader) {
   if (request.idempotency) {
     if (const auto committed = find_committed_record(*request.idempotency)) {
       return make_repeated_outcome(*request.idempotency, *committed);
     }
   }
   const Sequence sequence = get_next_sequence();
-  TransactionBuilder builder(memory_.get_state().refs, overlay_, {namespace_id_, sequence},
-                             batch_.generation, time_);
+  TransactionBuilder builder(reader, overlay_, {namespace_id_, sequence}, batch_.generation, time_);
   const Status status = request.build(builder);
-  if (must_wait(builder.get_accessed_names())) return std::nullopt;
+  if (must_wait(builder, !reader.is_complete())) return std::nullopt;
   Transaction transaction = builder.make_transaction();
   // A request is checked against the confirmed handovers, so it cannot share a batch with one.
   const bool depends_on_handovers =
@@ -52,6 +52,9 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   }
   if (!status) return std::unexpected(status.error());
 
+  if (!add_own_tables(transaction)) return std::nullopt;
+  skips_versions_ =
+      skips_versions_ || !transaction.skipped_versions.empty() || transaction.reissued_sequence > 0;
   has_own_handover_ = has_own_handover_ || !transaction.handovers.empty();
   if (request.idempotency) {
     transaction.idempotency = request.idempotency;
@@ -86,11 +89,25 @@ std::optional<IdempotencyRecord> BatchBuilder::find_committed_record(
       [&] { return batch_summary_.find_idempotency_record(record); });
 }
 
-bool BatchBuilder::must_wait(const RefOverlay& accessed_names) {
-  const auto names = accessed_names | std::views::keys;
-  const bool is_blocked = std::ranges::any_of(names, [&](const RefName& name) {
-    return waiting_names_.contains(name) || memory_.get_relinks().changes_name(name, relink_count_);
+bool BatchBuilder::add_own_tables(const Transaction& transaction) {
+  std::vector<std::string> tables;
+  transaction.visit_links([&](const DirectoryLink& link, int) {
+    tables.append_range(link.directory->tables | std::views::keys);
   });
+  const auto is_changed = [&](const std::string& table) { return own_tables_.contains(table); };
+  if (std::ranges::any_of(tables, is_changed)) return false;
+  own_tables_.insert(tables.begin(), tables.end());
+  return true;
+}
+
+bool BatchBuilder::must_wait(const TransactionBuilder& builder, bool lacks_nodes) {
+  const auto names = builder.get_accessed_names() | std::views::keys;
+  const bool is_blocked = lacks_nodes || (builder.has_listed() && !own_tables_.empty()) ||
+                          std::ranges::any_of(names, [&](const RefName& name) {
+                            return waiting_names_.contains(name) ||
+                                   own_tables_.contains(name.first) ||
+                                   memory_.get_relinks().changes_name(name, relink_count_);
+                          });
   if (is_blocked) waiting_names_.insert(names.begin(), names.end());
   return is_blocked;
 }

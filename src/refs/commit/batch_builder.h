@@ -48,12 +48,15 @@ class BatchBuilder {
   /// Returns the outcome that `request` has if the batch is confirmed, or nullopt if it must wait
   /// for a later batch, because it depends on a relink that this one cannot commit, or on a
   /// handover in this one.
-  std::optional<Result<CommitOutcome>> add_request(const QueuedRequest& request);
+  /// It also waits if `reader` is left incomplete.
+  std::optional<Result<CommitOutcome>> add_request(const QueuedRequest& request, RefReader& reader);
   void add_touched_blobs(std::vector<BlobKey> blobs);
 
   [[nodiscard]] std::size_t get_relink_count() const { return relink_count_; }
   /// The names that the member's own requests have read or changed.
   RefOverlay take_own_names() { return std::move(overlay_); }
+  /// True if one of the member's own transactions moves version vectors past refs.
+  [[nodiscard]] bool skips_versions() const { return skips_versions_; }
   /// May have no transactions.
   Batch take_batch() { return std::move(batch_); }
 
@@ -65,7 +68,9 @@ class BatchBuilder {
   [[nodiscard]] std::optional<IdempotencyRecord> find_committed_record(
       const IdempotencyRecord& record) const;
   /// Also makes later requests for the same names wait, to keep their order.
-  bool must_wait(const RefOverlay& accessed_names);
+  bool must_wait(const TransactionBuilder& builder, bool lacks_nodes);
+  /// Returns false, without a change, if the batch already changes one of the tables.
+  bool add_own_tables(const Transaction& transaction);
 
   NamespaceMemory& memory_;
   NamespaceId namespace_id_;
@@ -74,6 +79,9 @@ class BatchBuilder {
   std::size_t relink_count_ = 0;
   bool has_own_handover_ = false;
   RefOverlay overlay_;
+  /// The tables that the batch attaches or detaches.
+  absl::flat_hash_set<std::string> own_tables_;
+  bool skips_versions_ = false;
   NamespaceSummary batch_summary_;
   absl::flat_hash_set<RefName> waiting_names_;
 };

@@ -23,15 +23,13 @@ constexpr std::uint64_t kTypicalChangeSize = 160;
 constexpr Duration kBurstQuietInterval = 2ms;
 constexpr Duration kMaxBurstDelay = 20ms;
 
-/// The time of the mount in microseconds. No namespace commits a million transactions a second, so
-/// this exceeds every sequence of an earlier mount, even one that a restored head has forgotten.
 Sequence get_mount_sequence(const Pool& pool, const Head& head) {
   const WallTime date =
       head.lease_expires_at - std::chrono::floor<WallTime::duration>(pool.get_config().lease_ttl);
   // The local clock only orders mounts within one second of the store's.
   const WallTime time =
       std::clamp(pool.get_runtime().get_wall_time(), date, date + kStampResolution);
-  return std::chrono::microseconds(time.time_since_epoch()).count();
+  return get_sequence_at(time);
 }
 
 }  // namespace
@@ -45,7 +43,7 @@ CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Le
       limits_(limits),
       statistics_(statistics),
       pins_(std::make_shared<PinSet>(runtime_, lease_, memory.get_deferred_uploads(), limits)),
-      compactor_(std::make_shared<LogCompactor>(pool, lease_, limits)),
+      compactor_(std::make_shared<LogCompactor>(pool, memory, lease_, limits)),
       work_arrived_(runtime_) {
   memory_.reserve_sequences(get_mount_sequence(pool, lease_->get_head()));
 }
@@ -59,7 +57,8 @@ Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
   const TimePoint deadline = last_queued_at_ + (request.is_in_burst ? kMaxBurstDelay : 0s);
   queue_deadline_ = queue_.empty() ? deadline : std::min(queue_deadline_, deadline);
   const auto commit =
-      std::make_shared<Commit>(std::move(request), Future<Result<CommitOutcome>>(runtime_));
+      std::make_shared<Commit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
+                               RefReader(memory_.get_state().refs));
   const auto position = queue_.insert(queue_.end(), commit);
   notify_work();
 
@@ -77,10 +76,15 @@ Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
 }
 
 Task<Result<CommittedRef>> CommitQueue::find_committed_ref(RefName name) {
-  CO_RETURN_IF_ERROR(lease_->check_validity());
+  CO_ASSIGN_OR_RETURN(
+      RefList refs, co_await read_with_nodes(memory_.get_state().refs,
+                                             make_lookup_options(runtime_), [&](RefReader& reader) {
+                                               return lease_->check_validity().transform([&] {
+                                                 return reader.get_refs(name.first, name.second);
+                                               });
+                                             }));
   if (!memory_.get_relinks().changes_name(name)) {
-    co_return CommittedRef{memory_.get_state().refs.get_refs(name.first, name.second),
-                           lease_->get_head().generation};
+    co_return CommittedRef{std::move(refs), lease_->get_head().generation};
   }
   const auto found = std::make_shared<RefList>();
   const auto read_ref = [name, found](TransactionBuilder& builder) {
@@ -118,7 +122,8 @@ CommitQueue::CommitList::iterator CommitQueue::dequeue_commit(CommitList::iterat
 }
 
 bool CommitQueue::can_apply_relink(const Transaction& transaction) const {
-  bool can_apply = drain_deadline_ == kNoDeadline && !is_relink_queue_full();
+  bool can_apply = drain_deadline_ == kNoDeadline && !is_relink_queue_full() &&
+                   !(open_batch_ && open_batch_->skips_versions);
   if (open_batch_ && !open_batch_->own_names.empty()) {
     transaction.visit_refs([&](const NamedRef& ref) {
       can_apply = can_apply && !open_batch_->own_names.contains(ref.get_name());
@@ -203,16 +208,24 @@ void CommitQueue::open_batch() {
   BatchBuilder builder(memory_, head, runtime_.get_wall_time());
   CommitList commits;
   for (auto commit = queue_.begin(); commit != queue_.end();) {
-    (*commit)->outcome = builder.add_request((*commit)->request);
-    if (!(*commit)->outcome) runtime_.record_probe("commit_waits_for_relink");
+    auto& [request, result, reader, is_loading_nodes, load_status, outcome] = **commit;
+    outcome = load_status ? builder.add_request(request, reader)
+                          : Result<CommitOutcome>(std::unexpected(load_status.error()));
+    if (!outcome && reader.is_complete()) {
+      runtime_.record_probe("commit_waits_for_relink");
+    } else if (!outcome && !std::exchange(is_loading_nodes, true)) {
+      runtime_.spawn(
+          [self = shared_from_this(), loading = *commit] { return self->load_nodes(loading); });
+    }
     commit = (*commit)->outcome ? dequeue_commit(commit, commits) : std::next(commit);
   }
   if (is_generation_behind() &&
       memory_.get_relinks().has_evidence_for(head.generation + 1, builder.get_relink_count())) {
     builder.add_touched_blobs(pins_->advance_generation());
   }
-  OpenBatch& open = open_batch_.emplace(builder.take_batch(), builder.get_relink_count(),
-                                        builder.take_own_names(), std::move(commits));
+  OpenBatch& open =
+      open_batch_.emplace(builder.take_batch(), builder.get_relink_count(),
+                          builder.take_own_names(), builder.skips_versions(), std::move(commits));
   if (open.batch.transactions.empty()) {
     close_batch();
     return;
@@ -232,6 +245,13 @@ void CommitQueue::open_batch() {
     }
   }
   runtime_.spawn([self = shared_from_this()] { return self->store_batch(); });
+}
+
+Task<> CommitQueue::load_nodes(std::shared_ptr<Commit> commit) {
+  runtime_.record_probe("commit_waits_for_nodes");
+  commit->load_status = co_await commit->reader.load_missing_nodes(make_lookup_options(runtime_));
+  commit->is_loading_nodes = false;
+  notify_work();
 }
 
 // Renewals continue meanwhile. Only the end of the lease abandons the batch.
@@ -254,8 +274,13 @@ Task<> CommitQueue::store_batch() {
 
 LogEntry CommitQueue::make_log_entry(LogObject segment) const {
   const OpenBatch& open = open_batch_.value();
-  return {open.batch.get_previous_sequence() + 1, open.batch.get_last_sequence(),
-          open.batch.generation, get_chain_checksum(open.encoded), std::move(segment)};
+  LogEntry entry{open.batch.get_previous_sequence() + 1, open.batch.get_last_sequence(),
+                 open.batch.generation, get_chain_checksum(open.encoded), std::move(segment)};
+  for (const Transaction& transaction : open.batch.transactions) {
+    transaction.visit_links(
+        [&](const DirectoryLink& link, int) { entry.directories.push_back(link.key); });
+  }
+  return entry;
 }
 
 Task<Status> CommitQueue::write_head() {
@@ -284,6 +309,9 @@ Task<Status> CommitQueue::write_head() {
   CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), is_urgent));
 
   if (has_batch) {
+    compactor_->add_own_size(open_batch_->encoded.size() *
+                             (open_batch_->batch.transactions.size() - open_batch_->relink_count) /
+                             open_batch_->batch.transactions.size());
     statistics_.transaction_count += open_batch_->batch.transactions.size();
     BLOBPOOL_ASSERT(memory_.apply_batch(open_batch_->batch, open_batch_->encoded));
     // The write can reveal that the store's clock has passed the end of the lease.

@@ -50,7 +50,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   Task<Result<CommittedRef>> find_committed_ref(RefName name);
 
   /// False if the relink must wait for a change of the memory: the queue of relinks is full, or an
-  /// unconfirmed transaction of this member has used one of its names.
+  /// unconfirmed transaction of this member has used one of its names or skips versions.
   [[nodiscard]] bool can_apply_relink(const Transaction& transaction) const;
   /// Makes the relink visible at once, and commits it with the next batch, in about a second.
   void apply_relink(PendingRelink relink);
@@ -59,6 +59,10 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   struct Commit {
     QueuedRequest request;
     Future<Result<CommitOutcome>> result;
+    /// Keeps the nodes that the request has had to load.
+    RefReader reader;
+    bool is_loading_nodes = false;
+    Status load_status;
     /// Set once the request is in a batch.
     std::optional<Result<CommitOutcome>> outcome;
   };
@@ -69,6 +73,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     Batch batch;
     std::size_t relink_count = 0;
     RefOverlay own_names;
+    bool skips_versions = false;
     CommitList commits;
     /// Both are set once the batch is ready for a head write.
     Bytes encoded;
@@ -84,6 +89,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   [[nodiscard]] TimePoint get_queue_commit_time() const;
   [[nodiscard]] bool is_drained() const;
   void open_batch();
+  Task<> load_nodes(std::shared_ptr<Commit> commit);
   Task<> store_batch();
   [[nodiscard]] LogEntry make_log_entry(LogObject segment) const;
   Task<Status> write_head();

@@ -13,6 +13,14 @@ void RelinkQueue::push_relink(PendingRelink relink) {
   relinks_.push_back(std::move(relink));
 }
 
+void RelinkQueue::add_previous_cursor(const FollowCursor& cursor) {
+  if (relinks_.empty()) return;
+  std::vector<FollowCursor>& cursors = relinks_.back().previous_cursors;
+  if (!std::ranges::contains(cursors, cursor.source, &FollowCursor::source)) {
+    cursors.push_back(cursor);
+  }
+}
+
 void RelinkQueue::pop_relinks(std::size_t count) {
   for (; count > 0; --count, ++popped_count_) {
     const Transaction& transaction = relinks_.front().transaction;

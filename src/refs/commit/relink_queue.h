@@ -19,14 +19,17 @@ struct PendingRelink {
   /// True once every blob that it names is in the bucket. It may not be committed earlier.
   std::function<bool()> is_uploaded;
   TimePoint applied_at;
-  /// The source's cursor before the transaction. Set when it is applied.
-  FollowCursor previous_cursor;
+  /// For each source whose cursor has moved with this relink, or after it without an effect of its
+  /// own, the cursor before that. A move may lack an effect only because of this relink.
+  std::vector<FollowCursor> previous_cursors;
 };
 
 /// Pending relinks, in the order in which they were applied and must be committed.
 class RelinkQueue {
  public:
   void push_relink(PendingRelink relink);
+  /// Records the cursor from which a source moves on. Does nothing unless a relink is pending.
+  void add_previous_cursor(const FollowCursor& cursor);
   /// Removes the oldest `count`.
   void pop_relinks(std::size_t count);
 

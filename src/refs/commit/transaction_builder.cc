@@ -9,6 +9,9 @@
 namespace blobpool {
 namespace {
 
+// A lookup in a run costs as much as listing this many of its refs.
+constexpr std::size_t kRefsPerLookup = 16;
+
 auto get_table_entries(const RefOverlay& overlay, const std::string& table) {
   return std::ranges::subrange(overlay.lower_bound({table, ""}),
                                overlay.lower_bound({table + '\0', ""}));
@@ -21,19 +24,22 @@ const Ref* TransactionBuilder::find_ref(const RefName& name) {
   return refs.empty() ? nullptr : &get_visible_ref(refs);
 }
 
-std::vector<std::string> TransactionBuilder::list_tables(const std::string& prefix) const {
+std::vector<std::string> TransactionBuilder::list_tables(const std::string& prefix) {
+  has_listed_ = true;
   std::set<std::string> names;
-  const RefTable::Tables& tables = refs_.get_tables();
+  const LayeredRefs::Tables& tables = refs_.get_layered_refs().get_tables();
   for (auto table = tables.lower_bound(prefix);
        table != tables.end() && table->first.starts_with(prefix); ++table) {
-    const auto is_present = [&](const PartEntry& part) {
-      return has_part({table->first, std::string(part.get_name())});
-    };
-    if (std::ranges::any_of(table->second.parts, is_present)) {
-      names.insert(table->first);
+    const std::string& name = table->first;
+    const auto is_present = [&](const NamedRef& named) { return has_part(named.get_name()); };
+    const auto overlay_count = std::ranges::distance(get_table_entries(overlay_, name)) +
+                               std::ranges::distance(get_table_entries(batch_overlay_, name));
+    if (std::cmp_greater(table->second.part_count, overlay_count) ||
+        std::ranges::any_of(list_stored_refs(name), is_present)) {
+      names.insert(name);
     }
   }
-  for (const RefOverlay* overlay : {&batch_overlay_, &overlay_}) {
+  for (const RefOverlay* overlay : {&batch_overlay_, &std::as_const(overlay_)}) {
     for (auto entry = overlay->lower_bound({prefix, ""});
          entry != overlay->end() && entry->first.first.starts_with(prefix); ++entry) {
       if (has_part(entry->first)) names.insert(entry->first.first);
@@ -43,9 +49,8 @@ std::vector<std::string> TransactionBuilder::list_tables(const std::string& pref
 }
 
 std::vector<RefName> TransactionBuilder::list_parts(const std::string& table) {
-  for (const PartEntry& part : refs_.get_parts(table)) {
-    access_refs({table, std::string(part.get_name())});
-  }
+  has_listed_ = true;
+  for (const NamedRef& named : list_stored_refs(table)) access_refs(named.get_name());
   for (const RefName& name : get_table_entries(batch_overlay_, table) | std::views::keys) {
     access_refs(name);
   }
@@ -54,6 +59,35 @@ std::vector<RefName> TransactionBuilder::list_parts(const std::string& table) {
     if (!refs.empty()) names.push_back(name);
   }
   return names;
+}
+
+std::set<std::string> TransactionBuilder::list_differing_parts(const std::string& table,
+                                                               const std::string& other_table) {
+  has_listed_ = true;
+  auto parts = std::ranges::to<std::set>(refs_.list_differing_parts(table, other_table));
+  for (const std::string* name : {&table, &other_table}) {
+    for (const RefOverlay* overlay : {&batch_overlay_, &std::as_const(overlay_)}) {
+      parts.insert_range(get_table_entries(*overlay, *name) | std::views::keys |
+                         std::views::values);
+    }
+    if (parts.size() * kRefsPerLookup > refs_.get_layered_refs().get_table(*name).ref_count) {
+      list_stored_refs(*name);
+    }
+  }
+  return parts;
+}
+
+bool TransactionBuilder::is_table_in_batch(const std::string& table) const {
+  return !get_table_entries(batch_overlay_, table).empty();
+}
+
+std::vector<NamedRef> TransactionBuilder::list_stored_refs(const std::string& table) {
+  std::vector<NamedRef> refs = refs_.list_refs(table);
+  for (const NamedRef& named : refs) {
+    RefList& stored = stored_refs_[named.get_name()];
+    if (!std::ranges::contains(stored, named.ref)) stored.push_back(named.ref);
+  }
+  return refs;
 }
 
 bool TransactionBuilder::has_part(const RefName& name) const {
@@ -137,6 +171,7 @@ void TransactionBuilder::reissue_refs(const std::string& table,
 }
 
 Transaction TransactionBuilder::make_transaction() const {
+  if (table_change_) return *table_change_;
   Transaction transaction{
       .sequence = version_.sequence, .handovers = handovers_, .follow_rules = follow_rules_};
   transaction.skipped_versions = skipped_versions_;
@@ -165,7 +200,10 @@ Transaction TransactionBuilder::make_transaction() const {
 
 RefList TransactionBuilder::get_previous_refs(const RefName& name) const {
   const auto entry = batch_overlay_.find(name);
-  return entry == batch_overlay_.end() ? refs_.get_refs(name.first, name.second) : entry->second;
+  if (entry != batch_overlay_.end()) return entry->second;
+  const auto [stored, is_new] = stored_refs_.try_emplace(name);
+  if (is_new) stored->second = refs_.get_refs(name.first, name.second);
+  return stored->second;
 }
 
 RefList& TransactionBuilder::modify_refs(const RefName& name) {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "blobpool/result.h"
-#include "refs/state/ref_table.h"
+#include "refs/state/ref_reader.h"
 
 namespace blobpool {
 
@@ -19,7 +19,7 @@ using RefOverlay = absl::btree_map<RefName, RefList>;
 class TransactionBuilder {
  public:
   /// `generation` and `time` are the batch's.
-  TransactionBuilder(const RefTable& refs, const RefOverlay& batch_overlay, Version version,
+  TransactionBuilder(RefReader& refs, const RefOverlay& batch_overlay, Version version,
                      Generation generation, WallTime time)
       : refs_(refs),
         batch_overlay_(batch_overlay),
@@ -34,8 +34,15 @@ class TransactionBuilder {
   const Ref* find_ref(const RefName& name);
   RefList get_refs(const RefName& name) { return access_refs(name); }
   /// Returns the tables that have a part and whose names start with `prefix`.
-  [[nodiscard]] std::vector<std::string> list_tables(const std::string& prefix) const;
+  std::vector<std::string> list_tables(const std::string& prefix);
   std::vector<RefName> list_parts(const std::string& table);
+  /// Includes every part whose refs differ between the tables.
+  std::set<std::string> list_differing_parts(const std::string& table,
+                                             const std::string& other_table);
+  /// True if an earlier transaction of the batch has used the table.
+  [[nodiscard]] bool is_table_in_batch(const std::string& table) const;
+  /// True if it has listed tables or parts, so that it depends on more than the accessed names.
+  [[nodiscard]] bool has_listed() const { return has_listed_; }
 
   /// Adds `ref` with this transaction's version, and returns true if the part was absent. Fails
   /// with `conflict` if the part has only other content. If it has the same content, but only as a
@@ -61,6 +68,10 @@ class TransactionBuilder {
                     Sequence lost_sequence);
   void set_reissued_sequence(Sequence sequence) { reissued_sequence_ = sequence; }
 
+  /// Makes this the transaction's only change. It attaches or detaches tables that no earlier
+  /// transaction of the batch has used.
+  void set_table_change(Transaction change) { table_change_ = std::move(change); }
+
   void add_handover(Handover handover) { handovers_.push_back(std::move(handover)); }
   void set_follow_rules(StoredFollowRules rules) { follow_rules_ = std::move(rules); }
 
@@ -75,21 +86,26 @@ class TransactionBuilder {
 
  private:
   [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
+  std::vector<NamedRef> list_stored_refs(const std::string& table);
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
   RefList& modify_refs(const RefName& name);
   /// `ref` is new, or a copy of another ref.
   void assign_version(const RefName& name, Ref& ref) const;
 
-  const RefTable& refs_;
+  RefReader& refs_;
   const RefOverlay& batch_overlay_;
   Version version_;
   Generation generation_;
   WallTime time_;
   RefOverlay overlay_;
+  /// Saves repeated lookups in the runs.
+  mutable RefOverlay stored_refs_;
   absl::btree_set<std::string> written_tables_;
   std::vector<SkippedVersions> skipped_versions_;
   Sequence reissued_sequence_ = 0;
+  std::optional<Transaction> table_change_;
+  bool has_listed_ = false;
   std::vector<Handover> handovers_;
   std::optional<StoredFollowRules> follow_rules_;
 };

@@ -74,6 +74,8 @@ Task<Status> fence_head(Pool& pool, EffectiveHead current, HeadState state, Gene
   head.state = state;
   head.generation = std::max(head.generation, generation);
   if (make_transaction) {
+    head.reserved_sequence = std::max(head.reserved_sequence,
+                                      get_sequence_at(current.store_date.date + kStampResolution));
     CO_ASSIGN_OR_RETURN(std::optional<Transaction> transaction, co_await make_transaction(head));
     if (transaction) {
       CO_RETURN_IF_ERROR(co_await append_transaction(pool, head, *std::move(transaction),

@@ -8,6 +8,7 @@
 #include "refs/head/void_snapshot.h"
 #include "refs/limits.h"
 #include "refs/log/log_reader.h"
+#include "refs/state/namespace_state.h"
 
 namespace blobpool {
 namespace {
@@ -16,12 +17,10 @@ constexpr std::size_t kRequestConcurrency = 32;
 
 Task<Result<bool>> has_logged_cursor(Pool& pool, Head follower, BatchId batch,
                                      RequestOptions options) {
-  follower.checkpoint.shards.clear();
-  CO_ASSIGN_OR_RETURN(
-      const SummaryRecords summary,
-      co_await scan_refs(pool, follower, options,
-                         [](std::vector<NamedRef>) -> Task<Status> { co_return Status(); }));
-  co_return std::ranges::any_of(summary.cursors, std::bind_front(&BatchId::is_covered_by, batch));
+  CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
+                      co_await load_summary(pool, std::move(follower), options));
+  const std::optional<FollowCursor> cursor = summary.find_cursor(batch.namespace_id);
+  co_return cursor&& batch.is_covered_by(*cursor);
 }
 
 /// True if `member` got the batch from its holder, which sends only confirmed ones.

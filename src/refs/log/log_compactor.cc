@@ -5,18 +5,18 @@
 
 #include "base/errors.h"
 #include "base/log.h"
+#include "refs/log/checkpoint_writer.h"
 #include "refs/log/log_writer.h"
 
 namespace blobpool {
 namespace {
 
-// A checkpoint is rewritten when the log after it has a quarter of its size. That bounds both the
-// write amplification and the memory in which the next checkpoint folds the log.
-constexpr std::uint64_t kCheckpointToLogRatio = 4;
-// Old log is worth a checkpoint earlier, so that it can be trimmed: always if the checkpoint is
-// small, and otherwise at this ratio.
-constexpr std::uint64_t kCheckpointToOldLogRatio = 16;
-constexpr std::uint64_t kSmallCheckpointSize = 16 * kMiB;
+// A checkpoint's directory and summary are rewritten whole, so it waits for this much more log.
+constexpr std::uint64_t kLogToDirectoryRatio = 4;
+// While the collector is stopped, the log grows. Beyond this multiple of the usual number of
+// segments, larger ones are merged too.
+constexpr std::size_t kLongLogFactor = 20;
+constexpr std::uint64_t kLongLogMergeFactor = 4;
 constexpr Duration kRetryDelay = 1s;
 
 bool is_inline(const LogEntry& entry) { return !entry.segment.key; }
@@ -39,14 +39,27 @@ void replace_entries(Head& head, const LogEntry& merged) {
   *head.log.erase(first, last) = merged;
 }
 
-bool install_checkpoint(Head& head, const Checkpoint& checkpoint) {
-  const auto is_nameable = [&](const LogObject& object) { return can_name(head, object); };
-  if (checkpoint.sequence < head.checkpoint.sequence ||
-      !std::ranges::all_of(checkpoint.get_objects(), is_nameable)) {
-    return false;
+/// Keeps a directory named until the end of the generation, unless its packs are new anyway.
+void release_directory(Head& head, const ContentKey& key) {
+  if (key.generation >= head.generation) return;
+  if (std::exchange(head.release_generation, head.generation) != head.generation) {
+    head.released_directories.clear();
   }
+  head.released_directories.push_back(key);
+}
+
+void install_checkpoint(Head& head, const Checkpoint& checkpoint) {
+  BLOBPOOL_ASSERT(checkpoint.sequence >= head.checkpoint.sequence);
+  if (head.checkpoint.directory) release_directory(head, head.checkpoint.directory->key.value());
   head.checkpoint = checkpoint;
-  return true;
+}
+
+void erase_first_entries(Head& head, const auto& is_retained) {
+  const auto end = std::ranges::find_if(head.log, is_retained);
+  for (const LogEntry& entry : std::span(head.log.begin(), end)) {
+    for (const ContentKey& key : entry.directories) release_directory(head, key);
+  }
+  head.log.erase(head.log.begin(), end);
 }
 
 }  // namespace
@@ -60,12 +73,14 @@ void LogCompactor::edit_head(Head& next) {
     if (job->result) std::exchange(job->result, {})(next);
   }
   if (const auto checkpoint = std::exchange(replacement_, std::nullopt);
-      checkpoint && install_checkpoint(next, *checkpoint)) {
-    std::erase_if(next.log, [&](const LogEntry& entry) {
-      return entry.last_sequence <= next.checkpoint.sequence;
-    });
+      checkpoint && checkpoint->sequence >= next.checkpoint.sequence &&
+      std::ranges::all_of(checkpoint->get_objects(), std::bind_front(can_name, std::cref(next)))) {
+    install_checkpoint(next, *checkpoint);
+    erase_first_entries(
+        next, [&](const LogEntry& entry) { return entry.last_sequence > checkpoint->sequence; });
   }
   trim_log(next);
+  if (next.generation > lease_->get_head().generation) next.released_directories.clear();
 }
 
 void LogCompactor::start_jobs() {
@@ -79,6 +94,9 @@ void LogCompactor::start_jobs() {
       pool_.get_runtime().record_probe("segments_merged");
       start_job(merge_job_, merge_entries(std::move(entries), RequestClass::background));
     }
+  }
+  if (adoption_job_.is_idle() && !memory_.has_checkpoint(lease_->get_head())) {
+    start_job(adoption_job_, adopt_checkpoint());
   }
   if (checkpoint_job_.is_idle() && needs_checkpoint())
     start_job(checkpoint_job_, make_checkpoint());
@@ -108,10 +126,26 @@ Task<Result<LogCompactor::HeadEdit>> LogCompactor::merge_entries(std::vector<Log
 }
 
 Task<Result<LogCompactor::HeadEdit>> LogCompactor::make_checkpoint() {
-  CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
-                      co_await write_checkpoint(pool_, *lease_, limits_));
+  own_size_ = 0;
+  const std::optional<LogObject> base = lease_->get_head().checkpoint.directory;
+  CO_ASSIGN_OR_RETURN(
+      const PreparedCheckpoint prepared,
+      co_await write_checkpoint(memory_.get_state().refs.get_cache(), lease_->get_head(), limits_,
+                                !was_checkpoint_late_));
   pool_.get_runtime().record_probe("checkpoint_written");
-  co_return [checkpoint](Head& head) { install_checkpoint(head, checkpoint); };
+  co_return [this, base, prepared](Head& head) {
+    was_checkpoint_late_ = lease_->get_head().generation > prepared.max_generation;
+    if (!was_checkpoint_late_ && head.checkpoint.directory == base &&
+        head.checkpoint.sequence <= prepared.checkpoint.sequence) {
+      install_checkpoint(head, prepared.checkpoint);
+    }
+  };
+}
+
+Task<Result<LogCompactor::HeadEdit>> LogCompactor::adopt_checkpoint() {
+  CO_RETURN_IF_ERROR(lease_->check_validity());
+  CO_RETURN_IF_ERROR(co_await memory_.adopt_checkpoint(lease_->get_head()));
+  co_return HeadEdit();
 }
 
 // Starts at the first inline entry, and merges end before it, so the two never overlap.
@@ -134,7 +168,9 @@ std::vector<LogEntry> LogCompactor::select_entries_to_merge() const {
   const auto smallest =
       std::ranges::min(stored | std::views::slide(limits_.merge_width), {},
                        [](const auto& entries) { return get_total_size(entries); });
-  if (get_total_size(smallest) > limits_.max_merged_size) return {};
+  const bool is_long = stored.size() > kLongLogFactor * limits_.max_segment_count;
+  if (get_total_size(smallest) > limits_.max_merged_size * (is_long ? kLongLogMergeFactor : 1))
+    return {};
   return {smallest.begin(), smallest.end()};
 }
 
@@ -143,16 +179,14 @@ bool LogCompactor::needs_checkpoint() const {
   const std::span tail(
       std::ranges::upper_bound(head.log, head.checkpoint.sequence, {}, &LogEntry::last_sequence),
       head.log.end());
+  // A start reads all refs of a checkpoint of format version 1.
+  if (head.checkpoint.shards.size() > 1) return true;
   if (tail.empty()) return false;
-  const std::uint64_t log_size = get_total_size(tail);
-  const std::uint64_t checkpoint_size = head.checkpoint.get_size();
-
-  if (is_in_window(tail.front().generation, head.generation)) {
-    return log_size >= limits_.min_checkpoint_log_size &&
-           log_size * kCheckpointToLogRatio >= checkpoint_size;
-  }
-  return checkpoint_size <= kSmallCheckpointSize ||
-         log_size * kCheckpointToOldLogRatio >= checkpoint_size;
+  const std::uint64_t fixed_size =
+      head.checkpoint.directory.value_or({}).size + head.checkpoint.summary.value_or({}).size;
+  return was_checkpoint_late_ || !is_in_window(tail.front().generation, head.generation) ||
+         get_total_size(tail) >= limits_.max_tail_size ||
+         own_size_ >= std::max(limits_.min_checkpoint_log_size, kLogToDirectoryRatio * fixed_size);
 }
 
 // The retention rule: the collector needs every batch in the window, and all that it has not read.
@@ -167,7 +201,7 @@ void LogCompactor::trim_log(Head& head) const {
            (is_enforced && (entry.last_sequence > collected_sequence ||
                             is_in_window(entry.generation, head.generation)));
   };
-  head.log.erase(head.log.begin(), std::ranges::find_if(head.log, is_retained));
+  erase_first_entries(head, is_retained);
 }
 
 }  // namespace blobpool

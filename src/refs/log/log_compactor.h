@@ -6,6 +6,7 @@
 
 #include "refs/head/lease.h"
 #include "refs/limits.h"
+#include "refs/state/namespace_memory.h"
 
 namespace blobpool {
 
@@ -14,11 +15,14 @@ namespace blobpool {
 /// next head write, so compaction costs no head write of its own.
 class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
  public:
-  LogCompactor(Pool& pool, std::shared_ptr<const Lease> lease, const LogLimits& limits)
-      : pool_(pool), lease_(std::move(lease)), limits_(limits) {}
+  LogCompactor(Pool& pool, NamespaceMemory& memory, std::shared_ptr<const Lease> lease,
+               const LogLimits& limits)
+      : pool_(pool), memory_(memory), lease_(std::move(lease)), limits_(limits) {}
 
   /// Installs finished results in the next version of the head, and trims its log.
   void edit_head(Head& next);
+  /// Counts confirmed bytes of the member's own transactions, as opposed to relinks.
+  void add_own_size(std::uint64_t size) { own_size_ += size; }
   /// Starts the jobs that the lease's head needs. Call it after each confirmed write.
   void start_jobs();
   /// Makes the next head start from `checkpoint`, without the damaged log that it covers.
@@ -37,6 +41,7 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   void start_job(Job& job, Task<Result<HeadEdit>> work);
   Task<Result<HeadEdit>> merge_entries(std::vector<LogEntry> entries, RequestClass request_class);
   Task<Result<HeadEdit>> make_checkpoint();
+  Task<Result<HeadEdit>> adopt_checkpoint();
 
   [[nodiscard]] std::vector<LogEntry> select_entries_to_spill() const;
   [[nodiscard]] std::vector<LogEntry> select_entries_to_merge() const;
@@ -44,11 +49,16 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   void trim_log(Head& head) const;
 
   Pool& pool_;
+  NamespaceMemory& memory_;
   std::shared_ptr<const Lease> lease_;
   LogLimits limits_;
   Job spill_job_;
   Job merge_job_;
   Job checkpoint_job_;
+  Job adoption_job_;
+  std::uint64_t own_size_ = 0;
+  /// The next checkpoint then borrows no runs, which gives it one more generation.
+  bool was_checkpoint_late_ = false;
   std::optional<Checkpoint> replacement_;
 };
 

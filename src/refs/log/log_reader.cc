@@ -1,11 +1,11 @@
 #include "refs/log/log_reader.h"
 
+#include <ranges>
+
 #include "base/buffer_pool.h"
 #include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/hashing.h"
-#include "refs/log/ref_changes.h"
-#include "refs/state/namespace_summary.h"
 #include "store/verified_read.h"
 
 namespace blobpool {
@@ -92,6 +92,7 @@ Task<Status> read_batches(Pool& pool, const Head& head, Sequence after_sequence,
         for (auto& [batch, encoded] : batches) {
           if (batch.get_last_sequence() <= after_sequence) continue;
           if (batch.get_previous_sequence() > after_sequence) co_return make_gap_error();
+          CO_RETURN_IF_ERROR(co_await load_directories(pool, head.namespace_id, batch, options));
           after_sequence = batch.get_last_sequence();
           CO_RETURN_IF_ERROR(co_await visit(std::move(batch), std::move(encoded)));
         }
@@ -152,43 +153,41 @@ Task<> release_scan_memory(Pool& pool, const Head& head) {
   }
 }
 
-Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
-                                       RefVisitor visit) {
-  const Checkpoint& checkpoint = head.checkpoint;
-  NamespaceSummary summary;
-  if (checkpoint.summary) {
-    CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, {*checkpoint.summary},
-                                              options, decode_summary,
-                                              [&](SummaryRecords records) -> Task<Status> {
-                                                summary = NamespaceSummary(records);
-                                                co_return Status();
-                                              }));
-  }
+Task<Status> read_summaries(Pool& pool, NamespaceId id, std::vector<LogObject> objects,
+                            RequestOptions options, std::function<void(SummaryRecords)> visit) {
+  co_return co_await visit_objects(pool, id, std::move(objects), options, decode_summary,
+                                   [&](SummaryRecords records) -> Task<Status> {
+                                     visit(std::move(records));
+                                     co_return Status();
+                                   });
+}
 
-  RefChanges changes;
-  CO_RETURN_IF_ERROR(co_await read_batches(
-      pool, head, checkpoint.sequence, options, [&](Batch batch, Bytes) -> Task<Status> {
-        for (const Transaction& transaction : batch.transactions) {
-          summary.apply_transaction(transaction);
-          changes.add_transaction(transaction);
-        }
-        co_return Status();
-      }));
+Task<Status> read_ref_shards(Pool& pool, const Head& head, RequestOptions options,
+                             std::function<Task<Status>(std::vector<NamedRef>)> visit) {
+  auto objects = head.checkpoint.shards | std::views::transform(&CheckpointShard::content) |
+                 std::ranges::to<std::vector>();
+  return visit_objects(pool, head.namespace_id, std::move(objects), options, decode_ref_shard,
+                       std::move(visit));
+}
 
-  std::vector<LogObject> shards;
-  shards.reserve(checkpoint.shards.size());
-  for (const CheckpointShard& shard : checkpoint.shards) shards.push_back(shard.content);
-  const auto visit_shard = [&](std::vector<NamedRef> shard) -> Task<Status> {
-    co_return co_await visit(co_await pool.get_runtime().offload(
-        [&] { return changes.merge_with_shard(std::move(shard)); }, get_worker_pool(options)));
-  };
-  CO_RETURN_IF_ERROR(co_await visit_objects(pool, head.namespace_id, std::move(shards), options,
-                                            decode_ref_shard, visit_shard));
-  while (changes.has_puts()) {
-    CO_RETURN_IF_ERROR(co_await visit(changes.take_puts()));
-    co_await pool.get_runtime().sleep_for(0s);
+Task<Result<TableDirectory>> read_directory(Pool& pool, NamespaceId id, ContentKey key,
+                                            RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_log_object(pool, id, {key}, options));
+  co_return co_await pool.get_runtime().offload([&] { return decode_directory(content); },
+                                                get_worker_pool(options));
+}
+
+Task<Status> load_directories(Pool& pool, NamespaceId id, Batch& batch, RequestOptions options) {
+  std::vector<DirectoryLink*> links;
+  for (Transaction& transaction : batch.transactions) {
+    transaction.visit_links([&](DirectoryLink& link, int) { links.push_back(&link); });
   }
-  co_return summary.to_records();
+  for (DirectoryLink* link : links) {
+    CO_ASSIGN_OR_RETURN(TableDirectory directory,
+                        co_await read_directory(pool, id, link->key, options));
+    link->directory = std::make_shared<const TableDirectory>(std::move(directory));
+  }
+  co_return Status();
 }
 
 }  // namespace blobpool

@@ -33,17 +33,22 @@ Task<Status> read_batches(Pool& pool, const Head& head, LogCursor cursor, Reques
 Task<Result<bool>> is_in_history(Pool& pool, const Head& head, LogCursor cursor,
                                  RequestOptions options);
 
-/// The stored bytes that scan_refs() reads.
+/// The stored bytes that load_state() reads.
 std::uint64_t get_scan_size(const Head& head);
 
 /// After a large scan, frees what the allocator would keep of the decoding buffers.
 Task<> release_scan_memory(Pool& pool, const Head& head);
 
-using RefVisitor = std::function<Task<Status>(std::vector<NamedRef> refs)>;
+/// Reads and decodes objects in parallel, and visits them in order.
+Task<Status> read_summaries(Pool& pool, NamespaceId id, std::vector<LogObject> objects,
+                            RequestOptions options, std::function<void(SummaryRecords)> visit);
+/// The same for the shards of a checkpoint of format version 1.
+Task<Status> read_ref_shards(Pool& pool, const Head& head, RequestOptions options,
+                             std::function<Task<Status>(std::vector<NamedRef>)> visit);
 
-/// Visits the refs that are live at the head's sequence, a shard at a time and in the order of a
-/// checkpoint. Returns the rest of the namespace's state at that sequence.
-Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
-                                       RefVisitor visit);
+Task<Result<TableDirectory>> read_directory(Pool& pool, NamespaceId id, ContentKey key,
+                                            RequestOptions options);
+/// Loads the directories that the transactions of `batch` name.
+Task<Status> load_directories(Pool& pool, NamespaceId id, Batch& batch, RequestOptions options);
 
 }  // namespace blobpool

@@ -4,12 +4,15 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "refs/runs/prefetch.h"
 
 namespace blobpool {
 
 NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits)
     : pool_(pool),
       changed_(pool.get_runtime()),
+      node_cache_(std::make_shared<NodeCache>(pool, limits.max_node_cache_size)),
+      state_{LayeredRefs(node_cache_)},
       recent_log_(limits.recent_log_size),
       deferred_uploads_(pool, changed_) {}
 
@@ -25,14 +28,16 @@ Status NamespaceMemory::check_table_writer(const std::string& table, NamespaceId
 }
 
 void NamespaceMemory::apply_relink(PendingRelink relink) {
+  std::optional<FollowCursor> previous_cursor;
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
-    relink.previous_cursor =
+    previous_cursor =
         state_.summary.find_cursor(cursor->source).value_or(FollowCursor{cursor->source});
   }
   state_.apply_transaction(relink.transaction);
   observe_transaction_(&relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
   if (relink.transaction.has_effect()) relinks_.push_relink(std::move(relink));
+  if (previous_cursor) relinks_.add_previous_cursor(*previous_cursor);
   changed_.notify_all();
 }
 
@@ -62,7 +67,7 @@ std::vector<FollowCursor> NamespaceMemory::get_durable_cursors(const Head& head)
     if (const auto cursor = state_.summary.find_cursor(source)) cursors[source] = *cursor;
   }
   for (const PendingRelink& relink : relinks_.get_relinks() | std::views::reverse) {
-    if (relink.transaction.cursor) cursors[relink.previous_cursor.source] = relink.previous_cursor;
+    for (const FollowCursor& cursor : relink.previous_cursors) cursors[cursor.source] = cursor;
   }
   return cursors | std::views::values | std::ranges::to<std::vector>();
 }
@@ -89,7 +94,11 @@ bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
   relinks_.pop_relinks(relink_count);
   state_.apply_batch(batch, encoded, relink_count);
   for (const Transaction& transaction : batch.transactions | std::views::drop(relink_count)) {
-    observe_transaction_(&transaction);
+    const auto& link = transaction.attached_tables;
+    const bool adds_visible_tables =
+        link && !std::ranges::all_of(link->directory->tables | std::views::keys, is_hidden_table);
+    observe_transaction_(adds_visible_tables ? nullptr : &transaction);
+    if (adds_visible_tables) start_prefetch(state_.refs);
   }
   recent_log_.append_batch(state_.sequence, encoded);
   changed_.notify_all();
@@ -111,18 +120,58 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
                                           }));
   if (is_replayed && relinks_.has_evidence_for(generation)) {
     adopt_cursors(head);
-    co_return Status();
+    co_return co_await adopt_checkpoint(head);
   }
   runtime.record_probe("namespace_loaded_whole");
-  replace_state({});
-  CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(pool_, head, options));
+  replace_state({LayeredRefs(node_cache_)});
+  checkpoint_ = {};
+  CO_ASSIGN_OR_RETURN(NamespaceState state,
+                      co_await load_state(node_cache_, head, options, /*has_all_keys=*/true));
   replace_state(std::move(state));
+  checkpoint_ = head.checkpoint;
+  start_prefetch(state_.refs);
   adopt_cursors(head);
+  co_return Status();
+}
+
+Task<Status> NamespaceMemory::adopt_checkpoint(Head head) {
+  if (has_checkpoint(head)) co_return Status();
+  const std::uint64_t replacement_count = replacement_count_;
+  CO_ASSIGN_OR_RETURN(NamespaceState next,
+                      co_await load_state(node_cache_, head, {RequestClass::metadata}));
+  const auto make_overtaken_error = [&] {
+    return make_error(ErrorCode::overloaded, "the log has moved too far past sequence={}",
+                      head.get_sequence());
+  };
+  if (replacement_count_ != replacement_count || next.sequence > state_.sequence ||
+      checkpoint_.sequence > head.checkpoint.sequence) {
+    co_return make_overtaken_error();
+  }
+  while (next.sequence < state_.sequence) {
+    const auto batches = recent_log_.read_batches(next.sequence);
+    if (!batches) co_return make_overtaken_error();
+    for (const Bytes& encoded : *batches) {
+      CO_ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
+      if (std::ranges::any_of(batch.transactions, &Transaction::changes_whole_tables)) {
+        co_return make_overtaken_error();
+      }
+      next.apply_batch(batch, encoded);
+    }
+  }
+  for (const PendingRelink& relink : relinks_.get_relinks()) {
+    next.refs.apply_transaction(relink.transaction);
+  }
+  std::swap(state_.refs, next.refs);
+  checkpoint_ = head.checkpoint;
+  start_prefetch(state_.refs);
+  changed_.notify_all();
+  co_await pool_.get_runtime().offload([&] { next = {}; }, WorkerPool::background);
   co_return Status();
 }
 
 void NamespaceMemory::replace_state(NamespaceState state) {
   state_ = std::move(state);
+  ++replacement_count_;
   relinks_ = {};
   sent_batch_.reset();
   load_gap_.reset();

@@ -78,6 +78,15 @@ class NamespaceMemory {
   /// `generation` can still commit them. After an error the call can be repeated.
   Task<Status> reconcile_with_head(const Head& head, Generation generation);
 
+  /// True if the refs are based on the checkpoint of `head`, which therefore names all their runs.
+  [[nodiscard]] bool has_checkpoint(const Head& head) const {
+    return checkpoint_.sequence == head.checkpoint.sequence &&
+           checkpoint_.directory == head.checkpoint.directory;
+  }
+  /// Bases the refs on the checkpoint of `head`, a version that the state has reached. That frees
+  /// the changes which it covers, and changes no ref.
+  Task<Status> adopt_checkpoint(Head head);
+
  private:
   struct SentBatch {
     std::uint64_t chain_checksum = 0;
@@ -89,7 +98,10 @@ class NamespaceMemory {
 
   Pool& pool_;
   Condition changed_;
+  std::shared_ptr<NodeCache> node_cache_;
   NamespaceState state_;
+  Checkpoint checkpoint_;
+  std::uint64_t replacement_count_ = 0;
   RelinkQueue relinks_;
   std::optional<std::set<NamespaceId>> followed_sources_;
   Sequence reserved_sequence_ = 0;

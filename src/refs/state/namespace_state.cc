@@ -3,15 +3,51 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "base/when_all.h"
 #include "refs/log/log_reader.h"
 
 namespace blobpool {
+namespace {
+
+Task<Status> load_checkpoint_refs(Pool& pool, const Head& head, RequestOptions options,
+                                  LayeredRefs& refs) {
+  if (const std::optional<LogObject>& object = head.checkpoint.directory) {
+    CO_ASSIGN_OR_RETURN(
+        const TableDirectory directory,
+        co_await read_directory(pool, head.namespace_id, object->key.value(), options));
+    refs.add_tables(directory);
+  }
+  co_return co_await read_ref_shards(pool, head, options,
+                                     [&](std::vector<NamedRef> shard) -> Task<Status> {
+                                       refs.apply_transaction({.puts = std::move(shard)});
+                                       co_return Status();
+                                     });
+}
+
+Task<Status> load_checkpoint_summary(Pool& pool, const Head& head, RequestOptions options,
+                                     bool has_all_keys, NamespaceSummary& summary) {
+  if (!head.checkpoint.summary) co_return Status();
+  std::vector<LogObject> objects;
+  for (const CheckpointShard& shard : head.checkpoint.idempotency_shards) {
+    if (has_all_keys) objects.push_back(shard.content);
+  }
+  objects.push_back(*head.checkpoint.summary);
+  SummaryRecords records;
+  CO_RETURN_IF_ERROR(co_await read_summaries(
+      pool, head.namespace_id, std::move(objects), options, [&](SummaryRecords next) {
+        records.idempotency_records.append_range(next.idempotency_records);
+        next.idempotency_records = std::move(records.idempotency_records);
+        records = std::move(next);
+      }));
+  summary = NamespaceSummary(records);
+  co_return Status();
+}
+
+}  // namespace
 
 void NamespaceState::apply_transaction(const Transaction& transaction) {
   summary.apply_transaction(transaction);
-  for (const NamedRef& drop : transaction.drops) refs.drop_ref(drop);
-  for (const NamedRef& put : transaction.puts) refs.put_ref(put);
-  for (const Relocation& relocation : transaction.relocations) refs.relocate_ref(relocation);
+  refs.apply_transaction(transaction);
 }
 
 void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,
@@ -24,35 +60,57 @@ void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,
   }
 }
 
-Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOptions options) {
-  // Applying the log to the loaded checkpoint is faster than letting scan_refs() merge the two.
-  const Head base{.namespace_id = head.namespace_id, .checkpoint = head.checkpoint};
-  NamespaceState state{.sequence = base.get_sequence(),
-                       .chain_checksum = base.get_chain_checksum()};
-  CO_ASSIGN_OR_RETURN(
-      const SummaryRecords records,
-      co_await scan_refs(pool, base, options, [&](std::vector<NamedRef> refs) -> Task<Status> {
-        for (const NamedRef& ref : refs) state.refs.put_ref(ref);
-        co_return Status();
-      }));
-  state.summary = NamespaceSummary(records);
-  CO_RETURN_IF_ERROR(co_await read_batches(pool, head, state.sequence, options,
-                                           [&](Batch batch, Bytes encoded) -> Task<Status> {
-                                             state.apply_batch(batch, encoded);
-                                             co_return Status();
-                                           }));
+Task<Result<NamespaceState>> load_state(std::shared_ptr<NodeCache> cache, const Head& head,
+                                        RequestOptions options, bool has_all_keys) {
+  Pool& pool = cache->get_pool();
+  NamespaceState state{.refs = LayeredRefs(cache),
+                       .sequence = head.checkpoint.sequence,
+                       .chain_checksum = head.checkpoint.chain_checksum};
+  const Future<Status> checkpoint_status(pool.get_runtime());
+  const auto load_checkpoint = [&]() -> Task<Status> {
+    checkpoint_status.set_value(co_await when_all(
+        pool.get_runtime(), load_checkpoint_refs(pool, head, options, state.refs),
+        load_checkpoint_summary(pool, head, options, has_all_keys, state.summary)));
+    co_return checkpoint_status.get_value();
+  };
+  const auto apply_batch = [&](Batch batch, Bytes encoded) -> Task<Status> {
+    co_await checkpoint_status.wait();
+    CO_RETURN_IF_ERROR(Status(checkpoint_status.get_value()));
+    state.apply_batch(batch, encoded);
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(
+      co_await when_all(pool.get_runtime(), load_checkpoint(),
+                        read_batches(pool, head, state.sequence, options, apply_batch)));
   co_await release_scan_memory(pool, head);
   co_return state;
 }
 
+Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
+                                       RefVisitor visit) {
+  CO_ASSIGN_OR_RETURN(NamespaceState state,
+                      co_await load_state(std::make_shared<NodeCache>(pool), head, options));
+  CO_RETURN_IF_ERROR(co_await scan_tables(std::move(state.refs), options, std::move(visit)));
+  co_return state.summary.to_records();
+}
+
 Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options) {
-  head.checkpoint.shards.clear();
-  const Result<SummaryRecords> records = co_await scan_refs(
-      pool, head, options, [](std::vector<NamedRef>) -> Task<Status> { co_return Status(); });
-  if (records) co_return NamespaceSummary(*records);
-  if (!has_error(records, ErrorCode::not_found)) co_return std::unexpected(records.error());
+  NamespaceSummary summary;
+  Status status =
+      co_await load_checkpoint_summary(pool, head, options, /*has_all_keys=*/false, summary);
+  if (status) {
+    status = co_await read_batches(pool, head, head.checkpoint.sequence, options,
+                                   [&](Batch batch, Bytes) -> Task<Status> {
+                                     for (const Transaction& transaction : batch.transactions) {
+                                       summary.apply_transaction(transaction);
+                                     }
+                                     co_return Status();
+                                   });
+  }
+  if (status) co_return summary;
+  if (!has_error(status, ErrorCode::not_found)) co_return std::unexpected(status.error());
   co_return make_error(ErrorCode::unproven, "the log of namespace_id={} is incomplete: {}",
-                       head.namespace_id, records.error().message);
+                       head.namespace_id, status.error().message);
 }
 
 bool is_replayable(const Head& head, Sequence sequence) {

@@ -4,14 +4,15 @@
 
 #include "format/head.h"
 #include "pool/pool.h"
+#include "refs/runs/record_scanner.h"
 #include "refs/state/namespace_summary.h"
-#include "refs/state/ref_table.h"
+#include "refs/state/ref_reader.h"
 
 namespace blobpool {
 
 /// A namespace as of one batch of its log.
 struct NamespaceState {
-  RefTable refs;
+  LayeredRefs refs;
   NamespaceSummary summary;
   Sequence sequence = 0;
   std::uint64_t chain_checksum = 0;
@@ -26,7 +27,14 @@ struct NamespaceState {
 };
 
 /// Returns the state at `head`. Errors are those of refs/log/log_reader.h.
-Task<Result<NamespaceState>> load_state(Pool& pool, const Head& head, RequestOptions options);
+/// It reads no run, and only the newest idempotency records unless `has_all_keys` is set.
+Task<Result<NamespaceState>> load_state(std::shared_ptr<NodeCache> cache, const Head& head,
+                                        RequestOptions options, bool has_all_keys = false);
+
+/// Visits the refs that are live at the head's sequence, sorted by table and part. Returns the rest
+/// of the namespace's state at that sequence.
+Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOptions options,
+                                       RefVisitor visit);
 
 /// Returns the summary at `head`, without reading the refs. An object that a newer head has
 /// replaced gives a transient error.

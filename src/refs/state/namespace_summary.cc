@@ -13,6 +13,9 @@ NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
   for (const auto& [table, version] : records.table_relays) {
     relayed_tables_[version.origin].insert(table);
   }
+  for (const auto& [table, version] : records.table_dependencies) {
+    dependent_tables_[version.origin].insert(table);
+  }
   for (const auto& [table, version] : records.table_versions) add_version(table, version);
   for (const FollowCursor& cursor : records.cursors) set_cursor(cursor);
   for (const IdempotencyRecord& record : records.idempotency_records) {
@@ -34,6 +37,9 @@ SummaryRecords NamespaceSummary::to_records() const {
   for (const auto& [source, tables] : relayed_tables_) {
     for (const std::string& table : tables) records.table_relays.push_back({table, {source}});
   }
+  for (const auto& [source, tables] : dependent_tables_) {
+    for (const std::string& table : tables) records.table_dependencies.push_back({table, {source}});
+  }
   return records;
 }
 
@@ -49,8 +55,16 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   if (transaction.follow_rules) follow_rules_ = *transaction.follow_rules;
   if (!transaction.cursor) return;
   const NamespaceId source = transaction.cursor->source;
+  for (const std::string& table : transaction.dependent_tables) {
+    dependent_tables_[source].insert(table);
+  }
   for (const NamedRef& put : transaction.puts) {
     if (put.ref.version.origin != source) relayed_tables_[source].insert(put.table);
+  }
+  for (const SkippedVersions& skipped : transaction.skipped_versions) {
+    if (transaction.attached_tables && skipped.version.origin != source) {
+      relayed_tables_[source].insert(skipped.table);
+    }
   }
 }
 
@@ -60,11 +74,27 @@ bool NamespaceSummary::has_table_from(const std::string& table, NamespaceId sour
          (relayed != relayed_tables_.end() && relayed->second.contains(table));
 }
 
+bool NamespaceSummary::depends_on_source(const std::string& table, NamespaceId source) const {
+  const auto dependent = dependent_tables_.find(source);
+  return has_table_from(table, source) ||
+         (dependent != dependent_tables_.end() && dependent->second.contains(table));
+}
+
 Sequence NamespaceSummary::get_seen_sequence(std::string_view table, NamespaceId origin) const {
   const auto vector = version_vectors_.find(table);
   if (vector == version_vectors_.end()) return 0;
   const auto entry = vector->second.find(origin);
   return entry == vector->second.end() ? 0 : entry->second;
+}
+
+std::vector<SkippedVersions> NamespaceSummary::list_versions(const std::string& table) const {
+  std::vector<SkippedVersions> versions;
+  if (const auto vector = version_vectors_.find(table); vector != version_vectors_.end()) {
+    for (const auto& [origin, sequence] : vector->second) {
+      versions.push_back({table, {origin, sequence}});
+    }
+  }
+  return versions;
 }
 
 std::optional<FollowCursor> NamespaceSummary::find_cursor(NamespaceId source) const {

@@ -31,6 +31,10 @@ class NamespaceSummary {
     return get_seen_sequence(table, version.origin) >= version.sequence;
   }
   [[nodiscard]] Sequence get_seen_sequence(std::string_view table, NamespaceId origin) const;
+  /// True if the source has changed the table in any way, or was about to.
+  [[nodiscard]] bool depends_on_source(const std::string& table, NamespaceId source) const;
+  /// The table's version vector.
+  [[nodiscard]] std::vector<SkippedVersions> list_versions(const std::string& table) const;
   [[nodiscard]] const auto& get_version_vectors() const { return version_vectors_; }
 
   [[nodiscard]] std::optional<FollowCursor> find_cursor(NamespaceId source) const;
@@ -60,6 +64,7 @@ class NamespaceSummary {
   StoredFollowRules follow_rules_;
   /// See SummaryRecords::table_relays.
   std::map<NamespaceId, std::set<std::string>> relayed_tables_;
+  std::map<NamespaceId, std::set<std::string>> dependent_tables_;
   std::deque<IdempotencyRecord> idempotency_records_;
   std::uint64_t expired_record_count_ = 0;
   /// Maps a key to its index in `idempotency_records_`, plus `expired_record_count_`.

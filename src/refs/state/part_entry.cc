@@ -42,7 +42,8 @@ bool is_divergent(const RefList& refs) {
 }
 
 const Ref& get_visible_ref(const RefList& refs) {
-  return is_divergent(refs) ? *std::ranges::min_element(refs, {}, &Ref::version) : refs.front();
+  if (is_divergent(refs)) return *std::ranges::min_element(refs, {}, &Ref::version);
+  return *std::ranges::min_element(refs, {}, &Ref::modified_at);
 }
 
 PartEntry::PartEntry(std::string_view name, const RefList& refs) {
@@ -80,6 +81,34 @@ RefList PartEntry::get_refs() const {
     input += sizeof(RefRecord) + attributes.size();
   }
   return refs;
+}
+
+RefList get_part_refs(const PartSet& parts, std::string_view part) {
+  const auto entry = parts.find(part);
+  return entry == parts.end() ? RefList() : entry->get_refs();
+}
+
+void add_part_ref(PartSet& parts, std::string_view part, const Ref& ref) {
+  auto entry = parts.lower_bound(part);
+  RefList refs;
+  if (entry != parts.end() && entry->get_name() == part) {
+    refs = entry->get_refs();
+    entry = parts.erase(entry);
+  }
+  refs.insert(std::ranges::upper_bound(refs, ref.version, {}, &Ref::version), ref);
+  parts.insert(entry, PartEntry(part, refs));
+}
+
+bool remove_part_ref(PartSet& parts, std::string_view part, const Ref& ref) {
+  const auto entry = parts.find(part);
+  if (entry == parts.end()) return false;
+  RefList refs = entry->get_refs();
+  const auto* const found = std::ranges::find(refs, ref.version, &Ref::version);
+  if (found == refs.end() || found->manifest != ref.manifest) return false;
+  refs.erase(found);
+  const auto next = parts.erase(entry);
+  if (!refs.empty()) parts.insert(next, PartEntry(part, refs));
+  return true;
 }
 
 }  // namespace blobpool

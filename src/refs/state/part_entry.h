@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <memory>
@@ -9,8 +10,8 @@
 
 namespace blobpool {
 
-/// The refs of one name, in the order of their puts. There are several only if different origins
-/// have used the name.
+/// The refs of one name, in the order of their versions. There are several only if different
+/// origins have used the name.
 using RefList = absl::InlinedVector<Ref, 1>;
 
 /// True if not all of `refs` have the same content.
@@ -35,6 +36,11 @@ class PartEntry {
   };
 
   PartEntry(std::string_view name, const RefList& refs);
+  PartEntry(const PartEntry& other) : PartEntry(other.get_name(), other.get_refs()) {}
+  PartEntry(PartEntry&&) noexcept = default;
+  PartEntry& operator=(const PartEntry&) = delete;
+  PartEntry& operator=(PartEntry&&) noexcept = default;
+  ~PartEntry() = default;
 
   [[nodiscard]] std::string_view get_name() const;
   [[nodiscard]] RefList get_refs() const;
@@ -42,5 +48,15 @@ class PartEntry {
  private:
   std::unique_ptr<char[]> data_;  // NOLINT(modernize-avoid-c-arrays)
 };
+
+/// No entry is empty.
+using PartSet = absl::btree_set<PartEntry, PartEntry::NameOrder>;
+
+/// Empty if the part is absent.
+RefList get_part_refs(const PartSet& parts, std::string_view part);
+/// Keeps the refs of a part in the order of their versions.
+void add_part_ref(PartSet& parts, std::string_view part, const Ref& ref);
+/// Returns false if the part has no ref with the version and manifest of `ref`.
+bool remove_part_ref(PartSet& parts, std::string_view part, const Ref& ref);
 
 }  // namespace blobpool

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <boost/json/serialize.hpp>
+
 #include "server/routes/routes.h"
 
 namespace blobpool::server {
@@ -10,6 +12,7 @@ namespace {
 // Below the idle timeout of common proxies.
 constexpr double kDefaultPollSeconds = 25;
 constexpr double kMaxPollSeconds = 300;
+constexpr std::uint64_t kMaxBufferedListSize = 256 * kKiB;
 
 Result<ListOptions> parse_list_options(const ApiRequest& request) {
   ListOptions options{.min_position = request.get_parameter("min_position"),
@@ -51,14 +54,53 @@ Task<ApiResult> list_tables(const ApiRequest& request) {
   co_return make_page_response(list, tables, options);
 }
 
+/// Serializes a PartListDocument page by page.
+class PartListStream final : public ByteSource {
+ public:
+  PartListStream(std::shared_ptr<PartListing> listing, std::size_t limit)
+      : listing_(std::move(listing)), limit_(limit) {}
+
+  Task<Result<Bytes>> read_next() override {
+    if (!listing_) co_return Bytes();
+    CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await listing_->read_parts());
+    std::string text = part_count_ == 0 ? R"({"parts":[)" : "";
+    for (const PartInfo& part : parts) {
+      if (part_count_++ > 0) text += ',';
+      text += json::serialize(
+          json::value_from(api::ListedPartDocument{describe_part(part), part.is_conflicted}));
+    }
+    if (!parts.empty()) {
+      last_name_ = parts.back().name;
+      co_return Bytes(std::move(text));
+    }
+    listing_.reset();
+    text += part_count_ == limit_
+                ? R"(],"next_start_after":)" + json::serialize(json::value(last_name_))
+                : "]";
+    co_return Bytes(text + "}\n");
+  }
+
+ private:
+  std::shared_ptr<PartListing> listing_;
+  std::size_t limit_;
+  std::size_t part_count_ = 0;
+  std::string last_name_;
+};
+
 Task<ApiResult> list_parts(const ApiRequest& request) {
   CO_ASSIGN_OR_RETURN(const ListOptions options, parse_list_options(request));
-  CO_ASSIGN_OR_RETURN(const auto parts,
-                      co_await request.member.list_parts(request.variables.at("table"), options));
-  api::PartListDocument list;
-  for (const PartInfo& part : parts)
-    list.parts.push_back({describe_part(part), part.is_conflicted});
-  co_return make_page_response(list, parts, options);
+  CO_ASSIGN_OR_RETURN(auto listing,
+                      co_await request.member.open_listing(request.variables.at("table"), options));
+  const auto stream = std::make_shared<PartListStream>(std::move(listing), options.limit);
+  http::ServerResponse response = make_response("application/json", {});
+  // Up to this size, an error has a status code instead of breaking the connection.
+  while (response.body.bytes.size() < kMaxBufferedListSize) {
+    CO_ASSIGN_OR_RETURN(Bytes text, co_await stream->read_next());
+    if (text.empty()) co_return response;
+    response.body.bytes.append(std::move(text));
+  }
+  response.body.stream = stream;
+  co_return response;
 }
 
 Task<ApiResult> list_files(const ApiRequest& request) {

@@ -130,10 +130,14 @@ Status BucketChecker::check_head(std::string_view writer_name,
         history.last_batch ? history.last_batch->first_index - 1 : history.get_last_index();
   }
   check_new_log_keys(history, head);
+  if (head.checkpoint.sequence != history.head.checkpoint.sequence) {
+    RETURN_IF_ERROR(check_checkpoint(history, head.checkpoint));
+  }
   history.head = std::move(head);
   if (history.is_retired()) return {};
 
   check_blobs_exist(history, exposed_blobs_);
+  check_packs_exist(history);
   for (const ContentKey& log_key : history.head.get_log_keys()) {
     if (const std::string key = make_log_key(history.id, log_key); !bucket_.find_body(key)) {
       recorder_.report_violation("dangling_log_key", "member={} key={}", history.member, key);
@@ -175,11 +179,12 @@ Status BucketChecker::append_batches(NamespaceHistory& history, const Head& head
     }
     ASSIGN_OR_RETURN(const std::vector<Bytes> encoded_batches, decode_segment(segment));
     for (const Bytes& encoded : encoded_batches) {
-      ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
+      ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
       if (batch.previous_checksum != std::exchange(checksum, get_chain_checksum(encoded))) {
         return make_error(ErrorCode::corrupt, "the batch does not continue the committed log");
       }
-      for (const Transaction& transaction : batch.transactions) {
+      for (Transaction& transaction : batch.transactions) {
+        RETURN_IF_ERROR(expand_tables(history.id, transaction));
         RETURN_IF_ERROR(append_transaction(history, transaction, batch.generation));
         if (!transaction.handovers.empty() && head.state == HeadState::fenced)
           lease_checker_.end_lease(history, writer);
@@ -230,6 +235,10 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   }
   state.live = (state.live & ~drops) | puts;
   state.seen |= puts;
+  // A snapshot that is attached again has the same versions.
+  if (!transaction.drops.empty() && is_hidden_table(transaction.drops[0].table))
+    state.seen &= ~drops;
+  state.has_attached_tables = transaction.attached_tables.has_value();
 
   history.states.push_back(std::move(state));
   recorder_.record_event("  transaction {}:{} drops={} puts={} touched_count={}", history.member,
@@ -357,6 +366,7 @@ void BucketChecker::check_delete(const std::string& key) {
   }
   for (const auto& [id, history] : history_.namespaces) {
     if (history.is_retired()) continue;
+    if (key.starts_with(kNodePackPrefix)) check_packs_exist(history);
     const RefSet live_refs = find_naming_refs(history, key);
     const auto is_key = [&](const ContentKey& log_key) { return make_log_key(id, log_key) == key; };
     if (live_refs.any() ||

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "emulator/simulated_bucket.h"
+#include "simulation/checkers/directory_reader.h"
 #include "simulation/checkers/lease_checker.h"
 
 namespace blobpool::simulation {
@@ -38,6 +39,8 @@ class BucketChecker {
   [[nodiscard]] Generation get_generation() const { return generation_; }
   /// The generation in which the bucket last applied a delete.
   [[nodiscard]] Generation get_delete_generation() const { return delete_generation_; }
+  /// The object keys of the node packs that `head` names.
+  std::set<std::string> list_pack_keys(const Head& head);
 
  private:
   void check_write(const emulator::AppliedWrite& write);
@@ -64,6 +67,12 @@ class BucketChecker {
   void check_blobs_exist(const NamespaceHistory& history, const std::set<std::string>& keys);
   void check_delete(const std::string& key);
 
+  Result<const DirectoryContent*> read_directory(NamespaceId id, const ContentKey& key);
+  /// Replaces attached or detached tables by puts or drops of their refs.
+  Status expand_tables(NamespaceId id, Transaction& transaction);
+  Status check_checkpoint(const NamespaceHistory& history, const Checkpoint& checkpoint);
+  void check_packs_exist(const NamespaceHistory& history);
+
   [[nodiscard]] Result<Bytes> find_content(const std::string& key) const;
   [[nodiscard]] WallTime get_time() const { return loop_.get_wall_time(); }
 
@@ -77,6 +86,7 @@ class BucketChecker {
   Generation delete_generation_ = 0;
   /// Every immutable object that was ever written or carried.
   std::map<std::string, Bytes> contents_;
+  std::map<std::string, DirectoryContent> directories_;
   std::map<std::string, std::set<ManifestId>> manifests_by_blob_;
   std::map<ManifestId, std::set<std::string>> blobs_by_manifest_;
   /// The blobs that the head write under check has newly named, or may have failed to keep.

@@ -62,6 +62,38 @@ std::vector<PartRefs> list_provable_refs(const PoolHistory& history, const Names
   return versions;
 }
 
+/// A large snapshot is copied between its call and its commit. It has every ref that was live
+/// throughout, and no ref that never was.
+bool is_attached_snapshot(const RefCatalog& catalog, const TrackedWrite& write,
+                          const NamespaceHistory& own) {
+  const auto* step = std::get_if<SnapshotStep>(&write.attempted_steps.front().front());
+  if (step == nullptr || step->kind != SnapshotStep::Kind::create) return false;
+  const std::string prefix = kHiddenTablePrefix + step->snapshot + kHiddenTablePrefix;
+  const RefSet saved =
+      catalog.select_tables([&](const std::string& table) { return table.starts_with(prefix); });
+  const RefSet selected = catalog.select_tables([&](const std::string& table) {
+    return step->table.empty() ? !is_hidden_table(table) : table == step->table;
+  });
+  RefSet always_live = selected;
+  RefSet ever_live;
+  for (StateIndex index = write.first_start.get_index(own); index < own.get_last_index(); ++index) {
+    always_live &= own.states[index].live;
+    ever_live |= own.states[index].live & selected;
+  }
+  const auto list_versions = [&](const RefSet& refs, const std::string& table_prefix) {
+    std::set<std::tuple<std::string, std::string, Version>> versions;
+    for (const RefId id : catalog.list_ids(refs)) {
+      const auto& [table, part, ref] = catalog.get_ref(id);
+      versions.emplace(table_prefix + table, part, ref.version);
+    }
+    return versions;
+  };
+  const auto copied = list_versions(own.states.back().live & saved, "");
+  return (own.states[own.get_last_index() - 1].live & saved).none() &&
+         std::ranges::includes(copied, list_versions(always_live, prefix)) &&
+         std::ranges::includes(list_versions(ever_live, prefix), copied);
+}
+
 }  // namespace
 
 TrackedWrite& WriteChecker::add_write(CallStart start) {
@@ -121,7 +153,8 @@ void WriteChecker::check_transaction(const NamespaceHistory& own, const ProcessH
   bool has_cause = false;
   for (TrackedWrite& write : writes_) {
     if (!write.open_attempts.contains(&writer) || write.acknowledging_namespace == &own ||
-        !has_outcome(write, own, previous, outcome)) {
+        !(own.states.back().has_attached_tables ? is_attached_snapshot(history_.catalog, write, own)
+                                                : has_outcome(write, own, previous, outcome))) {
       continue;
     }
     write.matches.emplace_back(&own, own.get_last_index());

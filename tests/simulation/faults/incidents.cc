@@ -86,11 +86,17 @@ Task<> Incidents::restore_earlier_head() {
     return is_in_window(log_key.generation, cluster_.get_generation()) ||
            std::ranges::contains(log_keys, log_key);
   };
+  BucketChecker& checker = cluster_.get_bucket_checker();
+  const auto pack_keys = checker.list_pack_keys(history_.namespaces.at(saved.id).head);
+  const auto is_pack_retained = [&](const std::string& pack_key) {
+    return is_retained(parse_content_key(pack_key).value()) || pack_keys.contains(pack_key);
+  };
   if (is_in_window(saved.head.generation, cluster_.get_generation()) &&
-      std::ranges::all_of(saved.head.get_log_keys(), is_retained)) {
+      std::ranges::all_of(saved.head.get_log_keys(), is_retained) &&
+      std::ranges::all_of(checker.list_pack_keys(saved.head), is_pack_retained)) {
     recorder_.record_probe("operator", "head_rolled_back");
     std::ignore = bucket_.get_objects().put_object(key, object);
-    cluster_.get_bucket_checker().restore_history(saved);
+    checker.restore_history(saved);
   }
   cluster_.start_server(member, disk);
   co_await insert_parts();

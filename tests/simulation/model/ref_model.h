@@ -72,6 +72,8 @@ struct CommittedState : RefState {
   /// The live refs, in the order of their puts.
   std::vector<RefId> order;
   Sequence sequence = 0;
+  /// By the transaction that led to this state.
+  bool has_attached_tables = false;
   StoredFollowRules follow_rules;
   /// Those that the log has up to here.
   std::vector<Handover> handovers;

@@ -153,9 +153,11 @@ TEST_F(RepairTest, LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept) {
   stop(follower);
   const std::set<std::string> parts = fill_writer();
   stop(*writer);
-  for (const std::string& key : bucket.list_keys("logs/")) {
-    if (time.run(collector->inspect_object(key)).value().contains(R"("part":"11")"))
-      bucket.delete_key(key);
+  for (const std::string& key : bucket.list_keys("logs/" + get_namespace_id("writer"))) {
+    if (const auto directory = decode_directory(bucket.find_body(key).value())) {
+      bucket.delete_key(
+          make_node_pack_key(directory->tables.at("t").runs.at(0).extents.at(0).pack));
+    }
   }
   const RepairReport report = repair();
   ASSERT_EQ(report.namespaces.size(), 1);

@@ -26,7 +26,7 @@ TEST(CompactionTest, HeadStaysSmallAndRestartLoadsEveryRef) {
   }
   fixture.time.run_for(10s);
   const Head head = read_member_head(fixture, "writer").head;
-  EXPECT_GT(head.checkpoint.shards.size(), 5);
+  EXPECT_GT(head.checkpoint.ref_count, 300);
   EXPECT_LT(encode_head(head).size(), 8 * kKiB);
 
   writer.kill();

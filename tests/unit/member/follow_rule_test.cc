@@ -65,6 +65,21 @@ TEST_F(FollowRuleTest, StartWithoutTheRuleAfterAReleaseReadsNothingMore) {
   EXPECT_THAT(fixture.list_part_names(fixture.start_live_member("reader"), "t"), ElementsAre("p"));
 }
 
+TEST_F(FollowRuleTest, ReleaseBeforeCatchingUpDoesNotCountAsDrained) {
+  insert_pending_relink();
+  reader.kill();
+  const auto fault = fixture.bucket.add_fault(
+      {.kind = FaultKind::throttle,
+       .access_key = "reader",
+       .key_prefix = make_head_key(read_member_head(fixture, "writer").head.namespace_id)});
+  const Process& second = fixture.start_process(
+      {.name = "reader", .follow_rules = {{"writer"}}, .is_gc_enabled = false}, "disk");
+  fixture.time.run_for(2s);
+  ASSERT_TRUE(fixture.time.run(second.member->release(5s)));
+  fixture.bucket.remove_fault(fault);
+  EXPECT_THAT(fixture.list_part_names(fixture.start_live_member("reader"), "t"), ElementsAre("p"));
+}
+
 TEST_F(FollowRuleTest, OnlyTablesOfFollowedSourcesAreReadOnly) {
   const Process& origin = fixture.start_live_member("origin");
   const Process& relay = fixture.start_live_member("relay", {{"origin"}});

@@ -117,6 +117,7 @@ TEST_F(ReplicationTest, FollowerBehindTheTrimmedLogResynchronizes) {
 
 TEST_F(ReplicationTest, LargeDifferenceIsAppliedInWholeTables) {
   constexpr std::size_t kPartCount = 51'000;
+  fixture.tuning.log_limits.min_shared_ref_count = 4 * kPartCount;
   const auto& writer = fixture.start_live_member("writer");
   const auto& follower = fixture.start_live_member("follower", {{"writer", "a"}});
   const auto staged = stage_content(fixture, writer, "content");

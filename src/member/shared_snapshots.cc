@@ -1,0 +1,122 @@
+#include "member/shared_snapshots.h"
+
+#include "member/conflicts.h"
+#include "refs/log/checkpoint_writer.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kSnapshotTimeout = 10s;
+
+struct TableChange {
+  /// Returns the tables to attach or detach.
+  std::function<Result<LayeredRefs>(const LayeredRefs& refs)> select_tables;
+  std::function<Status(TransactionBuilder&, const LayeredRefs& selected, DirectoryLink)> build;
+  std::optional<IdempotencyRecord> idempotency;
+};
+
+Status check_unused(const TransactionBuilder& builder, const DirectoryLink& link) {
+  for (const auto& [name, table] : link.directory->tables) {
+    if (builder.is_table_in_batch(name)) {
+      return make_error(ErrorCode::unproven, "table={:?} is being changed", name);
+    }
+  }
+  return {};
+}
+
+/// Fails with `unproven` if it has to start again.
+Task<SnapshotOutcome> try_table_change(Services& services, const TableChange& change) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, services.follower.get_live_commit_queue());
+  NamespaceMemory& memory = services.own_namespace.get_memory();
+  const Lease& lease = commit_queue->get_lease();
+  const NamespaceState& state = memory.get_state();
+  if (change.idempotency && state.summary.find_idempotency_record(*change.idempotency)) {
+    co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(const LayeredRefs selected, change.select_tables(state.refs));
+  if (selected.count_refs() < commit_queue->get_limits().min_shared_ref_count) {
+    co_return std::nullopt;
+  }
+  if (!memory.has_checkpoint(lease.get_head())) {
+    co_return make_error(ErrorCode::unproven, "the checkpoint at sequence={} is still loading",
+                         lease.get_head().checkpoint.sequence);
+  }
+  const Generation generation = lease.get_head().generation;
+  const TimePoint selection_time = services.runtime.get_time();
+  CO_ASSIGN_OR_RETURN(const DirectoryLink link,
+                      co_await store_tables(lease, selected, commit_queue->get_limits()));
+  // Only a committed ref is evidence for its blobs.
+  if (const Status flushed = co_await flush_relinks(memory, *commit_queue, selection_time);
+      !flushed) {
+    co_return make_error(ErrorCode::storage_unavailable, "{}", flushed.error().message);
+  }
+  const auto build = [=, build_change = change.build](TransactionBuilder& builder) -> Status {
+    if (builder.get_generation() == generation) return build_change(builder, selected, link);
+    return make_error(ErrorCode::unproven, "generation={} ended during the snapshot", generation);
+  };
+  co_return co_await commit_queue->commit({.build = build, .idempotency = change.idempotency});
+}
+
+Task<SnapshotOutcome> commit_table_change(Services& services, TableChange change) {
+  const TimePoint deadline = services.runtime.get_time() + kSnapshotTimeout;
+  for (Backoff backoff = make_recovery_backoff(services.runtime);; co_await backoff.wait()) {
+    SnapshotOutcome outcome = co_await try_table_change(services, change);
+    if (outcome.value_or(std::nullopt)) services.runtime.record_probe("snapshot_shares_runs");
+    if (!has_error(outcome, ErrorCode::unproven) || services.runtime.get_time() >= deadline) {
+      co_return outcome;
+    }
+  }
+}
+
+}  // namespace
+
+Task<SnapshotOutcome> attach_snapshot(Services& services, std::string prefix, std::string table,
+                                      QueuedRequest precondition) {
+  const auto select_tables = [&](const LayeredRefs& refs) -> Result<LayeredRefs> {
+    const TableWriters writers = services.follower.get_table_writers();
+    LayeredRefs selected(refs.get_cache());
+    for (const auto& [name, layers] : refs.get_tables()) {
+      if (table.empty() ? is_hidden_table(name) : name != table) continue;
+      if (const auto parts = list_conflicted_parts(writers, name, layers); !parts.empty()) {
+        return make_error(ErrorCode::conflict, "table={} part={} is conflicted", name,
+                          parts.front());
+      }
+      selected.add_table(prefix + name, layers);
+    }
+    return selected;
+  };
+  const auto build = [check = precondition.build](TransactionBuilder& builder, const LayeredRefs&,
+                                                  DirectoryLink link) {
+    builder.set_table_change({.attached_tables = link});
+    return check(builder).and_then([&] { return check_unused(builder, link); });
+  };
+  co_return co_await commit_table_change(services,
+                                         {select_tables, build, precondition.idempotency});
+}
+
+Task<SnapshotOutcome> detach_snapshot(Services& services, std::string prefix,
+                                      std::optional<IdempotencyRecord> idempotency) {
+  const auto select_tables = [prefix](const LayeredRefs& refs) {
+    LayeredRefs selected(refs.get_cache());
+    for (const auto& [name, layers] : refs.get_tables()) {
+      if (name.starts_with(prefix)) selected.add_table(name, layers);
+    }
+    return selected;
+  };
+  const auto build = [=, &refs = services.own_namespace.get_memory().get_state().refs](
+                         TransactionBuilder& builder, const LayeredRefs& selected,
+                         DirectoryLink link) -> Status {
+    const auto is_unchanged = [&](const auto& entry) {
+      return entry.second.is_same_view(refs.get_table(entry.first));
+    };
+    if (builder.list_tables(prefix).size() != selected.get_tables().size() ||
+        !std::ranges::all_of(selected.get_tables(), is_unchanged)) {
+      return make_error(ErrorCode::unproven, "the snapshot has changed during its deletion");
+    }
+    builder.set_table_change({.detached_tables = link});
+    return check_unused(builder, link);
+  };
+  co_return co_await commit_table_change(services, {select_tables, build, idempotency});
+}
+
+}  // namespace blobpool

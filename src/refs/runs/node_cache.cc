@@ -1,0 +1,66 @@
+#include "refs/runs/node_cache.h"
+
+#include "format/envelope.h"
+#include "store/verified_read.h"
+
+namespace blobpool {
+namespace {
+
+// 600 MB/s of full packs, at 25 ms a request.
+constexpr std::size_t kMaxLoadConcurrency = 64;
+
+}  // namespace
+
+std::shared_ptr<NodePack> NodeCache::find_pack(const ContentKey& key) {
+  const std::shared_ptr<NodePack>* pack = packs_.find_value(key);
+  return pack == nullptr ? nullptr : *pack;
+}
+
+std::shared_ptr<NodePack> NodeCache::add_pack(const ContentKey& key, Bytes payload) {
+  auto pack = std::make_shared<NodePack>(std::move(payload));
+  packs_.insert_value(key, pack, sizeof(NodePack) + pack->payload.size());
+  return pack;
+}
+
+Task<Result<NodePacks>> NodeCache::load_packs(std::set<ContentKey> keys, RequestOptions options) {
+  NodePacks packs;
+  std::vector<ContentKey> missing_keys;
+  for (const ContentKey& key : keys) {
+    if (!packs.emplace(key, find_pack(key)).first->second) missing_keys.push_back(key);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await run_in_parallel(pool_.get_runtime(), missing_keys.size(), kMaxLoadConcurrency,
+                               [&](std::size_t index) -> Task<Status> {
+                                 const ContentKey& key = missing_keys[index];
+                                 CO_ASSIGN_OR_RETURN(packs[key], co_await load_pack(key, options));
+                                 co_return Status();
+                               }));
+  co_return packs;
+}
+
+Task<NodeCache::PackResult> NodeCache::load_pack(ContentKey key, RequestOptions options) {
+  if (std::shared_ptr<NodePack> pack = find_pack(key)) co_return pack;
+  const auto [entry, is_new] =
+      pending_loads_.try_emplace({key, options.request_class}, pool_.get_runtime());
+  const Future<PackResult> result = entry->second;
+  if (is_new) {
+    pool_.get_runtime().record_probe("node_pack_loaded");
+    const Result<Bytes> object = co_await get_by_hash(pool_.get_runtime(), pool_.get_store(),
+                                                      make_node_pack_key(key), key.hash, options);
+    pending_loads_.erase(entry);
+    // The reply's buffer can be much larger than its body.
+    const auto add_copy = [&](const Bytes& payload) {
+      return add_pack(key, Bytes(std::string(payload.get_view())));
+    };
+    result.set_value(object
+                         .and_then([](const Bytes& content) {
+                           return open_envelope(ObjectType::node_pack, content);
+                         })
+                         .transform(add_copy));
+  }
+  if (co_await result.wait(options.deadline)) co_return result.get_value();
+  co_return make_error(ErrorCode::storage_unavailable, "GET key={} timed out",
+                       make_node_pack_key(key));
+}
+
+}  // namespace blobpool

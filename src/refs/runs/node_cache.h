@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/concurrency.h"
+#include "blobs/cache/lru_cache.h"
+#include "format/run_nodes.h"
+#include "pool/pool.h"
+
+namespace blobpool {
+
+/// A node pack in memory.
+struct NodePack {
+  Bytes payload;
+  /// The index nodes that have been decoded, by offset.
+  absl::node_hash_map<std::uint32_t, RunIndex> indexes;
+
+  /// Cut short if the range exceeds the payload, which the node's decoder then reports.
+  [[nodiscard]] Bytes get_node(std::size_t offset, std::size_t length) const {
+    return payload.get_slice(std::min(offset, payload.size()), length);
+  }
+};
+
+using NodePacks = std::map<ContentKey, std::shared_ptr<NodePack>>;
+
+/// The recently used node packs. Use it from the runtime's executor.
+class NodeCache {
+ public:
+  /// Enough for a reader that passes over each pack once.
+  static constexpr std::uint64_t kScanCapacity = 32 * kMiB;
+
+  explicit NodeCache(Pool& pool, std::uint64_t capacity = kScanCapacity)
+      : pool_(pool), capacity_(capacity), packs_(capacity) {}
+
+  [[nodiscard]] Pool& get_pool() const { return pool_; }
+  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
+  [[nodiscard]] std::uint64_t get_size() const { return packs_.get_total_cost(); }
+
+  /// Returns nullptr after a miss.
+  std::shared_ptr<NodePack> find_pack(const ContentKey& key);
+  std::shared_ptr<NodePack> add_pack(const ContentKey& key, Bytes payload);
+
+  /// The result stays usable after an eviction. Fails with `not_found` if a pack is gone.
+  Task<Result<NodePacks>> load_packs(std::set<ContentKey> keys, RequestOptions options);
+
+ private:
+  using PackResult = Result<std::shared_ptr<NodePack>>;
+
+  Task<PackResult> load_pack(ContentKey key, RequestOptions options);
+
+  Pool& pool_;
+  std::uint64_t capacity_;
+  LruCache<ContentKey, std::shared_ptr<NodePack>> packs_;
+  /// A request waits only for one of its own class.
+  std::map<std::pair<ContentKey, RequestClass>, Future<PackResult>> pending_loads_;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "refs/runs/node_cache.h"
+#include "refs/state/layered_refs.h"
+
+namespace blobpool {
+
+/// Starts to load the index of every run of `refs` into their cache, and then as many leaves as fit
+/// in its free space.
+void start_prefetch(const LayeredRefs& refs);
+
+}  // namespace blobpool

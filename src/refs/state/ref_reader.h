@@ -1,0 +1,63 @@
+#pragma once
+
+#include "base/errors.h"
+#include "refs/runs/node_reader.h"
+#include "refs/state/layered_refs.h"
+
+namespace blobpool {
+
+struct RecordSum;
+
+/// The options of the node reads that a client waits for.
+RequestOptions make_lookup_options(const Runtime& runtime);
+/// A pack is deleted only after a newer checkpoint has replaced it, so its absence is transient.
+Error make_node_error_transient(Error error);
+
+/// Looks refs up synchronously. As for a NodeReader, the results count only if it is complete.
+class RefReader {
+ public:
+  /// `refs` may change between attempts.
+  explicit RefReader(const LayeredRefs& refs) : refs_(refs), nodes_(refs.get_cache()) {}
+
+  [[nodiscard]] const LayeredRefs& get_layered_refs() const { return refs_; }
+
+  /// Empty if the name is absent.
+  RefList get_refs(std::string_view table, std::string_view part);
+  /// Returns the ref with the name and version of `named`.
+  std::optional<Ref> find_version(const NamedRef& named);
+  /// Both block the thread for a time that grows with the result. A RecordScanner does not.
+  std::vector<NamedRef> list_refs(const std::string& table);
+  std::vector<std::string> list_differing_parts(std::string_view table,
+                                                std::string_view other_table);
+  /// Both check that the nodes are in memory, without decoding a leaf.
+  void require_name(std::string_view table, std::string_view part) {
+    find_leaves(refs_.get_table(table), part);
+  }
+  void require_table(std::string_view table);
+
+  [[nodiscard]] bool is_complete() const { return nodes_.is_complete(); }
+  Task<Status> load_missing_nodes(RequestOptions options);
+
+ private:
+  std::vector<Bytes> find_leaves(const StoredTable& table, std::string_view part);
+  std::vector<RefRecord> read_sum(const RecordSum& sum);
+  std::vector<RefRecord> take_records(Result<std::vector<RefRecord>> records);
+
+  const LayeredRefs& refs_;
+  NodeReader nodes_;
+};
+
+/// Calls `read` with a RefReader until no node is missing, and returns its last Result. There is no
+/// suspension between that call and the return.
+template <typename Read>
+auto read_with_nodes(const LayeredRefs& refs, RequestOptions options, Read read)
+    -> Task<std::invoke_result_t<Read, RefReader&>> {
+  RefReader reader(refs);
+  while (true) {
+    auto result = read(reader);
+    if (reader.is_complete()) co_return result;
+    CO_RETURN_IF_ERROR(co_await reader.load_missing_nodes(options));
+  }
+}
+
+}  // namespace blobpool

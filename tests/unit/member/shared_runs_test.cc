@@ -1,0 +1,157 @@
+// Namespaces that are large enough to name each other's runs.
+
+#include "member_test_support.h"
+#include "support/log_limits.h"
+
+namespace blobpool {
+namespace {
+
+using Process = MemberFixture::Process;
+
+struct SharedRunsTest : ::testing::Test {
+  static constexpr int kPartCount = 600;
+
+  const Process& start_writer() {
+    fixture.tuning.log_limits = make_small_log_limits(64);
+    fixture.tuning.log_limits.min_shared_ref_count = 100;
+    fixture.tuning.log_limits.max_node_cache_size = 8 * kKiB;
+    return fixture.start_live_member("writer");
+  }
+
+  /// Gives the parts of one call a blob of their own.
+  void insert_parts(int first_index, int count) {
+    const auto content = stage_content(fixture, writer, std::to_string(first_index));
+    for (int index = first_index; index < first_index + count;) {
+      std::vector<Operation> inserts;
+      for (; inserts.size() < 10; ++index) {
+        inserts.emplace_back(InsertOperation{"t", std::to_string(index), content});
+        names.insert(std::to_string(index));
+      }
+      ASSERT_TRUE(fixture.commit(writer, inserts));
+      fixture.time.run_for(200ms);
+    }
+  }
+
+  void drop_all_parts(const Process& process) {
+    std::vector<Operation> drops;
+    for (const std::string& part : fixture.list_part_names(process, "t")) {
+      drops.emplace_back(DropOperation{"t", part});
+    }
+    ASSERT_TRUE(fixture.commit(process, drops));
+  }
+
+  std::uint64_t get_written_size(const std::string& member, std::string_view prefix) {
+    return fixture.bucket.get_report(std::string(prefix)).by_access_key[member].bytes_received;
+  }
+
+  void expect_reclamation(const Process& process) {
+    collect_garbage(fixture, process, 16);
+    for (const std::string_view prefix : {std::string_view("blobs/"), kNodePackPrefix}) {
+      EXPECT_THAT(fixture.time.run(fixture.store.list_objects({std::string(prefix)}, {}))->objects,
+                  IsEmpty())
+          << prefix;
+    }
+  }
+
+  MemberFixture fixture{{.gc_grace = 5s}};
+  const Process& writer = start_writer();
+  std::set<std::string> names;
+};
+
+TEST_F(SharedRunsTest, NewFollowerCopiesFewRefsAndOutlivesItsSource) {
+  insert_parts(0, kPartCount);
+  auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  EXPECT_LT(get_written_size("follower", "logs/"), kPartCount * 50);
+
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({})));
+  follower.kill();
+  drop_all_parts(writer);
+  collect_garbage(fixture, writer, 12);
+  const auto& restarted = fixture.start_live_member("follower");
+  EXPECT_EQ(fixture.list_part_names(restarted, "t"), names);
+  EXPECT_EQ(fixture.read_part(restarted, "t", "7"), make_files("0"));
+  drop_all_parts(restarted);
+  expect_reclamation(writer);
+}
+
+TEST_F(SharedRunsTest, FollowerOfANewFollowerGetsItsTables) {
+  insert_parts(0, kPartCount);
+  const auto& relay = fixture.start_live_member("relay");
+  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
+  const std::string position = fixture.time.run(relay.member->read_changes("", 0s))->position;
+  ASSERT_TRUE(fixture.time.run(relay.member->set_follow_rules({{"writer"}})));
+  insert_parts(kPartCount, 50);
+  fixture.time.run_for(10s);
+  EXPECT_EQ(fixture.list_part_names(sink, "t"), names);
+  EXPECT_TRUE(
+      has_error(fixture.time.run(relay.member->read_changes(position, 0s)), ErrorCode::not_found));
+}
+
+TEST_F(SharedRunsTest, FollowerCheckpointsNameTheRunsOfTheirSource) {
+  auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  insert_parts(0, 10 * kPartCount);
+  EXPECT_LT(3 * get_written_size("follower", kNodePackPrefix),
+            get_written_size("writer", kNodePackPrefix));
+  EXPECT_GT(read_member_head(fixture, "follower").head.checkpoint.ref_count, 5 * kPartCount);
+  follower.kill();
+  EXPECT_EQ(fixture.list_part_names(fixture.start_live_member("follower", {{"writer"}}), "t"),
+            names);
+}
+
+TEST_F(SharedRunsTest, SnapshotCopiesFewRefsAndKeepsItsBlobsUntilItIsDeleted) {
+  insert_parts(0, kPartCount);
+  collect_garbage(fixture, writer, 1);
+  const std::uint64_t initial_size = get_written_size("writer", "logs/");
+  ASSERT_TRUE(fixture.time.run(writer.member->create_snapshot("s", "", "key")));
+  EXPECT_LT(get_written_size("writer", "logs/") - initial_size, kPartCount * 50);
+  EXPECT_TRUE(fixture.time.run(writer.member->create_snapshot("s", "", "key")));
+  EXPECT_TRUE(has_error(fixture.time.run(writer.member->create_snapshot("s", "", "")),
+                        ErrorCode::conflict));
+  EXPECT_EQ(fixture.time.run(writer.member->list_snapshots())->at(0).part_count, kPartCount);
+
+  const std::set<std::string> snapshot_names = names;
+  drop_all_parts(writer);
+  insert_parts(kPartCount, 10);
+  collect_garbage(fixture, writer, 12);
+  ASSERT_TRUE(fixture.time.run(writer.member->restore_snapshot("s", "")));
+  EXPECT_EQ(fixture.list_part_names(writer, "t"), snapshot_names);
+  EXPECT_EQ(fixture.read_part(fixture.start_live_member("reader", {{"writer"}}), "t", "7"),
+            make_files("0"));
+
+  ASSERT_TRUE(fixture.time.run(writer.member->delete_snapshot("s", "")));
+  EXPECT_THAT(fixture.time.run(writer.member->list_snapshots()).value(), IsEmpty());
+  drop_all_parts(writer);
+  expect_reclamation(writer);
+}
+
+TEST_F(SharedRunsTest, ListingShowsTheTableAsOfItsOpening) {
+  insert_parts(0, kPartCount);
+  const std::set<std::string> expected_names = names;
+  const auto listing = fixture.time.run(writer.member->open_listing("t", {})).value();
+  std::set<std::string> listed_names;
+  for (int index = 1;; ++index) {
+    const std::vector<PartInfo> parts = fixture.time.run(listing->read_parts()).value();
+    if (parts.empty()) break;
+    for (const PartInfo& part : parts) listed_names.insert(part.name);
+    drop_all_parts(writer);
+    insert_parts(index * kPartCount, 20);
+  }
+  EXPECT_EQ(listed_names, expected_names);
+}
+
+TEST_F(SharedRunsTest, UnreadableNodesGiveTransientErrorsUntilTheyAreReadable) {
+  insert_parts(0, kPartCount);
+  ASSERT_TRUE(fixture.time.run(writer.member->release(10s)));
+  const auto fault = fixture.bucket.add_fault(
+      {.kind = FaultKind::throttle, .key_prefix = std::string(kNodePackPrefix)});
+  const auto& restarted = fixture.start_live_member("writer");
+  EXPECT_EQ(fixture.get_status(restarted).part_count, kPartCount);
+  EXPECT_TRUE(fixture.read_part(restarted, "t", "7").error().is_transient());
+  EXPECT_TRUE(fixture.time.run(restarted.member->list_parts("t", {})).error().is_transient());
+  EXPECT_TRUE(fixture.commit(restarted, {DropOperation{"t", "7"}}).error().is_transient());
+  fixture.bucket.remove_fault(fault);
+  EXPECT_EQ(fixture.read_part(restarted, "t", "7"), make_files("0"));
+}
+
+}  // namespace
+}  // namespace blobpool
