@@ -277,7 +277,10 @@ Task<Status> scan_current_head(Job& job, Registration registration,
                                std::function<Task<Status>(const MemberHead&)> scan) {
   CO_ASSIGN_OR_RETURN(MemberHead member, co_await read_member_head(job, registration));
   for (int attempt_count = 0; attempt_count < kMaxScanAttemptCount; ++attempt_count) {
-    if (member.damage) co_return std::unexpected(member.damage->error);
+    if (member.damage) {
+      co_return make_error(ErrorCode::corrupt, "member={}: {}", member.name,
+                           member.damage->error.message);
+    }
     if (member.is_retired()) co_return Status();
     const Status status = co_await scan(member);
     if (!has_error(status, ErrorCode::not_found)) co_return status;

@@ -1,18 +1,9 @@
 #pragma once
 
 #include "gc/index/index_cursors.h"
-#include "gc/index/sorter.h"
+#include "gc/index/mark_output.h"
 
 namespace blobpool::gc {
-
-/// Where mark_namespaces() adds its results.
-struct MarkOutput {
-  /// The changes of the manifests' ref counts.
-  Sorter<ManifestRecord>& refs;
-  /// The blobs that writes in progress have named.
-  Sorter<BlobRecord>& blobs;
-  proto::IndexDamage& damage;
-};
 
 struct MarkRequest {
   Generation generation = 0;

@@ -43,24 +43,22 @@ class Sorter {
 
   /// May be called concurrently. Waits while one buffer is full and another is being written.
   Task<Status> add_records(std::vector<Record> records) {
+    const auto is_full = [&] {
+      return !buffer_.empty() && buffer_.size() + records.size() > capacity_;
+    };
     while (is_full()) {
       const auto permit = co_await spill_lock_.acquire(1);
       if (is_full()) CO_RETURN_IF_ERROR(co_await spill_buffer());
     }
     // A large buffer is allocated once, because growing it would block the runtime.
     if (buffer_.size() + records.size() > kMaxGrownRecordCount && buffer_.capacity() < capacity_) {
-      buffer_.reserve(capacity_ + kMaxGrownRecordCount);
+      buffer_.reserve(capacity_);
     }
     buffer_.append_range(records);
     co_return Status();
   }
 
   void add_run(IndexRun run) { runs_.push_back(std::move(run)); }
-
-  void clear_records() {
-    buffer_.clear();
-    runs_.clear();
-  }
 
   /// Writes the buffer out, so that get_runs() covers every record.
   Task<Status> spill_buffer() {
@@ -94,8 +92,6 @@ class Sorter {
 
  private:
   static constexpr std::size_t kMaxGrownRecordCount = 65'536;
-
-  [[nodiscard]] bool is_full() const { return buffer_.size() >= capacity_; }
 
   /// Replaces as many runs by one as a merge can take, or as make the rest fit into one merge.
   Task<Status> merge_oldest_runs() {

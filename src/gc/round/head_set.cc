@@ -17,16 +17,16 @@ Result<T> add_member_name(std::string_view name, Result<T> result) {
 }
 
 Task<Result<EffectiveHead>> read_registered_head(Job& job, const Registration& registration) {
-  co_return add_member_name(registration.name,
-                            co_await job.send_request([&](RequestOptions options) {
-                              return read_head(job.get_pool(), registration.namespace_id, options);
-                            }));
+  return job.send_request([&](RequestOptions options) {
+    return read_head(job.get_pool(), registration.namespace_id, options);
+  });
 }
 
 /// Turns the error of a read of the head into its damage, or returns it.
 Task<Result<MemberHead>> describe_damaged_head(Job& job, const Registration& registration,
                                                Error error) {
-  if (!is_damage_error(error)) co_return std::unexpected(error);
+  if (!is_damage_error(error))
+    co_return add_member_name<MemberHead>(registration.name, std::unexpected(error));
   const Result<GetReply> reply = co_await job.send_request([&](RequestOptions options) {
     return job.get_pool().get_store().get_object({.key = make_head_key(registration.namespace_id)},
                                                  options);

@@ -132,11 +132,20 @@ Task<Result<bool>> is_in_history(Pool& pool, const Head& head, LogCursor cursor,
   if (entry->last_sequence == cursor.sequence) {
     co_return cursor.matches_checksum(entry->chain_checksum);
   }
-  const Head excerpt{.namespace_id = head.namespace_id, .log = {*entry}};
-  const Status status = co_await read_batches(
-      pool, excerpt, cursor, options, [](Batch, Bytes) -> Task<Status> { co_return Status(); });
-  if (has_error(status, ErrorCode::conflict)) co_return false;
-  co_return status.transform([] { return true; });
+  CO_ASSIGN_OR_RETURN(const Bytes segment,
+                      co_await read_log_object(pool, head.namespace_id, entry->segment, options));
+  // A binary search, because decoding every batch would take eight times the segment's size.
+  const auto find_cursor = [&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const std::vector<Bytes> batches, decode_segment(segment));
+    const auto encoded =
+        std::ranges::lower_bound(batches, cursor.sequence, {}, [](const Bytes& candidate) {
+          return decode_batch(candidate).transform(&Batch::get_last_sequence).value_or(0);
+        });
+    if (encoded == batches.end()) return false;
+    ASSIGN_OR_RETURN(const Batch batch, decode_batch(*encoded));
+    return continues_cursor(batch, *encoded, cursor);
+  };
+  co_return co_await pool.get_runtime().offload(find_cursor, get_worker_pool(options));
 }
 
 std::uint64_t get_scan_size(const Head& head) {
