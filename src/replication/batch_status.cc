@@ -23,6 +23,7 @@ class PeerBatchStatusClient final : public BatchStatusClient {
     proto::BatchStatusRequest request;
     request.set_namespace_id(std::to_underlying(batch.namespace_id));
     request.set_holder_instance_id(batch.holder_instance_id);
+    request.set_receiver_instance_id(process.instance_id);
     request.set_epoch(batch.epoch);
     request.set_write_id(batch.write_id);
     request.set_first_sequence(batch.start.sequence);
@@ -41,6 +42,10 @@ class PeerBatchStatusClient final : public BatchStatusClient {
 
 Task<Result<proto::BatchStatusReply>> answer_request(const Namespace* own_namespace,
                                                      proto::BatchStatusRequest request) {
+  if (request.receiver_instance_id() != own_namespace->get_instance_id()) {
+    co_return make_error(ErrorCode::not_mounted, "this process does not have instance_id={:016x}",
+                         request.receiver_instance_id());
+  }
   const BatchStatus status =
       own_namespace->get_batch_status({NamespaceId{request.namespace_id()},
                                        request.holder_instance_id(),

@@ -1,6 +1,5 @@
 #include "simulation/network.h"
 
-#include "replication/peer_channel.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -13,14 +12,8 @@ std::unexpected<Error> make_connection_error(std::string_view cause) {
   return make_error(ErrorCode::storage_unavailable, "peer connection: {}", cause);
 }
 
-/// False for a refusal, and for the empty answer to a query about an unknown batch.
-bool is_request_served(const Bytes& request, const Bytes& reply) {
-  // After the HMAC, a request has a version and a method, and a reply has a status and its sender.
-  const auto method = static_cast<PeerMethod>(request.get_view().at(Hash::kSize + 1));
-  const bool has_body = reply.size() > Hash::kSize + 1 + sizeof(PeerIdentity);
-  return reply.get_view().at(Hash::kSize) == 0 &&
-         (has_body || method != PeerMethod::get_batch_status);
-}
+// A reply has its status after its HMAC.
+bool is_successful_reply(const Bytes& reply) { return reply.get_view().at(Hash::kSize) == 0; }
 
 Bytes flip_random_bit(RandomGenerator& random, const Bytes& message) {
   if (message.empty()) return message;
@@ -84,7 +77,7 @@ Task<> Network::deliver_request(std::string_view pool_location, std::string clie
     Result<Bytes> answer = make_connection_error("refused");
     const bool is_foreign = listener != nullptr && listener->pool_location != pool_location;
     if (listener != nullptr) answer = co_await listener->member->handle_peer_message(**result);
-    if (answer && is_foreign && is_request_served(**result, *answer)) {
+    if (answer && is_foreign && is_successful_reply(*answer)) {
       recorder_.report_violation("pools_interact", "client={} server={}", client, server);
     }
     if (!answer) answer = make_connection_error(answer.error().message);

@@ -2,10 +2,10 @@
 
 #include "simulation/checkers/liveness_checker.h"
 #include "simulation/checkers/work_checker.h"
+#include "simulation/clients/workload.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/faults/incidents.h"
 #include "simulation/random_choice.h"
-#include "simulation/workload.h"
 
 namespace blobpool::simulation {
 

@@ -133,6 +133,8 @@ Status BucketChecker::check_head(std::string_view writer_name,
   if (head.checkpoint.sequence != history.head.checkpoint.sequence) {
     RETURN_IF_ERROR(check_checkpoint(history, head.checkpoint));
   }
+  if (head.state == HeadState::retired && !history.is_retired())
+    history.rules_at_retirement = history_.list_past_rules();
   history.head = std::move(head);
   if (history.is_retired()) return {};
 

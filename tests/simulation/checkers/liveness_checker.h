@@ -1,6 +1,6 @@
 #pragma once
 
-#include "simulation/client.h"
+#include "simulation/clients/client.h"
 
 namespace blobpool::simulation {
 

@@ -50,10 +50,12 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
 
   CommittedState& current = follower.states.back();
   const std::vector<Handover> handovers = history.list_handovers();
+  // A new follower takes nothing from a dropped member.
+  const std::vector<FollowRule>& permitted_rules =
+      source.is_retired() ? source.rules_at_retirement[follower.id] : current.follow_rules.current;
   RefSet mask = get_refs_of_changed_tables(history.catalog, transaction) &
                 history.catalog.select_tables([&](const std::string& table) {
-                  return list_permitted_sources(current.follow_rules.current, handovers,
-                                                follower.member, table)
+                  return list_permitted_sources(permitted_rules, handovers, follower.member, table)
                       .contains(source.member);
                 });
   const StoredFollowRules rules = get_established_rules(follower, source.member);

@@ -45,8 +45,8 @@ Task<> Incidents::damage_stopped_head() {
   const std::string disk = co_await liveness_.kill_member(source);
   co_await cluster_.get_runtime().sleep_for(2s);
   const std::string key = make_head_key(history_.find_namespace(source.name)->id);
-  const Bytes body = bucket_.find_body(key).value();
-  std::string damaged(body.get_view());
+  const emulator::StoredObject object = *bucket_.get_objects().find_object(key);
+  std::string damaged(object.body.flatten().get_view());
   damaged.back() ^= 1;
   bucket_.put_body(key, Bytes(std::move(damaged)));
   for (MemberScenario& member : cluster_.get_scenario().members) {
@@ -58,7 +58,7 @@ Task<> Incidents::damage_stopped_head() {
     co_await commit_write(member, write);
     co_await drop_parts(member, {get_insert(write).name});
   }
-  bucket_.put_body(key, body);
+  std::ignore = bucket_.get_objects().put_object(key, object);
   cluster_.start_server(source, disk);
 }
 
@@ -102,11 +102,10 @@ Task<> Incidents::restore_earlier_head() {
   co_await insert_parts();
 }
 
-// The new stamp makes an acknowledged batch look late, and only a follower can tell that it was
-// not.
+// The new stamp makes an acknowledged batch look late. A follower can tell that it was not. In a
+// pool of one member the batch may be void, and then a snapshot must restore it.
 Task<> Incidents::restamp_dead_head() {
   MemberScenario& member = draw_writer();
-  if ((co_await list_followers(member)).empty()) co_return;
   Write write = make_insert();
   const std::string key = make_head_key((co_await commit_write(member, write)).namespace_id);
   co_await cluster_.get_runtime().sleep_for(draw_duration(cluster_.get_random(), 1ms, 100ms));
@@ -120,9 +119,28 @@ Task<> Incidents::restamp_dead_head() {
   co_await cluster_.get_runtime().sleep_for(outage);
   const RefId id = history_.catalog.get_ref_count() - 1;
   const auto has_ref = [&](const auto& entry) { return entry.second.states.back().live[id]; };
-  if (std::ranges::count_if(history_.namespaces, has_ref) > 1)
+  const bool is_alone = cluster_.get_scenario().members.size() == 1;
+  if (is_alone || std::ranges::count_if(history_.namespaces, has_ref) > 1) {
     bucket_.put_body(key, bucket_.find_body(key).value());
+  }
   cluster_.start_server(member, disk);
+  NamespaceHistory& own = history_.namespaces.at(history_.catalog.get_ref(id).ref.version.origin);
+  if (!is_alone || !own.last_batch) co_return;
+
+  own.published_index = own.confirmed_index = own.last_batch->first_index - 1;
+  co_await liveness_.run_on_member(
+      member, "void_batch_lost", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        TrackedWrite& restore = cluster_.get_write_checker().add_write(cluster_.begin_call(server));
+        WriteChecker::begin_attempt(restore, server.history, write.steps);
+        if (!own.states.back().live[id]) {
+          const auto snapshots = (co_await server.member->get_status()).void_snapshots;
+          CO_RETURN_IF_ERROR(co_await server.member->restore_snapshot(
+              snapshots.empty() ? "" : *snapshots.rbegin(), ""));
+          recorder_.record_probe("operator", "void_snapshot_restored");
+        }
+        co_return co_await Client(cluster_, server)
+            .read_part(get_insert(write).name, /*is_whole=*/true);
+      });
 }
 
 // The followers get the new writer's parts while the old one is dead. It returns with its old

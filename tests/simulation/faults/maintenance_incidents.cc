@@ -11,19 +11,21 @@ namespace blobpool::simulation {
 Task<> Incidents::lose_head() {
   if (!has_all_endpoints() || cluster_.get_scenario().members.size() < 2) co_return;
   MemberScenario& member = draw_writer();
-  const bool is_followed = !(co_await list_followers(member)).empty();
+  const std::vector<MemberScenario*> followers = co_await list_followers(member);
   Write write = make_insert();
   const NamespaceHistory& own =
       history_.namespaces.at((co_await commit_write(member, write)).namespace_id);
   co_await liveness_.wait_until_converged();
   if (draw_boolean(cluster_.get_random())) co_await liveness_.kill_member(member);
   const RefSet previous_refs = own.states.at(own.confirmed_index).live & own.states.back().live;
+  RefSet required;
+  for (const MemberScenario* follower : followers)
+    required |= history_.find_namespace(follower->name)->states.back().live;
+  required &= history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()});
   lose_object(make_head_key(own.id));
 
   const RepairReport report = co_await repair_pool();
-  RefSet required;
-  if (is_followed)
-    required = history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()});
+
   if (report.namespaces.size() == 1 && report.namespaces.front().losses.empty()) required.set();
   if (const RefSet missing = required & previous_refs & ~own.states.at(1).live; missing.any()) {
     recorder_.report_violation("repair_lost_refs", "member={} refs={}", member.name,

@@ -62,6 +62,18 @@ bool PoolHistory::has_undropped_ref(RefSet refs, const RefName& name,
   });
 }
 
+std::map<NamespaceId, std::vector<FollowRule>> PoolHistory::list_past_rules() const {
+  std::map<NamespaceId, std::vector<FollowRule>> rules;
+  for (const auto& [id, history] : namespaces) {
+    for (const CommittedState& state : history.states) {
+      for (const FollowRule& rule : state.follow_rules.current) {
+        if (!std::ranges::contains(rules[id], rule)) rules[id].push_back(rule);
+      }
+    }
+  }
+  return rules;
+}
+
 std::vector<Handover> PoolHistory::list_handovers() const {
   std::vector<Handover> handovers = pool_handovers;
   for (const auto& [id, history] : namespaces)

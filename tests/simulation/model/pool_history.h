@@ -67,6 +67,8 @@ struct NamespaceHistory {
   /// The newest state that a client or another namespace has depended on.
   StateIndex published_index = 0;
   std::vector<ReplacedHolder> replaced_holders;
+  /// Set when it is retired: every rule that each namespace has had until then.
+  std::map<NamespaceId, std::vector<FollowRule>> rules_at_retirement;
   /// What clients have observed. No later read may show less.
   RefState observed;
 
@@ -157,6 +159,7 @@ struct PoolHistory {
   /// True if `refs` has a ref with this name and content that no namespace has dropped.
   [[nodiscard]] bool has_undropped_ref(RefSet refs, const RefName& name,
                                        const Hash& content_hash) const;
+  [[nodiscard]] std::map<NamespaceId, std::vector<FollowRule>> list_past_rules() const;
   /// Those in any log or in pool/state, in the order of their terms.
   [[nodiscard]] std::vector<Handover> list_handovers() const;
   /// The member of `origin`, and those to which `table` has been handed on from it.

@@ -4,7 +4,7 @@
 #include <list>
 #include <map>
 
-#include "simulation/client.h"
+#include "simulation/clients/client.h"
 
 namespace blobpool::simulation {
 
@@ -53,6 +53,7 @@ class Workload {
   Task<> relink_part(Server& server);
   Task<> change_snapshot(Server& server);
   Task<> retry_write(Server& server);
+  Task<> reuse_idempotency_key(Server& server);
   Task<> abandon_part(Server& server);
   Task<> read_part(Server& server);
   Task<> read_changes(Server& server);

@@ -1,4 +1,4 @@
-#include "simulation/workload.h"
+#include "simulation/clients/workload.h"
 
 #include <algorithm>
 #include <ranges>
@@ -28,6 +28,7 @@ const std::vector<Workload::WeightedAction> Workload::kActions = {
     {&Workload::relink_part, 3},
     {&Workload::change_snapshot, 1},
     {&Workload::retry_write, 4},
+    {&Workload::reuse_idempotency_key, 1},
     {&Workload::abandon_part, 1},
     {&Workload::read_part, 10, false},
     {&Workload::read_changes, 2, false},
@@ -222,6 +223,23 @@ Task<> Workload::retry_write(Server& server) {
   }
 }
 
+// Another request under the key of a committed one must fail, even if it would change nothing.
+Task<> Workload::reuse_idempotency_key(Server& server) {
+  if (writes_.empty()) co_return;
+  const Write& write = draw_element(random_, writes_).write;
+  const NamespaceHistory* own = server.history.mounted_namespace;
+  if (write.idempotency_key.empty() || write.tracked == nullptr || own == nullptr ||
+      write.tracked->acknowledging_namespace != own) {
+    co_return;
+  }
+  const auto result = co_await server.member->commit(
+      {{DropOperation{kTables.front(), "absent"}}, write.idempotency_key});
+  if (!result && (result.error().is_transient() || has_error(result, ErrorCode::conflict)))
+    co_return;
+  cluster_.get_recorder().report_violation("idempotency_key_reused", "process={} key={}",
+                                           server.get_name(), write.idempotency_key);
+}
+
 Task<> Workload::abandon_part(Server& server) {
   std::ignore = co_await Client(cluster_, server).stage_part(draw_plan());
 }
@@ -247,64 +265,6 @@ Task<> Workload::read_own_write(Server& server) {
   const Acknowledgement acknowledgement = draw_element(random_, acknowledgements_).second;
   std::ignore =
       co_await Client(cluster_, server).list_parts(draw_element(random_, kTables), acknowledgement);
-}
-
-Task<> Workload::change_follow_rules(Server& server) {
-  if (draw_boolean(random_, 0.6)) co_return;
-  const std::vector<FollowRule> rules =
-      draw_follow_rules(random_, cluster_.get_scenario().members, server.scenario.name);
-  // An operator edits the configuration, runs the command, or does both.
-  if (draw_boolean(random_, 0.4)) server.scenario.follow_rules = rules;
-  if (draw_boolean(random_, 0.8))
-    std::ignore = co_await Client(cluster_, server).set_follow_rules(rules);
-}
-
-Task<> Workload::promote_member(Server& server) {
-  const std::string& old_writer = draw_element(random_, cluster_.get_scenario().members).name;
-  if (old_writer == server.scenario.name || !draw_boolean(random_, promotion_probability_))
-    co_return;
-  std::ignore =
-      co_await Client(cluster_, server)
-          .promote(old_writer, draw_value(random_, {"*", "events*", "events", "metrics"}));
-}
-
-Task<> Workload::collect_garbage(Server& server) {
-  const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
-  if (!maintenance) co_return;
-  CollectionOptions options{.is_full = draw_boolean(random_),
-                            .is_dry_run = draw_boolean(random_, 0.2)};
-  if (draw_boolean(random_, 0.15)) options = {.is_erasure = true};
-  const Result<CollectionResult> result = co_await (*maintenance)->collect_garbage(options);
-  cluster_.get_recorder().record_event("{} collects: {}", server.get_name(),
-                                       result ? "ok" : format_as(result.error()));
-}
-
-Task<> Workload::configure_collector(Server& server) {
-  const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
-  if (!maintenance) co_return;
-  const CollectorSettings settings{draw_boolean(random_, 0.2),
-                                   draw_value<std::uint64_t>(random_, {0, 0, 20})};
-  cluster_.get_recorder().record_event("{} configures the collector: is_paused={}",
-                                       server.get_name(), settings.is_paused == true);
-  std::ignore = co_await (*maintenance)->configure_collector(settings);
-}
-
-Task<> Workload::change_grace_window(Server& server) {
-  const Result<Maintenance*> maintenance = co_await server.member->get_maintenance();
-  std::multiset<Duration>& windows = cluster_.get_history().grace_windows;
-  if (!maintenance || windows.size() > 1 || draw_boolean(random_)) co_return;
-  const Duration initial = cluster_.get_scenario().gc_grace;
-  const Duration window = *windows.insert(windows.contains(initial) ? 3 * initial : initial);
-  cluster_.get_recorder().record_event("{} sets grace_window={}", server.get_name(),
-                                       to_seconds(window));
-  if (!co_await (*maintenance)->configure_collector({.grace_window = window})) co_return;
-  cluster_.get_recorder().record_probe(server.get_name(), "grace_window_changed");
-  windows = {window};
-}
-
-Task<> Workload::check_pool(Server& server) {
-  if (draw_boolean(random_)) co_return;
-  std::ignore = co_await Client(cluster_, server).check_pool(draw_boolean(random_, 0.2));
 }
 
 Task<> Workload::submit_write(Server& server, std::vector<Step> steps, PartPlan plan) {

@@ -1,0 +1,55 @@
+# What the simulator checks
+
+## Problem
+
+Release 0.1.0 passed 100,000 seeds, and then lost data in tests on real processes. The simulator had
+missed those faults for two reasons. Its workload avoided the inputs that its model could not judge:
+a mutation never replaced its own base, and `min_position` was used only with a direct source. And
+when a seed had failed, the checker had several times been given an exemption.
+
+| Exemption or blind spot | Now |
+|---|---|
+| What a follower had shown was forgotten when its rules changed, or any member was dropped. | Never forgotten. |
+| With skewed store nodes, a replaced holder could answer reads and proofs. | A lease ends at the takeover. |
+| In a run with faulty monotonic clocks, no lease and no grace window was checked. | A process is excused for as long as its clock stood still, or its successor's jumped. |
+| The checker judged a late write by its `Last-Modified`, as the product did. | It uses the true time at which the write landed, and checks the verdict against that. |
+| Reclamation could take 1,000 generations. | 16, plus one per delete list. |
+| Every run forced a full round. | Only after a PUT that landed generations late, or a listing fault, and only for those blobs. |
+| No read outlasted a repack. | Readers stay open for up to 10 grace windows. |
+
+## The new checks against the release
+
+Each check or fault was switched on by itself, against the release's protocol, in a build that was
+otherwise clean on 400 seeds. The seeds are the first that failed. They are specific to that build.
+
+| Fault of the release | Check | Seed |
+|---|---|---|
+| Concurrent mutations of one part lose a file | `unrequested_transaction` | 1 |
+| The retry of a committed mutation is refused | `failed_write_committed` | 9 |
+| A restart undoes a change of the follow rules, and so a manual promotion | `follow_rules_lost` | 4 |
+| A head that is copied in place loses its acknowledged batch | `head_regressed` | 27 |
+| With arrival stamps, a late write is visible | `late_write_visible` | 19 |
+| With `Last-Modified` ahead of `Date`, the release's rule voids an acknowledged write | `acknowledged_write_missing` | 1 |
+| After the restore of an earlier head, followers never converge | `no_convergence` | 56 |
+| Members of a copied pool talk to the original's | `pools_interact` | 18 |
+| Followers of a re-created member show the dropped one's bytes | `retired_content_shown` | 41 |
+| Members disagree on a name that two origins have written | `members_disagree` | 3 |
+| `min_position` returns early for a table that arrives through another member | `read_regressed` | 44 |
+| A follower loses parts that it has shown | `read_regressed` | 21 |
+| Mutual followers resynchronize without end | `unbounded_work` | 217 |
+| One damaged head keeps every follower lapsed | `write_refused` | 62 |
+| One lost manifest stops all collection | `damage_stops_collection` | 32 |
+| An insert deduplicates onto a lost blob | `dangling_ref` | 5 |
+| The change feed disagrees with the listing | `wrong_change_feed` | 3 |
+| Replicas of a dropped origin are never repacked | `dead_space_remains` | 49 |
+| With skewed store nodes, a replaced holder answers | `served_without_lease` | 1,461 |
+
+The simulator cannot express two faults of the release: a returning old writer, since the release had
+no record of a promotion to violate, and the gateway's refusal of writes after a rule is removed.
+
+## Faults that last
+
+A lost head or a restored one invalidates what the random workload's clients have been told, so under
+that workload nearly every check would need an exemption. These faults therefore run as *incidents*:
+after the random phase has converged, on whatever state it has left, with every checker still active.
+The cost is that they do not overlap other faults.
