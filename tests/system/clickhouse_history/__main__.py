@@ -20,7 +20,7 @@ def main():
         "--calm-seconds", type=float, default=2, help="the mean time between faults"
     )
     parser.add_argument("--storm-seconds", type=float, default=40)
-    parser.add_argument("--table-count", type=int, default=4)
+    parser.add_argument("--table-count", type=int, default=6)
     parser.add_argument("--directory", type=Path, help="keeps the logs; default: a temporary one")
     options = parser.parse_args()
     names = random.Random(options.seed).choices(options.fault or [*FAULTS], k=options.fault_count)

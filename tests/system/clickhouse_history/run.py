@@ -15,7 +15,7 @@ from clickhouse_history.workload import TableReader, TableWriter
 
 
 class Run:
-    def __init__(self, fleet, seed, table_count=2, storm_seconds=40):
+    def __init__(self, fleet, seed, table_count=3, storm_seconds=40):
         self.fleet = fleet
         self.generator = random.Random(seed)
         self.storm_seconds = storm_seconds

@@ -23,6 +23,9 @@ class TableWriter:
         self._run = run
         self._source_table = f"{self.table}_source"
         self._is_deduplicating = index % 2 == 1
+        # In ClickHouse 26.7, on a local disk too, a column reads as zeros if it is renamed during
+        # a merge. So a table has either renames or background merges.
+        self._has_renames = index % 3 == 2
         self._generator = generator
         self._ids = itertools.count(1)
         self._column = "value_0"
@@ -33,7 +36,8 @@ class TableWriter:
                 f"CREATE TABLE {table} (p UInt8, batch_id UInt32, {self._column} UInt32,"
                 " filler UInt64) ENGINE = MergeTree PARTITION BY p ORDER BY batch_id SETTINGS"
                 f" non_replicated_deduplication_window = {100 * self._is_deduplicating},"
-                " min_bytes_for_wide_part = 1000000"
+                " min_bytes_for_wide_part = 1000000, max_bytes_to_merge_at_max_space_in_pool ="
+                f" {1 if self._has_renames else 2**30}"
             )
 
     def run_random_statement(self):
@@ -42,7 +46,7 @@ class TableWriter:
             self._merge_parts: 1,
             self._update_partition: 1,
             self._delete_batch: 1,
-            self._rename_column: 1,
+            self._rename_column: 4 * self._has_renames,
             self._drop_partition: 1,
             self._replace_partition: 1,
             self._detach_and_attach_partition: 1,
@@ -80,25 +84,11 @@ class TableWriter:
 
     def _rename_column(self, _):
         old_column, self._column = self._column, f"value_{next(self._ids)}"
-        self._wait_for_mutations()
         for table in [self.table, self._source_table]:
             self._apply(
                 f"ALTER TABLE {table} RENAME COLUMN IF EXISTS {old_column} TO {self._column}",
                 self.get_state(),
             )
-        self._wait_for_mutations()
-
-    def _wait_for_mutations(self):
-        """A repeated statement does not wait for the mutation of its first attempt."""
-        query = (
-            "SELECT count() FROM system.mutations WHERE NOT is_done"
-            f" AND database || '.' || table IN ('{self.table}', '{self._source_table}')"
-        )
-        wait_until(
-            lambda: self._retry(lambda server: server.fetch_value(query)) == 0,
-            f"the mutations of {self.table} are done",
-            timeout=RETRY_TIMEOUT_SECONDS,
-        )
 
     def _drop_partition(self, partition):
         statement = f"ALTER TABLE {self.table} DROP PARTITION {partition}"
@@ -149,6 +139,8 @@ class TableWriter:
 
         def send_statement(server):
             try:
+                if not step.is_atomic:
+                    self._wait_for_mutations(server)
                 server.run_query(statement)
             except ClickHouseError:
                 step.is_atomic = False
@@ -159,6 +151,14 @@ class TableWriter:
         state = self._retry(lambda server: fetch_state(server, self.table))
         if state != step.after:
             raise ViolationError(f"after {statement}: expected={step.after}, actual={state}")
+
+    def _wait_for_mutations(self, server):
+        """ClickHouse refuses to repeat a RENAME while the mutation of its first attempt runs."""
+        query = (
+            "SELECT count() FROM system.mutations WHERE NOT is_done"
+            f" AND database || '.' || table IN ('{self.table}', '{self._source_table}')"
+        )
+        wait_until(lambda: server.fetch_value(query) == 0, f"{self.table} has no pending mutation")
 
     def _retry(self, function):
         """Returns function(writer). It may fail only if a fault has hit the writer meanwhile."""
