@@ -65,7 +65,8 @@ class PartReader {
                                                                       ByteRange range) const = 0;
 };
 
-/// Uploaded files that no ref names yet. They are safe from the collector for as long as this
+/// Files that no ref names yet. Their last PUTs may be in flight: a commit runs beside them, and
+/// succeeds only after them. They are safe from the collector for as long as this
 /// object lives, and can be committed until the member's lease lapses. Thread-safe.
 class StagedPart {
  public:

@@ -105,6 +105,18 @@ void Head::confirm_log() {
   confirmed_sequence = get_sequence();
 }
 
+void Head::remove_last_batch() {
+  log.pop_back();
+  confirm_log();
+  std::erase_if(carried_blobs,
+                [&](const CarriedBlob& blob) { return blob.sequence > confirmed_sequence; });
+}
+
+void Head::record_void_batch(VerdictKind kind, const LogEntry& entry) {
+  verdict = {kind, entry.first_sequence, entry.last_sequence};
+  reserved_sequence = std::max(reserved_sequence, entry.last_sequence);
+}
+
 void Head::begin_epoch(HeadState new_state) {
   BLOBPOOL_ASSERT(!commit_deadline && state != HeadState::retired);
   ++epoch;

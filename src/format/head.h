@@ -139,6 +139,10 @@ struct Head {
 
   /// Marks the whole log as confirmed.
   void confirm_log();
+  /// Removes the unconfirmed batch, and the blobs that only it needs.
+  void remove_last_batch();
+  /// Records that a batch which has been removed is void.
+  void record_void_batch(VerdictKind kind, const LogEntry& entry);
   /// Increments the epoch, which clears the successor.
   void begin_epoch(HeadState new_state);
 

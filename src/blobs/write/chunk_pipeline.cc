@@ -148,7 +148,7 @@ void ChunkPipeline::seal_pack(PackStream& stream) {
 }
 
 Task<> ChunkPipeline::send_pack(BlobKey key, Pack pack) {
-  record_status(co_await upload_pack(context_, key, std::move(pack)));
+  record_status(co_await upload_pack(context_, key, std::move(pack), {pin_}));
   --pending_upload_count_;
   progress_.notify_all();
 }

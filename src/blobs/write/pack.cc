@@ -6,6 +6,41 @@
 #include "blobs/checksums.h"
 
 namespace blobpool {
+namespace {
+
+Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
+  const std::uint64_t size = pack.content.size();
+  context.sending_bytes += size;
+  const absl::Cleanup end_sending = [&] { context.sending_bytes -= size; };
+  PutRequest request{.key = make_blob_key(key), .body = pack.content};
+  if (size <= kMaxSmallPackSize) {
+    request.body_hash = key.hash;
+  } else {
+    request.body_crc32c = pack.crc32c;
+  }
+  CO_RETURN_IF_ERROR(co_await context.store.put_object(
+      std::move(request), {RequestClass::upload, context.get_deadline(size)}));
+  ++context.statistics.uploaded_blob_count;
+  context.avoided_blobs.erase_value(key);
+  co_return Status();
+}
+
+Task<> run_upload(BlobContext& context, BlobKey key, Pack pack,
+                  std::weak_ptr<const PackUpload> upload, Future<Status> result,
+                  Future<Status> first_result) {
+  Status status = co_await put_pack(context, key, pack);
+  for (Backoff backoff = make_recovery_backoff(context.runtime);
+       !status && status.error().is_transient();) {
+    first_result.set_value(status);
+    co_await backoff.wait();
+    if (upload.expired()) break;
+    status = co_await put_pack(context, key, pack);
+  }
+  result.set_value(status);
+  first_result.set_value(status);
+}
+
+}  // namespace
 
 std::uint32_t Pack::append_pack(Pack other) {
   const std::uint32_t offset = get_size();
@@ -32,21 +67,24 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key) {
   return make_error(ErrorCode::unproven, "generation={} of a new blob is too old", key.generation);
 }
 
-Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack) {
+Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
+                         std::vector<std::shared_ptr<WritePin>> pins) {
+  Runtime& runtime = context.runtime;
   const std::uint64_t size = pack.content.size();
-  context.sending_bytes += size;
-  const absl::Cleanup end_sending = [&] { context.sending_bytes -= size; };
-  PutRequest request{.key = make_blob_key(key), .body = std::move(pack.content)};
-  if (size <= kMaxSmallPackSize) {
-    request.body_hash = key.hash;
-  } else {
-    request.body_crc32c = pack.crc32c;
+  const auto upload = std::make_shared<const PackUpload>(
+      key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime));
+  for (const auto& pin : pins) pin->add_upload(upload);
+  const Future<Status> first_result(runtime);
+  runtime.spawn(run_upload(context, key, std::move(pack), upload, upload->result, first_result));
+
+  const WritePin& pin = *pins.front();
+  const std::optional<Duration> delay = pin.get_commit_delay(size);
+  if (delay && !co_await first_result.wait(upload->start_time + *delay) &&
+      pin.get_commit_delay(size)) {
+    co_return Status();
   }
-  CO_RETURN_IF_ERROR(co_await context.store.put_object(
-      std::move(request), {RequestClass::upload, context.get_deadline(size)}));
-  ++context.statistics.uploaded_blob_count;
-  context.avoided_blobs.erase_value(key);
-  co_return Status();
+  co_await first_result.wait();
+  co_return first_result.get_value();
 }
 
 }  // namespace blobpool

@@ -30,6 +30,8 @@ struct Pack {
 /// Protects the key of a pack that the write of `pin` is about to upload.
 Status pin_new_blob(WritePin& pin, const BlobKey& key);
 
-Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack);
+/// Returns when the pack is stored, or when the writes of `pins` can be committed beside its PUT.
+Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
+                         std::vector<std::shared_ptr<WritePin>> pins);
 
 }  // namespace blobpool

@@ -86,7 +86,7 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group) {
       co_return location;
     }
   }
-  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack)));
+  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack), group.pins));
   co_return location;
 }
 

@@ -23,7 +23,7 @@ class PackCombiner {
   PackCombiner(BlobContext& context, bool can_defer_uploads)
       : context_(context), can_defer_uploads_(can_defer_uploads) {}
 
-  /// Returns the location of `pack` once its blob is pinned, and uploaded or deferred.
+  /// Returns the location of `pack` once its blob is pinned, and a commit may name it.
   Task<Result<ChunkLocation>> store_pack(Pack pack, std::shared_ptr<WritePin> pin,
                                          PackSharing sharing);
 

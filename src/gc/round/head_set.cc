@@ -4,6 +4,7 @@
 
 #include "gc/round/dropped_sources.h"
 #include "refs/head/fence.h"
+#include "refs/head/verdict.h"
 #include "refs/log/log_reader.h"
 #include "refs/state/namespace_state.h"
 
@@ -71,7 +72,12 @@ Task<Result<MemberHead>> wait_for_generation(Job& job, const Registration& regis
 Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registration) {
   const Result<EffectiveHead> current = co_await read_registered_head(job, registration);
   if (!current) co_return co_await describe_damaged_head(job, registration, current.error());
-  co_return MemberHead{registration.name, current->get_presumed_head(), std::nullopt,
+  const Head& presumed = current->get_presumed_head();
+  CO_ASSIGN_OR_RETURN(const bool is_complete,
+                      co_await job.send_request([&](RequestOptions options) {
+                        return has_required_blobs(job.get_pool(), presumed, options);
+                      }));
+  co_return MemberHead{registration.name, is_complete ? presumed : current->head, std::nullopt,
                        current->has_live_lease()};
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "refs/log/log_writer.h"
 
 namespace blobpool {
 namespace {
@@ -16,8 +15,6 @@ constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kRelinkCommitDelay = 1s;
 // About 50 MB. Beyond it a follower waits for its own commits.
 constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
-// An upper estimate of an encoded change with ordinary names, for batches not yet encoded.
-constexpr std::uint64_t kTypicalChangeSize = 160;
 // The files of a ClickHouse part arrive, and leave their shared pack, within a few milliseconds.
 // Both are measured in journal/gateway-bursts.md.
 constexpr Duration kBurstQuietInterval = 2ms;
@@ -49,16 +46,45 @@ CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Le
 }
 
 Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
-  CO_RETURN_IF_ERROR(check_admission(request));
   const auto self = shared_from_this();
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await wait_for_overdue_uploads(request));
+    const auto commit =
+        std::make_shared<Commit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
+                                 RefReader(memory_.get_state().refs));
+    Result<CommitOutcome> result = co_await queue_commit(commit);
+    if (!commit->is_retracted) co_return result;
+    request = std::move(commit->request);
+  }
+}
+
+UploadList CommitQueue::get_pending_uploads(const QueuedRequest& request) {
+  UploadList uploads;
+  for (const auto& pin : request.pins) uploads.append_range(pin->get_pending_uploads());
+  return uploads;
+}
+
+Task<Status> CommitQueue::wait_for_overdue_uploads(const QueuedRequest& request) {
+  UploadList uploads = get_pending_uploads(request);
+  bool is_parallel = !is_generation_behind();
+  TimePoint deadline = runtime_.get_time() + kCommitTimeout;
+  for (const auto& upload : uploads) {
+    is_parallel = is_parallel && pins_->get_parallel_commit_policy().can_commit_beside(*upload);
+    deadline = std::max(deadline, upload->deadline);
+  }
+  if (is_parallel) co_return Status();
+  CO_RETURN_IF_ERROR(check_admission(request));
+  co_return co_await wait_for_uploads(std::move(uploads), deadline);
+}
+
+Task<Result<CommitOutcome>> CommitQueue::queue_commit(std::shared_ptr<Commit> commit) {
+  const QueuedRequest& request = commit->request;
+  CO_RETURN_IF_ERROR(check_admission(request));
   ++queued_counts_by_table_[request.table];
   for (const auto& pin : request.pins) pin->mark_queued();
   last_queued_at_ = runtime_.get_time();
   const TimePoint deadline = last_queued_at_ + (request.is_in_burst ? kMaxBurstDelay : 0s);
   queue_deadline_ = queue_.empty() ? deadline : std::min(queue_deadline_, deadline);
-  const auto commit =
-      std::make_shared<Commit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
-                               RefReader(memory_.get_state().refs));
   const auto position = queue_.insert(queue_.end(), commit);
   notify_work();
 
@@ -201,144 +227,6 @@ bool CommitQueue::is_drained() const {
   if (drain_deadline_ == kNoDeadline || open_batch_) return false;
   return runtime_.get_time() >= drain_deadline_ ||
          (queue_.empty() && memory_.get_relinks().is_empty());
-}
-
-void CommitQueue::open_batch() {
-  const Head& head = lease_->get_head();
-  BatchBuilder builder(memory_, head, runtime_.get_wall_time());
-  CommitList commits;
-  for (auto commit = queue_.begin(); commit != queue_.end();) {
-    auto& [request, result, reader, is_loading_nodes, load_status, outcome] = **commit;
-    outcome = load_status ? builder.add_request(request, reader)
-                          : Result<CommitOutcome>(std::unexpected(load_status.error()));
-    if (!outcome && reader.is_complete()) {
-      runtime_.record_probe("commit_waits_for_relink");
-    } else if (!outcome && !std::exchange(is_loading_nodes, true)) {
-      runtime_.spawn(
-          [self = shared_from_this(), loading = *commit] { return self->load_nodes(loading); });
-    }
-    commit = (*commit)->outcome ? dequeue_commit(commit, commits) : std::next(commit);
-  }
-  if (is_generation_behind() &&
-      memory_.get_relinks().has_evidence_for(head.generation + 1, builder.get_relink_count())) {
-    builder.add_touched_blobs(pins_->advance_generation());
-  }
-  OpenBatch& open =
-      open_batch_.emplace(builder.take_batch(), builder.get_relink_count(),
-                          builder.take_own_names(), builder.skips_versions(), std::move(commits));
-  if (open.batch.transactions.empty()) {
-    close_batch();
-    return;
-  }
-
-  const std::uint64_t inline_size = get_inline_log_size(head);
-  std::uint64_t estimated_size = 0;
-  for (const Transaction& transaction : open.batch.transactions) {
-    estimated_size += kTypicalChangeSize * transaction.get_change_count();
-  }
-  if (inline_size + estimated_size <= limits_.max_inline_size) {
-    open.encoded = encode_batch(open.batch);
-    const Bytes segment = encode_segment({&open.encoded, 1});
-    if (inline_size + segment.size() <= limits_.max_inline_size) {
-      open.entry = make_log_entry({.inline_content = segment, .size = segment.size()});
-      return;
-    }
-  }
-  runtime_.spawn([self = shared_from_this()] { return self->store_batch(); });
-}
-
-Task<> CommitQueue::load_nodes(std::shared_ptr<Commit> commit) {
-  runtime_.record_probe("commit_waits_for_nodes");
-  commit->load_status = co_await commit->reader.load_missing_nodes(make_lookup_options(runtime_));
-  commit->is_loading_nodes = false;
-  notify_work();
-}
-
-// Renewals continue meanwhile. Only the end of the lease abandons the batch.
-Task<> CommitQueue::store_batch() {
-  runtime_.record_probe("batch_stored_as_segment");
-  OpenBatch& open = open_batch_.value();
-  const Bytes segment = co_await runtime_.offload([&] {
-    open.encoded = encode_batch(open.batch);
-    return encode_segment({&open.encoded, 1});
-  });
-  co_await retry_forever(runtime_, "segment_upload_failed", [&]() -> Task<Status> {
-    if (!lease_->is_valid()) co_return Status();
-    CO_ASSIGN_OR_RETURN(LogObject object,
-                        co_await store_log_object(pool_, *lease_, segment, RequestClass::metadata));
-    open.entry = make_log_entry(std::move(object));
-    co_return Status();
-  });
-  notify_work();
-}
-
-LogEntry CommitQueue::make_log_entry(LogObject segment) const {
-  const OpenBatch& open = open_batch_.value();
-  LogEntry entry{open.batch.get_previous_sequence() + 1, open.batch.get_last_sequence(),
-                 open.batch.generation, get_chain_checksum(open.encoded), std::move(segment)};
-  for (const Transaction& transaction : open.batch.transactions) {
-    transaction.visit_links(
-        [&](const DirectoryLink& link, int) { entry.directories.push_back(link.key); });
-  }
-  return entry;
-}
-
-Task<Status> CommitQueue::write_head() {
-  CO_RETURN_IF_ERROR(lease_->check_validity());
-  Head next = lease_->get_head();
-  const bool has_batch = open_batch_ && open_batch_->entry;
-  // The generation may advance only together with the batch that touches the pinned blobs.
-  if (has_batch || !open_batch_) next.generation = pins_->get_generation();
-  compactor_->edit_head(next);
-  if (has_batch) {
-    next.log.push_back(*open_batch_->entry);
-    memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
-  }
-  const bool has_other_sources = memory_.has_other_sources(next);
-  next.cursors = memory_.get_durable_cursors(next);
-  next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
-  // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
-  // replaces. But if the head carries nothing, an insert has already waited for its upload.
-  const auto needs_hedge = [&](const auto& commit) {
-    return !commit->request.is_in_burst ||
-           (!commit->request.pins.empty() && next.carried_blobs.empty());
-  };
-  const bool is_urgent = has_batch && std::ranges::any_of(open_batch_->commits, needs_hedge);
-  is_blocking_barrier_ = has_batch && open_batch_->batch.generation < next.generation;
-  ++statistics_.head_write_count;
-  CO_RETURN_IF_ERROR(co_await lease_->write_head(std::move(next), is_urgent));
-
-  if (has_batch) {
-    compactor_->add_own_size(open_batch_->encoded.size() *
-                             (open_batch_->batch.transactions.size() - open_batch_->relink_count) /
-                             open_batch_->batch.transactions.size());
-    statistics_.transaction_count += open_batch_->batch.transactions.size();
-    BLOBPOOL_ASSERT(memory_.apply_batch(open_batch_->batch, open_batch_->encoded));
-    // The write can reveal that the store's clock has passed the end of the lease.
-    CO_RETURN_IF_ERROR(lease_->check_validity());
-    close_batch();
-  }
-  if (has_other_sources) memory_.get_changed().notify_all();
-  compactor_->start_jobs();
-  co_return Status();
-}
-
-void CommitQueue::close_batch() {
-  for (const auto& commit : open_batch_->commits) commit->result.set_value(*commit->outcome);
-  open_batch_.reset();
-}
-
-// The open batch stays, because store_batch() may still be using it.
-void CommitQueue::fail_commits(const Error& cause) {
-  if (open_batch_) {
-    for (const auto& commit : std::exchange(open_batch_->commits, {})) {
-      commit->result.set_value(make_error(ErrorCode::outcome_unknown,
-                                          "the lease ended during the commit: {}", cause.message));
-    }
-  }
-  for (const auto& commit : std::exchange(queue_, {})) {
-    commit->result.set_value(make_error(ErrorCode::not_mounted, "{}", cause.message));
-  }
 }
 
 }  // namespace blobpool

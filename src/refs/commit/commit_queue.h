@@ -65,6 +65,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     Status load_status;
     /// Set once the request is in a batch.
     std::optional<Result<CommitOutcome>> outcome;
+    /// Its batch had no effect, so the request can be queued again.
+    bool is_retracted = false;
   };
   using CommitList = std::list<std::shared_ptr<Commit>>;
 
@@ -78,9 +80,15 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     /// Both are set once the batch is ready for a head write.
     Bytes encoded;
     std::optional<LogEntry> entry;
+    /// Those of its requests that were in flight at its formation.
+    UploadList uploads;
   };
 
   [[nodiscard]] Status check_admission(const QueuedRequest& request) const;
+  static UploadList get_pending_uploads(const QueuedRequest& request);
+  /// Returns when the request's uploads are stored, or its commit may run beside them.
+  Task<Status> wait_for_overdue_uploads(const QueuedRequest& request);
+  Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<Commit> commit);
   CommitList::iterator dequeue_commit(CommitList::iterator commit, CommitList& destination);
 
   [[nodiscard]] bool is_relink_queue_full() const;
@@ -94,6 +102,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   [[nodiscard]] LogEntry make_log_entry(LogObject segment) const;
   Task<Status> write_head();
   void close_batch();
+  void retract_batch();
   void fail_commits(const Error& cause);
 
   Pool& pool_;

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace blobpool {
-namespace {
-
-// If head writes are slower than this, the store is struggling and heads must stay small.
-constexpr Duration kMaxWriteLatencyToCarry = 400ms;
-
-}  // namespace
 
 Status Pin::check_lease() const { return pin_set_->lease_->check_validity(); }
 
@@ -16,6 +10,9 @@ Generation Pin::get_generation() const { return pin_set_->lease_->get_head().gen
 
 bool Pin::add_blob(const BlobKey& key, Generation evidence) {
   if (!pin_set_->accepts_evidence(evidence)) return contains_blob(key);
+  if (auto upload = pin_set_->find_upload(key); upload && !contains_blob(key)) {
+    uploads_.push_back(std::move(upload));
+  }
   Generation& newest_evidence = evidence_[key];
   newest_evidence = std::max(newest_evidence, evidence);
   return true;
@@ -25,13 +22,32 @@ bool Pin::defer_upload(const BlobKey& key, const ByteChain& content) {
   DeferredUploads& uploads = pin_set_->deferred_uploads_;
   const Lease& lease = *pin_set_->lease_;
   if (uploads.find_blob(key)) return true;
-  if (!lease.is_valid() || lease.get_write_latency() > kMaxWriteLatencyToCarry ||
-      pin_set_->runtime_.get_time() > lease.get_renewal_time() + kMaxWriteLatencyToCarry ||
+  if (!lease.has_fast_writes() ||
       uploads.get_size() + content.size() > pin_set_->max_carried_size_) {
     return false;
   }
   uploads.add_blob(key, content.flatten());
   return true;
+}
+
+void Pin::add_upload(std::shared_ptr<const PackUpload> upload) {
+  BLOBPOOL_ASSERT(contains_blob(upload->key));
+  pin_set_->pending_uploads_.emplace(upload->key, upload);
+  pin_set_->runtime_.spawn(
+      [pin_set = pin_set_, copy = *upload] { return pin_set->track_upload(copy); });
+  std::erase_if(uploads_,
+                [&](const auto& other) { return other->is_stored() || other->key == upload->key; });
+  uploads_.push_back(std::move(upload));
+}
+
+std::optional<Duration> Pin::get_commit_delay(std::uint64_t size) const {
+  return pin_set_->parallel_commit_policy_.get_commit_delay(size);
+}
+
+UploadList Pin::get_pending_uploads() const {
+  UploadList uploads = uploads_;
+  std::erase_if(uploads, std::mem_fn(&PackUpload::is_stored));
+  return uploads;
 }
 
 PinSet::PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease,
@@ -46,6 +62,23 @@ std::shared_ptr<Pin> PinSet::create_pin() {
   auto pin = std::make_shared<Pin>(shared_from_this(), runtime_.get_time());
   pins_.push_back(*pin);
   return pin;
+}
+
+std::shared_ptr<const PackUpload> PinSet::find_upload(const BlobKey& key) const {
+  for (auto [entry, end] = pending_uploads_.equal_range(key); entry != end; ++entry) {
+    if (auto upload = entry->second.lock()) return upload;
+  }
+  return nullptr;
+}
+
+// `upload` is a copy, so that this task does not keep the PUT from being abandoned.
+Task<> PinSet::track_upload(PackUpload upload) {
+  co_await parallel_commit_policy_.measure_upload(upload.size, upload.result);
+  co_await upload.result.wait();
+  absl::erase_if(pending_uploads_, [](const auto& entry) {
+    const auto pending = entry.second.lock();
+    return !pending || pending->is_stored();
+  });
 }
 
 TimePoint PinSet::get_burst_end(Duration quiet_interval, Duration max_age) const {

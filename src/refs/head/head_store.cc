@@ -54,10 +54,7 @@ UnconfirmedBatch extract_batch(const Pool& pool, HeadObservation& observation, H
                      previous.date >= deadline + get_max_store_skew(pool.get_config().lease_ttl);
 
   head.generation = std::min(head.generation, batch.get_entry().generation);
-  head.log.pop_back();
-  head.required_blobs.clear();
-  std::erase_if(head.carried_blobs,
-                [&](const CarriedBlob& blob) { return blob.sequence > head.confirmed_sequence; });
+  head.remove_last_batch();
   return batch;
 }
 

@@ -17,6 +17,9 @@ constexpr Duration kMinHedgeDelay = 20ms;
 // is carried, the head write is the whole latency, so a second PUT for each is worth its price.
 constexpr double kHedgeLatencyFactor = 1.5;
 constexpr double kCarryingHedgeLatencyFactor = 1.0 / 3;
+constexpr Duration kMaxFastWriteLatency = 400ms;
+// From the end of a head write. It covers the hedge of a slow PUT.
+constexpr Duration kRequiredBlobTimeout = 500ms;
 constexpr Duration kStampProbeTimeout = 500ms;
 constexpr double kLatencyEstimateStep = 1.05;
 
@@ -60,7 +63,13 @@ Duration Lease::get_margin() const {
   return std::max(expiry_time_, now) - now;
 }
 
+bool Lease::has_fast_writes() const {
+  return is_valid() && write_latency_ <= kMaxFastWriteLatency &&
+         runtime_.get_time() <= renewal_time_ + kMaxFastWriteLatency;
+}
+
 BatchStatus Lease::get_write_status(std::uint64_t write_id) const {
+  if (retracted_write_ids_.contains(write_id)) return BatchStatus::abandoned;
   if (write_id != unconfirmed_write_id_) return BatchStatus::confirmed;
   return is_valid() ? BatchStatus::pending : BatchStatus::abandoned;
 }
@@ -73,14 +82,22 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
   promise_end_ = end_time;
 }
 
-Task<Status> Lease::write_head(Head next, bool is_urgent) {
+Task<Result<bool>> Lease::write_head(Head next, bool is_urgent, BlobWaiter wait_for_blobs) {
   CO_RETURN_IF_ERROR(check_validity());
   if (runtime_.get_time() >= promise_end_) remove_successor();
   next.successor_instance_id = next_successor_id_;
   needs_promise_ = has_successor();
   if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
   const Duration hedge_delay = is_urgent ? get_urgent_hedge_delay(next) : kLateHedgeDelay;
-  co_return co_await renew(std::move(next), expiry_time_, hedge_delay);
+  // A retraction could not undo the touches of a move to the next generation.
+  BLOBPOOL_ASSERT(next.required_blobs.empty() ||
+                  (next.commit_deadline && next.generation == head_.generation));
+  CO_RETURN_IF_ERROR(
+      co_await renew(std::move(next), expiry_time_, hedge_delay, std::move(wait_for_blobs)));
+  if (!retracted_write_ids_.contains(head_.write_id)) co_return true;
+  CO_RETURN_IF_ERROR(check_validity());
+  CO_RETURN_IF_ERROR(co_await renew(head_, expiry_time_, hedge_delay));
+  co_return false;
 }
 
 Duration Lease::get_urgent_hedge_delay(const Head& next) const {
@@ -91,7 +108,8 @@ Duration Lease::get_urgent_hedge_delay(const Head& next) const {
                     kLateHedgeDelay);
 }
 
-Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
+Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
+                          BlobWaiter wait_for_blobs) {
   const PoolConfig& config = pool_.get_config();
   const TimePoint start_time = runtime_.get_time();
   BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
@@ -101,10 +119,23 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
       next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
   next.has_unreliable_stamps = stamp_agreement_ != StampAgreement::agrees;
   unconfirmed_write_id_ = next.write_id = runtime_.get_random().generate_bits();
-  Result<SwapResult> result = co_await swap_head(
-      pool_, next, etag_, {deadline, renewal_time_, hedge_delay, head_.write_id});
+  SwapOptions options{deadline, renewal_time_, hedge_delay};
+  // A retraction must not replace a reader's confirmation of its batch.
+  if (!retracted_write_ids_.contains(head_.write_id)) options.replaced_write_id = head_.write_id;
+  Result<SwapResult> result = co_await swap_head(pool_, next, etag_, options);
   const TimePoint now = runtime_.get_time();
-  if (result && now >= std::min(deadline, get_promise_end())) {
+  if (result) clock_.add_reading(result->store_date, now);
+  // The reply's Date can reveal a lapse that the local clock has missed, as after a suspend.
+  if (next.commit_deadline)
+    deadline = std::min(deadline, clock_.get_earliest_time(*next.commit_deadline));
+  if (result && !next.required_blobs.empty() &&
+      runtime_.is_enforced(SafetyRule::confirm_needs_required_blobs) &&
+      !co_await wait_for_blobs(std::min(deadline, now + kRequiredBlobTimeout))) {
+    retracted_write_ids_.insert(next.write_id);
+    next.record_void_batch(VerdictKind::incomplete, next.log.back());
+    next.remove_last_batch();
+  }
+  if (result && runtime_.get_time() >= std::min(deadline, get_promise_end())) {
     result = make_error(ErrorCode::outcome_unknown, "the head write was confirmed too late");
   }
   if (!result) {
@@ -118,15 +149,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
   needs_promise_ = needs_promise_ && head_.successor_instance_id != 0;
   etag_ = std::move(result->etag);
   head_size_ = result->head_size;
-  clock_.add_reading(result->store_date, now);
-  // A successor that sees no new ETag waits for one TTL on its own clock.
-  expiry_time_ =
-      std::min(clock_.get_earliest_time(head_.lease_expires_at),
-               start_time + std::chrono::floor<Duration>(config.lease_ttl * (1 - kMaxClockDrift)));
-  // The lease is shorter than a TTL by the uncertainty of the store's clock.
-  renewal_time_ =
-      start_time + std::min(config.get_renewal_interval(), (expiry_time_ - start_time) / 4);
-  if (!runtime_.is_enforced(SafetyRule::holder_stops_first)) expiry_time_ += config.lease_ttl;
+  extend_lease(start_time);
   const bool is_slower = now - start_time > write_latency_;
   write_latency_ = std::max<Duration>(
       1ms, from_seconds(to_seconds(write_latency_) *
@@ -138,6 +161,18 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay) {
     co_await probe_stamp(send_date);
   }
   co_return Status();
+}
+
+void Lease::extend_lease(TimePoint send_time) {
+  const PoolConfig& config = pool_.get_config();
+  // A standby that sees no new write id waits for one TTL on its own clock.
+  expiry_time_ =
+      std::min(clock_.get_earliest_time(head_.lease_expires_at),
+               send_time + std::chrono::floor<Duration>(config.lease_ttl * (1 - kMaxClockDrift)));
+  // The lease is shorter than a TTL by the uncertainty of the store's clock.
+  renewal_time_ =
+      send_time + std::min(config.get_renewal_interval(), (expiry_time_ - send_time) / 4);
+  if (!runtime_.is_enforced(SafetyRule::holder_stops_first)) expiry_time_ += config.lease_ttl;
 }
 
 Task<> Lease::probe_stamp(WallTime send_date) {

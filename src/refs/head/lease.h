@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <set>
 
 #include "refs/head/head_store.h"
 #include "refs/head/store_clock.h"
@@ -34,6 +36,9 @@ class Lease {
   /// A running estimate of the median duration of a head write.
   [[nodiscard]] Duration get_write_latency() const { return write_latency_; }
 
+  /// False if head writes are slow or overdue, as they are when the store is overloaded.
+  [[nodiscard]] bool has_fast_writes() const;
+
   /// The result of the stamp probe, which follows each quick head write until it is conclusive.
   [[nodiscard]] StampAgreement get_stamp_agreement() const { return stamp_agreement_; }
   /// The status of a head write that this process has sent.
@@ -50,9 +55,15 @@ class Lease {
     return next_successor_id_ != head_.successor_instance_id;
   }
 
+  /// Succeeds once the required blobs of a head are stored, and fails at `deadline`.
+  using BlobWaiter = std::function<Task<Status>(TimePoint deadline)>;
+
   /// Writes the next version of get_head(), which renews the lease. One write may be pending. An
   /// urgent write is hedged early. An error ends the lease, and leaves the write's outcome unknown.
-  Task<Status> write_head(Head next, bool is_urgent);
+  ///
+  /// Returns false if the required blobs were not stored in time, and a second write has
+  /// *retracted* the batch, which then has no effect.
+  Task<Result<bool>> write_head(Head next, bool is_urgent, BlobWaiter wait_for_blobs);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
   Task<Status> release(TimePoint deadline, bool is_drained);
@@ -61,7 +72,9 @@ class Lease {
   [[nodiscard]] Duration get_urgent_hedge_delay(const Head& next) const;
   [[nodiscard]] TimePoint get_promise_end() const;
   /// Writes `next` with a new lease.
-  Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay);
+  Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay,
+                     BlobWaiter wait_for_blobs = {});
+  void extend_lease(TimePoint send_time);
   /// The store's clock showed `send_date` or later when the newest write was sent.
   Task<> probe_stamp(WallTime send_date);
 
@@ -74,6 +87,7 @@ class Lease {
   StampAgreement stamp_agreement_;
   /// Of the write in flight, or of the one that ended the lease.
   std::optional<std::uint64_t> unconfirmed_write_id_;
+  std::set<std::uint64_t> retracted_write_ids_;
   TimePoint expiry_time_ = TimePoint::min();
   TimePoint renewal_time_ = TimePoint::min();
   std::uint64_t next_successor_id_ = 0;

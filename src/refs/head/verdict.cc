@@ -114,15 +114,17 @@ Task<Result<Head>> judge_head(Pool& pool, EffectiveHead current, RequestOptions 
   CO_ASSIGN_OR_RETURN(const VerdictKind kind,
                       co_await decide_verdict(pool, batch, current.may_be_served, options));
   pool.get_runtime().record_probe(fmt::format("verdict_{}", get_verdict_name(kind)));
-  if (kind == VerdictKind::kept) current.accept_batch();
-  Head head = std::move(current.head);
-  head.verdict = {kind, entry.first_sequence, entry.last_sequence};
-  if (kind == VerdictKind::kept) co_return head;
+  if (kind == VerdictKind::kept) {
+    current.accept_batch();
+    current.head.verdict = {kind, entry.first_sequence, entry.last_sequence};
+    co_return std::move(current.head);
+  }
 
+  Head head = std::move(current.head);
   log_event(LogLevel::warning, "voiding_batch", "namespace_id={} epoch={} sequence={} verdict={}",
             head.namespace_id, head.epoch, entry.last_sequence, get_verdict_name(kind));
   head.generation = batch.head.generation;
-  head.reserved_sequence = std::max(head.reserved_sequence, entry.last_sequence);
+  head.record_void_batch(kind, entry);
   if (kind != VerdictKind::late_stamp) co_return head;
   // The stamp may be that of a copy in place, and the batch acknowledged.
   CO_ASSIGN_OR_RETURN(Transaction snapshot, co_await read_void_snapshot(pool, batch.head, options));

@@ -50,6 +50,7 @@ void BucketChecker::check_write(const emulator::AppliedWrite& write) {
   for (auto& [id, history] : history_.namespaces) {
     if (history.last_batch) history.last_batch->missing_keys.erase(key);
   }
+  if (status) status = index_required_blob(key);
   if (const auto content_key = parse_content_key(key);
       content_key && !is_in_window(content_key->generation, generation_)) {
     history_.late_keys.insert(key);
@@ -264,7 +265,13 @@ Status BucketChecker::relocate_ref(NamespaceHistory& history, const Relocation& 
 
 Status BucketChecker::name_manifest(NamespaceHistory& history, const NamedRef& named,
                                     Generation generation) {
-  RETURN_IF_ERROR(index_blobs(named.ref));
+  const std::string manifest_key = make_blob_key(named.ref.manifest.blob);
+  if (!contents_.contains(manifest_key) && history.last_batch &&
+      history.last_batch->missing_keys.contains(manifest_key)) {
+    unindexed_refs_.emplace(manifest_key, UnindexedRef{history.id, named.ref, generation});
+  } else {
+    RETURN_IF_ERROR(index_blobs(named.ref));
+  }
   for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
     check_evidence(history, key, generation);
     exposed_blobs_.insert(key);
@@ -298,6 +305,19 @@ RefSet BucketChecker::find_naming_refs(const NamespaceHistory& history,
     refs[id] = naming_manifests->second.contains(manifest);
   }
   return refs;
+}
+
+Status BucketChecker::index_required_blob(const std::string& key) {
+  while (const auto entry = unindexed_refs_.extract(key)) {
+    const auto& [id, ref, generation] = entry.mapped();
+    RETURN_IF_ERROR(index_blobs(ref));
+    const NamespaceHistory& history = history_.namespaces.at(id);
+    if (find_naming_refs(history, key).none()) continue;  // Its batch is void.
+    const std::set<std::string>& keys = blobs_by_manifest_[ref.manifest];
+    for (const std::string& named_key : keys) check_evidence(history, named_key, generation);
+    check_blobs_exist(history, keys);
+  }
+  return {};
 }
 
 Status BucketChecker::index_blobs(const Ref& ref) {

@@ -1,0 +1,57 @@
+#include "refs/commit/parallel_commit.h"
+
+#include <algorithm>
+
+namespace blobpool {
+namespace {
+
+// A retraction delays the queue by about 0.6 s, so this bounds the loss to 6% of the time.
+constexpr Duration kSuspensionDuration = 10s;
+// Beyond the p99 of a PUT.
+constexpr Duration kMaxUploadLatency = 400ms;
+// The duration of a smaller upload is mostly latency.
+constexpr std::uint64_t kMinMeasuredSize = 4 * kMiB;
+constexpr double kRateEstimateStep = 1.05;
+constexpr double kMinTransferRate = 1e6;
+constexpr double kMaxTransferRate = 2e9;
+
+}  // namespace
+
+Task<Status> wait_for_uploads(UploadList uploads, TimePoint deadline) {
+  for (const auto& upload : uploads) {
+    if (!co_await upload->result.wait(deadline)) {
+      co_return make_error(ErrorCode::storage_unavailable, "the upload of key={} timed out",
+                           make_blob_key(upload->key));
+    }
+    CO_RETURN_IF_ERROR(Status(upload->result.get_value()));
+  }
+  co_return Status();
+}
+
+std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size) const {
+  if (runtime_.get_time() < resume_time_ || !lease_.has_fast_writes()) return std::nullopt;
+  return from_seconds(static_cast<double>(size) / transfer_rate_);
+}
+
+bool ParallelCommitPolicy::can_commit_beside(const PackUpload& upload) const {
+  const std::optional<Duration> delay = get_commit_delay(upload.size);
+  return delay && !upload.result.is_ready() &&
+         runtime_.get_time() < upload.start_time + *delay + kMaxUploadLatency;
+}
+
+Task<> ParallelCommitPolicy::measure_upload(std::uint64_t size, Future<Status> result) {
+  if (size < kMinMeasuredSize) co_return;
+  const bool is_faster =
+      co_await result.wait(runtime_.get_time() + lease_.get_write_latency() +
+                           from_seconds(static_cast<double>(size) / transfer_rate_));
+  transfer_rate_ =
+      std::clamp(transfer_rate_ * (is_faster ? kRateEstimateStep : 1 / kRateEstimateStep),
+                 kMinTransferRate, kMaxTransferRate);
+}
+
+void ParallelCommitPolicy::record_retraction() {
+  runtime_.record_probe("batch_retracted");
+  resume_time_ = runtime_.get_time() + kSuspensionDuration;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,97 @@
+#include "member_test_support.h"
+
+namespace blobpool {
+namespace {
+
+struct ParallelCommitTest : ::testing::Test {
+  /// Returns when the head has the part's batch, while the PUT of its pack is subject to `fault`.
+  Future<Result<CommitResult>> begin_insert(emulator::FaultRule fault) {
+    fault.key_prefix = "blobs/";
+    fault.operations = {FaultOperation::put};
+    fixture.bucket.add_fault(fault);
+    staged = fixture.time.run(testing::stage_part(*writer.member, files)).value();
+    const Future<Result<CommitResult>> result(fixture.runtime);
+    fixture.runtime.spawn([this, result]() -> Task<> {
+      CommitRequest request;
+      request.operations.emplace_back(InsertOperation{"t", "large", staged});
+      result.set_value(co_await writer.member->commit(std::move(request)));
+    });
+    fixture.time.run_for(200ms);
+    EXPECT_EQ(read_member_head(fixture, "writer").head.required_blobs.size(), 1);
+    EXPECT_FALSE(result.is_ready());
+    return result;
+  }
+
+  VerdictKind read_verdict() {
+    return read_member_head(fixture, "writer").head.verdict.value().kind;
+  }
+
+  MemberFixture fixture;
+  MemberFixture::Process& writer = fixture.start_live_member("writer", {}, "disk");
+  MemberFixture::Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  Files files = make_files(std::string(kMiB, 'x'));
+  std::shared_ptr<const StagedPart> staged;
+};
+
+TEST_F(ParallelCommitTest, PartIsInvisibleUntilItsPackIsStoredAndNeedsNoSecondHeadWrite) {
+  const auto result = begin_insert({.kind = FaultKind::stall, .delay = 300ms});
+  const auto write_count = fixture.get_status(writer).statistics.refs.head_write_count;
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), IsEmpty());
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+  fixture.time.run(result.wait());
+  ASSERT_TRUE(result.get_value());
+  EXPECT_EQ(fixture.get_status(writer).statistics.refs.head_write_count, write_count);
+
+  writer.kill();
+  follower.kill();
+  EXPECT_EQ(fixture.read_part(fixture.start_live_member("writer", {}, "disk"), "t", "large"),
+            files);
+  EXPECT_EQ(read_verdict(), VerdictKind::kept);
+}
+
+TEST_F(ParallelCommitTest, BatchOfDeadHolderIsVoidIfItsPackIsMissing) {
+  begin_insert({.kind = FaultKind::throttle});
+  writer.kill();
+  Maintenance* maintenance = fixture.time.run(follower.member->get_maintenance()).value();
+  EXPECT_THAT(fixture.time.run(maintenance->check_pool({})).value().problems, IsEmpty());
+  fixture.time.run_for(30s);
+  EXPECT_EQ(read_verdict(), VerdictKind::incomplete);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+  EXPECT_THAT(fixture.list_part_names(fixture.start_live_member("writer"), "t"), IsEmpty());
+}
+
+TEST_F(ParallelCommitTest, SlowPackIsRetractedAndCommittedLaterWithoutBlockingOtherWrites) {
+  ASSERT_TRUE(fixture.insert_part(writer, "t", "small", make_files("a")));
+  const auto result = begin_insert({.kind = FaultKind::stall, .delay = 5s});
+  ASSERT_TRUE(fixture.commit(writer, {DropOperation{"t", "small"}}));
+  EXPECT_EQ(read_verdict(), VerdictKind::incomplete);
+  EXPECT_FALSE(result.is_ready());
+  fixture.time.run_for(8s);
+  ASSERT_TRUE(result.get_value());
+  EXPECT_EQ(fixture.read_part(follower, "t", "large"), files);
+  EXPECT_EQ(fixture.get_status(writer).lease_lapse_count, 0);
+}
+
+TEST_F(ParallelCommitTest, PartThatReusesAStagedPartWaitsForItsUpload) {
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 5s});
+  staged = fixture.time.run(testing::stage_part(*writer.member, files)).value();
+  const auto part_writer = fixture.time.run(writer.member->begin_part()).value();
+  ASSERT_TRUE(fixture.time.run(part_writer->begin_file("joined")));
+  ASSERT_TRUE(fixture.time.run(part_writer->append_staged_part(std::exchange(staged, nullptr))));
+  staged = fixture.time.run(part_writer->finish()).value();
+  ASSERT_TRUE(fixture.commit(writer, {InsertOperation{"t", "joined", staged}}));
+  EXPECT_GE(fixture.bucket.get_objects().get_usage().stored_bytes, kMiB);
+}
+
+TEST_F(ParallelCommitTest, StagedPartCanBeCommittedAgainAfterItsUploadHasTimedOut) {
+  const auto result = begin_insert({.kind = FaultKind::throttle, .duration = 30s});
+  fixture.time.run_for(30s);
+  EXPECT_TRUE(has_error(result.get_value(), ErrorCode::storage_unavailable));
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), IsEmpty());
+  ASSERT_TRUE(fixture.commit(writer, {InsertOperation{"t", "large", staged}}));
+  fixture.time.run_for(1s);
+  EXPECT_EQ(fixture.read_part(follower, "t", "large"), files);
+}
+
+}  // namespace
+}  // namespace blobpool
