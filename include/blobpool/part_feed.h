@@ -9,6 +9,12 @@
 
 namespace blobpool {
 
+struct ListedFile {
+  FileInfo info;
+  /// Set for a small file that the member has in memory, usually from the GET of the manifest.
+  std::optional<ByteChain> content;
+};
+
 /// One version of a part. While the handle, or a reader from it, lives, the part stays readable
 /// through its drop, rename and repacking. Only a lapse can end that, a grace window after the drop
 /// at the earliest. Thread-safe.
@@ -20,6 +26,9 @@ class PartHandle {
   [[nodiscard]] virtual const PartInfo& get_info() const = 0;
 
   virtual Task<Result<std::shared_ptr<const PartReader>>> open_part() = 0;
+  /// These two do the same as a PartReader, with fewer switches to the member's thread.
+  virtual Task<Result<std::vector<ListedFile>>> list_files() = 0;
+  virtual Task<Result<ByteChain>> read_file(std::string path, ByteRange range) = 0;
   /// Returns the content for an InsertOperation, without uploading anything.
   virtual Task<Result<std::shared_ptr<const StagedPart>>> stage_part() = 0;
 };

@@ -87,6 +87,13 @@ class PackingBlobStore final : public BlobStore {
     return std::make_unique<FileReader>(context_, loader_, std::move(manifest), file_index, range);
   }
 
+  std::optional<ByteChain> find_cached_file(const Manifest& manifest,
+                                            const ManifestFile& file) override {
+    if (file.chunks.size() != 1) return std::nullopt;
+    return blocks_.find_blocks(BlockRun::cover_range(file.chunks.front(), {0, file.size}),
+                               manifest.checksum);
+  }
+
   std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) override {
     return manifests_.find_manifest(id);
   }

@@ -113,6 +113,10 @@ class BlobStore : public ChunkLocator {
   /// Returns once no entry with one of `tags` is in memory or on the disk.
   virtual Task<> evict_cache_tags(CacheTags tags) = 0;
 
+  /// Returns a file of one chunk if it is in the memory cache.
+  virtual std::optional<ByteChain> find_cached_file(const Manifest& manifest,
+                                                    const ManifestFile& file) = 0;
+
   [[nodiscard]] virtual BlobStatistics get_statistics() const = 0;
 };
 

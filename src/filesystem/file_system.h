@@ -82,6 +82,8 @@ class FileSystem {
   Task<FileResult<NodeStatus>> open_node(Inode inode, OpenMode mode);
   void close_node(Inode inode, OpenMode mode);
   Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range);
+  /// Returns all of a small committed file that is open once, if that needs no wait.
+  std::optional<ByteChain> take_prefetched_file(Inode inode);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes);
   Task<FileStatus> sync_node(Inode inode);
 

@@ -91,6 +91,14 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range) 
   co_return std::move(bytes).transform_error([](const Error& /*error*/) { return EIO; });
 }
 
+std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
+  const Node& node = *open_nodes_.at(inode);
+  const StoredFile* file = node.content->find_stored_prefix();
+  if (node.open_count > 1 || file == nullptr || file->size != node.content->get_size())
+    return std::nullopt;
+  return contents_.cache.take_small_file(*file);
+}
+
 Task<FileStatus> FileSystem::write_file(Inode inode, std::uint64_t offset, Bytes bytes) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   BLOBPOOL_ASSERT(node->content && node->open_count > 0);
@@ -112,9 +120,11 @@ Task<FileStatus> FileSystem::try_write(NodePointer file, std::uint64_t offset, B
   file->metadata.modified_at = tree_.get_time();
   file->has_unflushed_writes = true;
   if (!file->is_linked()) co_return FileStatus();
-  if (&file->get_unit() == file.get()) get_policy(*file).observe_write(*file, bytes.get_view());
+  Policy& policy = get_policy(*file);
+  const bool is_unit = &file->get_unit() == file.get();
+  if (is_unit) policy.observe_write(*file, bytes.get_view());
   upload = get_upload(file->get_unit());
-  upload->stream_file(content, /*is_complete=*/false);
+  upload->stream_file(content, !is_unit && policy.is_final_size(content.get_size()));
   co_await upload->wait_for_backlog();
   co_return co_await finish_call(durability);
 }

@@ -12,7 +12,7 @@ struct TreeState {
   TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit)
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
         tree(context.runtime),
-        loader(context.runtime, tree, node_memory_limit),
+        loader(context.runtime, tree, context.contents.cache, node_memory_limit),
         access(context.runtime, context.member),
         policies(context.runtime, tree, refs, context.contents, private_table) {}
 

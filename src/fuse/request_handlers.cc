@@ -48,6 +48,15 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
   if (result != 0) file_system.close_node(status.inode, mode);
 }
 
+/// Saves the read call. The kernel locks the pages, so no read of the file may be pending.
+void fill_page_cache(RequestContext& context, fuse_ino_t inode) {
+  const std::optional<ByteChain> content = context.file_system.take_prefetched_file(inode);
+  if (!content) return;
+  std::string bytes(content->flatten().get_view());
+  fuse_bufvec buffers{.count = 1, .buf = {{.size = bytes.size(), .mem = bytes.data()}}};
+  fuse_lowlevel_notify_store(context.session, inode, 0, &buffers, FUSE_BUF_NO_SPLICE);
+}
+
 Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
   FileSystem& file_system = get_file_system(request);
   const bool is_truncated = (file.flags & O_TRUNC) != 0;
@@ -58,6 +67,7 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
     if (!status) file_system.close_node(inode, mode);
   }
   CO_RETURN_IF_ERROR(status);
+  if (mode == OpenMode::read) fill_page_cache(get_context(request), inode);
   reply_open(request, *status, file, mode, /*is_created=*/false);
   co_return FileStatus();
 }

@@ -16,6 +16,7 @@ struct RequestContext {
   Runtime& runtime;
   filesystem::FileSystem& file_system;
   const MountOptions& options;
+  fuse_session* session = nullptr;
   /// Holds the request that is being dispatched.
   MutableBuffer receive_buffer;
   /// The next request needs a new buffer.

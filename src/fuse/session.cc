@@ -1,7 +1,5 @@
 #include "fuse/session.h"
 
-#include <unistd.h>
-
 #include <array>
 
 #include "fuse/mount_point.h"
@@ -40,7 +38,7 @@ Status Session::mount_directory() {
                       directory.native());
   }
   device_.assign(fuse_session_fd(session_.get()));
-  device_.non_blocking(true);
+  context_.session = session_.get();
   receive_request();
   context_.runtime.spawn(release_killed_callers());
   return {};
@@ -64,24 +62,21 @@ void Session::receive_request() {
   if (std::exchange(context_.is_receive_buffer_shared, false)) {
     buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize);
   }
-  const ssize_t size = ::read(device_.native_handle(), buffer.data(), buffer.size());
-  if (size < 0 && errno == EAGAIN) {
-    device_.async_wait(asio::posix::descriptor_base::wait_read,
-                       [this](const boost::system::error_code& /*error*/) { receive_request(); });
-    return;
-  }
-  // ENOENT is a request that was interrupted before it was read.
-  if (size < 0 && errno != EINTR && errno != ENOENT) {
+  device_.async_read_some(asio::buffer(buffer.data(), buffer.size()),
+                          std::bind_front(&Session::dispatch_request, this));
+}
+
+void Session::dispatch_request(const boost::system::error_code& error, std::size_t size) {
+  if (!device_.is_open()) return;
+  if (!error) {
+    const fuse_buf request{.size = size, .mem = context_.receive_buffer.data()};
+    fuse_session_process_buf(session_.get(), &request);
+  } else if (error.value() != ENOENT) {  // That is a request that was interrupted before its read.
     status_ = make_error(ErrorCode::internal, "mount={} was unmounted by another process",
                          context_.options.directory.native());
     return;
   }
-  if (size > 0) {
-    const fuse_buf request{.size = static_cast<std::size_t>(size), .mem = buffer.data()};
-    fuse_session_process_buf(session_.get(), &request);
-  }
-  // The call, which has been posted, runs first.
-  asio::post(device_.get_executor(), [this] { receive_request(); });
+  receive_request();
 }
 
 }  // namespace blobpool::fuse

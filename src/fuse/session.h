@@ -28,6 +28,7 @@ class Session {
 
  private:
   void receive_request();
+  void dispatch_request(const boost::system::error_code& error, std::size_t size);
   Task<> release_killed_callers();
 
   RequestContext context_;

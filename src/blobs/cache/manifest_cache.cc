@@ -8,6 +8,8 @@ namespace {
 // If at most this much precedes a manifest in its blob, the same GET fetches it. That takes 1.5 ms
 // longer, and saves a GET for each file of a small part.
 constexpr std::uint32_t kMaxPrefetchSize = 128 * kKiB;
+// Otherwise it fetches this much. A writer that knows its files' sizes puts the smallest there.
+constexpr std::uint32_t kTailPrefetchSize = 32 * kKiB;
 // The allocator's overhead for a vector or a string, or a cache entry's own size.
 constexpr std::uint64_t kAllocationOverhead = 32;
 constexpr std::uint64_t kEntryOverhead = 256;
@@ -47,24 +49,28 @@ Task<ManifestCache::ManifestResult> ManifestCache::add_manifest(ManifestId id, B
 }
 
 Task<ManifestCache::ManifestResult> ManifestCache::download_manifest(ManifestId id) {
-  const std::uint32_t prefix_size = id.offset <= kMaxPrefetchSize ? id.offset : 0;
+  const std::uint32_t prefix_size = id.offset <= kMaxPrefetchSize ? id.offset : kTailPrefetchSize;
   const ByteRange range{id.offset - prefix_size, std::uint64_t{prefix_size} + id.length};
   co_return co_await context_.read_blob_range(
       id.blob, range, [&](Bytes content) -> Task<ManifestResult> {
         ManifestResult manifest = co_await add_manifest(id, content.get_slice(prefix_size));
-        if (manifest && prefix_size > 0) cache_local_chunks(**manifest, id.blob, content);
+        if (manifest && prefix_size > 0)
+          cache_local_chunks(**manifest, id.blob, range.offset, content);
         co_return manifest;
       });
 }
 
 void ManifestCache::cache_local_chunks(const Manifest& manifest, const BlobKey& blob,
-                                       const Bytes& content) {
+                                       std::uint64_t offset, const Bytes& content) {
   for (const ManifestFile& file : manifest.files) {
     for (const Chunk& chunk : file.chunks) {
       const ChunkLocation& location = chunk.location;
-      if (location.blob != blob || location.offset + chunk.size > content.size()) continue;
+      if (location.blob != blob || location.offset < offset ||
+          location.offset + chunk.size > offset + content.size()) {
+        continue;
+      }
       const BlockRun run = BlockRun::cover_range(chunk, {0, chunk.size});
-      const Bytes bytes = content.get_slice(location.offset, chunk.size);
+      const Bytes bytes = content.get_slice(location.offset - offset, chunk.size);
       if (run.verify_content(bytes.get_view())) blocks_.add_blocks(run, bytes, manifest.checksum);
     }
   }

@@ -30,7 +30,8 @@ class ManifestCache {
 
  private:
   Task<ManifestResult> download_manifest(ManifestId id);
-  void cache_local_chunks(const Manifest& manifest, const BlobKey& blob, const Bytes& content);
+  void cache_local_chunks(const Manifest& manifest, const BlobKey& blob, std::uint64_t offset,
+                          const Bytes& content);
 
   BlobContext& context_;
   BlockCache& blocks_;

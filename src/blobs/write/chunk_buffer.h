@@ -10,6 +10,8 @@ namespace blobpool {
 /// small slice can keep a much larger buffer allocated.
 class ChunkBuffer {
  public:
+  static constexpr std::size_t kMinSharedSize = 16 * kKiB;
+
   void append_bytes(const Bytes& bytes) {
     if (bytes.size() < kMinSharedSize) {
       copied_bytes_ += bytes.get_view();
@@ -28,8 +30,6 @@ class ChunkBuffer {
   }
 
  private:
-  static constexpr std::size_t kMinSharedSize = 16 * kKiB;
-
   void flush_copied_bytes() {
     if (copied_bytes_.empty()) return;
     copied_bytes_.shrink_to_fit();

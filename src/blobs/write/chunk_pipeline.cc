@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "blobs/checksums.h"
+#include "blobs/write/chunk_buffer.h"
 
 namespace blobpool {
 namespace {
@@ -83,7 +84,8 @@ void ChunkPipeline::assign_location(PendingChunk pending,
       locations_.emplace(chunk.hash, stored_location.value_or(ChunkLocation())).second;
   if (stored_location || !is_first_copy) {
     context_.statistics.deduplicated_bytes += chunk.size;
-    has_duplicate_ = true;
+    // A smaller duplicate, such as a column's marks, was copied out of its receive buffer anyway.
+    has_duplicate_ = has_duplicate_ || chunk.size >= ChunkBuffer::kMinSharedSize;
     return;
   }
   if (has_duplicate_ && chunk.size < context_.options.chunk_size / kMaxCopiedChunkDivisor) {

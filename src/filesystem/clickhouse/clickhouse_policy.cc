@@ -20,6 +20,7 @@ constexpr std::string_view kPublishedReplacementLabel = "published_replacement";
 // Bounds the wait of a statement's first parts, if it fails before it publishes the last.
 constexpr Duration kMaxGroupHold = 1s;
 constexpr Duration kMaxCoveringPartDelay = 30s;
+constexpr std::uint64_t kMinWriteBufferSize = 4 * kKiB;
 // Above ClickHouse's max_query_size by a factor of 64.
 constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
 
@@ -98,6 +99,11 @@ DirectoryRole ClickHousePolicy::get_directory_role(const Path& path) const {
     return DirectoryRole::staging;
   }
   return is_part_name(name) ? DirectoryRole::part : DirectoryRole::plain;
+}
+
+// ClickHouse closes a part's files only after the fsync. Every write but the last is a full buffer.
+bool ClickHousePolicy::is_final_size(std::uint64_t size) const {
+  return size % kMinWriteBufferSize != 0;
 }
 
 bool ClickHousePolicy::is_refused_in_outage(std::string_view name) const {

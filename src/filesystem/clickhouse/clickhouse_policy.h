@@ -40,6 +40,8 @@ class ClickHousePolicy final : public Policy {
   }
   [[nodiscard]] bool stores_entry_metadata() const override { return false; }
   [[nodiscard]] bool keeps_abandoned_staging() const override { return false; }
+  [[nodiscard]] bool prefetches_parts() const override { return true; }
+  [[nodiscard]] bool is_final_size(std::uint64_t size) const override;
   [[nodiscard]] bool is_refused_in_outage(std::string_view name) const override;
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
   [[nodiscard]] bool is_uploaded_at_set_time(const Node& staging) const override;

@@ -117,7 +117,7 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& unit) const {
   return RefLocation{
       {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
       make_clickhouse_tag(*table, path[kUuidPathSize - 1], unit.label == kReplacementPrefix),
-      unit.name == "format_version.txt" || unit.name.starts_with("mutation_")};
+      unit.name == "format_version.txt"};
 }
 
 std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,

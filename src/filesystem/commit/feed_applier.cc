@@ -1,5 +1,6 @@
 #include "filesystem/commit/feed_applier.h"
 
+#include <ranges>
 #include <set>
 
 #include "filesystem/tree/part_layout.h"
@@ -159,6 +160,10 @@ Task<> FeedApplier::recover_units() {
         [&](const NodePointer& unit) { return state_.policies.find_policy(*unit) == policy; });
     std::vector<NodePointer> units(unrecovered_units_.begin(), others.begin());
     unrecovered_units_.erase(unrecovered_units_.begin(), others.begin());
+    if (policy->prefetches_parts()) {
+      context_.runtime.spawn(state_.loader.prefetch_parts(
+          units | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
+    }
     co_await policy->recover_units(std::move(units));
   }
 }

@@ -26,7 +26,9 @@ void PartUpload::stream_file(FileContent& content, bool is_complete) {
     queue_piece(streamed.body_id, content, {streamed.body_size, kPieceSize});
   }
   const std::uint64_t tail_size = content.get_size() - streamed.body_size;
-  if (is_complete && !streamed.tail_id && tail_size >= kMinStreamedTailSize) {
+  has_outdated_tail_ = has_outdated_tail_ || streamed.has_outdated_tail;
+  if (is_complete && !has_outdated_tail_ && !streamed.tail_id &&
+      tail_size >= kMinStreamedTailSize) {
     streamed.tail_id = scratch_file_count_++;
     queue_piece(*streamed.tail_id, content, {streamed.body_size, tail_size});
   }
@@ -92,6 +94,9 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<P
   if (!writer) {
     CO_ASSIGN_OR_RETURN(writer, co_await context_.member.begin_part());
   }
+  // The GET of the manifest then brings the smallest files with it.
+  std::ranges::stable_sort(files, std::greater(),
+                           [](const PartFile& file) { return file.content->get_size(); });
   for (const PartFile& file : files) {
     const bool is_streamed = has_scratch_files && file.content->streamed.upload_id == id_;
     CO_RETURN_IF_ERROR(co_await write_file(*writer, file, is_streamed));

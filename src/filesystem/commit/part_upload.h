@@ -69,6 +69,8 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
   std::uint64_t scratch_file_count_ = 0;
   bool is_stream_running_ = false;
   bool has_stream_failed_ = false;
+  /// A file has grown after it seemed complete, so further guesses would upload garbage too.
+  bool has_outdated_tail_ = false;
   bool is_finishing_ = false;
 };
 

@@ -113,7 +113,7 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
   if (node.role == DirectoryRole::staging && !node.is_committed_early)
     node.role = DirectoryRole::part;
   RefValue value{{node.metadata, node.is_plain_directory(), std::move(location->tag)}};
-  if (location->is_inlined || node.metadata.type == NodeType::symlink) {
+  if (location->is_inlined) {
     value.attributes.inline_content = get_inline_content(node);
   }
   value.version = get_current_version(context_, node);

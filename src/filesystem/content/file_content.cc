@@ -4,7 +4,9 @@ namespace blobpool::filesystem {
 
 FileContent::FileContent(StoredFile file) {
   const ByteRange range{0, file.size};
-  write_extent(0, {std::make_shared<const StoredFile>(std::move(file)), range});
+  const auto stored = std::make_shared<const StoredFile>(std::move(file));
+  stored->part->columns.add_file(stored);
+  write_extent(0, {stored, range});
   is_sequential_ = size_ == 0;
 }
 
@@ -53,7 +55,7 @@ std::optional<ByteChain> FileContent::find_in_memory() const {
 void FileContent::write_extent(std::uint64_t offset, Extent extent) {
   if (extent.range.length == 0) return;
   const std::uint64_t end = offset + extent.range.length;
-  streamed.tail_id.reset();
+  if (std::exchange(streamed.tail_id, std::nullopt)) streamed.has_outdated_tail = true;
   if (offset != size_) {
     is_sequential_ = false;
     streamed = {};

@@ -9,6 +9,7 @@
 
 #include "base/concurrency.h"
 #include "blobpool/part_feed.h"
+#include "filesystem/content/column_predictor.h"
 
 namespace blobpool::filesystem {
 
@@ -18,6 +19,7 @@ class SpoolFile;
 /// nothing.
 struct StoredPart {
   std::shared_ptr<PartHandle> handle;
+  ColumnPredictor columns;
 };
 
 struct StoredFile {
@@ -54,6 +56,7 @@ struct StreamedPrefix {
   std::uint64_t body_size = 0;
   /// The scratch file with all the other bytes.
   std::optional<std::uint64_t> tail_id;
+  bool has_outdated_tail = false;
 };
 
 /// The bytes of a file, as a piece table. A copy shares the sources, and is a snapshot.

@@ -9,7 +9,9 @@ namespace {
 constexpr std::uint64_t kBlockSize = 256 * kKiB;
 // One GET of 4 MiB.
 constexpr std::uint64_t kMaxFetchBlockCount = 16;
-// The read-ahead is this multiple of what a stream has read: 0.5, 3, 15 and 32 MiB in its first
+// 1 MiB takes 9 ms longer than one block, and lasts until the read-ahead has begun.
+constexpr std::uint64_t kMinFetchBlockCount = 4;
+// The read-ahead is this multiple of what a stream has read: 1, 4, 20 and 32 MiB in its first
 // round trips.
 constexpr std::uint64_t kReadAheadFactor = 4;
 constexpr std::uint64_t kMaxReadAheadBlockCount = 128;
@@ -18,6 +20,8 @@ constexpr std::uint64_t kMinSequentialRunLength = 3;
 // 1 GiB of recent reads.
 constexpr std::uint64_t kMaxRunLengthCount = 4096;
 constexpr std::uint64_t kBlockOverhead = 512;
+// An unread block is evicted within twice this time, and with it the bytes of a dropped part.
+constexpr Duration kBlockLifetime = 15s;
 
 std::uint64_t get_block_count(const StoredFile& file) {
   return (file.size + kBlockSize - 1) / kBlockSize;
@@ -25,18 +29,22 @@ std::uint64_t get_block_count(const StoredFile& file) {
 
 }  // namespace
 
-Task<Result<ByteChain>> read_part_file(std::shared_ptr<PartHandle> part, std::string path,
-                                       ByteRange range) {
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await part->open_part());
-  CO_ASSIGN_OR_RETURN(const auto source, reader->read_file(path, range));
-  co_return co_await read_all(*source, range.length);
-}
-
 ReadCache::ReadCache(Runtime& runtime, std::uint64_t memory_limit)
     : runtime_(runtime),
       memory_limit_(memory_limit),
       blocks_(memory_limit),
-      run_lengths_(kMaxRunLengthCount) {}
+      run_lengths_(kMaxRunLengthCount) {
+  runtime.spawn(evict_old_blocks());
+}
+
+Task<> ReadCache::evict_old_blocks() {
+  while (true) {
+    const TimePoint time = runtime_.get_time();
+    co_await runtime_.sleep_for(kBlockLifetime);
+    blocks_.erase_matching(
+        [&](const BlockKey& /*key*/, const auto& block) { return block->created_at <= time; });
+  }
+}
 
 ReadCache::BlockKey ReadCache::make_key(const StoredFile& file, std::uint64_t block_index) {
   return {file.part->handle->get_info().content_hash, file.path, block_index};
@@ -53,7 +61,8 @@ Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> 
     if (const auto* block = blocks_.find_value(make_key(*file, index))) {
       blocks.push_back(*block);
     } else {
-      blocks.append_range(start_fetch(file, index, end + 1));
+      blocks.append_range(start_fetch(file, index, std::max(end, index + kMinFetchBlockCount)));
+      prefetch_columns(*file, range.offset);
     }
   }
   std::uint64_t read_ahead_count = 0;
@@ -77,6 +86,30 @@ Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> 
   co_return content;
 }
 
+std::optional<ByteChain> ReadCache::take_small_file(const StoredFile& file) {
+  const BlockKey key = make_key(file, 0);
+  const auto* block = file.size <= kBlockSize ? blocks_.find_value(key) : nullptr;
+  if (block == nullptr || !(*block)->content.is_ready()) return std::nullopt;
+  const Result<ByteChain> content = (*block)->content.get_value();
+  blocks_.erase_value(key);
+  return content ? std::optional(*content) : std::nullopt;
+}
+
+void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
+  for (const auto& [column, column_offset] :
+       file.part->columns.record_miss(file, offset, runtime_.get_time())) {
+    if (fetching_bytes_ >= memory_limit_ / 2) return;
+    const std::uint64_t index = column_offset / kBlockSize;
+    if (is_absent(make_key(*column, index)))
+      start_fetch(column, index, index + kMinFetchBlockCount);
+  }
+}
+
+// A recently read block is in the kernel's cache: another stream of the same scan began there.
+bool ReadCache::is_absent(const BlockKey& key) {
+  return blocks_.find_value(key) == nullptr && run_lengths_.find_value(key) == nullptr;
+}
+
 void ReadCache::add_file(const StoredFile& file, const ByteChain& content) {
   for (std::uint64_t index = 0; index < get_block_count(file); ++index) {
     const std::shared_ptr<Block> block = add_block(file, index);
@@ -87,7 +120,8 @@ void ReadCache::add_file(const StoredFile& file, const ByteChain& content) {
 std::shared_ptr<ReadCache::Block> ReadCache::add_block(const StoredFile& file,
                                                        std::uint64_t block_index) {
   const std::uint64_t size = std::min(kBlockSize, file.size - (block_index * kBlockSize));
-  auto block = std::make_shared<Block>(Future<Result<ByteChain>>(runtime_), size);
+  auto block =
+      std::make_shared<Block>(Future<Result<ByteChain>>(runtime_), size, runtime_.get_time());
   blocks_.insert_value(make_key(file, block_index), block, size + kBlockOverhead);
   return block;
 }
@@ -122,10 +156,7 @@ void ReadCache::start_read_ahead(const std::shared_ptr<const StoredFile>& file, 
   BlockKey key = make_key(*file, begin);
   for (auto& index = std::get<std::uint64_t>(key);
        index < end && fetching_bytes_ < memory_limit_ / 2; ++index) {
-    // A recently read block is in the kernel's cache: another stream of the same scan began there.
-    if (blocks_.find_value(key) == nullptr && run_lengths_.find_value(key) == nullptr) {
-      start_fetch(file, index, index + kMaxFetchBlockCount);
-    }
+    if (is_absent(key)) start_fetch(file, index, index + kMaxFetchBlockCount);
   }
 }
 
@@ -133,7 +164,7 @@ Task<> ReadCache::fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange
                                BlockList blocks) {
   const Result<ByteChain> content = co_await retry_while_transient(
       runtime_, "mount_read_failed",
-      [&] { return read_part_file(file->part->handle, file->path, range); });
+      [&] { return file->part->handle->read_file(file->path, range); });
   fetching_bytes_ -= range.length;
   std::uint64_t offset = 0;
   for (const std::shared_ptr<Block>& block : blocks) {

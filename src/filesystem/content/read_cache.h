@@ -19,8 +19,10 @@ class ReadCache {
 
   /// Waits through outages, so an error is permanent.
   Task<Result<ByteChain>> read_range(std::shared_ptr<const StoredFile> file, ByteRange range);
-  /// Keeps the bytes of a file that has just been committed.
+  /// Keeps the bytes of a file that has just been committed or listed.
   void add_file(const StoredFile& file, const ByteChain& content);
+  /// Reads a whole file of one block, if that needs no wait.
+  std::optional<ByteChain> take_small_file(const StoredFile& file);
 
  private:
   /// The part's content hash, the file's path, and the block's index.
@@ -28,6 +30,7 @@ class ReadCache {
   struct Block {
     Future<Result<ByteChain>> content;
     std::uint64_t unread_size = 0;
+    TimePoint created_at;
   };
   using BlockList = std::vector<std::shared_ptr<Block>>;
 
@@ -40,6 +43,9 @@ class ReadCache {
                         std::uint64_t end);
   void start_read_ahead(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
                         std::uint64_t block_count);
+  void prefetch_columns(const StoredFile& file, std::uint64_t offset);
+  bool is_absent(const BlockKey& key);
+  Task<> evict_old_blocks();
   Task<> fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange range, BlockList blocks);
 
   Runtime& runtime_;
@@ -49,9 +55,5 @@ class ReadCache {
   LruCache<BlockKey, std::uint64_t> run_lengths_;
   std::uint64_t fetching_bytes_ = 0;
 };
-
-/// Reads a range of a file of a part, in one attempt.
-Task<Result<ByteChain>> read_part_file(std::shared_ptr<PartHandle> part, std::string path,
-                                       ByteRange range);
 
 }  // namespace blobpool::filesystem

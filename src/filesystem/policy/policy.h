@@ -61,6 +61,10 @@ class Policy {
   /// Whether a staging directory is committed as it is, once it has been idle for long.
   [[nodiscard]] virtual bool keeps_abandoned_staging() const { return true; }
 
+  /// Whether the engine opens every own part when it starts.
+  [[nodiscard]] virtual bool prefetches_parts() const { return false; }
+  /// Whether a file inside a part that has reached `size` bytes is probably complete.
+  [[nodiscard]] virtual bool is_final_size(std::uint64_t /*size*/) const { return false; }
   /// Whether the engine reports a failure to create this entry to its client, and nothing else.
   [[nodiscard]] virtual bool is_refused_in_outage(std::string_view /*name*/) const { return false; }
   /// Whether the fsync of a staging directory commits it under its staging name.

@@ -62,7 +62,6 @@ std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& u
 void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,
                       std::string_view metadata_text) {
   for (const FileInfo& file : files) {
-    if (file.path == kMetadataFileName) continue;
     if (Node* node = add_entry(tree, part, file.path, {.modified_at = part.metadata.modified_at})) {
       *node->content =
           FileContent(StoredFile{part.version->get_stored_part(), file.path, file.size});

@@ -12,29 +12,36 @@ namespace {
 constexpr std::uint64_t kMemoryPerNode = 700;
 // However large they are, this many recently used parts stay loaded.
 constexpr std::uint64_t kMinLoadedPartCount = 64;
-constexpr std::size_t kMaxConcurrentLoadCount = 32;
+// 5,000 manifests a second, which one prefix of a bucket serves.
+constexpr std::size_t kMaxConcurrentLoadCount = 160;
 
 struct PartListing {
   std::vector<FileInfo> files;
   Bytes metadata_text;
 };
 
-Task<Result<PartListing>> read_listing(std::shared_ptr<PartHandle> handle) {
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await handle->open_part());
-  PartListing listing{reader->list_files()};
-  if (const Result<FileInfo> file = reader->find_file(kMetadataFileName)) {
-    CO_ASSIGN_OR_RETURN(const ByteChain text,
-                        co_await read_part_file(handle, file->path, {0, file->size}));
-    listing.metadata_text = text.flatten();
+Task<Result<PartListing>> read_listing(ReadCache& cache, std::shared_ptr<StoredPart> part) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await part->handle->list_files());
+  PartListing listing;
+  for (const auto& [file, content] : files) {
+    if (file.path == kMetadataFileName) {
+      CO_ASSIGN_OR_RETURN(const ByteChain text,
+                          co_await part->handle->read_file(file.path, {0, file.size}));
+      listing.metadata_text = text.flatten();
+      continue;
+    }
+    if (content) cache.add_file({part, file.path, file.size}, *content);
+    listing.files.push_back(file);
   }
   co_return listing;
 }
 
 }  // namespace
 
-PartLoader::PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit)
+PartLoader::PartLoader(Runtime& runtime, Tree& tree, ReadCache& cache, std::uint64_t memory_limit)
     : runtime_(runtime),
       tree_(tree),
+      cache_(cache),
       max_node_count_(memory_limit / kMemoryPerNode),
       loaded_parts_(std::numeric_limits<std::uint64_t>::max()) {}
 
@@ -48,7 +55,7 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
   }
   const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
   const Result<PartListing> listing = co_await retry_while_transient(
-      runtime_, "mount_read_failed", [&] { return read_listing(stored->handle); });
+      runtime_, "mount_read_failed", [&] { return read_listing(cache_, stored); });
   if (!part.is_linked()) co_return make_errno(ESTALE);
   if (!listing) co_return make_errno(EIO);
   if (part.is_loaded) co_return FileStatus();
@@ -73,6 +80,16 @@ Task<FileStatus> PartLoader::load_subtree(NodePointer node) {
         });
     CO_RETURN_IF_ERROR(status);
   }
+}
+
+Task<> PartLoader::prefetch_parts(std::vector<Inode> parts) {
+  std::ignore = co_await run_in_parallel(
+      runtime_, parts.size(), kMaxConcurrentLoadCount, [&](std::size_t index) -> Task<Status> {
+        const FileResult<NodePointer> part = tree_.find_node(parts[index]);
+        if (part && loaded_parts_.get_total_cost() < max_node_count_ / 2)
+          std::ignore = co_await load_part(*part);
+        co_return Status();
+      });
 }
 
 std::vector<NodePointer> PartLoader::list_unloaded_parts(Node& subtree) {

@@ -9,13 +9,15 @@ namespace blobpool::filesystem {
 /// used parts. The kernel looks a path up again after the ESTALE of a removed node.
 class PartLoader {
  public:
-  PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit);
+  PartLoader(Runtime& runtime, Tree& tree, ReadCache& cache, std::uint64_t memory_limit);
 
   /// Loads the unit of `node`, and waits through outages. Fails with EIO if the part is damaged,
   /// and with ESTALE if it is removed meanwhile.
   Task<FileStatus> load_part(NodePointer node);
   /// Loads every part in the subtree of `node`. They stay loaded until the caller suspends.
   Task<FileStatus> load_subtree(NodePointer node);
+  /// Loads as many of `parts` as fit in half of the memory limit.
+  Task<> prefetch_parts(std::vector<Inode> parts);
   static std::vector<NodePointer> list_unloaded_parts(Node& subtree);
   /// Accounts for the nodes of a part that has just been loaded or committed.
   void record_part(Node& part);
@@ -25,6 +27,7 @@ class PartLoader {
 
   Runtime& runtime_;
   Tree& tree_;
+  ReadCache& cache_;
   std::uint64_t max_node_count_;
   LruCache<Inode, std::monostate> loaded_parts_;
   std::size_t subtree_load_count_ = 0;

@@ -5,6 +5,12 @@
 #include "member/part_writer.h"
 
 namespace blobpool {
+namespace {
+
+// Covers the files that an engine reads when it loads a part.
+constexpr std::uint64_t kMaxListedContentSize = 16 * kKiB;
+
+}  // namespace
 
 Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
   const auto open_reader =
@@ -18,6 +24,30 @@ Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
                                relocate);
   };
   co_return co_await services_.runtime.call(open_reader());
+}
+
+Task<Result<std::vector<ListedFile>>> TrackedPart::list_files() {
+  const auto list = [self = shared_from_this()]() -> Task<Result<std::vector<ListedFile>>> {
+    CO_ASSIGN_OR_RETURN(const LoadedManifest loaded, co_await self->load_manifest());
+    std::vector<ListedFile> files;
+    for (const ManifestFile& file : loaded.manifest->files) {
+      files.push_back({{file.path, file.size},
+                       file.size <= kMaxListedContentSize
+                           ? self->services_.blobs->find_cached_file(*loaded.manifest, file)
+                           : std::nullopt});
+    }
+    co_return files;
+  };
+  co_return co_await services_.runtime.call(list());
+}
+
+Task<Result<ByteChain>> TrackedPart::read_file(std::string path, ByteRange range) {
+  const auto read_range = [&, self = shared_from_this()]() -> Task<Result<ByteChain>> {
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await self->open_part());
+    CO_ASSIGN_OR_RETURN(const auto source, reader->read_file(path, range));
+    co_return co_await read_all(*source, range.length);
+  };
+  co_return co_await services_.runtime.call(read_range());
 }
 
 Task<Result<std::shared_ptr<const StagedPart>>> TrackedPart::stage_part() {

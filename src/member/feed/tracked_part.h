@@ -18,6 +18,8 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   [[nodiscard]] const std::string& get_table() const override { return table_; }
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
   Task<Result<std::shared_ptr<const PartReader>>> open_part() override;
+  Task<Result<std::vector<ListedFile>>> list_files() override;
+  Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override;
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
 
   [[nodiscard]] const Services& get_services() const { return services_; }
