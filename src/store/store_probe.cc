@@ -5,10 +5,9 @@
 namespace blobpool {
 namespace {
 
-constexpr std::size_t kMinRacingWriteCount = 2;
-constexpr std::size_t kMaxRacingWriteCount = 8;
-// SeaweedFS queues the writers of one key on a lock, for seconds each, so it gets no larger race.
-constexpr Duration kMaxFastProbeDuration = 1500ms;
+// SeaweedFS queues the writers of one key on a lock, for 2 s each, so there are many small races.
+constexpr std::size_t kRacingWriteCount = 2;
+constexpr std::size_t kRacedKeyCount = 8;
 
 std::string_view get_condition_name(const PutRequest& request) {
   return request.if_absent ? "If-None-Match" : "If-Match";
@@ -28,10 +27,10 @@ Task<Status> expect_refusal(ObjectStore& store, PutRequest request, RequestOptio
       reply ? "ignores" : "does not implement", get_condition_name(request), request.key);
 }
 
-/// Sends `request`, whose condition holds, with `write_count` bodies at once. Returns the new ETag.
+/// Sends `request`, whose condition holds, with `kRacingWriteCount` bodies at once. Returns the new
+/// ETag.
 Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& store,
-                                             PutRequest request, std::size_t write_count,
-                                             RequestOptions options) {
+                                             PutRequest request, RequestOptions options) {
   request.reports_conflict = true;
   std::vector<std::string> etags;
   Status unknown_outcome;
@@ -48,7 +47,8 @@ Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& stor
   };
   // A race without effect is repeated on the same key, which a store may limit to 1 write/s.
   const Status status = co_await retry_until(runtime, options.deadline, [&]() -> Task<Status> {
-    const Status race = co_await run_in_parallel(runtime, write_count, write_count, send_write);
+    const Status race =
+        co_await run_in_parallel(runtime, kRacingWriteCount, kRacingWriteCount, send_write);
     co_return etags.empty() && unknown_outcome ? race : Status();
   });
   if (etags.size() == 1) co_return etags.front();
@@ -56,18 +56,17 @@ Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& stor
   co_return make_error(
       ErrorCode::unsupported,
       "the store applied {} of {} concurrent PUTs with {} instead of 1, so it cannot hold a pool",
-      etags.size(), write_count, get_condition_name(request));
+      etags.size(), kRacingWriteCount, get_condition_name(request));
 }
 
 Task<Status> probe_new_key(Runtime& runtime, ObjectStore& store, std::string directory,
-                           std::size_t write_count, RequestOptions options) {
+                           RequestOptions options) {
   const std::string key =
       fmt::format("{}probe-{:016x}", directory, runtime.get_random().generate_bits());
-  Result<std::string> etag = co_await expect_one_success(
-      runtime, store, {.key = key, .if_absent = true}, write_count, options);
+  Result<std::string> etag =
+      co_await expect_one_success(runtime, store, {.key = key, .if_absent = true}, options);
   if (etag) {
-    etag = co_await expect_one_success(runtime, store, {.key = key, .if_match = *etag}, write_count,
-                                       options);
+    etag = co_await expect_one_success(runtime, store, {.key = key, .if_match = *etag}, options);
   }
   const Status deleted = co_await delete_all_keys(runtime, store, {key}, options);
   CO_RETURN_IF_ERROR(etag);
@@ -92,15 +91,10 @@ Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string 
 
 Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options,
                                      std::string directory) {
-  for (const std::size_t write_count : {kMinRacingWriteCount, kMaxRacingWriteCount}) {
-    TimePoint start_time;
-    CO_RETURN_IF_ERROR(co_await retry_until(runtime, options.deadline, [&] {
-      start_time = runtime.get_time();
-      return probe_new_key(runtime, store, directory, write_count, options);
-    }));
-    if (runtime.get_time() - start_time > kMaxFastProbeDuration) break;
-  }
-  co_return Status();
+  const auto probe_key = [&] { return probe_new_key(runtime, store, directory, options); };
+  co_return co_await run_in_parallel(runtime, kRacedKeyCount, kRacedKeyCount, [&](std::size_t) {
+    return retry_until(runtime, options.deadline, probe_key);
+  });
 }
 
 }  // namespace blobpool

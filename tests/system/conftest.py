@@ -147,7 +147,7 @@ def require_tool():
 def s3_endpoint(request, start_cluster):
     """Each S3 server of the project in turn, with the empty bucket BUCKET."""
     if request.param == "emulator":
-        return S3Endpoint.from_store(start_cluster(initialize=False).store)
+        return S3Endpoint.from_store(start_cluster(initialize=False).emulator)
     return S3Endpoint.from_gateway(start_cluster().start_member("writer", gateway=True))
 
 

@@ -61,7 +61,8 @@ def test_rclone_imports_a_bucket_into_the_pool(cluster):
     store, gateway = S3Endpoint.from_store(cluster.store), S3Endpoint.from_gateway(member)
     client = store.make_client()
     client.create_bucket(Bucket="existing")
-    for name, content in FILES.items():
+    # The empty file is last: on SeaweedFS, boto3's next request on its connection times out.
+    for name, content in reversed(FILES.items()):
         client.put_object(Bucket="existing", Key=name, Body=content)
 
     paths = store.make_rclone_path("existing"), gateway.make_rclone_path(BUCKET)

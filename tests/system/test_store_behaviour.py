@@ -89,7 +89,7 @@ def make_key_rate_limit():
 @pytest.mark.parametrize("quirk", [refuse_quoted_etag, refuse_unquoted_etag, make_key_rate_limit()])
 def test_pool_works_on_a_store_with_a_quirk(start_cluster, quirk):
     cluster = start_cluster(initialize=False, lease_ttl=None, gc_grace=None)
-    with run_store_proxy(cluster.store.url, quirk) as url:
+    with run_store_proxy(cluster.emulator.url, quirk) as url:
         cluster.pool_arguments = ["--pool", POOL_URL, "--endpoint", url]
         cluster.initialize_pool()
         insert_and_read_after_restart(cluster)

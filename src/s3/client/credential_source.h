@@ -7,7 +7,7 @@
 #include "blobpool/options.h"
 #include "s3/signature.h"
 
-struct aws_credentials_provider;
+struct aws_credentials_provider;  // NOLINT(readability-identifier-naming)
 
 namespace blobpool::s3 {
 

@@ -108,8 +108,8 @@ TEST_F(AwsEnvironmentTest, ReadsEveryCredentialsFileSyntaxOfTheAwsCli) {
            "[équipe data]\n  aws_access_key_id = key\n  aws_secret_access_key = a:b=\n",
            "[équipe data]\nAWS_ACCESS_KEY_ID=key\nAws_Secret_Access_Key=a:b=",
            "[équipe data]\naws_access_key_id: key\n; comment\naws_secret_access_key : a:b=\n",
-           "\xEF\xBB\xBF[équipe data] # comment\r\naws_access_key_id = key # comment\r\n\r\n"
-           "aws_secret_access_key\t=\ta:b=\r\n",
+           ("\xEF\xBB\xBF[équipe data] # comment\r\naws_access_key_id = key # comment\r\n\r\n"
+            "aws_secret_access_key\t=\ta:b=\r\n"),
            "[DEFAULT]\naws_access_key_id = key\n  [équipe data]\naws_secret_access_key = a:b=\n",
        }) {
     std::ofstream(config_file_) << text;

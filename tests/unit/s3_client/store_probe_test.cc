@@ -90,7 +90,7 @@ TEST(StoreProbeTest, RefusesAStoreWhoseConditionIsNotAtomic) {
   EXPECT_THAT(status.error().message, HasSubstr("concurrent PUTs with If-None-Match"));
 }
 
-/// Admits one PUT per `interval`, and queues or throttles the others.
+/// Admits one PUT per key and `interval`, and queues or throttles the others.
 class SerializingStore final : public ModifyingStore {
  public:
   SerializingStore(testing::StoreFixture& fixture, Duration interval, bool is_queueing)
@@ -100,11 +100,12 @@ class SerializingStore final : public ModifyingStore {
         is_queueing_(is_queueing) {}
 
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
-    const TimePoint admission_time = std::max(runtime_.get_time(), next_admission_time_);
+    const TimePoint admission_time =
+        std::max(runtime_.get_time(), next_admission_times_[request.key]);
     if (!is_queueing_ && admission_time > runtime_.get_time()) {
       co_return make_error(ErrorCode::throttled, "status=429");
     }
-    next_admission_time_ = admission_time + interval_;
+    next_admission_times_[request.key] = admission_time + interval_;
     co_await runtime_.sleep_until(admission_time);
     co_return co_await ModifyingStore::put_object(std::move(request), options);
   }
@@ -113,7 +114,7 @@ class SerializingStore final : public ModifyingStore {
   Runtime& runtime_;
   Duration interval_;
   bool is_queueing_;
-  TimePoint next_admission_time_;
+  std::map<std::string, TimePoint> next_admission_times_;
 };
 
 TEST(StoreProbeTest, AcceptsStoresThatLimitTheWritesOfOneKey) {
