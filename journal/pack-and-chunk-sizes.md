@@ -38,6 +38,14 @@ parts, which is that of the largest, from 1.07 to 1.30 s.
 No size keeps dead space under 10% when files are reused, because small columns share packs at any
 size. That needs repacking.
 
+### Growth by part
+
+Growth by stream helped little with 326 MB in 88 columns, which is 70% of the bytes of `bench ingest`:
+each large file started again at 12 MiB. A part now gets 36 MiB packs after its first 60 MiB. On real
+processes the data PUTs fell from 154 to 133 a second, or $270 a month, and a 60 MB part still takes 5.1
+PUTs. The estimate was 115 a second. The price is that such a part's later files share packs up to 36 MiB,
+which leaves more dead space after a mutation; that was not measured.
+
 ## Chunk size
 
 With 12 MiB packs. The chunk is also the size of a scan's GET. Reads are of one 2 GiB file.

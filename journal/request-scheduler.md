@@ -56,6 +56,34 @@ The last change shows no gain with this seed. It is kept because the interval bo
 Together, and with MD5 switched off in the emulator, they took the fleet from 14.2 s to 2.2 s after a stall,
 and to 1.4 s after total 503s with the whole backlog.
 
+## Whether the recovery triggers overlap
+
+Three triggers besides the end of a stall raise the limits, and the table above had one seed. Each was
+turned off in the model for seeds 1 to 20 (`BLOBPOOL_STORM_VARIANT`, `BLOBPOOL_STORM_SEED`). Recovery in
+seconds, median / worst:
+
+| Storm | All | No growth after 8 successes | No credits after 24 failures | No credits after 12 successes |
+|---|---|---|---|---|
+| 150 requests/s | 0.84 / 1.05 | 0.92 / 1.40 | 0.83 / 1.05 | 1.15 / 1.40 |
+| 80% 503 | 0.87 / 1.16 | 0.89 / 1.45 | 0.88 / 0.95 | 1.25 / 1.40 |
+| total 503 | 0.66 / 0.80 | 0.66 / 0.80 | 0.84 / 0.97 | 0.66 / 0.80 |
+| refused connections | 0.59 / 0.68 | 0.59 / 0.68 | 0.80 / 0.89 | 0.59 / 0.68 |
+| 20 MB/s, large transfers | 1.29 / 1.44 | 1.63 / 1.71 | 1.29 / 1.44 | 1.30 / 1.44 |
+
+The guess was that one is redundant. Each gains 0.2 to 0.4 s in some storm, so all stay. Under 80% 503s the
+model's longest renewal gap passes 15 s in 3 of the 20 seeds; it resends more slowly than a member does.
+
+## Starvation by a slow operation
+
+With 1 s added to head PUTs alone, each was overdue while GETs were timely, which looked like congestion.
+The metadata class fell to one credit, its refill stopped, and head writes, which skipped the queue, took
+that credit for ever. Three changes remove the kind:
+
+- Each operation of a class has its own credits, which made the priority queue unnecessary.
+- A late attempt is congested only if it is 1.3 times as slow as a lone one. The risk was a link of 3 MB/s,
+  where lone attempts are slow too: its renewal gap is 7.7 / 8.0 s with and without the rule.
+- A congested limiter keeps a quarter of its refill, so one attempt that hangs blocks no other.
+
 ## Other changes
 
 | Symptom on the fleet | Cause | Change |

@@ -53,5 +53,7 @@ hedge costs 9% more and takes off another 25 ms.
 - A lease was expected to survive 7 s of latency on every request, since two writes fit in 20 s. It
   survives 6 s: beyond that a reply's `Date` no longer proves the write timely, and the read-back is a
   third round trip.
-- Amazon S3 may answer overlapping conditional writes of one key with 409. The writer then reads the
-  head and resends, which is safe, but the gain of hedging there is not measured.
+- Amazon S3 may answer overlapping conditional writes of one key with 409. A hedge then never wins, so
+  a member stops early hedges for a minute after any 409, and gets the row "yes, none".
+- A head that carries no blob is now hedged at 1.5 medians, not at the median. By the rows with carrying,
+  that saves a fifth of its PUTs for 11 ms at p99, of an insert that takes several hundred.
