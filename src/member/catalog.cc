@@ -15,7 +15,8 @@ std::unexpected<Error> make_part_not_found(const RefName& name) {
   return make_error(ErrorCode::not_found, "table={} has no part={}", name.first, name.second);
 }
 
-Task<Result<std::vector<TableInfo>>> list_tables(Services& services, ListOptions options) {
+Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services,
+                                                 ListOptions options) {
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position));
   const std::string first_visible_name(1, kHiddenTablePrefix + 1);
@@ -31,16 +32,16 @@ Task<Result<std::vector<TableInfo>>> list_tables(Services& services, ListOptions
   co_return infos;
 }
 
-Task<Result<RefList>> read_live_refs(Services& services, RefName name) {
+Task<Result<RefList>> read_live_refs(const CatalogServices& services, RefName name) {
   co_return co_await read_with_nodes(services.own_namespace.get_memory().get_state().refs,
                                      make_lookup_options(services.runtime),
                                      [&](RefReader& reader) -> Result<RefList> {
-                                       RETURN_IF_ERROR(services.get_live_state());
+                                       RETURN_IF_ERROR(services.own_namespace.get_live_state());
                                        return reader.get_refs(name.first, name.second);
                                      });
 }
 
-Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options) {
+Task<Result<Ref>> find_ref(const CatalogServices& services, RefName name, ReadOptions options) {
   CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
   CO_RETURN_IF_ERROR(
       co_await wait_for_position(services, std::move(options.min_position), name.first));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "member/services.h"
+#include "member/request_services.h"
 
 // The lookups of Member.
 
@@ -9,10 +9,11 @@ namespace blobpool {
 PartInfo make_part_info(std::string part, const Ref& ref);
 std::unexpected<Error> make_part_not_found(const RefName& name);
 
-Task<Result<std::vector<TableInfo>>> list_tables(Services& services, ListOptions options);
+Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services,
+                                                 ListOptions options);
 /// Fails unless the member is live.
-Task<Result<RefList>> read_live_refs(Services& services, RefName name);
+Task<Result<RefList>> read_live_refs(const CatalogServices& services, RefName name);
 /// Returns the part's visible ref.
-Task<Result<Ref>> find_ref(Services& services, RefName name, ReadOptions options);
+Task<Result<Ref>> find_ref(const CatalogServices& services, RefName name, ReadOptions options);
 
 }  // namespace blobpool

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kLogReadTimeout = 30s;
 
 /// Returns the transaction's effect on listings, which show one part for all refs of a name.
-CommittedTransaction describe_transaction(const Services& services,
+CommittedTransaction describe_transaction(const CatalogServices& services,
                                           const Transaction& transaction) {
   const TableWriters writers = services.follower.get_table_writers();
   CommittedTransaction committed{format_position(services, transaction.sequence)};
@@ -33,22 +33,22 @@ CommittedTransaction describe_transaction(const Services& services,
   return committed;
 }
 
-std::unexpected<Error> make_position_error(const Services& services, Sequence sequence) {
+std::unexpected<Error> make_position_error(const CatalogServices& services, Sequence sequence) {
   return make_error(ErrorCode::not_found,
                     "the log no longer has position={}; list the tables instead",
                     format_position(services, sequence));
 }
 
 /// Returns the next batches that have transactions after `sequence`: from memory, or one segment.
-Task<Result<std::vector<Bytes>>> read_next_batches(Services& services, const Lease& lease,
-                                                   Sequence sequence) {
+Task<Result<std::vector<Bytes>>> read_next_batches(const CatalogServices& services,
+                                                   const Lease& lease, Sequence sequence) {
   const RecentLog& recent_log = services.own_namespace.get_memory().get_recent_log();
   if (auto batches = recent_log.read_batches(sequence)) co_return *std::move(batches);
   const Head& head = lease.get_head();
   if (!head.has_log_after(sequence)) co_return make_position_error(services, sequence);
   const auto entry = std::ranges::upper_bound(head.log, sequence, {}, &LogEntry::last_sequence);
   const Result<Bytes> segment =
-      co_await read_log_object(*services.pool, head.namespace_id, entry->segment,
+      co_await read_log_object(services.pool, head.namespace_id, entry->segment,
                                {RequestClass::read, services.runtime.get_time() + kLogReadTimeout});
   if (has_error(segment, ErrorCode::not_found)) {
     co_return make_error(ErrorCode::storage_unavailable, "the log was compacted during the read");
@@ -58,10 +58,10 @@ Task<Result<std::vector<Bytes>>> read_next_batches(Services& services, const Lea
 
 }  // namespace
 
-Task<Result<ChangeList>> read_changes(Services& services, std::string after_position,
+Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::string after_position,
                                       Duration timeout) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
-                      services.follower.get_live_commit_queue());
+                      services.own_namespace.get_live_commit_queue());
   NamespaceMemory& memory = services.own_namespace.get_memory();
   const NamespaceState& state = memory.get_state();
   if (after_position.empty()) co_return ChangeList{{}, format_position(services, state.sequence)};

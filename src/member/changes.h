@@ -1,11 +1,11 @@
 #pragma once
 
-#include "member/services.h"
+#include "member/request_services.h"
 
 namespace blobpool {
 
 /// The implementation of Member::read_changes().
-Task<Result<ChangeList>> read_changes(Services& services, std::string after_position,
+Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::string after_position,
                                       Duration timeout);
 
 }  // namespace blobpool

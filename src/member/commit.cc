@@ -8,6 +8,7 @@
 #include "member/names.h"
 #include "member/part_writer.h"
 #include "member/position.h"
+#include "replication/relink_prover.h"
 
 namespace blobpool {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 /// request can stay in a batch after its caller has timed out.
 class PendingCommit {
  public:
-  PendingCommit(Services& services, std::vector<Operation> operations)
+  PendingCommit(const CommitServices& services, std::vector<Operation> operations)
       : services_(services), operations_(std::move(operations)) {}
 
   /// Validates the operations, and fills in all of the request but its build function.
@@ -189,7 +190,7 @@ class PendingCommit {
     return insert_ref(builder, name, std::move(ref));
   }
 
-  Services& services_;
+  const CommitServices& services_;
   std::vector<Operation> operations_;
   std::uint64_t request_checksum_ = 0;
   std::map<std::string, std::vector<RefName>> relinked_names_;
@@ -200,21 +201,22 @@ class PendingCommit {
 
 }  // namespace
 
-Task<> publish_parts(Services& services, std::vector<UploadedPart> parts, CommitOutcome outcome) {
+Task<> publish_parts(const CommitServices& services, std::vector<UploadedPart> parts,
+                     CommitOutcome outcome) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   co_await memory.get_changed().wait_until([&] {
     return memory.get_deferred_uploads().get_uploaded_sequence(outcome.sequence) ==
            outcome.sequence;
   });
-  for (const UploadedPart& part : parts) services.blobs->publish_part(part, outcome.generation);
+  for (const UploadedPart& part : parts) services.blobs.publish_part(part, outcome.generation);
 }
 
-Task<Result<CommitResult>> commit_request(Services& services, CommitRequest request) {
+Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request) {
   const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));
   CO_ASSIGN_OR_RETURN(QueuedRequest queued_request,
                       pending->prepare_request(request.idempotency_key));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
-                      services.follower.get_live_commit_queue());
+                      services.own_namespace.get_live_commit_queue());
 
   // A repeated request needs no proof, which the source may no longer be able to give.
   const NamespaceSummary& summary = services.own_namespace.get_memory().get_state().summary;
@@ -237,8 +239,8 @@ Task<Result<CommitResult>> commit_request(Services& services, CommitRequest requ
   co_return CommitResult{format_position(services, outcome.sequence), pending->has_created_part()};
 }
 
-Result<CommitResult> find_commit(Services& services, std::string_view idempotency_key) {
-  ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
+Result<CommitResult> find_commit(const CommitServices& services, std::string_view idempotency_key) {
+  ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
   const auto record = make_idempotency_record(idempotency_key, 0).and_then([&](const auto& key) {
     return state->summary.find_idempotency_record(key);
   });

@@ -118,11 +118,17 @@ Task<Result<T>> MemberCore::call_services(Function function, Arguments... argume
       co_return make_error(ErrorCode::not_mounted, "the pool is not open{}",
                            open_error_ ? ": " + open_error_->message : "");
     }
-    using Returned = std::invoke_result_t<Function, Services&, Arguments...>;
-    if constexpr (std::is_same_v<Returned, Task<Result<T>>>) {
-      co_return co_await function(*services_, std::move(arguments)...);
+    const auto invoke_function = [&] {
+      if constexpr (std::is_invocable_v<Function, Services&, Arguments...>) {
+        return function(*services_, std::move(arguments)...);
+      } else {
+        return function(*services_->request_services, std::move(arguments)...);
+      }
+    };
+    if constexpr (std::is_same_v<decltype(invoke_function()), Task<Result<T>>>) {
+      co_return co_await invoke_function();
     } else {
-      co_return function(*services_, std::move(arguments)...);
+      co_return invoke_function();
     }
   };
   co_return co_await runtime_.call(run_function(), stop_error);
@@ -201,7 +207,9 @@ Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Du
 }
 
 Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed() {
-  return call_services<std::shared_ptr<PartFeed>>(blobpool::open_part_feed);
+  return call_services<std::shared_ptr<PartFeed>>([](Services& services) {
+    return blobpool::open_part_feed(*services.request_services, services.part_tracker);
+  });
 }
 
 Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table,

@@ -64,8 +64,8 @@ class TableListing final : public PartListing {
   std::size_t page_record_count_ = 16;
 };
 
-Task<Result<std::shared_ptr<TableListing>>> make_listing(Services& services, std::string table,
-                                                         ListOptions options) {
+Task<Result<std::shared_ptr<TableListing>>> make_listing(const CatalogServices& services,
+                                                         std::string table, ListOptions options) {
   CO_RETURN_IF_ERROR(check_name("table", table));
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position, table));
@@ -75,12 +75,12 @@ Task<Result<std::shared_ptr<TableListing>>> make_listing(Services& services, std
 
 }  // namespace
 
-Task<Result<std::shared_ptr<PartListing>>> open_listing(Services& services, std::string table,
-                                                        ListOptions options) {
+Task<Result<std::shared_ptr<PartListing>>> open_listing(const CatalogServices& services,
+                                                        std::string table, ListOptions options) {
   co_return co_await make_listing(services, std::move(table), std::move(options));
 }
 
-Task<Result<std::vector<PartInfo>>> list_parts(Services& services, std::string table,
+Task<Result<std::vector<PartInfo>>> list_parts(const CatalogServices& services, std::string table,
                                                ListOptions options) {
   CO_ASSIGN_OR_RETURN(const auto listing,
                       co_await make_listing(services, std::move(table), std::move(options)));

@@ -10,7 +10,8 @@ namespace {
 
 /// Returns the ref to which the content of `ref` has moved, if `error` says that a blob of `ref` is
 /// gone. Otherwise returns what `error` means for the caller.
-Task<Result<Ref>> find_relocated_ref(Services& services, RefName name, Ref ref, Error error) {
+Task<Result<Ref>> find_relocated_ref(const PartServices& services, RefName name, Ref ref,
+                                     Error error) {
   if (error.code != ErrorCode::not_found) co_return std::unexpected(std::move(error));
   CO_ASSIGN_OR_RETURN(const RefList refs, co_await read_live_refs(services, name));
   if (std::ranges::contains(refs, ref.manifest, &Ref::manifest)) {
@@ -28,7 +29,7 @@ Task<Result<Ref>> find_relocated_ref(Services& services, RefName name, Ref ref, 
 /// Shared by a PartReader and its streams. Only the member's thread may use `current`, which
 /// follows the part's relocations.
 struct OpenedPart {
-  Services& services;
+  const PartServices& services;
   RefName name;
   LoadedManifest current;
   RelocationFinder find_relocation;
@@ -49,8 +50,8 @@ class FileStream final : public ByteSource {
   Task<Result<Bytes>> read_on_runtime() {
     while (true) {
       if (!source_) {
-        source_ = part_->services.blobs->read_file(part_->current.manifest, file_index_,
-                                                   remaining_range_);
+        source_ =
+            part_->services.blobs.read_file(part_->current.manifest, file_index_, remaining_range_);
         source_id_ = part_->current.id;
       }
       Result<Bytes> bytes = co_await source_->read_next();
@@ -121,8 +122,8 @@ class ManifestPartReader final : public PartReader {
 
 }  // namespace
 
-Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, RefName name,
-                                                          ReadOptions options) {
+Task<Result<std::shared_ptr<const PartReader>>> open_part(const PartServices& services,
+                                                          RefName name, ReadOptions options) {
   CO_ASSIGN_OR_RETURN(const Ref ref, co_await find_ref(services, name, std::move(options)));
   CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, name, ref));
   const auto find_relocation = [&services, name, ref](ManifestId id,
@@ -138,7 +139,7 @@ Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, Re
                              {ref.manifest, std::move(manifest)}, find_relocation);
 }
 
-std::shared_ptr<const PartReader> make_part_reader(Services& services, std::string table,
+std::shared_ptr<const PartReader> make_part_reader(const PartServices& services, std::string table,
                                                    PartInfo info, LoadedManifest manifest,
                                                    RelocationFinder find_relocation) {
   OpenedPart part{
@@ -151,9 +152,9 @@ std::unexpected<Error> make_missing_blob_error(const RefName& name, const Error&
                     name.second, cause.message);
 }
 
-Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(Services& services, RefName name,
-                                                                 Ref ref) {
-  auto manifest = co_await services.blobs->load_manifest(ref.manifest);
+Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(const PartServices& services,
+                                                                 RefName name, Ref ref) {
+  auto manifest = co_await services.blobs.load_manifest(ref.manifest);
   if (manifest) co_return manifest;
   CO_RETURN_IF_ERROR(co_await find_relocated_ref(services, name, ref, manifest.error()));
   co_return make_error(ErrorCode::storage_unavailable,

@@ -1,16 +1,16 @@
 #pragma once
 
-#include "member/services.h"
+#include "member/request_services.h"
 
 namespace blobpool {
 
-Task<Result<std::shared_ptr<const PartReader>>> open_part(Services& services, RefName name,
-                                                          ReadOptions options);
+Task<Result<std::shared_ptr<const PartReader>>> open_part(const PartServices& services,
+                                                          RefName name, ReadOptions options);
 
 /// A missing blob means that the part was dropped, or else that the pool is damaged: the error is
 /// `not_found` or `corrupt` accordingly. It is transient if the part was repacked.
-Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(Services& services, RefName name,
-                                                                 Ref ref);
+Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(const PartServices& services,
+                                                                 RefName name, Ref ref);
 
 struct LoadedManifest {
   ManifestId id;
@@ -21,7 +21,7 @@ struct LoadedManifest {
 /// repacked, or what the error means for the reader.
 using RelocationFinder = std::function<Task<Result<LoadedManifest>>(ManifestId, Error)>;
 
-std::shared_ptr<const PartReader> make_part_reader(Services& services, std::string table,
+std::shared_ptr<const PartReader> make_part_reader(const PartServices& services, std::string table,
                                                    PartInfo info, LoadedManifest manifest,
                                                    RelocationFinder find_relocation);
 

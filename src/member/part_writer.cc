@@ -19,13 +19,13 @@ constexpr std::size_t kMaxBufferedSize = kMiB;
 constexpr std::size_t kMaxBufferedCallCount = 256;
 
 struct UploadedStagedPart final : StagedPart {
-  UploadedStagedPart(const Services& owner, UploadedPart part, PartBases part_bases)
+  UploadedStagedPart(const PartServices& owner, UploadedPart part, PartBases part_bases)
       : services(owner), uploaded(std::move(part)), bases(std::move(part_bases)) {}
 
   [[nodiscard]] const Hash& get_content_hash() const override { return uploaded.content_hash; }
   [[nodiscard]] std::uint64_t get_byte_count() const override { return uploaded.byte_count; }
 
-  const Services& services;
+  const PartServices& services;
   UploadedPart uploaded;
   PartBases bases;
 };
@@ -33,7 +33,7 @@ struct UploadedStagedPart final : StagedPart {
 /// Buffers calls on the caller's thread, and passes them to a PartUploader on the member's.
 class BufferedPartWriter final : public PartWriter {
  public:
-  BufferedPartWriter(Services& services, std::shared_ptr<CommitQueue> commit_queue,
+  BufferedPartWriter(const PartServices& services, std::shared_ptr<CommitQueue> commit_queue,
                      std::unique_ptr<PartUploader> uploader)
       : services_(services),
         commit_queue_(std::move(commit_queue)),
@@ -206,7 +206,7 @@ class BufferedPartWriter final : public PartWriter {
     co_return std::pair(std::move(manifest), found.evidence);
   }
 
-  Services& services_;
+  const PartServices& services_;
   std::shared_ptr<CommitQueue> commit_queue_;
   std::unique_ptr<PartUploader> uploader_;
   /// A path begins a file.
@@ -219,16 +219,16 @@ class BufferedPartWriter final : public PartWriter {
 
 }  // namespace
 
-Result<std::shared_ptr<PartWriter>> begin_part(Services& services) {
+Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services) {
   ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> commit_queue,
-                   services.follower.get_live_commit_queue());
+                   services.own_namespace.get_live_commit_queue());
   ASSIGN_OR_RETURN(auto uploader,
-                   services.blobs->begin_upload(commit_queue->get_pins().create_pin()));
+                   services.blobs.begin_upload(commit_queue->get_pins().create_pin()));
   return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(commit_queue),
                                             std::move(uploader));
 }
 
-std::shared_ptr<const StagedPart> make_staged_part(Services& services, UploadedPart part,
+std::shared_ptr<const StagedPart> make_staged_part(const PartServices& services, UploadedPart part,
                                                    PartBases bases) {
   return make_shared_on<UploadedStagedPart>(services.runtime, services, std::move(part),
                                             std::move(bases));
@@ -238,7 +238,8 @@ const PartBases& get_part_bases(const StagedPart& part) {
   return dynamic_cast<const UploadedStagedPart&>(part).bases;
 }
 
-Result<const UploadedPart*> get_uploaded_part(const Services& services, const StagedPart* part) {
+Result<const UploadedPart*> get_uploaded_part(const PartServices& services,
+                                              const StagedPart* part) {
   const auto* staged = dynamic_cast<const UploadedStagedPart*>(part);
   if (staged != nullptr && &staged->services == &services) return &staged->uploaded;
   return make_error(ErrorCode::invalid_argument, "the content was not staged by this member");

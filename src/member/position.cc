@@ -3,9 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "replication/position_tracker.h"
+
 namespace blobpool {
 
-std::string format_position(const Services& services, Sequence sequence) {
+std::string format_position(const CatalogServices& services, Sequence sequence) {
   return fmt::format("{}-{}", services.own_namespace.get_id().value(), sequence);
 }
 
@@ -18,15 +20,15 @@ Result<Version> parse_position(std::string_view position) {
   return make_error(ErrorCode::invalid_argument, "position={:?} is malformed", position);
 }
 
-Task<Result<const NamespaceState*>> wait_for_position(Services& services, std::string min_position,
-                                                      std::string table) {
+Task<Result<const NamespaceState*>> wait_for_position(const CatalogServices& services,
+                                                      std::string min_position, std::string table) {
   if (!min_position.empty()) {
     CO_ASSIGN_OR_RETURN(const Version position, parse_position(min_position));
     CO_RETURN_IF_ERROR(co_await services.position_tracker.wait_for_position(position, table));
   }
   if (!table.empty())
     CO_RETURN_IF_ERROR(services.follower.check_table_sources(table, /*is_write=*/false));
-  co_return services.get_live_state();
+  co_return services.own_namespace.get_live_state();
 }
 
 }  // namespace blobpool

@@ -32,7 +32,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
       rollback_recovery(*pool, own_namespace, follower),
-      promoter(*pool, channel, own_namespace.get_memory(), follower),
+      promoter(*pool, channel, own_namespace, follower),
       prover(*pool, channel, replication_statistics),
       member_client(
           std::make_shared<MemberClient>(runtime, channel, own_namespace.get_instance_id())),
@@ -56,8 +56,11 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .pack_size = environment.tuning.pack_size,
        .find_carried_blob = find_carried_blob,
        .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
+  request_services = std::make_unique<const CommitServices>(
+      PartServices{{runtime, *pool, own_namespace, follower, position_tracker}, *blobs}, prover,
+      replication_statistics);
   peer_chunk_locator.serve_chunks(*blobs);
-  serve_proofs(runtime, channel, own_namespace, follower, rollback_recovery);
+  serve_proofs(runtime, channel, own_namespace, rollback_recovery);
   channel.set_identity([this] {
     if (!own_namespace.has_mounted()) return PeerIdentity();
     return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};
@@ -70,11 +73,6 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
   maintenance = std::make_shared<MemberMaintenance>(
       MaintenanceContext{*pool, own_namespace, follower, *blobs, *collector, *member_client,
                          environment.tuning.collector});
-}
-
-Result<const NamespaceState*> Services::get_live_state() {
-  RETURN_IF_ERROR(follower.get_live_commit_queue());
-  return &own_namespace.get_memory().get_state();
 }
 
 }  // namespace blobpool

@@ -5,6 +5,7 @@
 #include "blobs/blob_store.h"
 #include "maintenance/collector.h"
 #include "member/create_member.h"
+#include "member/request_services.h"
 #include "refs/namespace.h"
 #include "replication/follower.h"
 #include "replication/peer_chunk_locator.h"
@@ -18,13 +19,10 @@ namespace blobpool {
 class MemberMaintenance;
 class PartTracker;
 
-/// The modules of a member whose pool is open. Use them on the runtime's executor.
+/// Owns the modules of a member whose pool is open. Use them on the runtime's executor.
 struct Services {
   Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& environment,
            const MemberOptions& options);
-
-  /// The namespace's state, which may be read only while the member is live.
-  Result<const NamespaceState*> get_live_state();
 
   Runtime& runtime;
   std::unique_ptr<Pool> pool;
@@ -41,6 +39,7 @@ struct Services {
   PeerChunkLocator peer_chunk_locator;
   std::unique_ptr<BlobStore> blobs;
   std::shared_ptr<MemberMaintenance> maintenance;
+  std::unique_ptr<const CommitServices> request_services;
   /// Null until a feed is opened.
   std::shared_ptr<PartTracker> part_tracker;
 };

@@ -25,8 +25,8 @@ Status check_unused(const TransactionBuilder& builder, const DirectoryLink& link
 }
 
 /// Fails with `unproven` if it has to start again.
-Task<SnapshotOutcome> try_table_change(Services& services, const TableChange& change) {
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, services.follower.get_live_commit_queue());
+Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const TableChange& change) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   NamespaceMemory& memory = services.own_namespace.get_memory();
   const Lease& lease = commit_queue->get_lease();
   const NamespaceState& state = memory.get_state();
@@ -57,7 +57,7 @@ Task<SnapshotOutcome> try_table_change(Services& services, const TableChange& ch
   co_return co_await commit_queue->commit({.build = build, .idempotency = change.idempotency});
 }
 
-Task<SnapshotOutcome> commit_table_change(Services& services, TableChange change) {
+Task<SnapshotOutcome> commit_table_change(const CatalogServices& services, TableChange change) {
   const TimePoint deadline = services.runtime.get_time() + kSnapshotTimeout;
   for (Backoff backoff = make_recovery_backoff(services.runtime);; co_await backoff.wait()) {
     SnapshotOutcome outcome = co_await try_table_change(services, change);
@@ -70,8 +70,8 @@ Task<SnapshotOutcome> commit_table_change(Services& services, TableChange change
 
 }  // namespace
 
-Task<SnapshotOutcome> attach_snapshot(Services& services, std::string prefix, std::string table,
-                                      QueuedRequest precondition) {
+Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::string prefix,
+                                      std::string table, QueuedRequest precondition) {
   const auto select_tables = [&](const LayeredRefs& refs) -> Result<LayeredRefs> {
     const TableWriters writers = services.follower.get_table_writers();
     LayeredRefs selected(refs.get_cache());
@@ -94,7 +94,7 @@ Task<SnapshotOutcome> attach_snapshot(Services& services, std::string prefix, st
                                          {select_tables, build, precondition.idempotency});
 }
 
-Task<SnapshotOutcome> detach_snapshot(Services& services, std::string prefix,
+Task<SnapshotOutcome> detach_snapshot(const CatalogServices& services, std::string prefix,
                                       std::optional<IdempotencyRecord> idempotency) {
   const auto select_tables = [prefix](const LayeredRefs& refs) {
     LayeredRefs selected(refs.get_cache());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "member/services.h"
+#include "member/request_services.h"
 
 // A large snapshot names the runs of its tables, and is attached and detached as a whole. Each
 // function returns nullopt if there are too few refs for that.
@@ -10,11 +10,11 @@ namespace blobpool {
 using SnapshotOutcome = Result<std::optional<CommitOutcome>>;
 
 /// Copies `table`, or all tables if it is empty, to hidden tables that start with `prefix`.
-Task<SnapshotOutcome> attach_snapshot(Services& services, std::string prefix, std::string table,
-                                      QueuedRequest precondition);
+Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::string prefix,
+                                      std::string table, QueuedRequest precondition);
 
 /// Drops the hidden tables that start with `prefix`.
-Task<SnapshotOutcome> detach_snapshot(Services& services, std::string prefix,
+Task<SnapshotOutcome> detach_snapshot(const CatalogServices& services, std::string prefix,
                                       std::optional<IdempotencyRecord> idempotency);
 
 }  // namespace blobpool

@@ -17,12 +17,12 @@ std::string make_table_prefix(std::string_view snapshot) {
 
 using SnapshotBuilder = std::function<Status(TransactionBuilder&, const std::string& table_prefix)>;
 
-Task<Result<CommitResult>> commit_snapshot_change(Services& services, std::string name,
+Task<Result<CommitResult>> commit_snapshot_change(const CatalogServices& services, std::string name,
                                                   std::optional<IdempotencyRecord> idempotency,
                                                   SnapshotBuilder build) {
   CO_RETURN_IF_ERROR(check_name("snapshot", name));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
-                      services.follower.get_live_commit_queue());
+                      services.own_namespace.get_live_commit_queue());
   QueuedRequest request{
       .build = [build = std::move(build), prefix = make_table_prefix(name)](
                    TransactionBuilder& builder) { return build(builder, prefix); },
@@ -55,8 +55,8 @@ Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
 
 }  // namespace
 
-Task<Result<CommitResult>> create_snapshot(Services& services, std::string name, std::string table,
-                                           std::string idempotency_key) {
+Task<Result<CommitResult>> create_snapshot(const CatalogServices& services, std::string name,
+                                           std::string table, std::string idempotency_key) {
   if (name.starts_with(kVoidSnapshotPrefix)) {
     co_return make_error(ErrorCode::invalid_argument,
                          "snapshot names that start with {} are reserved", kVoidSnapshotPrefix);
@@ -90,7 +90,7 @@ Task<Result<CommitResult>> create_snapshot(Services& services, std::string name,
       });
 }
 
-Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name,
+Task<Result<CommitResult>> restore_snapshot(const CatalogServices& services, std::string name,
                                             std::string idempotency_key) {
   co_return co_await commit_snapshot_change(
       services, name,
@@ -112,7 +112,7 @@ Task<Result<CommitResult>> restore_snapshot(Services& services, std::string name
       });
 }
 
-Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name,
+Task<Result<CommitResult>> delete_snapshot(const CatalogServices& services, std::string name,
                                            std::string idempotency_key) {
   CO_RETURN_IF_ERROR(check_name("snapshot", name));
   const auto idempotency =
@@ -129,8 +129,8 @@ Task<Result<CommitResult>> delete_snapshot(Services& services, std::string name,
       });
 }
 
-Result<std::vector<SnapshotInfo>> list_snapshots(Services& services) {
-  ASSIGN_OR_RETURN(const NamespaceState* state, services.get_live_state());
+Result<std::vector<SnapshotInfo>> list_snapshots(const CatalogServices& services) {
+  ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
   std::vector<SnapshotInfo> snapshots;
   for (const auto& [table_name, table] : state->refs.get_tables()) {
     if (!is_hidden_table(table_name)) break;

@@ -32,6 +32,17 @@ std::shared_ptr<CommitQueue> Namespace::get_commit_queue() const {
   return commit_queue_ && commit_queue_->get_lease().is_valid() ? commit_queue_ : nullptr;
 }
 
+Result<std::shared_ptr<CommitQueue>> Namespace::get_live_commit_queue() const {
+  if (is_live()) return commit_queue_;
+  return make_error(ErrorCode::not_mounted, "the member {}",
+                    get_commit_queue() ? "is catching up with its sources" : "has no lease");
+}
+
+Result<const NamespaceState*> Namespace::get_live_state() const {
+  RETURN_IF_ERROR(get_live_commit_queue());
+  return &memory_.get_state();
+}
+
 BatchStatus Namespace::get_batch_status(const BatchId& batch) const {
   if (batch.holder_instance_id == holder_.instance_id && newest_lease_ &&
       newest_lease_->get_head().epoch == batch.epoch) {
@@ -44,7 +55,7 @@ BatchStatus Namespace::get_batch_status(const BatchId& batch) const {
 void Namespace::describe_status(MemberStatus& status) const {
   const bool has_lapsed_just_now = commit_queue_ && !get_commit_queue() && !release_deadline_;
   status.lease_lapse_count = lapse_count_ + (has_lapsed_just_now ? 1 : 0);
-  if (get_commit_queue()) {
+  if (is_live()) {
     status.state = MemberState::live;
   } else if (is_standby_) {
     status.state = MemberState::standby;
@@ -211,6 +222,7 @@ Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
   log_event(LogLevel::info, "mounted", "member={} epoch={} sequence={}", name_, epoch_,
             lease->get_head().get_sequence());
   memory_.get_deferred_uploads().adopt_head(lease->get_head());
+  has_caught_up_ = false;
   commit_queue_ = std::make_shared<CommitQueue>(pool_, memory_, lease, limits_, statistics_);
   if (release_deadline_) commit_queue_->begin_drain(runtime_.get_time());
   memory_.get_changed().notify_all();

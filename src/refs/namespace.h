@@ -47,7 +47,16 @@ class Namespace {
   /// Grows whenever this process finds that another holds the lease, or was the last to hold it.
   [[nodiscard]] std::uint64_t get_other_holder_count() const { return other_holder_count_; }
 
-  /// Fills in the fields about the lease and the refs. `live` here means only a valid lease.
+  /// Records that the member has caught up with its sources in the current epoch.
+  void mark_caught_up() { has_caught_up_ = true; }
+  /// A member is live, and serves clients, while it has a valid lease and has caught up.
+  [[nodiscard]] bool is_live() const { return has_caught_up_ && get_commit_queue(); }
+  /// Both fail with `not_mounted` unless the member is live. Use the state before the next
+  /// suspension.
+  [[nodiscard]] Result<std::shared_ptr<CommitQueue>> get_live_commit_queue() const;
+  [[nodiscard]] Result<const NamespaceState*> get_live_state() const;
+
+  /// Fills in the member's state, and the fields about the lease and the refs.
   void describe_status(MemberStatus& status) const;
 
   /// Commits what is queued, releases the lease if there is one, and ends the loop.
@@ -83,6 +92,7 @@ class Namespace {
   Generation generation_ = 0;
   std::uint64_t lapse_count_ = 0;
   std::uint64_t other_holder_count_ = 0;
+  bool has_caught_up_ = false;
   bool is_standby_ = false;
   bool was_drained_ = false;
   bool has_failed_ = false;

@@ -32,13 +32,6 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
   runtime_.spawn(run());
 }
 
-Result<std::shared_ptr<CommitQueue>> Follower::get_live_commit_queue() const {
-  if (live_commit_queue_ && live_commit_queue_->get_lease().is_valid()) return live_commit_queue_;
-  return make_error(
-      ErrorCode::not_mounted, "the member {}",
-      own_namespace_.get_commit_queue() ? "is catching up with its sources" : "has no lease");
-}
-
 Sequence Follower::get_applied_sequence(NamespaceId source) const {
   if (const auto entry = sources_.find(source); entry != sources_.end()) {
     return entry->second->get_cursor().value_or(0);
@@ -75,9 +68,6 @@ bool Follower::is_replica(const std::string& table) const {
 }
 
 void Follower::describe_status(MemberStatus& status) const {
-  if (status.state == MemberState::live && !get_live_commit_queue()) {
-    status.state = status.lease_lapse_count > 0 ? MemberState::lapsed : MemberState::mounting;
-  }
   const StoredFollowRules& stored = rule_store_.get_stored_rules();
   status.follow_rules =
       configured_rules_ ? apply_configuration(stored, *configured_rules_).current : stored.current;
@@ -97,7 +87,7 @@ Task<Status> Follower::set_rules(std::vector<FollowRule> rules) {
   // The change outlives a caller that times out.
   const Future<Status> result(runtime_);
   const auto try_change = [this, rules = std::move(rules)]() -> Task<Status> {
-    CO_ASSIGN_OR_RETURN(const auto commit_queue, get_live_commit_queue());
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
     if (rule_store_.is_changing()) {
       co_return make_error(ErrorCode::overloaded, "another change of the follow rules is pending");
     }
@@ -134,7 +124,7 @@ bool Follower::has_handed_over_state(const Handover& handover) const {
 
 void Follower::stop_following_for(const Handover& handover) {
   copied_handovers_.push_back(handover);
-  update_sources(live_commit_queue_);
+  if (const auto commit_queue = own_namespace_.get_commit_queue()) update_sources(commit_queue);
 }
 
 Task<> Follower::run() {
@@ -142,7 +132,6 @@ Task<> Follower::run() {
     co_await context_.memory.get_changed().wait_until(
         [&] { return own_namespace_.get_commit_queue() != nullptr; });
     co_await follow_sources(own_namespace_.get_commit_queue());
-    live_commit_queue_.reset();
   }
 }
 
@@ -176,7 +165,7 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
     update_sources(commit_queue);
     const auto needs_update = [&] {
       return !lease.is_valid() || !are_sources_current() ||
-             (!live_commit_queue_ && has_caught_up());
+             (!own_namespace_.is_live() && has_caught_up());
     };
     const TimePoint poll_time =
         unknown_sources_.empty() ? kNoDeadline : runtime_.get_time() + kRegistrationPollInterval;
@@ -187,7 +176,7 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
       if (std::ranges::all_of(sources_ | std::views::values, &SourceFollower::has_caught_up)) {
         own_namespace_.mark_relinks_recovered();
       }
-      if (!configured_rules_) live_commit_queue_ = commit_queue;
+      if (!configured_rules_) own_namespace_.mark_caught_up();
       changed.notify_all();
     }
   }

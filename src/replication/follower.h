@@ -21,8 +21,6 @@ class Follower {
   Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace, const MemberOptions& options,
            ReplicationStatistics& statistics);
 
-  /// Fails with `not_mounted` unless the member is live.
-  [[nodiscard]] Result<std::shared_ptr<CommitQueue>> get_live_commit_queue() const;
   [[nodiscard]] const SourceBlobs& get_source_blobs() const { return source_blobs_; }
   [[nodiscard]] const std::string& get_own_name() const { return own_name_; }
   [[nodiscard]] TableWriters get_table_writers() const {
@@ -92,8 +90,6 @@ class Follower {
   /// See stop_following_for().
   std::vector<Handover> copied_handovers_;
   std::function<void()> observer_ = [] {};
-  /// The commit queue of the epoch in which the member has caught up.
-  std::shared_ptr<CommitQueue> live_commit_queue_;
 };
 
 }  // namespace blobpool

@@ -45,7 +45,7 @@ PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& ow
     for (const std::uint64_t id : request.excluded_relays()) {
       query->excluded_relays.insert(NamespaceId{id});
     }
-    CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
     CO_ASSIGN_OR_RETURN(const bool reaches_origin, co_await run_query(query));
     proto::AwaitPositionReply reply;
     reply.set_namespace_id(std::to_underlying(own_namespace_.get_id().value()));
@@ -65,7 +65,7 @@ Task<Status> PositionTracker::wait_for_position(Version position, std::string ta
 }
 
 Task<Result<bool>> PositionTracker::run_query(std::shared_ptr<Query> query) {
-  CO_RETURN_IF_ERROR(follower_.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   const Version& position = query->position;
   const SourceFollower* origin = follower_.find_source(position.origin);
   if (follower_.has_unknown_sources() && position.origin != own_namespace_.get_id() &&
@@ -76,13 +76,13 @@ Task<Result<bool>> PositionTracker::run_query(std::shared_ptr<Query> query) {
   }
   std::optional<bool> reaches_origin;
   const auto is_decided = [&] {
-    if (!follower_.get_live_commit_queue()) return true;
+    if (!own_namespace_.get_live_commit_queue()) return true;
     reaches_origin = advance_query(query);
     return reaches_origin && (*reaches_origin || !query->excluded_relays.empty());
   };
   const bool is_in_time = co_await memory_.get_changed().wait_until(is_decided, query->deadline);
   query->deadline = TimePoint::min();
-  CO_RETURN_IF_ERROR(follower_.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   if (is_in_time) co_return reaches_origin.value();
   co_return make_error(ErrorCode::unproven,
                        "min_position={}-{} was not applied within {} s; it must come from this "

@@ -18,11 +18,12 @@ constexpr Duration kAcceptanceTimeout = 15s;
 
 }  // namespace
 
-Promoter::Promoter(Pool& pool, PeerChannel& channel, NamespaceMemory& memory, Follower& follower)
+Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       channel_(channel),
-      memory_(memory),
+      own_namespace_(own_namespace),
+      memory_(own_namespace.get_memory()),
       follower_(follower),
       own_name_(follower.get_own_name()) {
   const auto answer_request =
@@ -41,7 +42,7 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, NamespaceMemory& memory, Fo
 }
 
 Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
-  RETURN_IF_ERROR(follower_.get_live_commit_queue());
+  RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   if (const std::string* successor = get_handover_set().find_successor(table, own_name_)) {
     return TableAccess{*successor, false};
   }
@@ -56,7 +57,7 @@ Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
 }
 
 Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string table_pattern) {
-  CO_RETURN_IF_ERROR(follower_.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   HandoverRequest request{.old_writer = old_writer,
                           .new_writer = own_name_,
                           .table_pattern = table_pattern,
@@ -84,7 +85,7 @@ Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string ta
 }
 
 Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::string old_writer) {
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (const auto unknown = get_handover_set().select_unknown(handovers); !unknown.empty()) {
     const auto build = [unknown](TransactionBuilder& builder) {
       for (const Handover& handover : unknown) builder.add_handover(handover);
@@ -108,7 +109,7 @@ Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::
 }
 
 Task<Status> Promoter::hand_over(HandoverRequest request) {
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (commit_queue->get_lease().get_head().namespace_id != request.old_namespace_id) {
     co_return make_error(ErrorCode::not_mounted, "namespace_id={} is not mounted here",
                          request.old_namespace_id);
@@ -143,7 +144,8 @@ Task<> Promoter::accept_handovers() {
     co_await memory_.get_changed().wait_until([&] {
       ready = get_handover_set().list_unaccepted(own_name_);
       std::erase_if(ready, [&](const Handover& handover) {
-        return !follower_.get_live_commit_queue() || !follower_.has_handed_over_state(handover);
+        return !own_namespace_.get_live_commit_queue() ||
+               !follower_.has_handed_over_state(handover);
       });
       return !ready.empty();
     });
@@ -161,7 +163,7 @@ Task<Status> Promoter::accept_handover(Handover handover) {
   // This can also reveal that the old writer, which the cached state lacked, is registered.
   CO_RETURN_IF_ERROR(
       co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (!follower_.has_handed_over_state(handover)) co_return Status();
   follower_.stop_following_for(handover);
   CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
@@ -183,7 +185,7 @@ Task<Status> Promoter::accept_handover(Handover handover) {
   });
   co_await retry_forever(runtime_, "handover_recovery_failed", [&]() -> Task<Status> {
     co_await memory_.get_changed().wait_until(
-        [&] { return follower_.get_live_commit_queue().has_value(); });
+        [&] { return own_namespace_.get_live_commit_queue().has_value(); });
     if (!is_accepted()) co_return Status();
     if (const auto listener = listener_) {
       auto tables = follower_.get_table_writers().list_own_tables(handover);

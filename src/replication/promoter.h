@@ -17,7 +17,7 @@ namespace blobpool {
 class Promoter {
  public:
   /// Starts its loop on the pool's runtime, and answers requests for a handover on `channel`.
-  Promoter(Pool& pool, PeerChannel& channel, NamespaceMemory& memory, Follower& follower);
+  Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower);
 
   Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern);
   [[nodiscard]] Result<TableAccess> get_table_access(const std::string& table) const;
@@ -41,6 +41,7 @@ class Promoter {
   Pool& pool_;
   Runtime& runtime_;
   PeerChannel& channel_;
+  const Namespace& own_namespace_;
   NamespaceMemory& memory_;
   Follower& follower_;
   const std::string& own_name_;

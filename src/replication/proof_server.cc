@@ -54,11 +54,10 @@ Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_name
 }
 
 Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_namespace,
-                                               const Follower& follower,
                                                proto::ProveRefsRequest request) {
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
-                      follower.get_live_commit_queue());
+                      own_namespace.get_live_commit_queue());
   proto::ProveRefsReply reply;
   reply.set_evidence(commit_queue->get_lease().get_head().generation);
   std::vector<NamedRef> refs;
@@ -81,12 +80,12 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
 }  // namespace
 
 void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                  const Follower& follower, RollbackRecovery& rollback_recovery) {
+                  RollbackRecovery& rollback_recovery) {
   set_peer_method<proto::ReadLogRequest>(channel, PeerMethod::read_log, [&](auto request) {
     return read_log(runtime, own_namespace, rollback_recovery, std::move(request));
   });
   set_peer_method<proto::ProveRefsRequest>(channel, PeerMethod::prove_refs, [&](auto request) {
-    return prove_refs(runtime, own_namespace, follower, std::move(request));
+    return prove_refs(runtime, own_namespace, std::move(request));
   });
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "refs/namespace.h"
-#include "replication/follower.h"
 #include "replication/peer_channel.h"
 #include "replication/rollback_recovery.h"
 
@@ -10,6 +9,6 @@ namespace blobpool {
 /// Answers other members' requests for this namespace's log and refs. Each answer is a fact about
 /// confirmed batches, so it stays true whatever happens to this member afterwards.
 void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                  const Follower& follower, RollbackRecovery& rollback_recovery);
+                  RollbackRecovery& rollback_recovery);
 
 }  // namespace blobpool

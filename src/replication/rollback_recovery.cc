@@ -49,7 +49,7 @@ Task<> RollbackRecovery::run_reissues() {
 
 Task<Status> RollbackRecovery::reissue_refs(Sequence lost_sequence) {
   // A member that follows its followers has recovered the lost transactions once it is live.
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, follower_.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   memory_.reserve_sequences(lost_sequence);
   const NamespaceState& state = memory_.get_state();
   std::vector<TableOrigins> steps(1);

@@ -20,7 +20,7 @@ constexpr Duration kMaxPinCheckInterval = 5s;
 
 class PartTracker::Feed final : public PartFeed {
  public:
-  explicit Feed(Services& services)
+  explicit Feed(const CommitServices& services)
       : services_(services), other_holder_count_(services.own_namespace.get_other_holder_count()) {}
 
   void add_transaction(VisibleTransaction transaction) {
@@ -55,12 +55,12 @@ class PartTracker::Feed final : public PartFeed {
     co_return std::exchange(transactions_, {});
   }
 
-  Services& services_;
+  const CommitServices& services_;
   std::uint64_t other_holder_count_;
   std::vector<VisibleTransaction> transactions_;
 };
 
-PartTracker::PartTracker(Services& services) : services_(services) {
+PartTracker::PartTracker(const CommitServices& services) : services_(services) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   memory.set_transaction_observer([this](const Transaction* transaction) {
     if (transaction != nullptr) {
@@ -70,7 +70,7 @@ PartTracker::PartTracker(Services& services) : services_(services) {
         Namespace& own_namespace = services_.own_namespace;
         co_await retry_forever(services_.runtime, "part_listing_failed", [&]() -> Task<Status> {
           co_await own_namespace.get_memory().get_changed().wait_until(
-              [&] { return services_.get_live_state().has_value(); });
+              [&] { return services_.own_namespace.get_live_state().has_value(); });
           co_return co_await reconcile_with_state();
         });
         own_namespace.get_memory().get_changed().notify_all();
@@ -113,7 +113,7 @@ Task<Status> PartTracker::reconcile_with_state() {
 
 Status PartTracker::try_reconcile(RefReader& reader) {
   if (!is_stale_) return {};
-  RETURN_IF_ERROR(services_.get_live_state());
+  RETURN_IF_ERROR(services_.own_namespace.get_live_state());
   auto tables = reader.get_layered_refs().get_tables() | std::views::keys |
                 std::views::filter(std::not_fn(is_hidden_table));
   for (const std::string& table : tables) reader.require_table(table);
@@ -151,7 +151,7 @@ void PartTracker::put_part(const RefName& name, const Ref& ref, ChangedNames& ch
     part->set_manifest(ref.manifest);
     return;
   }
-  parts_.insert(make_shared_on<TrackedPart>(services_.runtime, services_, name.first,
+  parts_.insert(make_shared_on<TrackedPart>(services_.runtime, services_, *this, name.first,
                                             make_part_info(name.second, ref), ref));
   changed.try_emplace(name);
 }
@@ -203,7 +203,7 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     info.is_conflicted = true;
     info.content_hash = {};
     selected = *parts_.insert(
-        make_shared_on<TrackedPart>(services_.runtime, services_, name.first, info, Ref()));
+        make_shared_on<TrackedPart>(services_.runtime, services_, *this, name.first, info, Ref()));
   }
   selected->is_visible = true;
   if (std::exchange(selected->is_own, is_own) == is_own && selected == previous)
@@ -227,8 +227,8 @@ void PartTracker::publish_changes(const ChangedNames& changed) {
 Task<> PartTracker::maintain_pins() {
   while (true) {
     co_await services_.runtime.sleep_for(std::min(
-        services_.pool->get_config().gc_grace / kPinChecksPerGraceWindow, kMaxPinCheckInterval));
-    const auto queue = services_.follower.get_live_commit_queue();
+        services_.pool.get_config().gc_grace / kPinChecksPerGraceWindow, kMaxPinCheckInterval));
+    const auto queue = services_.own_namespace.get_live_commit_queue();
     if (!queue || is_stale_) continue;
     evidence_ = (*queue)->get_lease().get_head().generation;
     std::erase_if(dropped_parts_, [](const std::weak_ptr<TrackedPart>& weak_part) {
@@ -239,11 +239,12 @@ Task<> PartTracker::maintain_pins() {
   }
 }
 
-Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(Services& services) {
-  CO_RETURN_IF_ERROR(services.get_live_state());
-  if (!services.part_tracker) services.part_tracker = std::make_shared<PartTracker>(services);
-  CO_RETURN_IF_ERROR(co_await services.part_tracker->reconcile_with_state());
-  co_return services.part_tracker->open_feed();
+Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
+                                                       std::shared_ptr<PartTracker>& tracker) {
+  CO_RETURN_IF_ERROR(services.own_namespace.get_live_state());
+  if (!tracker) tracker = std::make_shared<PartTracker>(services);
+  CO_RETURN_IF_ERROR(co_await tracker->reconcile_with_state());
+  co_return tracker->open_feed();
 }
 
 }  // namespace blobpool

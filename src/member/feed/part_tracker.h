@@ -10,7 +10,7 @@ namespace blobpool {
 /// whose handles are still held. It exists from the first feed until the member stops.
 class PartTracker {
  public:
-  explicit PartTracker(Services& services);
+  explicit PartTracker(const CommitServices& services);
 
   /// The member must be live.
   std::shared_ptr<PartFeed> open_feed();
@@ -45,7 +45,7 @@ class PartTracker {
   void publish_changes(const ChangedNames& changed);
   Task<> maintain_pins();
 
-  Services& services_;
+  const CommitServices& services_;
   absl::btree_multiset<PartPointer, NameOrder> parts_;
   std::vector<std::weak_ptr<TrackedPart>> dropped_parts_;
   std::vector<std::weak_ptr<Feed>> feeds_;
@@ -54,6 +54,8 @@ class PartTracker {
   bool is_stale_ = true;
 };
 
-Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(Services& services);
+/// Creates the member's `tracker` if it is null.
+Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
+                                                       std::shared_ptr<PartTracker>& tracker);
 
 }  // namespace blobpool

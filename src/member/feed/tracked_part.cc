@@ -33,7 +33,7 @@ Task<Result<std::vector<ListedFile>>> TrackedPart::list_files() {
     for (const ManifestFile& file : loaded.manifest->files) {
       files.push_back({{file.path, file.size},
                        file.size <= kMaxListedContentSize
-                           ? self->services_.blobs->find_cached_file(*loaded.manifest, file)
+                           ? self->services_.blobs.find_cached_file(*loaded.manifest, file)
                            : std::nullopt});
     }
     co_return files;
@@ -67,7 +67,7 @@ Task<Result<LoadedManifest>> TrackedPart::load_manifest() {
   }
   while (true) {
     const ManifestId id = manifest_id_;
-    auto manifest = co_await services_.blobs->load_manifest(id);
+    auto manifest = co_await services_.blobs.load_manifest(id);
     if (manifest) co_return LoadedManifest{id, *std::move(manifest)};
     if (!has_error(manifest, ErrorCode::not_found)) co_return std::unexpected(manifest.error());
     if (id == manifest_id_) co_return std::unexpected(explain_missing_blob(manifest.error()));
@@ -76,14 +76,15 @@ Task<Result<LoadedManifest>> TrackedPart::load_manifest() {
 
 // A member that is not live may not have seen a relocation yet.
 Error TrackedPart::explain_missing_blob(const Error& error) const {
-  if (const auto queue = services_.follower.get_live_commit_queue(); !queue) return queue.error();
+  if (const auto queue = services_.own_namespace.get_live_commit_queue(); !queue)
+    return queue.error();
   if (dropped_evidence_) return make_part_not_found(get_name()).error();
   return make_missing_blob_error(get_name(), error).error();
 }
 
 Task<Result<UploadedPart>> TrackedPart::pin_for_commit() {
-  CO_ASSIGN_OR_RETURN(const auto queue, services_.follower.get_live_commit_queue());
-  CO_RETURN_IF_ERROR(co_await services_.part_tracker->reconcile_with_state());
+  CO_ASSIGN_OR_RETURN(const auto queue, services_.own_namespace.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(co_await tracker_.reconcile_with_state());
   // A dropped replica may never have been committed here, so it is no evidence.
   if (dropped_evidence_ && !is_own) co_return make_part_not_found(get_name());
   const Generation evidence = dropped_evidence_.value_or(queue->get_lease().get_head().generation);
@@ -98,7 +99,7 @@ Task<Result<UploadedPart>> TrackedPart::pin_for_commit() {
 
 Task<Result<UploadedPart>> TrackedPart::pin_blobs(Generation evidence) {
   CO_ASSIGN_OR_RETURN(LoadedManifest loaded, co_await load_manifest());
-  CO_ASSIGN_OR_RETURN(const auto queue, services_.follower.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto queue, services_.own_namespace.get_live_commit_queue());
   PinSet& pins = queue->get_pins();
   if (pin_ && pin_->check_lease()) evidence = std::max(evidence, pins.get_pinned_evidence());
   const std::shared_ptr<Pin> pin = pins.create_pin();

@@ -5,11 +5,15 @@
 
 namespace blobpool {
 
+class PartTracker;
+
 /// The PartHandle of one ref. Except for that interface, use it on the runtime's executor.
 class TrackedPart final : public PartHandle, public std::enable_shared_from_this<TrackedPart> {
  public:
-  TrackedPart(Services& services, std::string table, PartInfo info, const Ref& ref)
+  TrackedPart(const PartServices& services, PartTracker& tracker, std::string table, PartInfo info,
+              const Ref& ref)
       : services_(services),
+        tracker_(tracker),
         table_(std::move(table)),
         info_(std::move(info)),
         version_(ref.version),
@@ -22,7 +26,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override;
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
 
-  [[nodiscard]] const Services& get_services() const { return services_; }
+  [[nodiscard]] const PartServices& get_services() const { return services_; }
   [[nodiscard]] RefName get_name() const { return {table_, info_.name}; }
   [[nodiscard]] Version get_version() const { return version_; }
   void set_manifest(const ManifestId& id) { manifest_id_ = id; }
@@ -44,7 +48,8 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   [[nodiscard]] Error explain_missing_blob(const Error& error) const;
   Task<Result<UploadedPart>> pin_blobs(Generation evidence);
 
-  Services& services_;
+  const PartServices& services_;
+  PartTracker& tracker_;
   std::string table_;
   PartInfo info_;
   Version version_;

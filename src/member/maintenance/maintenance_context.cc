@@ -17,7 +17,7 @@ Task<Status> MaintenanceContext::scan_refs(
 
 Task<Status> MaintenanceContext::replace_manifests(std::vector<NamedRef> refs,
                                                    const ManifestReplacements& replacements) const {
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, follower.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace.get_live_commit_queue());
   std::vector<std::pair<NamedRef, ManifestReplacement>> changes;
   changes.reserve(refs.size());
   for (const NamedRef& named : refs)

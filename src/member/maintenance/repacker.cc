@@ -28,7 +28,7 @@ Task<> Repacker::run_passes() {
     std::erase_if(relocations_, [&](const auto& entry) {
       return !is_in_window(entry.second.evidence, generation);
     });
-    if (context_.collector.is_repacking_due() && context_.follower.get_live_commit_queue()) {
+    if (context_.collector.is_repacking_due() && context_.own_namespace.get_live_commit_queue()) {
       const Status status = co_await run_pass(generation);
       if (!status) log_event(LogLevel::info, "repack_interrupted", "{}", status.error());
     }
@@ -40,7 +40,7 @@ Task<> Repacker::run_passes() {
 Task<Status> Repacker::run_pass(Generation generation) {
   CO_ASSIGN_OR_RETURN(const Selection selection, co_await select_parts());
   if (!selection.blobs) co_return Status();
-  CO_ASSIGN_OR_RETURN(auto commit_queue, context_.follower.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(auto commit_queue, context_.own_namespace.get_live_commit_queue());
   PartRepacker repacker(context_, std::move(commit_queue), *selection.blobs, relocations_);
   CO_RETURN_IF_ERROR(co_await repacker.repack_parts(selection.own_parts));
   own_parts_generation_ = generation;
@@ -148,7 +148,7 @@ Task<Result<proto::RelocationReply>> Repacker::answer_request(proto::RelocationR
   const TimePoint deadline = runtime_.get_time() + MemberClient::kRelocationPollTimeout;
   // This member may not have seen that index yet.
   if (!is_finished()) std::ignore = co_await context_.pool.read_state({.deadline = deadline});
-  CO_RETURN_IF_ERROR(context_.follower.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(context_.own_namespace.get_live_commit_queue());
   proto::RelocationReply reply;
   reply.set_is_finished(co_await progressed_.wait_until(is_finished, deadline));
   if (reply.is_finished()) write_replacements(relocations_, *reply.mutable_replacements());

@@ -34,7 +34,7 @@ Task<Result<proto::CacheReply>> read_cache(const MaintenanceContext& context,
 
 Task<Result<proto::EmptyReply>> replace_manifests(const MaintenanceContext& context,
                                                   proto::ReplacementRequest request) {
-  CO_RETURN_IF_ERROR(context.follower.get_live_commit_queue());
+  CO_RETURN_IF_ERROR(context.own_namespace.get_live_commit_queue());
   const ManifestReplacements replacements = read_replacements(request.replacements());
   CO_RETURN_IF_ERROR(co_await context.scan_refs(
       [&](const std::string&, const Ref& ref) { return replacements.contains(ref.manifest); },
@@ -70,7 +70,7 @@ Task<Result<gc::RecoveredState>> copy_state(const MaintenanceContext& context,
 
 Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& context,
                                                    proto::EmptyRequest /*request*/) {
-  CO_ASSIGN_OR_RETURN(const auto commit_queue, context.follower.get_live_commit_queue());
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, context.own_namespace.get_live_commit_queue());
   Head head;
   CO_ASSIGN_OR_RETURN(gc::RecoveredState state, co_await copy_state(context, *commit_queue, head));
   CO_ASSIGN_OR_RETURN(
