@@ -138,6 +138,7 @@ SCENARIOS: dict[str, Scenario] = {
     "240-members": partial(measure_workload, ["mixed"], reader_count=240 - WRITER_COUNT),
     "cpp-44kb": partial(measure_interface, "44KB", 8, True),
     "http-44kb": partial(measure_interface, "44KB", 8, False),
+    "http-2mb": partial(measure_interface, "2MB", 8, False),
     "cpp-60mb": partial(measure_interface, "60MB", 8, True),
     "http-60mb": partial(measure_interface, "60MB", 8, False),
 }

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from data_path.measurement import Report
 
-from harness import Member, map_in_parallel
-from recovery.fleet import Scenario, create_follower, start_fleet, wait_until_loaded
+from harness import Member, map_in_parallel, wait_until
+from recovery.fleet import Scenario, create_follower, start_fleet, wait_until_loaded, write_new_part
 from recovery.load import MIXED_LOAD, run_load
 
 SETTLING_SECONDS = 5
@@ -57,4 +57,20 @@ def measure_restarts(directory: Path) -> Report:
     return report
 
 
-SCENARIOS: dict[str, Scenario] = {"restarts": measure_restarts}
+def measure_successor(directory: Path) -> Report:
+    """A writer stops, and like a dead machine closes no connection. The time ends with a write."""
+    with start_fleet(directory) as fleet:
+        holder = fleet.writers[0]
+        standby = create_follower(fleet.cluster, holder.name)
+        standby.command = [*standby.command, "--takeover-timeout", "2s"]
+        standby.start()
+        wait_until(lambda: holder.client.get_status().has_successor, "the head names the standby")
+        write_new_part(holder)
+        start_time = time.monotonic()
+        holder.pause()
+        wait_until_loaded(standby)
+        write_new_part(standby)
+        return {"successor_seconds": time.monotonic() - start_time}
+
+
+SCENARIOS: dict[str, Scenario] = {"restarts": measure_restarts, "successor": measure_successor}
