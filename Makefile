@@ -43,7 +43,7 @@ PYTHON_FILES = $(call find_files,py)
 TYPED_PYTHON_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: build configure programs demo install package wheel clean toolchain test-tools clickhouse \
-  clickhouse-demo test test-unit test-models test-system fuzz format lint lint-format lint-python lint-cpp
+  clickhouse-demo test test-unit test-models test-system fuzz format lint lint-layers lint-format lint-python lint-cpp
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) -j $(JOBS) $(if $(TARGETS),--target $(TARGETS))
@@ -119,7 +119,10 @@ format: toolchain test-tools
 	@$(if $(PYTHON_FILES),ruff check --quiet --fix-only $(PYTHON_FILES))
 	@$(if $(PYTHON_FILES),ruff format --quiet $(PYTHON_FILES))
 
-lint: lint-format lint-python lint-cpp
+lint: lint-layers lint-format lint-python lint-cpp
+
+lint-layers: test-tools
+	@python tools/check_layers.py
 
 lint-format: toolchain
 	@$(if $(strip $(CXX_FILES)),clang-format --dry-run --Werror $(CXX_FILES))

@@ -61,6 +61,10 @@ struct RoundReport {
   std::string error;
 };
 
+/// The phases in which the collector makes no progress.
+inline constexpr const char* kNoLeaderPhase = "waiting for a leader";
+inline constexpr const char* kRefusedDeletesPhase = "the store refuses deletes";
+
 /// As stored in the bucket, and therefore the same on every member.
 struct CollectorStatus {
   std::uint64_t generation = 0;
@@ -214,8 +218,10 @@ struct MemberInfo {
   std::uint64_t sequence = 0;
   /// Zero unless the member is live.
   Duration lease_remaining{};
-  /// If the member is expired, released or fenced: the time since it last renewed its lease.
+  /// If the member is expired, released or fenced: the time since its lease ended.
   std::optional<Duration> stopped_duration;
+  /// True if such a member did not stop cleanly.
+  bool is_dead = false;
   /// Of such a member: its parts that no running member has, as the collector last measured them.
   std::uint64_t retained_part_count = 0;
   std::uint64_t retained_logical_bytes = 0;

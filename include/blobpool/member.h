@@ -29,6 +29,8 @@ std::string_view get_member_state_name(MemberState state);
 
 struct MemberStatus {
   std::string name;
+  /// Of the library.
+  std::string version;
   MemberState state = MemberState::mounting;
   std::uint64_t epoch = 0;
   std::uint64_t generation = 0;
@@ -108,6 +110,9 @@ class Member {
   virtual ~Member() = default;
 
   virtual Task<MemberStatus> get_status() = 0;
+  /// Asks the member that advertises `address`. Of its statistics, only those about its health are
+  /// set.
+  virtual Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) = 0;
   /// Fails with the mount error if the member gives up, and with `not_mounted` after `timeout`.
   virtual Task<Status> wait_until_live(Duration timeout) = 0;
 

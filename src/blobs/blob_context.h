@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/concurrency.h"
+#include "base/lru_cache.h"
 #include "blobs/blob_store.h"
-#include "blobs/cache/lru_cache.h"
 #include "blobs/read/blob_range.h"
 
 namespace blobpool {

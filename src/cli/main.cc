@@ -22,5 +22,6 @@ int main(int argument_count, char** arguments) {
   cli::add_follow_commands(command_line);
   cli::add_clickhouse_commands(command_line);
   cli::add_bench_command(command_line);
+  cli::add_completion_command(command_line);
   return command_line.run(argument_count, arguments);
 }

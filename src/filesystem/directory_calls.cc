@@ -2,9 +2,9 @@
 
 #include <climits>
 
+#include "blobpool/names.h"
 #include "filesystem/file_system.h"
 #include "filesystem/tree/part_layout.h"
-#include "member/names.h"
 
 namespace blobpool::filesystem {
 

@@ -1,5 +1,6 @@
 #include "gateway/gateway.h"
 
+#include "base/clock.h"
 #include "base/log.h"
 
 namespace blobpool::gateway {
@@ -8,7 +9,11 @@ using s3::Action;
 using s3::Reply;
 
 Task<http::ServerResponse> Gateway::handle_request(const http::ServerRequest& http_request) {
-  Reply<http::ServerResponse> reply = co_await execute_request(http_request);
+  const TimePoint start_time = get_boot_time();
+  std::optional<Action> action;
+  Reply<http::ServerResponse> reply = co_await execute_request(http_request, action);
+  observe_request_(action, reply ? reply->status : reply.error().status,
+                   get_boot_time() - start_time);
   if (reply) co_return *std::move(reply);
   if (reply.error().status == 500) {
     log_event(LogLevel::error, "gateway_request_failed", "method={} error={}", http_request.method,
@@ -17,10 +22,11 @@ Task<http::ServerResponse> Gateway::handle_request(const http::ServerRequest& ht
   co_return s3::make_error_response(reply.error());
 }
 
-Task<Reply<http::ServerResponse>> Gateway::execute_request(
-    const http::ServerRequest& http_request) {
+Task<Reply<http::ServerResponse>> Gateway::execute_request(const http::ServerRequest& http_request,
+                                                           std::optional<Action>& action) {
   CO_ASSIGN_OR_RETURN(OrderedRequest ordered, co_await receive_request(http_request));
   s3::Request& request = ordered.request;
+  action = request.action;
   CO_ASSIGN_OR_RETURN(const std::uint64_t epoch, co_await admit_request(request));
   MemberBackend backend(member_, empty_buckets_,
                         {request.action,

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "gateway/await_all.h"
+#include "base/await_all.h"
 #include "gateway/object_mapping.h"
 
 namespace blobpool::gateway {

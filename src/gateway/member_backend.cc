@@ -1,6 +1,6 @@
 #include "gateway/member_backend.h"
 
-#include "gateway/await_all.h"
+#include "base/await_all.h"
 #include "gateway/key_lister.h"
 
 namespace blobpool::gateway {

@@ -90,7 +90,7 @@ Progress describe_activity(SharedState& shared, const Leader& leader,
   const bool has_due_deletes = find_due_deletes(*state) != nullptr;
   if (status.is_paused) return {"paused"};
   if (status.leader.empty() && (has_due_deletes || !state->has_round_ended())) {
-    return {"waiting for a leader"};
+    return {kNoLeaderPhase};
   }
   if (!state->has_round_ended()) {
     if (leader.is_leading()) return leader.get_progress();
@@ -99,7 +99,7 @@ Progress describe_activity(SharedState& shared, const Leader& leader,
   }
   if (!status.rounds.back().error.empty()) return {"the last round failed"};
   if (has_due_deletes) return {"deleting", 0, status.backlog_key_count};
-  return {status.backlog_key_count > 0 ? "the store refuses deletes" : "idle"};
+  return {status.backlog_key_count > 0 ? kRefusedDeletesPhase : "idle"};
 }
 
 /// Reads that began before the change rely on the previous window, so no generation starts within

@@ -26,10 +26,11 @@ Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration,
     info.lease_remaining = head.lease_expires_at - current->store_date.date;
   }
   if (!current->has_live_lease() && head.state != HeadState::retired) {
-    const auto renewed_at = head.lease_expires_at == WallTime()
-                                ? current->last_modified
-                                : head.lease_expires_at - pool.get_config().lease_ttl;
-    info.stopped_duration = std::max<Duration>(0s, current->store_date.date - renewed_at);
+    const auto ended_at = head.state == HeadState::released || head.lease_expires_at == WallTime()
+                              ? current->last_modified
+                              : head.lease_expires_at;
+    info.stopped_duration = std::max<Duration>(0s, current->store_date.date - ended_at);
+    info.is_dead = head.state != HeadState::released && !head.is_drained;
     const auto retained =
         std::ranges::find(index.retained_parts(), std::to_underlying(registration.namespace_id),
                           &proto::RetainedParts::namespace_id);

@@ -1,7 +1,7 @@
 #include "member/catalog.h"
 
+#include "blobpool/names.h"
 #include "member/conflicts.h"
-#include "member/names.h"
 #include "member/position.h"
 
 namespace blobpool {

@@ -2,10 +2,10 @@
 
 #include <map>
 
+#include "blobpool/names.h"
 #include "member/catalog.h"
 #include "member/conflicts.h"
 #include "member/idempotency.h"
-#include "member/names.h"
 #include "member/part_writer.h"
 #include "member/position.h"
 #include "replication/relink_prover.h"

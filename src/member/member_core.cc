@@ -3,16 +3,17 @@
 #include <array>
 
 #include "base/log.h"
+#include "blobpool/names.h"
 #include "member/cancellable_wait.h"
 #include "member/catalog.h"
 #include "member/changes.h"
 #include "member/commit.h"
 #include "member/conflicts.h"
 #include "member/feed/part_tracker.h"
-#include "member/names.h"
 #include "member/part_listing.h"
 #include "member/part_reader.h"
 #include "member/part_writer.h"
+#include "member/peer_status.h"
 #include "member/snapshots.h"
 #include "refs/head/migration.h"
 
@@ -78,6 +79,7 @@ Task<> MemberCore::open_pool() {
     Result<std::unique_ptr<Pool>> pool = co_await try_open();
     if (pool) {
       services_.emplace(*std::move(pool), environment_, options_);
+      serve_status(services_->channel, [this] { return describe_status(); });
       co_return;
     }
     open_error_ = pool.error();
@@ -94,7 +96,7 @@ Task<> MemberCore::open_pool() {
 }
 
 MemberStatus MemberCore::describe_status() const {
-  MemberStatus status{.name = options_.name};
+  MemberStatus status{.name = options_.name, .version = BLOBPOOL_VERSION};
   status.statistics.store = scheduler_->get_statistics();
   if (!services_) {
     status.follow_rules = options_.follow_rules;
@@ -137,6 +139,13 @@ Task<Result<T>> MemberCore::call_services(Function function, Arguments... argume
 Task<MemberStatus> MemberCore::get_status() {
   const auto describe = [&]() -> Task<MemberStatus> { co_return describe_status(); };
   co_return co_await run_on(runtime_.get_executor(), describe());
+}
+
+Task<Result<MemberStatus>> MemberCore::fetch_peer_status(std::string address, Duration timeout) {
+  return call_services<MemberStatus>([address, timeout](Services& services) {
+    return blobpool::fetch_peer_status(services.channel, address,
+                                       services.runtime.get_time() + timeout);
+  });
 }
 
 Task<Status> MemberCore::wait_until_live(Duration timeout) {

@@ -8,8 +8,6 @@
 
 namespace blobpool {
 
-Status check_member_options(const MemberOptions& options);
-
 /// Opens the pool, and then moves each call to the runtime's thread and to the module that
 /// implements it. Construct it on that thread.
 class MemberCore : public Member {
@@ -17,6 +15,7 @@ class MemberCore : public Member {
   MemberCore(MemberEnvironment environment, MemberOptions options);
 
   Task<MemberStatus> get_status() override;
+  Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) override;
   Task<Status> wait_until_live(Duration timeout) override;
   Task<Result<std::shared_ptr<PartWriter>>> begin_part() override;
   Task<Result<CommitResult>> commit(CommitRequest request) override;

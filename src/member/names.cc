@@ -1,4 +1,4 @@
-#include "member/names.h"
+#include "blobpool/names.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>

@@ -1,5 +1,6 @@
 // Member::open(): a MemberCore with its own threads, S3 client and peer connections.
 
+#include "blobpool/names.h"
 #include "member/host.h"
 #include "member/http_peer_transport.h"
 #include "member/member_core.h"

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
+#include "blobpool/names.h"
 #include "member/conflicts.h"
-#include "member/names.h"
 #include "member/position.h"
 #include "member/runtime_pointer.h"
 

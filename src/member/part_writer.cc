@@ -3,10 +3,10 @@
 #include <set>
 #include <variant>
 
+#include "blobpool/names.h"
 #include "member/catalog.h"
 #include "member/conflicts.h"
 #include "member/feed/tracked_part.h"
-#include "member/names.h"
 #include "member/part_reader.h"
 #include "member/runtime_pointer.h"
 

@@ -1,8 +1,8 @@
 #include "member/snapshots.h"
 
+#include "blobpool/names.h"
 #include "member/conflicts.h"
 #include "member/idempotency.h"
-#include "member/names.h"
 #include "member/position.h"
 #include "member/shared_snapshots.h"
 #include "refs/head/void_snapshot.h"

@@ -1,5 +1,7 @@
 #include "refs/namespace.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/concurrency.h"
@@ -206,6 +208,9 @@ Task<Result<NamespaceId>> Namespace::register_namespace(RequestOptions options) 
   };
   CO_ASSIGN_OR_RETURN(const PoolState state,
                       co_await pool_.update_state(add_registration, options));
+  log_event(LogLevel::warning, "member_created",
+            "member={} is new, so its namespace is empty; existing_members={}", name_,
+            cached_state->registrations | std::views::transform(&Registration::name));
   co_return state.find_registration(name_)->namespace_id;
 }
 

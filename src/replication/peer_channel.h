@@ -16,6 +16,7 @@ enum class PeerMethod : std::uint8_t {
   find_chunks = 3,
   hand_over = 4,
   await_position = 5,
+  get_status = 6,
   get_batch_status = 16,
   offer_succession = 17,
   request_promise = 18,

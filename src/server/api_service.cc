@@ -75,8 +75,8 @@ Task<http::ServerResponse> ApiService::handle_request(http::ServerRequest& messa
   ApiResult result = co_await run_route(*match.route, request);
   http::ServerResponse response =
       result ? *std::move(result) : report_failure(request, result.error());
-  metrics_.record_request(match.route->method, match.route->pattern, response.status,
-                          get_boot_time() - start_time);
+  metrics_.api.record_request(match.route->method, match.route->pattern, response.status,
+                              get_boot_time() - start_time);
   co_return response;
 }
 

@@ -20,6 +20,7 @@ class ApiService {
   /// Add routes only before the first request.
   Router& get_router() { return router_; }
   History& get_history() { return history_; }
+  RequestMetrics& get_gateway_metrics() { return metrics_.gateway; }
   DrainGate& get_drain_gate() { return drain_gate_; }
 
  private:
@@ -28,7 +29,7 @@ class ApiService {
   Member& member_;
   AccessPolicy access_policy_;
   DrainGate drain_gate_;
-  RequestMetrics metrics_;
+  ListenerMetrics metrics_;
   History history_;
   Router router_;
 };

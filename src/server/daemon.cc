@@ -6,10 +6,10 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "blobpool/names.h"
 #include "clickhouse/agent_thread.h"
 #include "fuse/mount.h"
 #include "gateway/gateway.h"
-#include "member/member_core.h"
 #include "s3/client/bucket_address.h"
 #include "server/api_service.h"
 #include "server/routes/clickhouse_routes.h"
@@ -145,7 +145,13 @@ Status Daemon::start_member() {
 }
 
 Status Daemon::start_gateway() {
-  gateway_ = std::make_unique<gateway::Gateway>(*member_, options_.gateway_keys);
+  gateway_ = std::make_unique<gateway::Gateway>(
+      *member_, options_.gateway_keys,
+      [this](std::optional<s3::Action> action, int status, Duration duration) {
+        service_->get_gateway_metrics().record_request(
+            action && s3::is_write(*action) ? "write" : "read",
+            action ? s3::get_action_name(*action) : "refused", status, duration);
+      });
   http::ServerOptions listener = options_.listener;
   listener.listen_address = options_.gateway_listen_address;
   listener.format_error = [](const Error& error) { return s3::make_error_response(error); };

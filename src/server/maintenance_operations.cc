@@ -32,7 +32,8 @@ Task<Document> collect_garbage(Maintenance& maintenance, MaintenanceArguments ar
 }
 
 Task<Document> get_collector_status(Maintenance& maintenance, MaintenanceArguments /*unused*/) {
-  co_return (co_await maintenance.get_collector_status()).transform(describe_collector);
+  CO_ASSIGN_OR_RETURN(const CollectorStatus status, co_await maintenance.get_collector_status());
+  co_return json::value_from(describe_collector(status));
 }
 
 Task<Document> configure_collector(Maintenance& maintenance, CollectorSettings settings) {
@@ -98,7 +99,8 @@ Task<Document> measure_usage(Maintenance& maintenance, MaintenanceArguments argu
 }
 
 Task<Document> list_members(Maintenance& maintenance, MaintenanceArguments /*unused*/) {
-  co_return (co_await maintenance.list_members()).transform(describe_members);
+  CO_ASSIGN_OR_RETURN(const auto members, co_await maintenance.list_members());
+  co_return json::object{{"members", json::value_from(describe_members(members))}};
 }
 
 Task<Document> drop_member(Maintenance& maintenance, MaintenanceArguments arguments) {

@@ -2,15 +2,17 @@
 
 #include <vector>
 
-#include "api/documents.h"
-#include "blobpool/maintenance.h"
+#include "api/status_documents.h"
+#include "blobpool/member.h"
 
-// The JSON forms of the pool's state, shared by the HTTP API and the CLI.
+// The JSON forms of a member's and the pool's state, shared by the HTTP API and the CLI.
 
 namespace blobpool::server {
 
-/// Returns {"members": [...]}.
-json::object describe_members(std::vector<MemberInfo> members);
-json::object describe_collector(const CollectorStatus& collector);
+api::ErrorDocument describe_error(const Error& error);
+api::StatusDocument describe_status(const MemberStatus& status);
+/// Sorted by name.
+std::vector<api::MemberDocument> describe_members(std::vector<MemberInfo> members);
+api::CollectorDocument describe_collector(const CollectorStatus& collector);
 
 }  // namespace blobpool::server

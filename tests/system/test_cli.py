@@ -221,3 +221,15 @@ def test_init_is_idempotent_and_serve_needs_a_pool(start_cluster, tmp_path):
     assert (pool["lease_ttl_seconds"], pool["gc_grace_seconds"]) == (5, 300)
     assert json.loads(run_init("--json").stdout) == pool
     assert_failure(run_init("--lease-ttl", "6s"), 1, "conflict")
+
+
+def test_bash_completes_commands_and_options():
+    def complete(*words):
+        script = """source <("$0" completion bash); COMP_WORDS=("$0" "$@"); COMP_CWORD=$#
+            _blobpool "$0" "${@: -1}"; echo "${COMPREPLY[@]}" """
+        command = ["bash", "-c", script, BIN_DIRECTORY / "blobpool", *words]
+        return subprocess.check_output(command, text=True).split()
+
+    assert complete("snap") == ["snapshot"]
+    assert complete("snapshot", "res") == ["restore"]
+    assert complete("insert", "events", "--rep") == ["--replace"]

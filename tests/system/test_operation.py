@@ -16,6 +16,7 @@ from raw_api import (
     read_reply,
     send_request,
 )
+from s3_support import expect_s3_error, get_body, put_body
 
 
 def scrape_samples(member):
@@ -56,7 +57,9 @@ def test_metrics_report_what_happened(cluster, member):
 
 
 def test_alert_rules_and_manual_name_exactly_the_exported_metrics(cluster, member):
-    reader = cluster.start_member("reader", follow=["writer"])
+    reader = cluster.start_member("reader", follow=["writer"], gateway=True, mount=True)
+    put_body(reader.make_gateway_client(), "key")
+    (reader.mount / "table").mkdir()
     reader.client.collect_garbage()
     exported = {re.sub("_(bucket|count|sum)$", "", item.name) for item in scrape_samples(reader)}
 
@@ -144,3 +147,20 @@ def test_follower_is_promoted_and_the_former_writer_follows_it(cluster, member):
 
     assert list_part_names(member, position) == ["p2"]
     assert change_follows(reader, "ls", "--json").stdout == '{"follows":[]}\n'
+
+
+def test_metrics_report_gateway_requests(cluster):
+    member = cluster.start_member("writer", gateway=True)
+    client = member.make_gateway_client()
+    put_body(client, "key")
+    with expect_s3_error(404):
+        get_body(client, "absent")
+    name = "gateway_request_duration_seconds_count"
+    assert get_metric(member, name, route="put_object", status="200") == 1
+    assert get_metric(member, name, route="get_object", status="404") == 1
+
+
+def test_new_member_names_the_existing_ones(cluster, member):
+    assert '[\\"writer\\"]' in cluster.start_member("writter").read_log()
+    member.restart()
+    assert member.read_log().count("member_created") == 1

@@ -22,7 +22,15 @@ WRITES = [
     ("PUT", "/v1/snapshots/s"),
     ("PUT", "/v1/follows"),
 ]
-READS = ["/v1/tables", "/v1/status", "/v1/members", "/v1/gc", "/v1/history", "/metrics"]
+READS = [
+    "/v1/tables",
+    "/v1/status",
+    "/v1/health",
+    "/v1/members",
+    "/v1/gc",
+    "/v1/history",
+    "/metrics",
+]
 
 
 def authorize(token):

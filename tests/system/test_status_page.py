@@ -3,7 +3,7 @@
 import pytest
 
 from browser import Browser
-from harness import make_part_files
+from harness import BLOB_PREFIX, BUCKET, make_part_files, wait_until
 
 
 @pytest.fixture
@@ -36,8 +36,89 @@ def test_page_shows_the_pool_and_follows_its_changes(cluster, member, browser):
 
     reader.kill()
     browser.wait_for_text("#state", "unreachable")
+    browser.wait_for_text("#health", "does not answer; this page is")
+    browser.wait_for_value(
+        "document.querySelector('#health').innerText.match(/(\\d+) s old/)[1] > 3"
+    )
     reader.start()
     browser.wait_for_text("#state", "live")
+    browser.wait_for_value("document.querySelector('svg').querySelectorAll('polyline').length > 1")
+
+
+def get_first_line(cluster, member):
+    return cluster.run_cli("status", "--server", member.url).stdout.splitlines()[0]
+
+
+def test_first_screen_names_dead_and_lagging_members(start_cluster, browser):
+    cluster = start_cluster(lease_ttl="5s")
+    (writer,), (dead, stopped, lagging) = cluster.start_fleet(1, 3)
+    browser.call_method(
+        "Emulation.setDeviceMetricsOverride",
+        width=390,
+        height=700,
+        deviceScaleFactor=1,
+        mobile=False,
+    )
+    browser.open_page(writer.url)
+    browser.wait_for_text("#health", "The pool is healthy")
+    wait_until(lambda: get_first_line(cluster, writer) == "the pool is healthy", "status agrees")
+
+    stopped.terminate()
+    dead.kill()
+    browser.wait_for_text("#health", "reader-0 is dead")
+
+    def is_fenced():
+        return writer.client.request_json("GET", "/v1/members")["members"][0]["state"] == "fenced"
+
+    wait_until(lambda: writer.client.collect_garbage() and is_fenced(), "reader-0 is fenced")
+    members = writer.client.request_json("GET", "/v1/health")["members"]
+    assert [member["is_dead"] for member in members] == [True, False, False, False]
+    assert get_first_line(cluster, writer).startswith("the pool is unhealthy: ")
+    browser.wait_for_text("#members", "stopped")
+
+    # Without the source's process and its head, a follower cannot know that it is current.
+    source = cluster.start_member("source")
+    cluster.run_cli("follow", "add", "source", "--server", lagging.url)
+    source_id = writer.client.request_json("GET", "/v1/members")["members"][3]["namespace_id"]
+    with cluster.emulator.inject_fault(
+        "throttle", access_key=lagging.access_key, key_prefix=f"pool/heads/{source_id}"
+    ):
+        source.terminate()
+        browser.wait_for_text("#health", "behind source")
+        browser.wait_for_value(
+            "parseFloat(document.querySelector('#members').rows[3].cells[2].innerText) > 5"
+        )
+        assert browser.evaluate_script("document.documentElement.scrollWidth") <= 390
+        assert browser.evaluate_script("document.querySelector('#health').offsetTop") < 200
+
+
+def test_page_shows_an_outage_and_the_age_of_its_data(cluster, member, browser):
+    browser.open_page(member.url)
+    browser.wait_for_text("#health", "The pool is healthy")
+    with cluster.emulator.refuse_connections():
+        browser.wait_for_text("#health", "the store is unavailable for writer")
+        browser.wait_for_text("#members-age", "as of")
+        assert browser.evaluate_script("document.querySelector('#state').innerText") != "live"
+        browser.wait_for_value("/failed [1-9]/.test(document.querySelector('#charts').innerText)")
+    browser.wait_for_text("#health", "The pool is healthy")
+
+
+def test_page_agrees_with_du_and_shows_conflicts_and_failed_rounds(cluster, browser):
+    (writer,), readers = cluster.start_fleet(1, 3)
+    position = writer.client.insert_part("events", "p", make_part_files("du", size=2**20)).position
+    for reader in readers:
+        reader.client.list_parts("events", min_position=position)
+    browser.open_page(readers[0].url)
+    browser.wait_for_text("#usage", "Deduplication 4×")
+
+    cluster.start_member("other").client.insert_part("events", "p", {"a": b"other"})
+    cluster.run_cli("follow", "add", "other", "--server", readers[1].url)
+    browser.wait_for_text("#health", "reader-1 has name conflicts")
+
+    for key in cluster.store.list_objects(BLOB_PREFIX):
+        cluster.store.make_s3_client().delete_object(Bucket=BUCKET, Key=key)
+    cluster.run_cli("gc", "--full", "--server", writer.url, check=False)
+    browser.wait_for_text("#health", "the collector's last round failed")
 
 
 def test_page_asks_for_a_token(cluster, browser):
@@ -47,15 +128,21 @@ def test_page_asks_for_a_token(cluster, browser):
     def submit_token(token):
         browser.evaluate_script(
             f"document.querySelector('#token').value = '{token}';"
-            "document.querySelector('button').click()"
+            "document.querySelector('#login button').click()"
         )
 
     browser.open_page(member.url)
     browser.wait_for_text("#login", "requires a token")
     submit_token("wrong")
     browser.wait_for_text("#error", "not valid")
+    for token, code in [("\u201cread-only\u201d", "U+201C"), ("read\u200b-only", "U+200B")]:
+        submit_token(token)
+        browser.wait_for_text("#error", code)
     submit_token("read-only")
     browser.wait_for_text("#members", "writer")
+    browser.evaluate_script("document.querySelector('#sign-out').click()")
+    browser.open_page(member.url)
+    browser.wait_for_text("#login", "requires a token")
 
 
 def test_page_of_another_origin_cannot_write(cluster, member, browser):

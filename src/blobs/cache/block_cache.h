@@ -3,8 +3,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/lru_cache.h"
 #include "blobs/cache/cache_tag.h"
-#include "blobs/cache/lru_cache.h"
 #include "blobs/checksums.h"
 
 namespace blobpool {

@@ -1,16 +1,12 @@
 #include "cli/output/output.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cerrno>
 #include <ranges>
 #include <system_error>
-
-#include "blobpool/bytes.h"
 
 namespace blobpool::cli {
 
@@ -19,25 +15,6 @@ void write_output(std::FILE* file, std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), file) != bytes.size() || std::fflush(file) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write the output");
   }
-}
-
-std::string format_size(std::uint64_t byte_count) {
-  constexpr std::array kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
-  auto value = static_cast<double>(byte_count);
-  std::size_t unit_index = 0;
-  for (; byte_count >= kKiB; byte_count /= kKiB) {
-    value /= kKiB;
-    ++unit_index;
-  }
-  return fmt::format("{:.{}f} {}", value, unit_index == 0 ? 0 : 1, kUnits.at(unit_index));
-}
-
-std::string format_count(std::uint64_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
-std::string format_duration(Duration duration) {
-  return absl::FormatDuration(absl::FromChrono(duration));
 }
 
 std::string escape_name(std::string_view name) {

@@ -4,7 +4,7 @@
 #include <string>
 #include <tuple>
 
-#include "blobs/cache/lru_cache.h"
+#include "base/lru_cache.h"
 #include "filesystem/content/file_content.h"
 
 namespace blobpool::filesystem {

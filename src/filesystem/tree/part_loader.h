@@ -1,6 +1,6 @@
 #pragma once
 
-#include "blobs/cache/lru_cache.h"
+#include "base/lru_cache.h"
 #include "filesystem/tree/tree.h"
 
 namespace blobpool::filesystem {

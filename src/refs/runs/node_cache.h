@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/concurrency.h"
-#include "blobs/cache/lru_cache.h"
+#include "base/lru_cache.h"
 #include "format/run_nodes.h"
 #include "pool/pool.h"
 

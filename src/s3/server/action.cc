@@ -2,6 +2,9 @@
 
 #include <absl/strings/match.h>
 
+#include <boost/describe/enum.hpp>
+#include <boost/describe/enum_to_string.hpp>
+
 namespace blobpool::s3 {
 namespace {
 
@@ -64,6 +67,16 @@ std::string join_subresources(const http::Target& target) {
 }
 
 }  // namespace
+
+BOOST_DESCRIBE_ENUM(Action, list_buckets, head_bucket, get_location, get_configuration,
+                    list_objects, list_versions, list_uploads, list_parts, get_object, head_object,
+                    get_tagging, create_bucket, delete_bucket, put_configuration,
+                    delete_configuration, put_object, copy_object, delete_object, delete_objects,
+                    create_upload, upload_part, copy_part, complete_upload, abort_upload)
+
+std::string_view get_action_name(Action action) {
+  return boost::describe::enum_to_string(action, "unknown");
+}
 
 Reply<Action> find_action(std::string_view method, const http::Headers& headers,
                           const http::Target& target, const ObjectName& name) {

@@ -37,6 +37,9 @@ enum class Action : std::uint8_t {
   abort_upload,
 };
 
+/// Returns the enumerator's name.
+std::string_view get_action_name(Action action);
+
 constexpr bool is_write(Action action) { return action >= Action::create_bucket; }
 
 /// True if the request's body is object content.

@@ -27,6 +27,7 @@ void History::record_observation(const MemberObservation& observation, WallTime 
   for (const RequestClassStatistics& request_class : statistics.store.classes) {
     sample.store_request_count += request_class.attempt_count;
     sample.throttled_request_count += request_class.throttled_count;
+    sample.failed_request_count += request_class.failed_count;
   }
   if (observation.collector) {
     sample.pool_physical_bytes = observation.collector->indexed_bytes;

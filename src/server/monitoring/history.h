@@ -29,14 +29,15 @@ class History {
     std::uint64_t read_bytes = 0;
     std::uint64_t store_request_count = 0;
     std::uint64_t throttled_request_count = 0;
+    std::uint64_t failed_request_count = 0;
     std::uint64_t pool_physical_bytes = 0;
     std::uint64_t gc_backlog_bytes = 0;
 
     BOOST_DESCRIBE_CLASS(Sample, (),
                          (time_ms, lease_margin_seconds, replica_lag_seconds, lane_depth,
                           transaction_count, written_bytes, deduplicated_bytes, read_bytes,
-                          store_request_count, throttled_request_count, pool_physical_bytes,
-                          gc_backlog_bytes),
+                          store_request_count, throttled_request_count, failed_request_count,
+                          pool_physical_bytes, gc_backlog_bytes),
                          (), ())
   };
 

@@ -151,8 +151,8 @@ void add_collector_metrics(FamilyBuilder& metrics, const CollectorStatus& collec
 
 }  // namespace
 
-RequestMetrics::RequestMetrics()
-    : durations_("blobpool_http_request_duration_seconds",
+RequestMetrics::RequestMetrics(std::string_view interface)
+    : durations_(fmt::format("blobpool_{}_request_duration_seconds", interface),
                  "Time from a request's header to its reply's header.", {}) {}
 
 void RequestMetrics::record_request(std::string_view method, std::string_view route, int status,

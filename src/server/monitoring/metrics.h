@@ -21,7 +21,8 @@ using MetricFamilies = std::vector<prometheus::MetricFamily>;
 /// Counts and times HTTP requests. Thread-safe.
 class RequestMetrics {
  public:
-  RequestMetrics();
+  /// `interface` is "http" or "gateway".
+  explicit RequestMetrics(std::string_view interface);
 
   /// `method` and `route` must outlive this object, and come from a fixed set.
   void record_request(std::string_view method, std::string_view route, int status,
@@ -35,6 +36,11 @@ class RequestMetrics {
   std::mutex mutex_;
   /// A lookup by labels allocates, so each series is resolved once.
   std::map<SeriesKey, prometheus::Histogram*> series_;
+};
+
+struct ListenerMetrics {
+  RequestMetrics api{"http"};
+  RequestMetrics gateway{"gateway"};
 };
 
 /// What the member knows without a request to the store.

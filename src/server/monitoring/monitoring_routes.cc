@@ -2,55 +2,45 @@
 
 #include <prometheus/text_serializer.h>
 
-#include "api/error_mapping.h"
-#include "server/follow_rules.h"
+#include "server/monitoring/health.h"
+#include "server/pool_documents.h"
 #include "server/routes/routes.h"
 
 namespace blobpool::server {
 namespace {
 
-json::value describe_status(const MemberStatus& status) {
-  json::array sources;
-  for (const FollowStatistics& source : status.statistics.replication.sources) {
-    sources.push_back({{"member", source.source},
-                       {"lag_seconds", to_seconds(source.lag)},
-                       {"is_peer_connected", source.is_peer_connected}});
-  }
-  const StoreHealthStatus& store = status.statistics.store.health;
-  return {{"member", status.name},
-          {"state", get_member_state_name(status.state)},
-          {"epoch", status.epoch},
-          {"generation", status.generation},
-          {"lease_lapse_count", status.lease_lapse_count},
-          {"table_count", status.table_count},
-          {"part_count", status.part_count},
-          {"is_gc_leader", status.is_gc_leader},
-          {"bytes", status.byte_count},
-          {"lease_margin_seconds", to_seconds(status.statistics.refs.lease_margin)},
-          {"follows", json::value_from(format_follow_rules(status.follow_rules))},
-          {"sources", std::move(sources)},
-          {"uncommitted_relink_age_seconds",
-           to_seconds(status.statistics.replication.uncommitted_relink_age)},
-          {"has_successor", status.has_successor},
-          {"void_snapshots", json::value_from(status.void_snapshots)},
-          {"unknown_sources", json::value_from(status.unknown_sources)},
-          {"conflicted_part_count", status.conflicted_part_count},
-          {"conflicted_tables", json::value_from(status.conflicted_tables)},
-          {"store",
-           {{"state", get_store_state_name(store.state)},
-            {"state_age_seconds", to_seconds(store.state_age)},
-            {"last_error", store.last_error}}},
-          {"mount_error",
-           status.mount_error ? api::encode_error(*status.mount_error).at("error") : json::value()},
-          {"version", BLOBPOOL_VERSION}};
-}
+constexpr Duration kPeerStatusTimeout = 2s;
 
 http::ServerResponse make_text_response(std::string text) {
   return make_response("text/plain; charset=utf-8", Bytes(std::move(text)));
 }
 
 Task<ApiResult> get_status(const ApiRequest& request) {
-  co_return make_json_response(describe_status(co_await request.member.get_status()));
+  co_return make_json_response(
+      json::value_from(describe_status(co_await request.member.get_status())));
+}
+
+Task<ApiResult> get_health(const ApiRequest& request) {
+  Member& member = request.member;
+  const auto read_health = [&]() -> Task<Result<api::HealthDocument>> {
+    CO_ASSIGN_OR_RETURN(Maintenance* const maintenance, co_await member.get_maintenance());
+    co_return co_await read_pool_health(*maintenance);
+  };
+  const Result<api::HealthDocument> result = co_await read_health();
+  api::HealthDocument health =
+      result ? *result : api::HealthDocument{.pool_error = describe_error(result.error())};
+  const MemberStatus status = co_await member.get_status();
+  // Peers answer only a process that holds a lease.
+  if (status.state == MemberState::live) {
+    co_await add_member_statuses(
+        health, [&](const api::MemberDocument& peer) -> Task<Result<api::StatusDocument>> {
+          if (peer.name == status.name) co_return describe_status(status);
+          co_return (co_await member.fetch_peer_status(peer.address, kPeerStatusTimeout))
+              .transform(describe_status);
+        });
+  }
+  assess_health(health, describe_status(status));
+  co_return make_json_response(encode_health(health));
 }
 
 /// Does not involve the member's thread: an outage or a long load must not get the process killed.
@@ -70,19 +60,21 @@ Task<ApiResult> check_readiness(Member& member, const DrainGate& gate, fuse::Mou
   co_return make_text_response("ok\n");
 }
 
-Task<ApiResult> get_metrics(Member& member, const RequestMetrics& metrics, fuse::Mount* mount) {
+Task<ApiResult> get_metrics(Member& member, const ListenerMetrics& metrics, fuse::Mount* mount) {
   MetricFamilies families = make_member_metrics(co_await observe_member(member));
   if (mount != nullptr) families.append_range(make_mount_metrics(co_await mount->get_status()));
-  families.append_range(metrics.collect_families());
+  families.append_range(metrics.api.collect_families());
+  families.append_range(metrics.gateway.collect_families());
   co_return make_response("text/plain; version=0.0.4; charset=utf-8",
                           Bytes(prometheus::TextSerializer().Serialize(families)));
 }
 
 }  // namespace
 
-void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate,
+void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, const DrainGate& gate,
                            fuse::Mount* mount) {
   router.add_route({"GET", "/v1/status", get_status});
+  router.add_route({"GET", "/v1/health", get_health});
   router.add_route({"GET", "/metrics", [&metrics, mount](const ApiRequest& request) {
                       return get_metrics(request.member, metrics, mount);
                     }});

@@ -21,6 +21,15 @@ constexpr unsigned char kPageScript[] = {
 constexpr unsigned char kChartScript[] = {
 #embed "status_page/chart.js"
 };
+constexpr unsigned char kFormatScript[] = {
+#embed "status_page/format.js"
+};
+constexpr unsigned char kPlotsScript[] = {
+#embed "status_page/plots.js"
+};
+constexpr unsigned char kTablesScript[] = {
+#embed "status_page/tables.js"
+};
 
 Task<ApiResult> send_asset(const char* content_type, std::span<const unsigned char> content) {
   const std::string_view text(reinterpret_cast<const char*>(content.data()), content.size());
@@ -51,6 +60,9 @@ void add_status_page_routes(Router& router, const History& history) {
   add_asset("/page.css", "text/css; charset=utf-8", kStyle);
   add_asset("/page.js", "text/javascript; charset=utf-8", kPageScript);
   add_asset("/chart.js", "text/javascript; charset=utf-8", kChartScript);
+  add_asset("/format.js", "text/javascript; charset=utf-8", kFormatScript);
+  add_asset("/plots.js", "text/javascript; charset=utf-8", kPlotsScript);
+  add_asset("/tables.js", "text/javascript; charset=utf-8", kTablesScript);
   router.add_route({"GET", "/v1/history", [&history](const ApiRequest& request) {
                       return get_history(request, history);
                     }});

@@ -35,10 +35,13 @@ Task<ApiResult> run_operation(const MaintenanceOperation& operation, const ApiRe
 
 void add_maintenance_routes(Router& router) {
   for (const MaintenanceOperation& operation : get_maintenance_operations()) {
-    router.add_route(
-        {operation.method, operation.path,
-         [&operation](const ApiRequest& request) { return run_operation(operation, request); },
-         operation.parameter_names});
+    const auto handle = [&operation](const ApiRequest& request) {
+      return run_operation(operation, request);
+    };
+    router.add_route({operation.method, operation.path, handle, operation.parameter_names});
+    // The status page may only read.
+    if (operation.path == std::string_view("/v1/du"))
+      router.add_route({"GET", "/v1/usage", handle});
   }
 }
 

@@ -16,7 +16,7 @@ void add_list_routes(Router& router);
 void add_file_routes(Router& router);
 void add_snapshot_routes(Router& router);
 void add_replication_routes(Router& router);
-void add_monitoring_routes(Router& router, const RequestMetrics& metrics, const DrainGate& gate,
+void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, const DrainGate& gate,
                            fuse::Mount* mount);
 void add_status_page_routes(Router& router, const History& history);
 

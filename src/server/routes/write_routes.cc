@@ -1,6 +1,6 @@
 // Inserts, drops and transactions.
 
-#include "member/names.h"
+#include "blobpool/names.h"
 #include "server/routes/routes.h"
 #include "server/routes/tar_ingest.h"
 #include "server/routes/transaction_parser.h"

@@ -1,7 +1,8 @@
-// A line chart of one or two series over time.
+// A line chart of up to three series over time.
 
 const WIDTH = 320;
 const HEIGHT = 130;
+const MAX_SAMPLE_GAP_MS = 3000;
 const PLOT = { left: 58, right: WIDTH - 2, top: 8, bottom: HEIGHT - 18 };
 
 /** Strings among `children` become text nodes, never markup. */
@@ -24,6 +25,16 @@ function roundUp(value, isBinary) {
   if (isBinary) return 2 ** Math.ceil(Math.log2(value));
   const magnitude = 10 ** Math.floor(Math.log10(value));
   return magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= value);
+}
+
+/** Returns the runs of indices between which the process took no samples. */
+function splitAtGaps(times) {
+  const runs = [];
+  times.forEach((time, index) => {
+    if (index === 0 || time - times[index - 1] > MAX_SAMPLE_GAP_MS) runs.push([]);
+    runs.at(-1).push(index);
+  });
+  return runs;
 }
 
 export class Chart {
@@ -82,12 +93,15 @@ export class Chart {
     ]);
     shapes.push(createLabel(PLOT.left, HEIGHT - 3, "start", formatTime(times[0])));
     shapes.push(createLabel(PLOT.right, HEIGHT - 3, "end", formatTime(times.at(-1))));
-    this.#values.forEach((values, seriesIndex) => {
-      const points = values.map((value, index) => `${getX(times[index])},${getY(value)}`).join(" ");
-      const area = `${PLOT.left},${PLOT.bottom} ${points} ${PLOT.right},${PLOT.bottom}`;
-      shapes.push(createElement("polygon", { class: `series-${seriesIndex}`, points: area }));
-      shapes.push(createElement("polyline", { class: `series-${seriesIndex}`, points }));
-    });
+    for (const run of splitAtGaps(times)) {
+      const [left, right] = [run[0], run.at(-1)].map((index) => getX(times[index]));
+      this.#values.forEach((values, seriesIndex) => {
+        const points = run.map((index) => `${getX(times[index])},${getY(values[index])}`).join(" ");
+        const area = `${left},${PLOT.bottom} ${points} ${right},${PLOT.bottom}`;
+        shapes.push(createElement("polygon", { class: `series-${seriesIndex}`, points: area }));
+        shapes.push(createElement("polyline", { class: `series-${seriesIndex}`, points }));
+      });
+    }
 
     const cursorTime = times[0] + Math.min(this.#cursorFraction ?? 1, 1) * span;
     const shownIndex = times.findIndex((time) => time >= cursorTime);

@@ -1,262 +1,206 @@
-// Polls the member's read-only routes and shows their replies.
+// Polls the member's read-only routes, and shows their replies with their age.
 
-import { Chart, createElement, formatTime } from "./chart.js";
+import { createElement } from "./chart.js";
+import { formatAge, formatBytes, formatNumber, formatSeconds } from "./format.js";
+import { addSamples, getLastSampleTime } from "./plots.js";
+import { getElement, setChildren, showCollector, showMembers, showSources } from "./tables.js";
 
-const MEMBER_POLL_INTERVAL_MS = 2000;
-// Each poll of the pool reads every member's head from the bucket.
-const POOL_POLL_INTERVAL_MS = 10000;
+// Together they show an outage within 3 s, even on a member that makes no other request.
+const STATUS_POLL_INTERVAL_MS = 400;
+const HEALTH_POLL_INTERVAL_MS = 1500;
+const HISTORY_POLL_INTERVAL_MS = 2000;
+const MAX_STATUS_AGE_MS = 3000;
+const MAX_HEALTH_AGE_MS = 6000;
 const REQUEST_TIMEOUT_MS = 15000;
-const HISTORY_SPAN_MS = 30 * 60 * 1000;
-const RATE_WINDOW_SAMPLE_COUNT = 3;
-const SHOWN_ROUND_COUNT = 8;
+const SHOWN_PROBLEM_COUNT = 8;
+// A measurement reads every manifest, so in a larger pool it waits for a click.
+const MAX_AUTOMATIC_USAGE_PART_COUNT = 2000;
+const USAGE_POLL_INTERVAL_MS = 10000;
 
-const getElement = (id) => document.getElementById(id);
-const formatNumber = (value) =>
-  value.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 2 : 0 });
-const formatSeconds = (value) =>
-  value > 0 && value < 1 ? `${Math.round(value * 1000)} ms` : `${+value.toFixed(1)} s`;
-const formatRate = (value) => `${formatNumber(+value.toFixed(1))}/s`;
-const formatRatio = (value) => `${formatNumber(value)}×`;
+/** The newest reply of a route, and the error of the newest request. */
+class Resource {
+  document = null;
+  error = null;
+  receivedAt = Date.now();
+  isLoading = false;
 
-function formatBytes(value) {
-  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
-  const index = Math.min(Math.floor(Math.log2(Math.max(value, 1)) / 10), units.length - 1);
-  return `${+(value / 1024 ** index).toFixed(index === 0 ? 0 : 1)} ${units[index]}`;
+  constructor(getPath, { hasTimeout = true, onReply = () => {} } = {}) {
+    Object.assign(this, { getPath, hasTimeout, onReply });
+  }
+
+  async refresh() {
+    const token = sessionStorage.getItem("token");
+    this.isLoading = true;
+    try {
+      const response = await fetch(this.getPath(), {
+        headers: token ? { Authorization: `Bearer ${token}` } : {},
+        signal: this.hasTimeout ? AbortSignal.timeout(REQUEST_TIMEOUT_MS) : null,
+      });
+      const body = await response.json();
+      this.error = response.ok ? (body.pool_error ?? null) : { code: body.error.code };
+      if (!this.error) Object.assign(this, { document: body, receivedAt: Date.now() });
+    } catch {
+      this.error = { code: "unreachable" };
+    }
+    this.isLoading = false;
+    if (!this.error) this.onReply(this.document);
+    renderPage();
+  }
+
+  isStale(maxAgeMs) {
+    return this.error !== null || Date.now() - this.receivedAt > maxAgeMs;
+  }
 }
 
-/** Returns a function that gives the per-second rate of a counter, which a restart resets. */
-function makeRateGetter(field) {
-  return (sample, index, samples) => {
-    const earlier = samples[Math.max(index - RATE_WINDOW_SAMPLE_COUNT, 0)];
-    const seconds = (sample.time_ms - earlier.time_ms) / 1000;
-    return seconds > 0 ? Math.max(sample[field] - earlier[field], 0) / seconds : 0;
+const status = new Resource(() => "v1/status");
+const health = new Resource(() => "v1/health", { onReply: refreshUsageIfSmall });
+const usage = new Resource(() => "v1/usage", { hasTimeout: false });
+const history = new Resource(() => `v1/history?after=${getLastSampleTime()}`, {
+  onReply: ({ samples }) => addSamples(samples),
+});
+let tokenError = "";
+
+function refreshUsageIfSmall({ members, collector }) {
+  const counts = members.map((member) => member.status?.part_count ?? member.retained_part_count);
+  const isSmall = Math.max(collector.indexed_blob_count, ...counts) <= MAX_AUTOMATIC_USAGE_PART_COUNT;
+  const isDue = !usage.document || usage.isStale(USAGE_POLL_INTERVAL_MS);
+  if (isSmall && isDue && !usage.isLoading) usage.refresh();
+}
+
+function listProblems() {
+  const makeCritical = (message) => ({ severity: "critical", message });
+  if (status.isStale(MAX_STATUS_AGE_MS)) {
+    const age = status.document ? `; this page is ${formatAge(status.receivedAt)} old` : "";
+    return [makeCritical(`${status.document?.member ?? "the member"} does not answer${age}`)];
+  }
+  const { member, state, problems } = status.document;
+  if (health.isStale(MAX_HEALTH_AGE_MS)) {
+    const age = formatAge(health.receivedAt);
+    return [...problems, makeCritical(`the pool's state has been unavailable for ${age}`)];
+  }
+  // The status has this process's own problems sooner.
+  const isOther = (problem) => problem.member !== member || state === "standby";
+  return [...problems, ...(health.document?.problems.filter(isOther) ?? [])];
+}
+
+function showHealth() {
+  const problems = listProblems().sort((left, right) => left.severity.localeCompare(right.severity));
+  const severity = problems[0]?.severity ?? (health.document ? "healthy" : "unknown");
+  const headlines = {
+    critical: "The pool is unhealthy",
+    warning: "The pool is degraded",
+    healthy: "The pool is healthy",
+    unknown: "Checking the pool",
   };
+  const lines = problems.slice(0, SHOWN_PROBLEM_COUNT).map((problem) => problem.message);
+  if (problems.length > lines.length) {
+    lines.push(`blobpool status lists ${problems.length - lines.length} more`);
+  }
+  getElement("health").dataset.severity = severity;
+  setChildren("health", [
+    createElement("h2", {}, headlines[severity]),
+    createElement("ul", {}, ...lines.map((line) => createElement("li", {}, line))),
+  ]);
 }
 
-function getDeduplicationRatio(sample) {
-  const storedBytes = sample.written_bytes - sample.deduplicated_bytes;
-  return storedBytes > 0 ? sample.written_bytes / storedBytes : 1;
+function showFigures(id, figures) {
+  const createCard = ([label, value]) =>
+    createElement(
+      "div",
+      { class: "card" },
+      createElement("dt", {}, label),
+      createElement("dd", {}, value),
+    );
+  setChildren(id, Object.entries(figures).map(createCard));
 }
 
-const charts = [
-  {
-    title: "Lease margin",
-    series: { remaining: (sample) => sample.lease_margin_seconds },
-    format: formatSeconds,
-    minTop: 5,
-  },
-  {
-    title: "Replica lag",
-    series: { "slowest source": (sample) => sample.replica_lag_seconds },
-    format: formatSeconds,
-    minTop: 0.1,
-  },
-  {
-    title: "Client traffic",
-    series: { written: makeRateGetter("written_bytes"), read: makeRateGetter("read_bytes") },
-    format: (value) => `${formatBytes(value)}/s`,
-    minTop: 1024,
-    isBinary: true,
-  },
-  {
-    title: "Store requests",
-    series: {
-      sent: makeRateGetter("store_request_count"),
-      throttled: makeRateGetter("throttled_request_count"),
-    },
-    format: formatRate,
-    minTop: 2,
-  },
-  {
-    title: "Transactions",
-    series: { committed: makeRateGetter("transaction_count") },
-    format: formatRate,
-    minTop: 2,
-  },
-  {
-    title: "Ref lane depth",
-    series: { waiting: (sample) => sample.lane_depth },
-    format: formatNumber,
-    minTop: 2,
-  },
-  {
-    title: "Deduplication ratio",
-    series: { "written ÷ uploaded": getDeduplicationRatio },
-    format: formatRatio,
-    minTop: 2,
-  },
-  {
-    title: "Pool at the last round",
-    series: {
-      reachable: (sample) => sample.pool_physical_bytes,
-      "to delete": (sample) => sample.gc_backlog_bytes,
-    },
-    format: formatBytes,
-    minTop: 1024,
-    isBinary: true,
-  },
-].map((definition) => new Chart(getElement("charts"), definition));
-
-let samples = [];
-
-async function fetchDocument(path) {
-  const token = sessionStorage.getItem("token");
-  const response = await fetch(path, {
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+function showStatus(member) {
+  document.title = `${member.member} · blobpool`;
+  setChildren("member", [member.member]);
+  const hasOutage = member.state === "live" && ["unavailable", "stalled"].includes(member.store.state);
+  const ownState = hasOutage ? "storage outage" : member.state;
+  const state = status.isStale(MAX_STATUS_AGE_MS) ? "unreachable" : ownState;
+  getElement("state").textContent = getElement("state").dataset.state = state;
+  setChildren("details", [
+    `epoch ${member.epoch} · generation ${member.generation} · version ${member.version}`,
+  ]);
+  showFigures("summary", {
+    Tables: formatNumber(member.table_count),
+    Parts: formatNumber(member.part_count),
+    "Logical size": formatBytes(member.bytes),
+    "Lease margin": formatSeconds(member.lease_margin_seconds),
+    "Lease lapses": formatNumber(member.lease_lapse_count),
   });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
-  return body;
+  showSources(member);
 }
 
-function showAlert(id, message) {
-  Object.assign(getElement(id), { textContent: message, hidden: !message });
-}
-
-function showState(badge, state) {
-  badge.textContent = badge.dataset.state = state;
-  return badge;
-}
-
-function showTable(id, header, rows) {
-  const createRow = (tag, cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  getElement(id).hidden = rows.length === 0;
-  getElement(id).replaceChildren(createRow("th", header), ...rows.map((row) => createRow("td", row)));
-}
-
-function showStatus(status) {
-  document.title = `${status.member} · blobpool`;
-  getElement("member").textContent = status.member;
-  showState(getElement("state"), status.state);
-  getElement("details").textContent =
-    `epoch ${status.epoch} · generation ${status.generation} · version ${status.version}`;
-  showAlert("error", status.mount_error?.message ?? "");
-  const figures = {
-    Tables: formatNumber(status.table_count),
-    Parts: formatNumber(status.part_count),
-    "Logical size": formatBytes(status.bytes),
-    Deduplication: formatRatio(samples.length > 0 ? getDeduplicationRatio(samples.at(-1)) : 1),
-    "Lease margin": formatSeconds(status.lease_margin_seconds),
-    "Lease lapses": formatNumber(status.lease_lapse_count),
-  };
-  getElement("summary").replaceChildren(
-    ...Object.entries(figures).map(([label, value]) =>
-      createElement(
-        "div",
-        { class: "card" },
-        createElement("dt", {}, label),
-        createElement("dd", {}, value),
-      ),
-    ),
-  );
-  const sourceRows = [
-    ...status.sources.map((source) => [
-      source.member,
-      formatSeconds(source.lag_seconds),
-      source.is_peer_connected ? "peer connection" : "bucket",
-    ]),
-    ...status.unknown_sources.map((member) => [member, "unknown", "not a member of the pool"]),
-  ];
-  getElement("sources-card").hidden = sourceRows.length === 0;
-  showTable("sources", ["Source", "Lag", "Changes arrive from"], sourceRows);
-}
-
-function showMembers(members) {
-  const createName = ({ name, address }) =>
-    /^https?:\/\//.test(address) ? createElement("a", { href: address }, name) : name;
-  showTable(
-    "members",
-    ["Member", "State", "Lease", "Epoch", "Generation", "Transactions", "Retains"],
-    members.map((member) => [
-      createName(member),
-      showState(createElement("span", { class: "badge" }), member.state),
-      member.state === "live" ? formatSeconds(member.lease_remaining_seconds) : "",
-      ...[member.epoch, member.generation, member.sequence].map(formatNumber),
-      member.stopped_seconds === null
-        ? ""
-        : `${formatBytes(member.retained_logical_bytes)}, stopped for ${formatSeconds(member.stopped_seconds)}`,
-    ]),
-  );
-}
-
-function showCollector(collector) {
-  const { progress, lagging_members: laggingMembers } = collector;
-  getElement("collector").textContent = [
-    collector.leader ? `leader ${collector.leader}` : "no leader",
-    `generation ${collector.generation}`,
-    progress.phase,
-    `${formatNumber(collector.backlog_key_count)} keys to delete`,
-    ...(laggingMembers.length > 0 ? [`waiting for ${laggingMembers.join(", ")}`] : []),
+function formatUsage(pool) {
+  const ratio = pool.physical_bytes > 0 ? pool.logical_bytes / pool.physical_bytes : 1;
+  return [
+    `Deduplication ${formatNumber(+ratio.toFixed(1))}×`,
+    `${formatBytes(pool.logical_bytes)} in all members`,
+    `${formatBytes(pool.physical_bytes)} stored`,
+    `${formatBytes(pool.reclaimable_bytes)} reclaimable`,
+    ...(pool.retained_bytes > 0 ? [`${formatBytes(pool.retained_bytes)} only in stopped members`] : []),
+    `measured ${formatAge(usage.receivedAt)} ago`,
   ].join(" · ");
-  Object.assign(getElement("collector-progress"), {
-    hidden: progress.total_count === 0,
-    max: Math.max(progress.total_count, 1),
-    value: progress.done_count,
-  });
-  showTable(
-    "rounds",
-    ["Round", "Started", "Duration", "Deleted"],
-    collector.rounds
-      .slice(-SHOWN_ROUND_COUNT)
-      .reverse()
-      .map((round) => [
-        `${round.generation}${round.is_full ? " (full)" : ""}`,
-        formatTime(round.started_at),
-        formatSeconds(round.duration_seconds),
-        round.error ||
-          `${formatNumber(round.deleted_blob_count)} blobs, ${formatBytes(round.deleted_bytes)}`,
-      ]),
-  );
 }
 
-async function refreshMember() {
-  try {
-    const [status, history] = await Promise.all([
-      fetchDocument("v1/status"),
-      fetchDocument(`v1/history?after=${samples.at(-1)?.time_ms ?? 0}`),
-    ]);
-    const lastTime = samples.at(-1)?.time_ms ?? 0;
-    samples.push(...history.samples.filter((sample) => sample.time_ms > lastTime));
-    samples = samples.filter((sample) => sample.time_ms > samples.at(-1).time_ms - HISTORY_SPAN_MS);
-    getElement("login").hidden = true;
-    document.querySelector("main").hidden = false;
-    showStatus(status);
-    for (const chart of charts) chart.setSamples(samples);
-  } catch (error) {
-    const needsToken = error.code === "unauthorized";
-    getElement("login").hidden = !needsToken;
-    showState(getElement("state"), needsToken ? "" : "unreachable");
-    showAlert("error", needsToken && !sessionStorage.getItem("token") ? "" : error.message);
+function showPool() {
+  const isStale = health.isStale(MAX_HEALTH_AGE_MS);
+  getElement("pool").classList.toggle("stale", isStale);
+  const age = health.document ? `as of ${formatAge(health.receivedAt)} ago` : "unknown";
+  for (const id of ["members-age", "collector-age"]) setChildren(id, isStale ? [age] : []);
+  if (health.document) {
+    showMembers(health.document.members);
+    showCollector(health.document.collector);
   }
+  const fallback = usage.error ? "The pool's size could not be measured" : "The pool is not measured yet";
+  setChildren("usage", [usage.document ? formatUsage(usage.document) : fallback]);
+  getElement("measure").disabled = usage.isLoading;
 }
 
-async function refreshPool() {
-  try {
-    const [{ members }, collector] = await Promise.all(["v1/members", "v1/gc"].map(fetchDocument));
-    showMembers(members);
-    showCollector(collector);
-    showAlert("pool-error", "");
-  } catch (error) {
-    showAlert("pool-error", `The pool's state could not be refreshed: ${error.message}`);
-  }
+function renderPage() {
+  const needsToken = status.error?.code === "unauthorized";
+  const hasToken = sessionStorage.getItem("token") !== null;
+  const message = tokenError || (needsToken && hasToken ? "The token is not valid." : "");
+  Object.assign(getElement("error"), { textContent: message, hidden: !message });
+  getElement("login").hidden = !needsToken;
+  getElement("sign-out").hidden = needsToken || !hasToken;
+  getElement("health").hidden = needsToken || !(status.document || status.error);
+  const main = document.querySelector("main");
+  main.hidden = needsToken || !status.document;
+  main.classList.toggle("stale", status.isStale(MAX_STATUS_AGE_MS));
+  if (!getElement("health").hidden) showHealth();
+  if (main.hidden) return;
+  showStatus(status.document);
+  showPool();
 }
 
 /** A hidden tab makes no requests. */
-async function pollForever(refresh, intervalMs) {
+async function pollForever(resource, intervalMs) {
   for (;;) {
-    if (!document.hidden) await refresh();
+    if (!document.hidden) await resource.refresh();
     await new Promise((resolve) => setTimeout(resolve, intervalMs));
   }
 }
 
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", getElement("token").value.trim());
-  refreshMember();
-  refreshPool();
+  const token = getElement("token").value.trim();
+  const code = token.match(/[^ -~]/u)?.[0].codePointAt(0).toString(16).toUpperCase();
+  tokenError = code ? `The token is not valid: it has the character U+${code.padStart(4, "0")}.` : "";
+  if (!code) sessionStorage.setItem("token", token);
+  for (const resource of [status, health, history]) resource.refresh();
 };
+getElement("sign-out").onclick = () => {
+  sessionStorage.removeItem("token");
+  location.reload();
+};
+getElement("measure").onclick = () => usage.refresh();
 
-pollForever(refreshMember, MEMBER_POLL_INTERVAL_MS);
-pollForever(refreshPool, POOL_POLL_INTERVAL_MS);
+pollForever(status, STATUS_POLL_INTERVAL_MS);
+pollForever(health, HEALTH_POLL_INTERVAL_MS);
+pollForever(history, HISTORY_POLL_INTERVAL_MS);
+// Ages grow while no reply arrives.
+setInterval(renderPage, STATUS_POLL_INTERVAL_MS);

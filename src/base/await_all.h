@@ -7,7 +7,7 @@
 
 #include "blobpool/task.h"
 
-namespace blobpool::gateway {
+namespace blobpool {
 
 /// Runs `tasks` concurrently on the caller's executor, and returns their results in order.
 template <typename T>
@@ -27,4 +27,4 @@ Task<std::vector<T>> await_all(std::vector<Task<T>> tasks) {
   co_return std::move(results);
 }
 
-}  // namespace blobpool::gateway
+}  // namespace blobpool

@@ -16,5 +16,6 @@ Status check_part_name(std::string_view table, std::string_view part);
 Status check_file_path(std::string_view path);
 Status check_member_name(std::string_view name);
 Status check_follow_rules(const std::vector<FollowRule>& rules, std::string_view own_name);
+Status check_member_options(const MemberOptions& options);
 
 }  // namespace blobpool

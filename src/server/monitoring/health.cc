@@ -1,0 +1,167 @@
+#include "server/monitoring/health.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/await_all.h"
+#include "base/units.h"
+#include "server/pool_documents.h"
+
+namespace blobpool::server {
+namespace {
+
+// A follower without a peer connection polls the bucket at least every 2 s, and commits its relinks
+// within about 1 s.
+constexpr double kMaxHealthyLagSeconds = 5;
+
+std::string format_age(double seconds) {
+  return format_duration(std::chrono::round<std::chrono::seconds>(from_seconds(seconds)));
+}
+
+struct ProblemWriter {
+  template <typename... Arguments>
+  void add_critical(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    problems.push_back(
+        {"critical", member, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+  template <typename... Arguments>
+  void add_warning(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    problems.push_back(
+        {"warning", member, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  std::vector<api::ProblemDocument>& problems;
+  std::string member;
+};
+
+void check_head(const api::MemberHealthDocument& member, ProblemWriter writer) {
+  const std::string& name = member.name;
+  const std::string age = format_age(member.stopped_seconds.value_or(0));
+  if (member.state == "damaged")
+    writer.add_critical("{} has a damaged head; run blobpool repair", name);
+  if (member.is_dead) writer.add_critical("{} is dead: its lease ended {} ago", name, age);
+  if (member.error && member.error->code == "unauthorized") {
+    writer.add_warning("{} was not checked, because it refuses the token", name);
+  } else if (member.error) {
+    writer.add_critical("{} does not answer at {}", name, member.address);
+  }
+  if (member.retained_part_count > 0) {
+    writer.add_warning("{}, stopped {} ago, alone retains {} in {}", name, age,
+                       format_size(member.retained_logical_bytes),
+                       format_count(member.retained_part_count, "part"));
+  }
+}
+
+void check_collector(const api::CollectorDocument& collector, ProblemWriter writer) {
+  if (!collector.rounds.empty() && !collector.rounds.back().error.empty()) {
+    writer.add_critical("the collector's last round failed: {}", collector.rounds.back().error);
+  }
+  const std::string& phase = collector.progress.phase;
+  if (collector.is_paused || phase == kNoLeaderPhase || phase == kRefusedDeletesPhase) {
+    writer.add_warning("the collector frees nothing: {}", phase);
+  }
+}
+
+}  // namespace
+
+std::vector<api::ProblemDocument> find_member_problems(const api::StatusDocument& status) {
+  std::vector<api::ProblemDocument> problems;
+  const std::string& name = status.member;
+  ProblemWriter writer{problems, name};
+  if (status.store.state == "unavailable" || status.store.state == "stalled") {
+    writer.add_critical("the store is {} for {}, since {} ago: {}", status.store.state, name,
+                        format_age(status.store.state_age_seconds), status.store.last_error);
+  }
+  if (status.state != "live" && status.state != "standby") {
+    writer.add_critical("{} is {}{}", name, status.state,
+                        status.mount_error ? ": " + status.mount_error->message : "");
+  } else if (status.mount_error) {
+    writer.add_critical("{} has an error: {}", name, status.mount_error->message);
+  }
+  if (status.store.state == "throttled") {
+    writer.add_warning("the store fails some requests of {}: {}", name, status.store.last_error);
+  }
+  const auto slowest =
+      std::ranges::max_element(status.sources, {}, &api::SourceDocument::lag_seconds);
+  if (slowest != status.sources.end() && slowest->lag_seconds > kMaxHealthyLagSeconds) {
+    writer.add_warning("{} is {} behind {}", name, format_age(slowest->lag_seconds),
+                       slowest->member);
+  }
+  if (status.uncommitted_relink_age_seconds > kMaxHealthyLagSeconds) {
+    writer.add_warning("{} has not committed its relinks for {}", name,
+                       format_age(status.uncommitted_relink_age_seconds));
+  }
+  for (const std::string& source : status.unknown_sources) {
+    writer.add_warning("{} follows {:?}, which is not a member of the pool", name, source);
+  }
+  if (status.conflicted_part_count > 0) {
+    writer.add_warning("{} has name conflicts: part_count={} tables={}", name,
+                       status.conflicted_part_count, status.conflicted_tables);
+  }
+  for (const std::string& snapshot : status.void_snapshots) {
+    writer.add_warning(
+        "snapshot {}@{} holds a write that appears to have landed after its lease; restore or "
+        "delete it",
+        name, snapshot);
+  }
+  return problems;
+}
+
+Task<Result<api::HealthDocument>> read_pool_health(Maintenance& maintenance) {
+  CO_ASSIGN_OR_RETURN(const auto members, co_await maintenance.list_members());
+  CO_ASSIGN_OR_RETURN(const auto collector, co_await maintenance.get_collector_status());
+  api::HealthDocument health{.collector = describe_collector(collector)};
+  for (api::MemberDocument& member : describe_members(members))
+    health.members.push_back({std::move(member)});
+  co_return health;
+}
+
+Task<> add_member_statuses(api::HealthDocument& health, StatusFetcher fetch_status) {
+  const auto add_status = [&](api::MemberHealthDocument member) -> Task<api::MemberHealthDocument> {
+    if (member.state != "live" || member.address.empty() || member.status) co_return member;
+    Result<api::StatusDocument> status = co_await fetch_status(member);
+    if (status && status->member != member.name) {
+      status = make_error(ErrorCode::conflict, "member={} has taken the address", status->member);
+    }
+    member.error = status ? std::nullopt : std::optional(describe_error(status.error()));
+    if (status) member.status = *std::move(status);
+    co_return member;
+  };
+  health.members = co_await await_all(health.members | std::views::transform(add_status) |
+                                      std::ranges::to<std::vector>());
+}
+
+void assess_health(api::HealthDocument& health,
+                   const std::optional<api::StatusDocument>& own_status) {
+  std::vector<api::ProblemDocument>& problems = health.problems;
+  problems = own_status ? own_status->problems : std::vector<api::ProblemDocument>();
+  if (health.pool_error) {
+    ProblemWriter{problems}.add_critical("the pool's state is unavailable: {}",
+                                         health.pool_error->message);
+  }
+  for (const api::MemberHealthDocument& member : health.members) {
+    check_head(member, {problems, member.name});
+    const bool is_own =
+        own_status && own_status->member == member.name && own_status->state != "standby";
+    if (member.status && !is_own) problems.append_range(member.status->problems);
+  }
+  if (health.collector) check_collector(*health.collector, {problems});
+  std::ranges::stable_sort(problems, {}, &api::ProblemDocument::severity);
+  health.is_healthy = problems.empty();
+}
+
+json::object encode_health(const api::HealthDocument& health) {
+  const auto erase_if_null = [](json::object& object, std::initializer_list<const char*> keys) {
+    for (const char* key : keys) {
+      if (object.at(key).is_null()) object.erase(key);
+    }
+  };
+  json::object document = json::value_from(health).as_object();
+  for (json::value& member : document.at("members").as_array())
+    erase_if_null(member.as_object(), {"status", "error"});
+  erase_if_null(document, {"collector", "pool_error"});
+  return document;
+}
+
+}  // namespace blobpool::server
