@@ -52,7 +52,7 @@ Task<FileResult<NodeStatus>> FileSystem::set_attributes(Inode inode, AttributeCh
   if (change.modified_at && node->role == DirectoryRole::staging &&
       policy.is_uploaded_at_set_time(*node) && policy.locate_ref(*node)) {
     const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
-    co_await version->start_staging().wait();
+    co_await version->prepare_commit().wait();
   }
   CO_RETURN_IF_ERROR(co_await finish_call(durability));
   co_return describe_node(*node);
@@ -63,6 +63,7 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode) {
   if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await check_node_writable(node));
   // The kernel may have resolved the path from its cache, and now looks it up again.
   if (!node->is_linked()) co_return make_errno(ESTALE);
+  if (Policy* policy = state_.policies.find_policy(*node)) policy->observe_open(*node);
   ++node->open_count;
   open_nodes_.emplace(inode, node);
   co_return describe_node(*node);
@@ -122,7 +123,7 @@ Task<FileStatus> FileSystem::try_write(NodePointer file, std::uint64_t offset, B
   if (!file->is_linked()) co_return FileStatus();
   Policy& policy = get_policy(*file);
   const bool is_unit = &file->get_unit() == file.get();
-  if (is_unit) policy.observe_write(*file, bytes.get_view());
+  if (is_unit) policy.observe_write(*file, offset, bytes.get_view());
   upload = get_upload(file->get_unit());
   upload->stream_file(content, !is_unit && policy.is_final_size(content.get_size()));
   co_await upload->wait_for_backlog();
@@ -158,7 +159,7 @@ Task<FileStatus> FileSystem::sync_node(Inode inode) {
 // The upload comes before the transaction, so a large part delays no other.
 Task<FileStatus> FileSystem::commit_staging(NodePointer staging) {
   const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
-  const PartVersion::Staging upload = version->start_staging();
+  const PartVersion::Staging upload = version->prepare_commit();
   while (!co_await upload.wait(runtime_.get_time() + kOutageCheckInterval)) {
     if (!co_await is_in_outage()) continue;
     ++refused_call_count_;

@@ -162,7 +162,7 @@ Durability FileSystem::finish_move(Node& node, std::string_view old_name, Thread
       policy.observe_rename({node, old_name, was_committed_early, thread});
   if (durability == Durability::deferred && node.role == DirectoryRole::part && !node.version &&
       policy.locate_ref(node)) {
-    get_current_version(uploads_, node)->start_staging();
+    get_current_version(uploads_, node)->prepare_commit();
   }
   return durability;
 }

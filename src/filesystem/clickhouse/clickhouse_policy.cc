@@ -135,10 +135,15 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
   return to_durability(unit.ref && (unit.name.contains(".sql") || unit.is_committed_early));
 }
 
+// ClickHouse reads this file only when it loads the table, so no statement is in progress.
+void ClickHousePolicy::observe_open(Node& node) {
+  if (node.name == "format_version.txt") held_files_.roll_back_files(*node.parent);
+}
+
 // A record of type 1 adds a block. Without its part, it would make ClickHouse discard the retry.
-void ClickHousePolicy::observe_write(Node& unit, std::string_view bytes) {
+void ClickHousePolicy::observe_write(Node& unit, std::uint64_t offset, std::string_view bytes) {
   if (unit.parent->name != kDeduplicationLogDirectory) return;
-  if (bytes.starts_with("1\t")) unit.held_until = kNoDeadline;
+  if (bytes.starts_with("1\t")) held_files_.hold_file(unit, offset);
   tree_.mark_dirty(unit);
 }
 
@@ -166,12 +171,12 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
   Node& node = rename.node;
   if (node.is_directory()) return observe_part_rename(rename);
   if (node.label == kSchemaMutationLabel) {
-    node.held_until = kNoDeadline;
+    held_files_.hold_file(node, std::nullopt);
     return Durability::deferred;
   }
   if (!node.label.empty()) {
     layout_.rebind_definition(node);
-    release_entries(layout_.find_uuid_directory(node.label));
+    held_files_.release_entries(layout_.find_uuid_directory(node.label));
   }
   return to_durability(node.ref || locate_ref(node));
 }
@@ -190,10 +195,10 @@ Durability ClickHousePolicy::observe_part_rename(const CompletedRename& rename) 
     const std::uint64_t version =
         clickhouse::PartName::parse(part.name).value_or(clickhouse::PartName()).mutation;
     Node* mutation = part.parent->find_child(fmt::format("mutation_{}.txt", version));
-    if (mutation != nullptr) mutation->held_until = TimePoint::min();
+    if (mutation != nullptr) held_files_.release_file(*mutation);
     return to_durability(locate_ref(part) && completes_mutation(part));
   }
-  release_entries(part.parent->find_child(kDeduplicationLogDirectory));
+  held_files_.release_entries(part.parent->find_child(kDeduplicationLogDirectory));
   if (rename.was_committed_early || !locate_ref(part)) return Durability::deferred;
   part.label = find_prefix(rename.old_name, kGroupPrefixes);
   return part.label.empty() ? Durability::immediate : publish_from_group(part, rename.thread);
@@ -244,15 +249,6 @@ void ClickHousePolicy::hold_replacements(Node& directory, Duration duration) {
     if (part->parent == &directory && part->label == kPublishedReplacementLabel) {
       part->held_until = runtime_.get_time() + duration;
     }
-  }
-}
-
-void ClickHousePolicy::release_entries(Node* directory) {
-  if (directory == nullptr) return;
-  for (const auto& [name, child] : directory->children) {
-    if (child->held_until != kNoDeadline) continue;
-    child->held_until = TimePoint::min();
-    tree_.mark_dirty(*child);
   }
 }
 

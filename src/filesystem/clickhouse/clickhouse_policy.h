@@ -3,6 +3,7 @@
 #include <map>
 
 #include "filesystem/clickhouse/disk_layout.h"
+#include "filesystem/clickhouse/held_files.h"
 
 namespace blobpool::filesystem {
 
@@ -48,7 +49,8 @@ class ClickHousePolicy final : public Policy {
 
   Durability observe_creation(Node& unit, ThreadId thread) override;
   Durability observe_removal(Node& unit) override;
-  void observe_write(Node& unit, std::string_view bytes) override;
+  void observe_open(Node& node) override;
+  void observe_write(Node& unit, std::uint64_t offset, std::string_view bytes) override;
   Durability observe_sync(Node& unit) override;
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent,
                                   std::string new_name) override;
@@ -68,12 +70,12 @@ class ClickHousePolicy final : public Policy {
   Durability publish_from_group(Node& part, ThreadId thread);
   /// Delays the commit that clears the tags of the published replacements.
   void hold_replacements(Node& directory, Duration duration);
-  void release_entries(Node* directory);
 
   Runtime& runtime_;
   Tree& tree_;
   ContentStore& contents_;
   DiskLayout layout_;
+  HeldFiles held_files_{runtime_, tree_};
   std::map<ThreadId, PartGroup> groups_;
 };
 

@@ -16,7 +16,7 @@ auto get_versions(const RefUpdates& updates) {
          std::views::transform([](const auto& value) { return value->version.get(); });
 }
 
-bool is_staged(PartVersion* version) { return version->start_staging().is_ready(); }
+bool is_prepared(PartVersion* version) { return version->prepare_commit().is_ready(); }
 
 }  // namespace
 
@@ -35,7 +35,7 @@ CommitLog::CommitLog(Runtime& runtime, Member& member, PartFeed& feed, Observer 
 // crash in between loses nothing.
 void CommitLog::append_transaction(RefUpdates updates) {
   if (updates.empty()) return;
-  for (PartVersion* version : get_versions(updates)) version->start_staging();
+  for (PartVersion* version : get_versions(updates)) version->prepare_commit();
   for (const bool is_put : {true, false}) {
     for (auto entry = updates.begin();
          entry != updates.end() && updates.size() > kMaxOperationsPerCommit;) {
@@ -52,6 +52,10 @@ void CommitLog::append_transaction(RefUpdates updates) {
 
 Task<Status> CommitLog::wait_until_durable() {
   const std::uint64_t count = committed_count_ + transactions_.size();
+  if (!transactions_.empty()) {
+    ++transactions_.back().waiter_count;
+    window_.record_arrival(runtime_.get_time());
+  }
   co_await committed_.wait_until([&] { return committed_count_ >= count || !status_; });
   co_return status_;
 }
@@ -71,8 +75,10 @@ Duration CommitLog::get_lag() const {
 Task<> CommitLog::run_commits() {
   while (status_) {
     co_await appended_.wait_until([this] { return !transactions_.empty(); });
+    while (runtime_.get_time() < window_.get_end()) co_await appended_.wait(window_.get_end());
+    const TimePoint start_time = runtime_.get_time();
     for (PartVersion* version : get_versions(transactions_.front().updates)) {
-      co_await version->start_staging().wait();
+      co_await version->prepare_commit().wait();
     }
     std::size_t count = 1;
     for (std::size_t update_count = transactions_.front().updates.size();
@@ -80,13 +86,16 @@ Task<> CommitLog::run_commits() {
       const RefUpdates& updates = transactions_[count].updates;
       update_count += updates.size();
       if (update_count > kMaxMergedUpdateCount) break;
-      if (!std::ranges::all_of(get_versions(updates), is_staged)) break;
+      if (!std::ranges::all_of(get_versions(updates), is_prepared)) break;
     }
     Result<Commit> commit = co_await commit_transactions(count);
     if (!commit) co_return set_failure(commit.error());
-    transactions_.erase(transactions_.begin(),
-                        transactions_.begin() + static_cast<std::ptrdiff_t>(count));
-    committed_count_ += count;
+    std::size_t waiter_count = 0;
+    for (committed_count_ += count; count > 0; --count) {
+      waiter_count += transactions_.front().waiter_count;
+      transactions_.pop_front();
+    }
+    window_.record_commit(start_time, runtime_.get_time(), waiter_count);
     committed_.notify_all();
     if (const Status status = co_await observer_(*std::move(commit)); !status)
       set_failure(status.error());
@@ -122,6 +131,7 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count
 
 Task<Status> CommitLog::try_commit(const RefUpdates& updates, std::string idempotency_key,
                                    Commit& commit) {
+  for (PartVersion* version : get_versions(updates)) version->start_staging();
   CommitRequest request{.idempotency_key = std::move(idempotency_key)};
   for (const auto& [name, value] : updates) {
     if (!value) {
@@ -148,8 +158,8 @@ Task<Result<bool>> CommitLog::resolve_lapse(std::string idempotency_key) {
   runtime_.record_probe("mount_uploads_again");
   for (const PendingTransaction& transaction : transactions_) {
     for (PartVersion* version : get_versions(transaction.updates)) {
-      if (is_staged(version)) version->discard_staging();
-      version->start_staging();
+      version->discard_staging();
+      version->prepare_commit();
     }
   }
   co_return false;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "filesystem/commit/commit_window.h"
 #include "filesystem/commit/part_version.h"
 #include "filesystem/ref_attributes.h"
 #include "format/log.h"
@@ -58,6 +59,7 @@ class CommitLog {
   struct PendingTransaction {
     RefUpdates updates;
     TimePoint appended_at;
+    std::size_t waiter_count = 0;
   };
 
   Task<> run_commits();
@@ -74,6 +76,7 @@ class CommitLog {
   Condition committed_;
   std::deque<PendingTransaction> transactions_;
   std::uint64_t committed_count_ = 0;
+  CommitWindow window_;
   std::string key_prefix_;
   Status status_;
 };

@@ -3,6 +3,12 @@
 #include "filesystem/content/retry.h"
 
 namespace blobpool::filesystem {
+namespace {
+
+// The member gives a larger part a blob of its own.
+constexpr std::uint64_t kMaxSmallPartSize = 256 * kKiB;
+
+}  // namespace
 
 PartVersion::PartVersion(UploadContext& context, std::vector<PartFile> files,
                          std::shared_ptr<PartUpload> upload)
@@ -18,6 +24,15 @@ PartVersion::Staging PartVersion::start_staging() {
   const Staging staging = staging_.emplace(context_.runtime);
   context_.runtime.spawn(run_staging(shared_from_this(), staging));
   return staging;
+}
+
+PartVersion::Staging PartVersion::prepare_commit() {
+  std::uint64_t size = 0;
+  for (const PartFile& file : files_) size += file.content->get_size();
+  if (stored_ || size > kMaxSmallPartSize) return start_staging();
+  const Staging ready(context_.runtime);
+  ready.set_value(nullptr);
+  return ready;
 }
 
 Task<> PartVersion::run_staging(std::shared_ptr<PartVersion> version, Staging staging) {

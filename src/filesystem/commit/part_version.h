@@ -23,8 +23,14 @@ class PartVersion : public std::enable_shared_from_this<PartVersion> {
   using Staging = Future<Result<std::shared_ptr<const StagedPart>>>;
   /// Stages the part in the background, unless that has begun. An error is permanent.
   Staging start_staging();
-  /// Call it after a commit, and when the lease under which the part was staged has lapsed.
-  void discard_staging() { staging_.reset(); }
+  /// The same, except that a small new part is ready at once, without a value. Its commit stages it
+  /// with the others, so that they share one blob.
+  Staging prepare_commit();
+  /// Call it after a commit, and when the lease under which the part was staged has lapsed. An
+  /// attempt in progress continues.
+  void discard_staging() {
+    if (staging_ && staging_->is_ready()) staging_.reset();
+  }
 
   /// Records a committed ref with this content. The files then refer to it instead of their bytes.
   void adopt_handle(std::shared_ptr<PartHandle> handle);

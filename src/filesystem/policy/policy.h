@@ -79,7 +79,9 @@ class Policy {
   }
   /// Called before `unit` is removed.
   virtual Durability observe_removal(Node& /*unit*/) { return Durability::deferred; }
-  virtual void observe_write(Node& /*unit*/, std::string_view /*bytes*/) {}
+  virtual void observe_open(Node& /*node*/) {}
+  virtual void observe_write(Node& /*unit*/, std::uint64_t /*offset*/, std::string_view /*bytes*/) {
+  }
   virtual Durability observe_sync(Node& /*unit*/) { return Durability::immediate; }
   /// May read `node`, and refuse its rename.
   virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,

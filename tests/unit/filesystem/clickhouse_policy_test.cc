@@ -124,6 +124,24 @@ TEST_F(ClickHousePolicyTest, ColumnRenameIsCommittedWithTheDefinition) {
   EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")).at("t.sql"), make_definition("b"));
 }
 
+TEST_F(ClickHousePolicyTest, TableLoadRollsBackWhatAKilledEngineLeftIncomplete) {
+  const std::string log_path = make_table_path("deduplication_logs/1.txt");
+  run(mount->make_directories(make_table_path("deduplication_logs")));
+  stage_part("tmp_insert_all_1_1_0");
+  run(mount->write_file(log_path, "1\tall_1_1_0\tfirst\n"));
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  const Files expected = fixture.read_tree(*mount, make_table_path(""));
+  run(mount->write_file(log_path, "1\tall_2_2_0\tsecond\n", /*is_append=*/true));
+  publish_file(make_table_path("mutation_3.txt"), "commands: (DROP COLUMN a)\n");
+  fixture.time.run_for(1s);
+
+  const Inode version_file =
+      fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
+  ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")), expected);
+}
+
 TEST_F(ClickHousePolicyTest, PartsOfOneStatementAreOneTransaction) {
   stage_part("tmp_empty_1_1_1_1");
   stage_part("tmp_empty_2_2_2_1");

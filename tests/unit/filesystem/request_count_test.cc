@@ -45,6 +45,31 @@ TEST_F(RequestCountTest, WidePartTakesFewBlobsAndItsSmallFilesComeWithTheManifes
     EXPECT_FALSE(read_range(reader, fmt::format("c{}.mrk", index), 0));
 }
 
+TEST_F(RequestCountTest, ClientsThatWriteInALoopShareEachCommitAndItsBlob) {
+  constexpr int kClientCount = 16;
+  constexpr int kRoundCount = 30;
+  const auto run_client = [&](int client) -> Task<FileStatus> {
+    Runtime& runtime = writer.process.runtime;
+    for (int round = 0; round < kRoundCount; ++round) {
+      co_await runtime.sleep_for(runtime.get_random().add_jitter(15ms));
+      const std::string name = fmt::format("{}-{}", client, round);
+      CO_RETURN_IF_ERROR(co_await writer.write_directory("t/tmp_" + name, {{"a", name}}));
+      CO_RETURN_IF_ERROR(co_await writer.rename_path("t/tmp_" + name, "t/" + name));
+    }
+    co_return FileStatus();
+  };
+  ASSERT_TRUE(fixture.time.run(writer.make_directories("t")));
+  std::vector<Future<FileStatus>> clients;
+  for (int client = 0; client < kClientCount; ++client)
+    clients.push_back(FileSystemFixture::start_call(writer, run_client(client)));
+  for (const auto& client : clients) fixture.time.run(client.wait());
+
+  const MemberStatus status = fixture.get_status(writer.process);
+  EXPECT_EQ(status.part_count, kClientCount * kRoundCount);
+  EXPECT_LT(status.statistics.refs.transaction_count, kRoundCount * 5 / 4);
+  EXPECT_LT(status.statistics.blobs.uploaded_blob_count, kRoundCount * 5 / 4);
+}
+
 TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {
   publish_part(12, 3 * kMiB);
   MountedMember& reader = start_reader();
