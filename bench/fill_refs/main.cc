@@ -13,8 +13,6 @@
 namespace blobpool::bench {
 namespace {
 
-// The refs of one leaf then almost never share hashes, so they compress no better than real ones.
-constexpr std::size_t kContentCount = 4096;
 constexpr std::size_t kStagingConcurrency = 64;
 constexpr std::size_t kPartsPerCommit = 1000;
 
@@ -23,6 +21,9 @@ struct Arguments {
   MemberOptions member{.is_gc_enabled = false};
   std::uint64_t ref_count = 0;
   std::uint64_t table_count = 0;
+  /// The refs of one leaf then almost never share hashes, so they compress no better than real
+  /// ones.
+  std::size_t content_count = 4096;
 };
 
 template <typename T>
@@ -34,7 +35,7 @@ T get_value(Result<T> result) {
 using Contents = std::vector<std::shared_ptr<const StagedPart>>;
 
 Task<> stage_contents(Member& member, const Arguments& arguments, Contents& contents) {
-  while (contents.size() < kContentCount) {
+  while (contents.size() < arguments.content_count) {
     const std::size_t index = contents.size();
     contents.emplace_back();
     const auto writer = get_value(co_await member.begin_part());
@@ -93,6 +94,7 @@ int main(int argc, char** argv) try {
   app.add_option("--member", arguments.member.name)->required();
   app.add_option("--ref-count", arguments.ref_count)->required();
   app.add_option("--table-count", arguments.table_count)->required()->check(CLI::PositiveNumber);
+  app.add_option("--content-count", arguments.content_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
   blobpool::bench::fill_refs(arguments);
 } catch (const std::exception& error) {

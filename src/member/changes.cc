@@ -24,7 +24,7 @@ CommittedTransaction describe_transaction(const CatalogServices& services,
     const std::optional<PartInfo> previous = describe(change.previous_refs);
     const std::optional<PartInfo> current = describe(change.refs);
     if (change.has_retained_ref && previous.value().content_hash == current.value().content_hash &&
-        previous->origins == current->origins) {
+        previous->attributes == current->attributes && previous->origins == current->origins) {
       continue;
     }
     if (previous) committed.drops.push_back({table, *previous});

@@ -10,12 +10,18 @@ namespace {
 
 // 128 MiB by default: the indexes of 27 million refs, or the leaves of 1.2 million.
 constexpr std::uint64_t kMemoryToNodeCacheRatio = 16;
+constexpr std::uint64_t kCacheToNodeFilesRatio = 2;
 
 LogLimits make_log_limits(const MemberTuning& tuning, const MemberOptions& options) {
   LogLimits limits = tuning.log_limits;
   limits.max_node_cache_size =
       std::min(limits.max_node_cache_size, options.memory_limit / kMemoryToNodeCacheRatio);
   return limits;
+}
+
+NodeFiles make_node_files(const MemberOptions& options) {
+  if (options.state_directory.empty()) return {};
+  return {options.state_directory / "nodes", options.cache_size / kCacheToNodeFilesRatio};
 }
 
 }  // namespace
@@ -28,7 +34,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       own_namespace(
           *pool, options.name,
           {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
-          make_log_limits(environment.tuning, options)),
+          make_log_limits(environment.tuning, options), make_node_files(options)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
       rollback_recovery(*pool, own_namespace, follower),

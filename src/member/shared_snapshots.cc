@@ -33,7 +33,17 @@ Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const Ta
   if (change.idempotency && state.summary.find_idempotency_record(*change.idempotency)) {
     co_return std::nullopt;
   }
-  CO_ASSIGN_OR_RETURN(const LayeredRefs selected, change.select_tables(state.refs));
+  const TimePoint selection_time = services.runtime.get_time();
+  // Only a committed ref is evidence for its blobs, or for a conflict.
+  const auto commit_selection = [&]() -> Task<Status> {
+    const Status flushed = co_await flush_relinks(memory, *commit_queue, selection_time);
+    if (flushed) co_return flushed;
+    co_return make_error(ErrorCode::storage_unavailable, "{}", flushed.error().message);
+  };
+  const Result<LayeredRefs> selection = change.select_tables(state.refs);
+  if (!selection) CO_RETURN_IF_ERROR(co_await commit_selection());
+  CO_RETURN_IF_ERROR(selection);
+  const LayeredRefs& selected = *selection;
   if (selected.count_refs() < commit_queue->get_limits().min_shared_ref_count) {
     co_return std::nullopt;
   }
@@ -42,14 +52,9 @@ Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const Ta
                          lease.get_head().checkpoint.sequence);
   }
   const Generation generation = lease.get_head().generation;
-  const TimePoint selection_time = services.runtime.get_time();
   CO_ASSIGN_OR_RETURN(const DirectoryLink link,
                       co_await store_tables(lease, selected, commit_queue->get_limits()));
-  // Only a committed ref is evidence for its blobs.
-  if (const Status flushed = co_await flush_relinks(memory, *commit_queue, selection_time);
-      !flushed) {
-    co_return make_error(ErrorCode::storage_unavailable, "{}", flushed.error().message);
-  }
+  CO_RETURN_IF_ERROR(co_await commit_selection());
   const auto build = [=, build_change = change.build](TransactionBuilder& builder) -> Status {
     if (builder.get_generation() == generation) return build_change(builder, selected, link);
     return make_error(ErrorCode::unproven, "generation={} ended during the snapshot", generation);

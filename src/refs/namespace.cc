@@ -18,13 +18,14 @@ constexpr Duration kStandbyPollInterval = 250ms;
 
 }  // namespace
 
-Namespace::Namespace(Pool& pool, std::string name, Holder holder, const LogLimits& limits)
+Namespace::Namespace(Pool& pool, std::string name, Holder holder, const LogLimits& limits,
+                     NodeFiles node_files)
     : pool_(pool),
       runtime_(pool.get_runtime()),
       name_(std::move(name)),
       holder_(std::move(holder)),
       limits_(limits),
-      memory_(pool, limits),
+      memory_(pool, limits, std::move(node_files)),
       unregistered_id_(NamespaceId{runtime_.get_random().generate_bits()}) {
   runtime_.spawn(run_mount_loop());
   runtime_.spawn(poll_pool_state());

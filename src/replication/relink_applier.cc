@@ -67,6 +67,8 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
                         co_await load_summary(context_.pool, head, options));
     if (summary.get_reissued_sequence() < cursor.lost_sequence) co_return false;
   }
+  CO_ASSIGN_OR_RETURN(const bool is_inherited, co_await inherit_cursor(head));
+  if (is_inherited) co_return co_await apply_head(current);
   CO_RETURN_IF_ERROR(co_await resynchronize(head));
   co_return true;
 }
@@ -91,7 +93,41 @@ Task<Status> RelinkApplier::record_source() {
   co_return check_active();
 }
 
+Task<Result<bool>> RelinkApplier::inherit_cursor(const Head& head) {
+  const auto is_usable = [&](const FollowCursor& cursor) {
+    return cursor.source == source_ && cursor.filter_checksum == filter_checksum_ &&
+           cursor.lost_sequence == 0 && cursor.sequence > 0 && head.has_log_after(cursor.sequence);
+  };
+  // A cursor of its own may have to detect a rollback.
+  if (get_cursor().sequence > 0 || head.get_sequence() == 0) co_return false;
+  for (const PendingComparison& comparison : *context_.comparisons) {
+    const auto offered = std::ranges::find_if(comparison.cursors, is_usable);
+    if (offered == comparison.cursors.end()) continue;
+    const FollowCursor cursor =
+        offered->sequence <= head.get_sequence() ? *offered : make_cursor(head.get_cursor());
+    const Future<bool> has_succeeded = comparison.has_succeeded;
+    co_await has_succeeded.wait();
+    if (!has_succeeded.get_value()) co_return false;
+    runtime_.record_probe("cursor_inherited");
+    co_return (co_await apply_relink({}, cursor, 0)).transform([] { return true; });
+  }
+  co_return false;
+}
+
 Task<Status> RelinkApplier::resynchronize(const Head& head) {
+  std::list<PendingComparison>& comparisons = *context_.comparisons;
+  const auto comparison =
+      comparisons.insert(comparisons.end(), {head.cursors, Future<bool>(runtime_)});
+  std::erase_if(comparison->cursors, [&](const FollowCursor& cursor) {
+    return cursor.filter_checksum != filter_checksum_;
+  });
+  const Status status = co_await merge_state(head);
+  comparison->has_succeeded.set_value(status.has_value());
+  comparisons.erase(comparison);
+  co_return status;
+}
+
+Task<Status> RelinkApplier::merge_state(const Head& head) {
   runtime_.record_probe("follower_resynchronized");
   ++context_.statistics.resynchronization_count;
   const auto permit = co_await context_.source_copies.acquire(get_scan_size(head));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 
 #include "blobpool/statistics.h"
@@ -10,6 +11,13 @@
 
 namespace blobpool {
 
+/// A resynchronization in progress. Its source follows others, so it brings their logs as well.
+struct PendingComparison {
+  /// Those of the source's cursors that have the filter of the comparison.
+  std::vector<FollowCursor> cursors;
+  Future<bool> has_succeeded;
+};
+
 /// What the followers of all sources share.
 struct FollowContext {
   Pool& pool;
@@ -19,6 +27,8 @@ struct FollowContext {
   /// Limits the sources that are in memory whole, by get_scan_size().
   Semaphore& source_copies;
   ReplicationStatistics& statistics;
+  std::shared_ptr<std::list<PendingComparison>> comparisons =
+      std::make_shared<std::list<PendingComparison>>();
 };
 
 /// Turns one source's batches and states into this member's relinks, during one epoch.
@@ -53,7 +63,11 @@ class RelinkApplier {
 
   /// Waits until this member's head names the source, which keeps it from being collected.
   Task<Status> record_source();
+  /// Moves the cursor as far as another source's comparison in progress brings it. False if none
+  /// does.
+  Task<Result<bool>> inherit_cursor(const Head& head);
   Task<Status> resynchronize(const Head& head);
+  Task<Status> merge_state(const Head& head);
   [[nodiscard]] std::set<std::string> list_new_dependencies(const Transaction& transaction) const;
   /// After a crash, this tells which tables to refuse if the source is unreadable.
   Task<Status> commit_dependencies(std::set<std::string> tables);

@@ -17,6 +17,8 @@ constexpr std::uint64_t kLogToDirectoryRatio = 4;
 // segments, larger ones are merged too.
 constexpr std::size_t kLongLogFactor = 20;
 constexpr std::uint64_t kLongLogMergeFactor = 4;
+// After a burst, a checkpoint shortens the next start. Relinks are committed more often than this.
+constexpr Duration kIdleInterval = 2s;
 constexpr Duration kRetryDelay = 1s;
 
 bool is_inline(const LogEntry& entry) { return !entry.segment.key; }
@@ -84,6 +86,10 @@ void LogCompactor::edit_head(Head& next) {
 }
 
 void LogCompactor::start_jobs() {
+  if (std::exchange(sequence_, lease_->get_head().get_sequence()) !=
+      lease_->get_head().get_sequence()) {
+    growth_time_ = pool_.get_runtime().get_time();
+  }
   if (spill_job_.is_idle()) {
     if (std::vector<LogEntry> entries = select_entries_to_spill(); !entries.empty()) {
       start_job(spill_job_, merge_entries(std::move(entries), RequestClass::metadata));
@@ -184,9 +190,11 @@ bool LogCompactor::needs_checkpoint() const {
   if (tail.empty()) return false;
   const std::uint64_t fixed_size =
       head.checkpoint.directory.value_or({}).size + head.checkpoint.summary.value_or({}).size;
+  const bool is_idle = pool_.get_runtime().get_time() - growth_time_ >= kIdleInterval;
   return was_checkpoint_late_ || !is_in_window(tail.front().generation, head.generation) ||
          get_total_size(tail) >= limits_.max_tail_size ||
-         own_size_ >= std::max(limits_.min_checkpoint_log_size, kLogToDirectoryRatio * fixed_size);
+         (is_idle ? get_total_size(tail) : own_size_) >=
+             std::max(limits_.min_checkpoint_log_size, kLogToDirectoryRatio * fixed_size);
 }
 
 // The retention rule: the collector needs every batch in the window, and all that it has not read.

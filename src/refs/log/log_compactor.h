@@ -57,6 +57,9 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   Job checkpoint_job_;
   Job adoption_job_;
   std::uint64_t own_size_ = 0;
+  /// The head's sequence at the previous call of start_jobs(), and when it last grew.
+  Sequence sequence_ = 0;
+  TimePoint growth_time_;
   /// The next checkpoint then borrows no runs, which gives it one more generation.
   bool was_checkpoint_late_ = false;
   std::optional<Checkpoint> replacement_;

@@ -38,25 +38,35 @@ Task<Result<NodePacks>> NodeCache::load_packs(std::set<ContentKey> keys, Request
   co_return packs;
 }
 
+Task<Result<Bytes>> NodeCache::fetch_payload(ContentKey key, RequestOptions options) {
+  Runtime& runtime = pool_.get_runtime();
+  const auto open_pack = [](const Bytes& object) {
+    return open_envelope(ObjectType::node_pack, object);
+  };
+  if (files_.capacity > 0) {
+    auto payload =
+        co_await runtime.offload([&] { return files_.read_object(key.hash).transform(open_pack); },
+                                 get_worker_pool(options));
+    if (payload) co_return *std::move(payload);
+  }
+  runtime.record_probe("node_pack_loaded");
+  CO_ASSIGN_OR_RETURN(
+      const Bytes object,
+      co_await get_by_hash(runtime, pool_.get_store(), make_node_pack_key(key), key.hash, options));
+  // The reply's buffer can be much larger than its body.
+  co_return co_await runtime.offload(
+      [&] { return open_pack(Bytes(std::string(object.get_view()))); }, get_worker_pool(options));
+}
+
 Task<NodeCache::PackResult> NodeCache::load_pack(ContentKey key, RequestOptions options) {
   if (std::shared_ptr<NodePack> pack = find_pack(key)) co_return pack;
   const auto [entry, is_new] =
       pending_loads_.try_emplace({key, options.request_class}, pool_.get_runtime());
   const Future<PackResult> result = entry->second;
   if (is_new) {
-    pool_.get_runtime().record_probe("node_pack_loaded");
-    const Result<Bytes> object = co_await get_by_hash(pool_.get_runtime(), pool_.get_store(),
-                                                      make_node_pack_key(key), key.hash, options);
+    const Result<Bytes> payload = co_await fetch_payload(key, options);
     pending_loads_.erase(entry);
-    // The reply's buffer can be much larger than its body.
-    const auto add_copy = [&](const Bytes& payload) {
-      return add_pack(key, Bytes(std::string(payload.get_view())));
-    };
-    result.set_value(object
-                         .and_then([](const Bytes& content) {
-                           return open_envelope(ObjectType::node_pack, content);
-                         })
-                         .transform(add_copy));
+    result.set_value(payload.transform(std::bind_front(&NodeCache::add_pack, this, key)));
   }
   if (co_await result.wait(options.deadline)) co_return result.get_value();
   co_return make_error(ErrorCode::storage_unavailable, "GET key={} timed out",

@@ -10,6 +10,7 @@
 #include "base/lru_cache.h"
 #include "format/run_nodes.h"
 #include "pool/pool.h"
+#include "refs/runs/node_files.h"
 
 namespace blobpool {
 
@@ -33,12 +34,18 @@ class NodeCache {
   /// Enough for a reader that passes over each pack once.
   static constexpr std::uint64_t kScanCapacity = 32 * kMiB;
 
-  explicit NodeCache(Pool& pool, std::uint64_t capacity = kScanCapacity)
-      : pool_(pool), capacity_(capacity), packs_(capacity) {}
+  explicit NodeCache(Pool& pool, std::uint64_t capacity = kScanCapacity, NodeFiles files = {})
+      : pool_(pool), capacity_(capacity), files_(std::move(files)), packs_(capacity) {}
 
   [[nodiscard]] Pool& get_pool() const { return pool_; }
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t get_size() const { return packs_.get_total_cost(); }
+  [[nodiscard]] const NodeFiles& get_files() const { return files_; }
+  /// Returns a predicate that holds until the next call, so that one prefetch ends the previous
+  /// one.
+  auto begin_prefetch() {
+    return [this, count = ++prefetch_count_] { return prefetch_count_ == count; };
+  }
 
   /// Returns nullptr after a miss.
   std::shared_ptr<NodePack> find_pack(const ContentKey& key);
@@ -46,6 +53,8 @@ class NodeCache {
 
   /// The result stays usable after an eviction. Fails with `not_found` if a pack is gone.
   Task<Result<NodePacks>> load_packs(std::set<ContentKey> keys, RequestOptions options);
+  /// Reads a pack's payload from the disk or the bucket, and does not cache it.
+  Task<Result<Bytes>> fetch_payload(ContentKey key, RequestOptions options);
 
  private:
   using PackResult = Result<std::shared_ptr<NodePack>>;
@@ -54,6 +63,8 @@ class NodeCache {
 
   Pool& pool_;
   std::uint64_t capacity_;
+  NodeFiles files_;
+  std::uint64_t prefetch_count_ = 0;
   LruCache<ContentKey, std::shared_ptr<NodePack>> packs_;
   /// A request waits only for one of its own class.
   std::map<std::pair<ContentKey, RequestClass>, Future<PackResult>> pending_loads_;

@@ -6,7 +6,7 @@
 namespace blobpool {
 
 /// Starts to load the index of every run of `refs` into their cache, and then as many leaves as fit
-/// in its free space.
+/// in its free space. The disk gets all packs that fit there, and loses every other.
 void start_prefetch(const LayeredRefs& refs);
 
 }  // namespace blobpool

@@ -8,10 +8,11 @@
 
 namespace blobpool {
 
-NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits)
+NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits, NodeFiles node_files)
     : pool_(pool),
       changed_(pool.get_runtime()),
-      node_cache_(std::make_shared<NodeCache>(pool, limits.max_node_cache_size)),
+      node_cache_(
+          std::make_shared<NodeCache>(pool, limits.max_node_cache_size, std::move(node_files))),
       state_{LayeredRefs(node_cache_)},
       recent_log_(limits.recent_log_size),
       deferred_uploads_(pool, changed_) {}
@@ -49,7 +50,11 @@ void NamespaceMemory::reserve_sequences(Sequence sequence) {
 bool NamespaceMemory::has_other_sources(const Head& head) const {
   if (!followed_sources_) return false;
   const auto is_new = [&](NamespaceId source) {
-    return head.find_cursor(source) == nullptr && state_.summary.find_cursor(source);
+    const FollowCursor* recorded = head.find_cursor(source);
+    const std::optional<FollowCursor> cursor = state_.summary.find_cursor(source);
+    // A first comparison with the source may have logged nothing, and is expensive to repeat.
+    return cursor && (recorded == nullptr ||
+                      (recorded->sequence == 0 && cursor->sequence > 0 && relinks_.is_empty()));
   };
   const auto is_obsolete = [&](const FollowCursor& cursor) {
     return !followed_sources_->contains(cursor.source);

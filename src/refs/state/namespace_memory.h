@@ -28,7 +28,7 @@ struct SequenceGap {
 /// transaction is applied only once it is confirmed, so a void batch never needs to be undone.
 class NamespaceMemory {
  public:
-  NamespaceMemory(Pool& pool, const LogLimits& limits);
+  NamespaceMemory(Pool& pool, const LogLimits& limits, NodeFiles node_files);
 
   [[nodiscard]] const NamespaceState& get_state() const { return state_; }
   [[nodiscard]] const RelinkQueue& get_relinks() const { return relinks_; }
@@ -63,7 +63,7 @@ class NamespaceMemory {
   void set_followed_sources(std::set<NamespaceId> sources) {
     followed_sources_ = std::move(sources);
   }
-  /// True if the next version of `head` must add or remove a cursor.
+  /// True if the next version of `head` must add, start or remove a cursor.
   [[nodiscard]] bool has_other_sources(const Head& head) const;
   /// The cursors for the next version of `head`. They cover only confirmed batches.
   [[nodiscard]] std::vector<FollowCursor> get_durable_cursors(const Head& head) const;

@@ -10,7 +10,7 @@
 
 namespace blobpool {
 
-/// The refs of one name, in the order of their versions. There are several only if different
+/// The refs of one name. There are several only if different
 /// origins have used the name.
 using RefList = absl::InlinedVector<Ref, 1>;
 

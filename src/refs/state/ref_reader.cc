@@ -26,7 +26,7 @@ RefList RefReader::get_refs(std::string_view table, std::string_view part) {
     if (is_complete()) records.append_range(take_records(decode_leaf(leaf, part)));
   }
   RefList refs = layers.changes ? get_part_refs(layers.changes->puts, part) : RefList();
-  if (records.empty()) return refs;
+  if (records.empty() && refs.size() <= 1) return refs;
   for (Ref& ref : std::exchange(refs, {}))
     records.push_back({{{}, std::string(part), std::move(ref)}, 1});
   for (Ref& ref : layers.changes ? get_part_refs(layers.changes->drops, part) : RefList()) {
@@ -35,6 +35,7 @@ RefList RefReader::get_refs(std::string_view table, std::string_view part) {
   for (auto& [named, weight] : consolidate_records(std::move(records))) {
     if (weight > 0) refs.push_back(std::move(named.ref));
   }
+  std::ranges::stable_sort(refs, {}, &Ref::modified_at);
   return refs;
 }
 

@@ -21,7 +21,7 @@ class RefReader {
 
   [[nodiscard]] const LayeredRefs& get_layered_refs() const { return refs_; }
 
-  /// Empty if the name is absent.
+  /// Oldest first. Empty if the name is absent.
   RefList get_refs(std::string_view table, std::string_view part);
   /// Returns the ref with the name and version of `named`.
   std::optional<Ref> find_version(const NamedRef& named);

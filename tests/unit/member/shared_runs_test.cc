@@ -87,6 +87,34 @@ TEST_F(SharedRunsTest, FollowerOfANewFollowerGetsItsTables) {
       has_error(fixture.time.run(relay.member->read_changes(position, 0s)), ErrorCode::not_found));
 }
 
+TEST_F(SharedRunsTest, NewFollowerOfMutualFollowersComparesWithOnlyOne) {
+  const auto& other = fixture.start_live_member("other", {{"writer"}});
+  ASSERT_TRUE(fixture.time.run(writer.member->set_follow_rules({{"other"}})));
+  insert_parts(0, 2 * kPartCount);
+  ASSERT_TRUE(fixture.insert_part(other, "t", *names.insert("last").first, make_files("last")));
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}, {"other"}});
+  EXPECT_EQ(fixture.list_part_names(follower, "t"), names);
+  EXPECT_EQ(fixture.get_status(follower).statistics.replication.resynchronization_count, 1);
+}
+
+TEST_F(SharedRunsTest, IdempotencyKeysSurviveCheckpointsInShards) {
+  const auto commit_key = [](const Process& process, std::size_t index) -> Task<Status> {
+    CommitRequest request{.idempotency_key = std::to_string(index)};
+    request.operations.emplace_back(DropOperation{"t", "p"});
+    co_return (co_await process.member->commit(std::move(request))).transform([](const auto&) {});
+  };
+  auto& member = fixture.start_live_member("member");
+  ASSERT_TRUE(fixture.time.run(run_in_parallel(fixture.runtime, 20'000, 5000,
+                                               std::bind_front(commit_key, std::cref(member)))));
+  fixture.time.run_for(10s);
+  member.kill();
+  EXPECT_EQ(read_member_head(fixture, "member").head.checkpoint.idempotency_shards.size(), 1);
+  const auto& restarted = fixture.start_live_member("member");
+  for (const std::string key : {"0", "19999"}) {
+    EXPECT_TRUE(fixture.time.run(restarted.member->find_commit(key)));
+  }
+}
+
 TEST_F(SharedRunsTest, FollowerCheckpointsNameTheRunsOfTheirSource) {
   auto& follower = fixture.start_live_member("follower", {{"writer"}});
   insert_parts(0, 10 * kPartCount);
