@@ -10,96 +10,30 @@ import pytest
 
 from history.checks import find_violations
 from history.fault_log import FaultLog
-from history.model import Answer, Content, Query, QueryKind, Table, compute_digest
+from history.model import compute_digest
 from history.records import (
-    Exchange,
     Fault,
     History,
     Hold,
+    Observation,
     Outcome,
     Read,
     Recovery,
     StatusSample,
     Write,
 )
+from history.scenarios import SCENARIOS
 from history.violations import Promise
-
-TABLE = Table("writer", "events")
-CONTENT = Content(seed=1, size=10)
-DIGEST = compute_digest(CONTENT.generate_bytes())
-LIST_PARTS = Query(QueryKind.PARTS)
-READ_MERGED_FILE = Query(QueryKind.BYTES, "merged", "data")
-
-
-def make_exchange(
-    member: str, time: float, outcome: Outcome = Outcome.OK, process: str = "first"
-) -> Exchange:
-    return Exchange(member, process, time, time + 0.5, outcome)
-
-
-def make_insert(part: str, time: float, outcome: Outcome, *removed_parts: str) -> Write:
-    attempts = [make_exchange("writer", time, outcome)]
-    return Write(TABLE, "insert", {part: {"data": CONTENT}}, removed_parts, attempts)
-
-
-def make_listing(member: str, time: float, *parts: str, **fields: int) -> Read:
-    answer = dict.fromkeys(parts, CONTENT.size)
-    return Read(TABLE, LIST_PARTS, make_exchange(member, time), answer, **fields)
-
-
-def make_file_read(member: str, time: float, answer: Answer, is_final: bool = False) -> Read:
-    return Read(TABLE, READ_MERGED_FILE, make_exchange(member, time), answer, is_final=is_final)
-
-
-def make_failed_read(
-    member: str, time: float, outcome: Outcome, has_reply: bool = True, process: str = "first"
-) -> Read:
-    exchange = dataclasses.replace(
-        make_exchange(member, time, outcome, process), has_reply=has_reply
-    )
-    return Read(TABLE, LIST_PARTS, exchange)
-
-
-def make_valid_history() -> History:
-    """Two inserts, a refused one, a merge, and an insert that a lapse of the lease voids."""
-    members = ("writer", "reader")
-    return History(
-        replicas={"writer": members},
-        writes=[
-            make_insert("a", 1, Outcome.OK),
-            make_insert("b", 3, Outcome.OK),
-            make_insert("refused", 5, Outcome.REFUSED),
-            make_insert("merged", 7, Outcome.OK, "a", "b"),
-            make_insert("void", 20, Outcome.UNKNOWN),
-        ],
-        reads=[
-            make_listing("reader", 2),
-            make_listing("writer", 4, "a", "b"),
-            make_listing("reader", 8, "a"),
-            make_listing("reader", 10, "merged"),
-            make_file_read("reader", 11, DIGEST),
-            make_failed_read("reader", 20, Outcome.UNKNOWN, has_reply=False),
-            make_failed_read("writer", 60, Outcome.REFUSED, process="standby"),
-            *(make_listing(member, 50, "merged", is_final=True) for member in members),
-            *(make_file_read(member, 51, DIGEST, is_final=True) for member in members),
-        ],
-        status_samples=[
-            StatusSample(make_exchange("writer", 1), "live", 1),
-            StatusSample(make_exchange("reader", 1), "live", 1),
-            StatusSample(make_exchange("writer", 22), "lapsed", 1),
-            StatusSample(make_exchange("writer", 30), "live", 2),
-        ],
-        faults=[
-            Fault("throttle", 0, 0.5, has_fired=True),
-            Fault("kill", 19, 21, has_fired=True, unreachable_members=("reader",)),
-        ],
-        holds=[Hold("writer", 20.2, 21)],
-        recoveries=[Recovery(0.5, 4), Recovery(21, 31)],
-        blob_delete_request_count=1,
-        repacked_byte_count=1,
-        has_full_read=True,
-        remaining_blob_count=0,
-    )
+from history_examples import (
+    make_exchange,
+    make_failed_read,
+    make_file_read,
+    make_listing,
+    make_promoted_insert,
+    make_promoted_listing,
+    make_race,
+    make_valid_history,
+)
 
 
 def add_read(read: Read) -> Callable[[History], None]:
@@ -122,6 +56,26 @@ def add_hold(started_at: float, ended_at: float) -> Callable[[History], None]:
 
 def add_recovery(recovery: Recovery) -> Callable[[History], None]:
     return lambda history: history.recoveries.append(recovery)
+
+
+def add_write(write: Write) -> Callable[[History], None]:
+    return lambda history: history.writes.append(write)
+
+
+def add_race(*arguments) -> Callable[[History], None]:
+    return lambda history: history.mutation_races.append(make_race(*arguments))
+
+
+def add_wrong_answer(promise: Promise) -> Callable[[History], None]:
+    observation = Observation(promise.name, "read", "conflict", "not_found")
+    return lambda history: history.observations.append(observation)
+
+
+def set_work_counts(**counts) -> Callable[[History], None]:
+    def alter_history(history: History) -> None:
+        history.work_samples[-1] = dataclasses.replace(history.work_samples[-1], **counts)
+
+    return alter_history
 
 
 def set_field(name: str, value: object) -> Callable[[History], None]:
@@ -205,6 +159,59 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         lambda history: history.faults.append(Fault("stall", 1, 2, has_fired=False)),
         Promise.COVERAGE,
     ),
+    "new_writer_lacks_a_part_of_the_old_one": (
+        add_read(make_promoted_listing("reader", 14)),
+        Promise.DURABILITY,
+    ),
+    "new_writer_lacks_its_own_part": (
+        add_read(make_promoted_listing("reader", 16, "old")),
+        Promise.DURABILITY,
+    ),
+    "old_writer_commits_after_the_promotion": (
+        add_write(make_promoted_insert("writer", "late", 17, Outcome.OK)),
+        Promise.HANDOVER,
+    ),
+    "new_writer_refuses_a_write": (
+        add_write(make_promoted_insert("reader", "late", 17, Outcome.NOT_WRITER)),
+        Promise.HANDOVER,
+    ),
+    "mutation_loses_an_acknowledged_file": (
+        add_race((Outcome.OK, Outcome.OK), "b"),
+        Promise.MUTATION_ISOLATION,
+    ),
+    "refused_mutation_adds_its_file": (
+        add_race((Outcome.OK, Outcome.INAPPLICABLE), "ab"),
+        Promise.MUTATION_ISOLATION,
+    ),
+    "mutation_undoes_a_drop": (
+        add_race((Outcome.OK, Outcome.OK), "ab", Outcome.OK),
+        Promise.MUTATION_ISOLATION,
+    ),
+    "mutations_lose_the_part": (
+        add_race((Outcome.OK, Outcome.OK), None),
+        Promise.MUTATION_ISOLATION,
+    ),
+    "every_mutation_conflicts": (
+        add_race((Outcome.INAPPLICABLE, Outcome.INAPPLICABLE), ""),
+        Promise.MUTATION_ISOLATION,
+    ),
+    "no_mutation_conflicts": (set_field("mutation_races", []), Promise.COVERAGE),
+    "restart_reverts_the_follow_rules": (
+        set_field("changed_follow_rules", {"reader": ["writer:e*"]}),
+        Promise.DURABLE_FOLLOW_RULES,
+    ),
+    "dropped_blob_needs_a_full_round": (set_field("remaining_byte_count", 11), Promise.RECLAMATION),
+    "resynchronizations_repeat": (
+        set_work_counts(resynchronization_counts={"first": 11}),
+        Promise.BOUNDED_WORK,
+    ),
+    "rounds_ignore_the_grace_window": (set_work_counts(generation=20), Promise.BOUNDED_WORK),
+    "members_write_in_a_loop": (set_work_counts(put_count=1000), Promise.BOUNDED_WORK),
+    "members_read_in_a_loop": (set_work_counts(get_count=1000), Promise.BOUNDED_WORK),
+    **{
+        f"wrong_answer_in_{run.__name__}": (add_wrong_answer(promise), promise)
+        for run, promise in SCENARIOS.items()
+    },
     "collector_deletes_nothing": (set_field("blob_delete_request_count", 0), Promise.COVERAGE),
 }
 

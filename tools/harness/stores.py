@@ -48,9 +48,9 @@ class Store(ServerProcess):
     def make_s3_client(self, **config: Any) -> Any:
         return make_s3_client(self.url, ADMIN_ACCESS_KEY, SECRET_KEY, self.ca_file, **config)
 
-    def list_objects(self, prefix: str = "") -> dict[str, int]:
+    def list_objects(self, prefix: str = "", client: Any = None) -> dict[str, int]:
         """Returns each object's size by key."""
-        paginator = self.make_s3_client().get_paginator("list_objects_v2")
+        paginator = (client or self.make_s3_client()).get_paginator("list_objects_v2")
         pages = paginator.paginate(Bucket=BUCKET, Prefix=prefix)
         return {item["Key"]: item["Size"] for page in pages for item in page.get("Contents", [])}
 

@@ -13,6 +13,7 @@ from history.endpoint import Endpoint, Gateway
 from history.fleet import LocalFleet
 from history.records import History
 from history.runner import LocalRunner, RemoteRunner, RunOptions
+from history.work_checks import list_work_counts
 
 MAX_PRINTED_VIOLATION_COUNT = 5
 REMOTE_HELP = """\
@@ -29,11 +30,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--passes", type=int, default=1, help="times that each fault is injected")
     parser.add_argument("--mean-delay", type=float, default=0.03, help="seconds between requests")
     parser.add_argument("--lease-ttl", type=int, default=5, help="seconds")
+    parser.add_argument("--storm-seconds", type=float, default=40, help="of 80%% throttling")
+    parser.add_argument("--skip", action="append", default=[], help="a fault's or scenario's name")
     local = parser.add_argument_group("members on this machine")
     local.add_argument("--writers", type=int, default=3)
     local.add_argument("--readers", type=int, default=4)
     local.add_argument("--latency", choices=["none", "s3", "s3-strict"], default="s3")
     local.add_argument("--store-tls", action="store_true", help="reach the emulator over TLS")
+    local.add_argument("--last-modified", choices=["applied", "arrival"], help="the kind of stamp")
+    local.add_argument("--takeover-timeout", metavar="DURATION", help="for the standby, as in 2s")
     remote = parser.add_argument_group("members elsewhere", REMOTE_HELP)
     remote.add_argument("--member", action="append", metavar="NAME,URL,GATEWAY_URL")
     remote.add_argument("--emulator", metavar="URL")
@@ -55,7 +60,12 @@ def parse_endpoint(text: str) -> Endpoint:
 
 def record_history(arguments: argparse.Namespace) -> History:
     options = RunOptions(
-        arguments.lease_ttl, arguments.seed, arguments.passes, arguments.mean_delay
+        arguments.lease_ttl,
+        arguments.seed,
+        arguments.passes,
+        arguments.mean_delay,
+        arguments.storm_seconds,
+        lambda name: name not in arguments.skip,
     )
     if arguments.member:
         emulator = EmulatorControl(arguments.emulator, os.environ["AWS_SECRET_ACCESS_KEY"])
@@ -63,6 +73,9 @@ def record_history(arguments: argparse.Namespace) -> History:
         return RemoteRunner(
             emulator, endpoints, options, arguments.fault_log, arguments.external_faults
         ).record_history()
+    emulator_arguments = ["--seed", str(arguments.seed)]
+    if arguments.last_modified:
+        emulator_arguments += ["--last-modified", arguments.last_modified]
     with Cluster(
         arguments.output_directory,
         latency=arguments.latency,
@@ -70,9 +83,11 @@ def record_history(arguments: argparse.Namespace) -> History:
         lease_ttl=f"{arguments.lease_ttl}s",
         gc_grace="1s",
         is_persistent=True,
-        emulator_arguments=["--seed", str(arguments.seed)],
+        emulator_arguments=emulator_arguments,
     ) as cluster:
-        fleet = LocalFleet(cluster, arguments.writers, arguments.readers)
+        fleet = LocalFleet(
+            cluster, arguments.writers, arguments.readers, arguments.takeover_timeout
+        )
         return LocalRunner(fleet, options).record_history()
 
 
@@ -87,6 +102,13 @@ def print_summary(history: History) -> None:
     print_counts("reads", (read.exchange.outcome for read in history.reads))
     print_counts("final_reads", (read.query.kind for read in history.reads if read.is_final))
     print_counts("fired", (fault.name.split()[0] for fault in history.faults if fault.has_fired))
+    print_counts("observations", (entry.promise_name for entry in history.observations))
+    print(f"mutation_races={len(history.mutation_races)}")
+    work_counts = sorted(list_work_counts(history), key=lambda entry: entry[1] / max(1, entry[2]))
+    ratios = {name.split()[0]: f"{count}/{limit:.0f}" for name, count, limit in work_counts}
+    print("highest count/limit:", *(f"{name}={ratio}" for name, ratio in sorted(ratios.items())))
+    print(f"reclamation_rounds={history.reclamation_round_count}")
+    print(f"bytes_left_for_a_full_round={history.remaining_byte_count}")
     print(f"blob_delete_requests={history.blob_delete_request_count}")
     print(f"repacked_bytes={history.repacked_byte_count}")
     print("recovery_seconds:", *(f"{r.ended_at - r.started_at:.1f}" for r in history.recoveries))

@@ -6,9 +6,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from history.model import Table
+from history.mutation_races import check_mutation_race
 from history.records import Exchange, Fault, History, Hold, Outcome, Read, StatusSample, Write
 from history.table_checks import TableChecker, is_held_write
 from history.violations import Promise, Violation
+from history.work_checks import check_bounded_work
 
 MAX_RECOVERY_SECONDS = 30
 
@@ -21,8 +23,26 @@ def find_violations(history: History) -> list[Violation]:
         *_check_bucket(history),
         *_check_single_writer(history),
         *_check_tables(history),
+        *(violation for race in history.mutation_races for violation in check_mutation_race(race)),
+        *_check_follow_rules(history),
+        *_check_observations(history),
+        *check_bounded_work(history),
         *_check_coverage(history),
     ]
+
+
+def _check_follow_rules(history: History) -> Iterator[Violation]:
+    live_samples = (sample for sample in history.status_samples if sample.state == "live")
+    final_rules = {sample.exchange.member: sample.follow_rules for sample in live_samples}
+    for member, expected_rules in history.changed_follow_rules.items():
+        if (rules := sorted(final_rules[member])) != expected_rules:
+            yield Violation(Promise.DURABLE_FOLLOW_RULES, f"{member=}, {rules=}, {expected_rules=}")
+
+
+def _check_observations(history: History) -> Iterator[Violation]:
+    for observation in history.observations:
+        if observation.actual != observation.expected:
+            yield Violation(Promise[observation.promise_name], str(observation))
 
 
 def _check_tables(history: History) -> Iterator[Violation]:
@@ -63,7 +83,7 @@ def _check_errors(history: History) -> Iterator[Violation]:
     # Each fault with the time by which every member had recovered from it.
     disruptions = [(fault, _find_recovery_end(history, fault)) for fault in history.faults]
     for exchange in history.list_exchanges():
-        if exchange.outcome in (Outcome.OK, Outcome.INAPPLICABLE):
+        if exchange.outcome in (Outcome.OK, Outcome.INAPPLICABLE, Outcome.NOT_WRITER):
             continue
         begun_faults = [entry for entry in disruptions if entry[0].started_at <= exchange.ended_at]
         is_unreachable = any(
@@ -111,6 +131,10 @@ def _check_bucket(history: History) -> Iterator[Violation]:
         yield Violation(Promise.INTEGRITY, problem)
     if history.remaining_blob_count:
         yield Violation(Promise.RECLAMATION, f"{history.remaining_blob_count=}")
+    if history.remaining_byte_count > history.orphaned_byte_count:
+        yield Violation(
+            Promise.RECLAMATION, f"{history.remaining_byte_count=}, {history.orphaned_byte_count=}"
+        )
     if history.remaining_metadata_object_count:
         yield Violation(Promise.RECLAMATION, f"{history.remaining_metadata_object_count=}")
 
@@ -134,7 +158,16 @@ def _check_coverage(history: History) -> Iterator[Violation]:
         yield Violation(Promise.COVERAGE, f"none of {history.holds} affected an insert")
     if not history.has_full_read or history.remaining_blob_count is None:
         yield Violation(Promise.COVERAGE, "the run ended before its last phase")
+    is_refusal_missing = all(
+        write.attempts[-1].outcome != Outcome.NOT_WRITER for write in history.writes
+    )
+    if history.promotions and is_refusal_missing:
+        yield Violation(Promise.COVERAGE, "no former writer refused a write")
     counts = {
+        "conflicting_mutation_count": sum(
+            Outcome.INAPPLICABLE in race.mutation_outcomes.values()
+            for race in history.mutation_races
+        ),
         "fault_count": len(history.faults),
         "blob_delete_request_count": history.blob_delete_request_count,
         "repacked_byte_count": history.repacked_byte_count,

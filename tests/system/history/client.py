@@ -4,6 +4,7 @@ import functools
 import itertools
 import json
 import random
+import threading
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -26,6 +27,10 @@ class RecordingClient:
         self.logs: list[TableLog] = []
         # A successful retry would hide whether the first attempt took effect.
         self.members_without_retries: set[str] = set()
+        # By origin, the member that now writes the workload's tables.
+        self.table_writers = {member: member for member in history.get_members()}
+        # Held by fsck, and while the pool is damaged or its collector is paused.
+        self.maintenance_lock = threading.Lock()
         self._table_indexes = itertools.count()
 
     def list_endpoints(self, member: str) -> list[Endpoint]:
@@ -35,15 +40,22 @@ class RecordingClient:
         """Returns the tables that `member` must hold."""
         return [log for log in self.logs if member in self.history.replicas[log.table.origin]]
 
+    def get_writer(self, log: TableLog) -> str:
+        is_promoted = any(promotion.covers(log.table) for promotion in self.history.promotions)
+        return self.table_writers[log.table.origin] if is_promoted else log.table.origin
+
     def choose_endpoint(self, member: str) -> Endpoint:
         """Prefers an endpoint whose last status is `live`, which includes a paused process."""
         endpoints = self.list_endpoints(member)
         weights = [20 if endpoint.is_live() else 1 for endpoint in endpoints]
         return self.generator.choices(endpoints, weights)[0]
 
-    def create_log(self, origin: str, source: TableLog | None = None) -> TableLog:
-        name = source.table.name if source else f"{origin}-table-{next(self._table_indexes)}"
-        log = TableLog(Table(origin, name), source=source)
+    def create_log(
+        self, origin: str, source: TableLog | None = None, kind: str = "table"
+    ) -> TableLog:
+        """Promotions cover only the tables with kind="table"."""
+        name = source.table.name if source else f"{origin}-{kind}-{next(self._table_indexes)}"
+        log = TableLog(Table(origin, name), origin, origin, source=source)
         self.logs.append(log)
         return log
 
@@ -52,12 +64,12 @@ class RecordingClient:
 
         Half of the writes with an unknown outcome are retried, unless `endpoint` is given.
         """
-        write, origin = operation.write, log.table.origin
+        write, member = operation.write, log.next_writer
         log.named_parts += write.added_parts.items()
         log.removed_names.update(write.removed_parts)
         should_retry = operation.can_be_retried and not endpoint and self.generator.random() < 0.5
         while True:
-            target = endpoint or self.choose_endpoint(origin)
+            target = endpoint or self.choose_endpoint(member)
             attempt, position = target.record_exchange(
                 f"{write.operation} {log.table.name}", functools.partial(operation.send, target)
             )
@@ -65,6 +77,7 @@ class RecordingClient:
             if len(write.attempts) == 1:
                 self.history.writes.append(write)
             if write.is_acknowledged:
+                log.last_writer = member
                 log.state = write.apply_to(log.state)
                 log.positions.append((len(log.positions) + 1, position))
                 operation.on_success()
@@ -73,7 +86,7 @@ class RecordingClient:
             if write.is_refused:
                 return True
             is_transient = attempt.outcome in (Outcome.REFUSED, Outcome.UNKNOWN)
-            if not (is_transient and should_retry) or origin in self.members_without_retries:
+            if not (is_transient and should_retry) or member in self.members_without_retries:
                 return False
 
     def read(
@@ -108,7 +121,9 @@ class RecordingClient:
 
     def run_fsck(self, endpoint: Endpoint, is_deep: bool) -> bool:
         """Returns False if the request failed."""
-        report = self.send_maintenance_request(endpoint, "POST", "/v1/fsck" + "?deep" * is_deep)
+        with self.maintenance_lock:
+            self.history.fsck_count += 1
+            report = self.send_maintenance_request(endpoint, "POST", "/v1/fsck" + "?deep" * is_deep)
         if report:
             self.history.fsck_problems += [str(problem) for problem in report["problems"]]
         return bool(report)

@@ -2,6 +2,7 @@
 
 import email.utils
 import json
+import re
 import time
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -11,13 +12,15 @@ from urllib.parse import quote, urlencode
 import botocore.exceptions
 import urllib3
 
-from harness import make_s3_client
+from harness import POOL_PREFIX, make_s3_client
 from history.model import OBJECT_PATH, Answer, Query, QueryKind, compute_digest, make_object_key
 from history.records import Exchange, Outcome, StatusSample
 
 # Longer than any fault and the recovery from it, so a timeout means that the request hangs.
 REQUEST_TIMEOUT_SECONDS = 75
 NO_EFFECT_CODES = {"storage_unavailable", "overloaded", "not_mounted", "unproven"}
+# Identifies the errors with which the API and the gateway name another member as the writer.
+NOT_WRITER_PATTERN = re.compile("(its writer is|follows) member=")
 EMPTY_SUMMARY = {"part_count": 0, "bytes": 0}
 
 
@@ -30,6 +33,13 @@ class FailedRequestError(Exception):
 
 class NotFoundError(FailedRequestError):
     """An answer for some reads, and unexpected everywhere else."""
+
+    def __init__(self, detail: str) -> None:
+        super().__init__(Outcome.UNEXPECTED, detail)
+
+
+class ConflictError(FailedRequestError):
+    """An answer for concurrent mutations, and unexpected everywhere else."""
 
     def __init__(self, detail: str) -> None:
         super().__init__(Outcome.UNEXPECTED, detail)
@@ -74,6 +84,10 @@ def _classify_error_reply(response: urllib3.BaseHTTPResponse) -> FailedRequestEr
     error = json.loads(response.data)["error"]
     if (response.status, error["code"]) == (404, "not_found"):
         return NotFoundError(detail)
+    if (response.status, error["code"]) == (409, "conflict"):
+        if NOT_WRITER_PATTERN.search(error["message"]):
+            return FailedRequestError(Outcome.NOT_WRITER, detail)
+        return ConflictError(detail)
     if response.status == 503 and error["transient"] and "Retry-After" in response.headers:
         if error["code"] in NO_EFFECT_CODES:
             return FailedRequestError(Outcome.REFUSED, detail)
@@ -108,16 +122,18 @@ class Endpoint:
         self._pool.clear()
         self.s3_client.close()
 
+    def get_process(self) -> str:
+        return f"{self.member}@{self._url}#{self.restart_count}"
+
     def record_exchange(self, request: str, send: Callable[[], Any]) -> tuple[Exchange, Any]:
         """Returns the record of calling `send`, and its result, which is None after a failure."""
-        restart_count, started_at = self.restart_count, time.monotonic()
+        process, started_at = self.get_process(), time.monotonic()
         outcome, detail, has_reply, result = Outcome.OK, "", True, None
         try:
             result = send()
         except FailedRequestError as error:
             outcome, detail, has_reply = error.outcome, f"{request}: {error}", error.has_reply
-        process = f"{self._url}#{restart_count}"
-        if restart_count != self.restart_count:
+        if process != self.get_process():
             process = ""  # Either process may have received the request.
         times = (started_at, time.monotonic())
         return Exchange(self.member, process, *times, outcome, detail, has_reply), result
@@ -154,6 +170,8 @@ class Endpoint:
             status = error.response["ResponseMetadata"]["HTTPStatusCode"]
             if status == 404:
                 raise NotFoundError(str(error)) from error
+            if status == 403 and NOT_WRITER_PATTERN.search(str(error)):
+                raise FailedRequestError(Outcome.NOT_WRITER, str(error)) from error
             outcome = Outcome.UNKNOWN if status == 503 else Outcome.UNEXPECTED
             raise FailedRequestError(outcome, str(error)) from error
         except (botocore.exceptions.BotoCoreError, urllib3.exceptions.HTTPError) as error:
@@ -174,6 +192,7 @@ class Endpoint:
                 status["is_gc_leader"],
                 {source["member"]: source["is_peer_connected"] for source in status["sources"]},
                 round(date.timestamp() - time.time()),
+                tuple(status["follows"]),
             )
         if not self.last_status or exchange.started_at > self.last_status.exchange.started_at:
             self.last_status = sample
@@ -181,15 +200,16 @@ class Endpoint:
             self.last_live_epoch = max(self.last_live_epoch, sample.epoch)
         return sample
 
-    def get_metric(self, name: str) -> float:
-        """Returns the value of a metric without labels."""
-        lines = self.send_request("GET", "/metrics").data.decode().splitlines()
-        return sum(float(line.split()[1]) for line in lines if line.startswith(f"{name} "))
+    def get_metrics(self) -> dict[str, float]:
+        """Returns each sample's value by its name, without the prefix `blobpool_`."""
+        text = self.send_request("GET", "/metrics").data.decode()
+        samples = re.findall(r"^blobpool_(\w+) (\S+)$", text, re.MULTILINE)
+        return {name: float(value) for name, value in samples}
 
-    def supports_position(self, origin: str) -> bool:
-        """min_position is promised for the origin, and for members that follow it directly."""
-        sources = self.last_status.peer_connections if self.last_status else {}
-        return origin == self.member or origin in sources
+    def get_head_key(self, member: str) -> str:
+        entries = self.send_request("GET", "/v1/members").json()["members"]
+        (entry,) = (entry for entry in entries if entry["name"] == member)
+        return f"{POOL_PREFIX}/heads/{entry['namespace_id']}"
 
     def is_gc_leader(self) -> bool:
         return bool(self.last_status and self.last_status.is_gc_leader)

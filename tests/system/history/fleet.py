@@ -1,7 +1,8 @@
 """The members under test, as processes on this machine."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 from harness import GATEWAY_ACCESS_KEY, GATEWAY_SECRET_KEY, Cluster, Member
 from history.endpoint import Endpoint, Gateway
@@ -22,16 +23,39 @@ def wait_for_condition(
     return True
 
 
+@dataclass(frozen=True)
+class Effect:
+    """What a fault has done to the fleet."""
+
+    # The fault has fired only once each of these members is in a later epoch.
+    remounted_members: Sequence[str]
+    is_unreachable: bool = False
+    has_fired: bool = True
+
+
 class LocalFleet:
     """The first writer has a standby. Every other process has no disk cache."""
 
-    def __init__(self, cluster: Cluster, writer_count: int, reader_count: int) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        writer_count: int,
+        reader_count: int,
+        takeover_timeout: str | None = None,
+    ) -> None:
+        self.has_takeover_timeout = bool(takeover_timeout)
         self.cluster = cluster
+        # Shared, because creating a boto3 client takes many seconds beside the workload's threads.
+        self.s3_client = cluster.store.make_s3_client(
+            max_pool_connections=64, retries={"max_attempts": 5}
+        )
         self.processes: dict[Endpoint, Member] = {}
         self._unexpected_exits: list[str] = []
         rules = make_follow_rules(writer_count, reader_count)
         for index, name in enumerate([*rules, "writer-0"]):
             arguments = ["--cache-size", "0" if index % 2 else "64MiB"]
+            if takeover_timeout:
+                arguments += ["--takeover-timeout", takeover_timeout]
             process = cluster.create_member(
                 name, follow=rules[name], gateway=True, arguments=arguments
             )
@@ -56,6 +80,13 @@ class LocalFleet:
     def start_process(self, endpoint: Endpoint) -> None:
         endpoint.restart_count += 1
         self.processes[endpoint].start()
+
+    def restart_processes(self, member: str) -> None:
+        endpoints = [endpoint for endpoint in self.endpoints if endpoint.member == member]
+        for endpoint in endpoints:
+            self.kill_process(endpoint)
+        for endpoint in endpoints:
+            self.start_process(endpoint)
 
     def list_unexpected_exits(self) -> list[str]:
         stopped = [process for process in self.processes.values() if not process.is_running()]

@@ -33,7 +33,7 @@ TableState = Mapping[str, Part]
 
 @dataclass(frozen=True)
 class Table:
-    """A table as its only writer, the member `origin`, holds it."""
+    """A table that the member `origin` writes, until a promotion moves it."""
 
     origin: str
     name: str

@@ -9,7 +9,13 @@ from dataclasses import dataclass, field, replace
 from typing import Any
 
 from blobpool.tar_stream import TarStream
-from history.endpoint import Endpoint, FailedRequestError, NotFoundError, make_part_path
+from history.endpoint import (
+    NOT_WRITER_PATTERN,
+    Endpoint,
+    FailedRequestError,
+    NotFoundError,
+    make_part_path,
+)
 from history.model import OBJECT_PATH, Content, Part, Table, TableState
 from history.records import Outcome, Write
 
@@ -32,6 +38,9 @@ class TableLog:
     """What the only client of a table knows about it. Readers use it to choose queries."""
 
     table: Table
+    # The member that gets the next write, and the one that acknowledged the last.
+    next_writer: str
+    last_writer: str
     state: TableState = field(default_factory=dict)
     # Every part that a write has named, whatever its outcome.
     named_parts: list[tuple[str, Part]] = field(default_factory=list)
@@ -40,9 +49,10 @@ class TableLog:
     # Every part that a write has begun to remove.
     removed_names: set[str] = field(default_factory=set)
     step_count: int = 0
-    snapshot: TableState | None = None
-    # Repeats an acknowledged request, with its idempotency key.
-    repeat_request: Sender | None = None
+    # By member, because snapshots and idempotency keys stay in their namespace after a promotion.
+    snapshots: dict[str, TableState | None] = field(default_factory=dict)
+    # Each repeats an acknowledged request, with its idempotency key.
+    repeat_requests: dict[str, Sender] = field(default_factory=dict)
     # The table from which parts are relinked explicitly.
     source: "TableLog | None" = None
 
@@ -179,17 +189,18 @@ def _make_rename_and_drop(log: TableLog, name: str, dropped_name: str) -> Operat
 
 def _make_snapshot_operation(log: TableLog, generator: random.Random) -> Operation:
     """Creates, restores or deletes the table's snapshot. A restore revives dropped parts."""
-    path = f"/v1/snapshots/{log.table.name}"
-    if log.snapshot is not None and generator.random() < 0.5:
-        write = Write(log.table, "restore_snapshot", log.snapshot, tuple(log.state))
+    path, snapshot = f"/v1/snapshots/{log.table.name}", log.snapshots.get(log.next_writer)
+    if snapshot is not None and generator.random() < 0.5:
+        write = Write(log.table, "restore_snapshot", snapshot, tuple(log.state))
         return Operation(write, _make_sender("POST", f"{path}/restore"))
-    if log.snapshot is None:
+    if snapshot is None:
         write, snapshot = Write(log.table, "create_snapshot"), log.state
         send = _make_sender("PUT", path, {"table": log.table.name})
     else:
         write, snapshot = Write(log.table, "delete_snapshot"), None
         send = _make_sender("DELETE", path)
-    return Operation(write, send, on_success=lambda: setattr(log, "snapshot", snapshot))
+    update = {log.next_writer: snapshot}
+    return Operation(write, send, on_success=lambda: log.snapshots.update(update))
 
 
 def _make_repetition(log: TableLog, repeat_request: Sender) -> Operation:
@@ -201,14 +212,15 @@ def _make_repetition(log: TableLog, repeat_request: Sender) -> Operation:
 
 def generate_api_operation(log: TableLog, generator: random.Random) -> Operation:
     choice = generator.random()
-    if choice < 0.05 and log.repeat_request:
-        return _make_repetition(log, log.repeat_request)
+    if choice < 0.05 and log.next_writer in log.repeat_requests:
+        return _make_repetition(log, log.repeat_requests[log.next_writer])
     if choice < 0.1 and log.state:
         return _make_snapshot_operation(log, generator)
     operation = _generate_part_operation(log, generator)
     if choice < 0.9:
         return operation
-    return replace(operation, on_success=lambda: setattr(log, "repeat_request", operation.send))
+    update = {log.next_writer: operation.send}
+    return replace(operation, on_success=lambda: log.repeat_requests.update(update))
 
 
 def _generate_part_operation(log: TableLog, generator: random.Random) -> Operation:
@@ -239,7 +251,7 @@ def generate_relink_operation(log: TableLog, generator: random.Random) -> Operat
         return None
     name = generator.choice(names)
     send = _make_transaction_sender(
-        {"op": "relink", "source": source.table.origin, "table": log.table.name, "part": name}
+        {"op": "relink", "source": source.last_writer, "table": log.table.name, "part": name}
     )
 
     def send_relink(endpoint: Endpoint) -> str | None:
@@ -307,6 +319,8 @@ def _make_gateway_operation(
 def _delete_in_batch(client: Any, bucket: str, key: str) -> None:
     reply = client.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key}]})
     for error in reply.get("Errors", []):
+        if NOT_WRITER_PATTERN.search(error["Message"]):
+            raise FailedRequestError(Outcome.NOT_WRITER, str(error))
         is_transient = error["Code"] in ("ServiceUnavailable", "SlowDown")
         raise FailedRequestError(
             Outcome.UNKNOWN if is_transient else Outcome.UNEXPECTED, str(error)

@@ -5,16 +5,15 @@ import shutil
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
 from typing import Any
 
-from harness import POOL_PREFIX
 from history.client import RecordingClient
 from history.endpoint import Endpoint
-from history.fleet import LocalFleet, wait_for_condition
+from history.fleet import Effect, LocalFleet, wait_for_condition
 from history.model import Query, QueryKind
 from history.operations import generate_api_probe
 from history.records import Fault, Hold
+from history.role_changes import RoleChanger
 from history.topology import is_writer
 
 # These add or discard emulator rules, or stop every request, so no store fault runs beside them.
@@ -25,16 +24,14 @@ EXCLUSIVE_FAULTS = {
     "cold_restart",
     "pause_with_successor",
 }
-WRITER_FAULTS = {"hold_head_writes", "kill_follower_of_slow_source"}
+WRITER_FAULTS = {
+    "hold_head_writes",
+    "kill_follower_of_slow_source",
+    "promote_from_live_writer",
+    "promote_from_dead_writer",
+    "change_follow_rules",
+}
 SLOW_SOURCE_SECONDS = 2
-
-
-@dataclass(frozen=True)
-class Effect:
-    # The fault has fired only once each of these members is in a later epoch.
-    remounted_members: Sequence[str]
-    is_unreachable: bool = False
-    has_fired: bool = True
 
 
 class ProcessFaultInjector:
@@ -45,6 +42,7 @@ class ProcessFaultInjector:
         self._client = client
         self._generator = generator
         self._past_lease = lease_ttl + 2
+        role_changer = RoleChanger(fleet, client, generator)
         actions: list[Callable[[Endpoint], Effect]] = [
             self.kill_and_restart,
             self.kill_and_erase_disk,
@@ -57,6 +55,9 @@ class ProcessFaultInjector:
             self.hold_head_writes,
             self.restart_emulator,
             self.cold_restart,
+            role_changer.promote_from_live_writer,
+            role_changer.promote_from_dead_writer,
+            role_changer.change_follow_rules,
         ]
         self.actions = {action.__name__: action for action in actions}
 
@@ -86,7 +87,8 @@ class ProcessFaultInjector:
                 for endpoint in endpoints
                 if len(self._client.list_endpoints(endpoint.member)) == process_count
             ]
-        writers = [endpoint for endpoint in endpoints if is_writer(endpoint.member)]
+        members = set(filter(is_writer, self._client.table_writers.values()))
+        writers = [endpoint for endpoint in endpoints if endpoint.member in members]
         prefers_writer = name in WRITER_FAULTS or self._generator.random() < 0.6
         return self._generator.choice(writers if writers and prefers_writer else endpoints)
 
@@ -153,10 +155,13 @@ class ProcessFaultInjector:
         """The resumed process finds reads and a write of a table that its successor has written."""
         client, generator = self._client, self._client.generator
         (successor,) = set(client.list_endpoints(target.member)) - {target}
+        is_ready = not self._fleet.has_takeover_timeout or wait_for_condition(
+            lambda: target.send_request("GET", "/v1/status").json()["has_successor"]
+        )
         self._fleet.processes[target].pause()
         paused_at = time.monotonic()
         wait_for_condition(lambda: successor.is_live(paused_at))
-        log = client.create_log(target.member)
+        log = client.create_log(target.member, kind="probe")
         operation = generate_api_probe(log, generator)
         client.write(log, operation, successor)
         with ThreadPoolExecutor() as executor:
@@ -171,7 +176,7 @@ class ProcessFaultInjector:
             self._fleet.processes[target].resume()
             for request in requests:
                 request.result()
-        return Effect([target.member], has_fired=operation.write.is_acknowledged)
+        return Effect([target.member], has_fired=is_ready and operation.write.is_acknowledged)
 
     def kill_follower_of_slow_source(self, source: Endpoint) -> Effect:
         """The follower loses the relinks that it has shown, and can read their source only late."""
@@ -181,7 +186,7 @@ class ProcessFaultInjector:
             "stall",
             delay_seconds=SLOW_SOURCE_SECONDS,
             operations=["get"],
-            key_prefix=self._get_head_key(source),
+            key_prefix=source.get_head_key(source.member),
             access_key=self._fleet.processes[follower].access_key,
         )
         self._fleet.processes[source].pause()
@@ -203,7 +208,7 @@ class ProcessFaultInjector:
             "stall",
             delay_seconds=self._past_lease,
             operations=["conditional_put"],
-            key_prefix=self._get_head_key(target),
+            key_prefix=target.get_head_key(target.member),
         )
         started_at = time.monotonic()
         time.sleep(self._past_lease + 1)
@@ -211,11 +216,6 @@ class ProcessFaultInjector:
         emulator.clear_faults()
         self._client.members_without_retries.clear()
         return Effect([target.member])
-
-    def _get_head_key(self, endpoint: Endpoint) -> str:
-        members = endpoint.send_request("GET", "/v1/members").json()["members"]
-        (entry,) = (entry for entry in members if entry["name"] == endpoint.member)
-        return f"{POOL_PREFIX}/heads/{entry['namespace_id']}"
 
     def restart_emulator(self, _: Endpoint) -> Effect:
         is_long = self._generator.random() < 0.5

@@ -2,9 +2,11 @@
 
 import gzip
 import json
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import StrEnum
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 from history.model import Answer, Part, Query, Table, TableState
@@ -13,14 +15,15 @@ from history.model import Answer, Part, Query, Table, TableState
 class Outcome(StrEnum):
     OK = "ok"
     REFUSED = "refused"  # The reply says, or a refused connection shows, that nothing took effect.
-    INAPPLICABLE = "inapplicable"  # A relink's part is one that its source has begun to remove.
+    INAPPLICABLE = "inapplicable"  # A relink's part or a mutation's base is being replaced.
+    NOT_WRITER = "not_writer"  # The reply names another member as the table's writer.
     UNKNOWN = "unknown"  # The process gave up or died; a write may have taken effect.
     TIMED_OUT = "timed_out"  # The client gave up; the process may still execute the request.
     TRUNCATED = "truncated"  # The connection broke in the body of a file.
     UNEXPECTED = "unexpected"  # A reply that the API does not allow for a valid request.
 
 
-NO_EFFECT_OUTCOMES = (Outcome.REFUSED, Outcome.INAPPLICABLE)
+NO_EFFECT_OUTCOMES = (Outcome.REFUSED, Outcome.INAPPLICABLE, Outcome.NOT_WRITER)
 
 
 @dataclass(frozen=True)
@@ -49,6 +52,11 @@ class Write:
     added_parts: Mapping[str, Part] = field(default_factory=dict)
     removed_parts: tuple[str, ...] = ()
     attempts: list[Exchange] = field(default_factory=list)
+
+    @property
+    def member(self) -> str:
+        """Every attempt goes to the same member, which remembers the idempotency key."""
+        return self.attempts[0].member
 
     @property
     def is_acknowledged(self) -> bool:
@@ -87,6 +95,7 @@ class StatusSample:
     peer_connections: Mapping[str, bool] = field(default_factory=dict)
     # The member's calendar time minus the checker's, in seconds.
     clock_offset: float = 0
+    follow_rules: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -119,6 +128,64 @@ class Recovery:
 
 
 @dataclass
+class Promotion:
+    """`new_writer` was asked to write the matching tables that `origin` wrote at first."""
+
+    origin: str
+    table_glob: str
+    old_writer: str
+    new_writer: str
+    started_at: float
+    ended_at: float = math.inf
+
+    @property
+    def has_returned(self) -> bool:
+        return self.ended_at < math.inf
+
+    def covers(self, table: Table) -> bool:
+        return table.origin == self.origin and fnmatchcase(table.name, self.table_glob)
+
+
+@dataclass(frozen=True)
+class MutationRace:
+    """Concurrent mutations of one part. `exchange` listed its files after all had returned."""
+
+    exchange: Exchange
+    # By the path of the file that the mutation adds.
+    mutation_outcomes: Mapping[str, Outcome]
+    # None if no drop ran beside the mutations.
+    drop_outcome: Outcome | None
+    # None if the part was absent.
+    final_paths: tuple[str, ...] | None
+
+
+@dataclass(frozen=True)
+class Observation:
+    """An answer in a scenario. Any other than `expected` violates the promise `promise_name`."""
+
+    promise_name: str
+    description: str
+    expected: object
+    actual: object
+
+
+@dataclass(frozen=True)
+class WorkSample:
+    """Cumulative counters, at a time when every member was live."""
+
+    time: float
+    # By process.
+    resynchronization_counts: Mapping[str, int]
+    generation: int = 0
+    # The store's counts of the members' requests.
+    put_count: int = 0
+    get_count: int = 0
+    fsck_count: int = 0
+    # The current number of parts in the largest namespace.
+    part_count: int = 0
+
+
+@dataclass
 class History:
     # By origin, the members that must hold its tables: itself and its followers.
     replicas: Mapping[str, tuple[str, ...]]
@@ -128,8 +195,15 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     holds: list[Hold] = field(default_factory=list)
     recoveries: list[Recovery] = field(default_factory=list)
+    promotions: list[Promotion] = field(default_factory=list)
+    mutation_races: list[MutationRace] = field(default_factory=list)
+    observations: list[Observation] = field(default_factory=list)
+    work_samples: list[WorkSample] = field(default_factory=list)
+    # By member, the sorted rules of its last change.
+    changed_follow_rules: dict[str, list[str]] = field(default_factory=dict)
     # The requests that are no write or read of one table, such as those to fsck.
     maintenance_exchanges: list[Exchange] = field(default_factory=list)
+    fsck_count: int = 0
     fsck_problems: list[str] = field(default_factory=list)
     # Descriptions of the processes that exited although nothing stopped them.
     unexpected_exits: list[str] = field(default_factory=list)
@@ -140,6 +214,11 @@ class History:
     has_full_read: bool = False
     # After everything was dropped and collected. None if the run ended before that.
     remaining_blob_count: int | None = None
+    reclamation_round_count: int = 0
+    # Before any forced full round: the blob bytes that remained, and those that no ref reached even
+    # before the drop, which are late uploads and keys that a listing omitted.
+    remaining_byte_count: int = 0
+    orphaned_byte_count: int = 0
     # Likewise the index objects, and the log objects beyond one summary per namespace.
     remaining_metadata_object_count: int = 0
 
@@ -156,8 +235,12 @@ class History:
 
     def save(self, path: Path) -> None:
         """Writes one JSON line per record, compressed, as evidence for a violation."""
-        records = (*self.faults, *self.holds, *self.recoveries, *self.writes, *self.reads)
+        records = (
+            *(*self.faults, *self.holds, *self.recoveries, *self.promotions, *self.work_samples),
+            *(*self.observations, *self.mutation_races, *self.writes, *self.reads),
+            *(*self.status_samples, *self.maintenance_exchanges),
+        )
         with gzip.open(path, "wt", compresslevel=3) as output:
-            for record in (*records, *self.status_samples, *self.maintenance_exchanges):
+            for record in records:
                 fields = {"type": type(record).__name__, **vars(record)}
                 print(json.dumps(fields, default=vars), file=output)

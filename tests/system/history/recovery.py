@@ -16,20 +16,16 @@ from history.operations import (
     generate_gateway_probe,
 )
 from history.records import Read, Recovery
-from history.topology import has_unfiltered_rules
+from history.topology import has_sequential_client
 
-
-def _list_probe_generators(member: str) -> list[OperationGenerator]:
-    if has_unfiltered_rules(member):
-        return [generate_api_probe]
-    return [generate_api_probe, generate_gateway_probe]
+PROBE_GENERATORS: list[OperationGenerator] = [generate_api_probe, generate_gateway_probe]
 
 
 class RecoveryProbe:
     """A member passes when it has done the following, in this order.
 
     1. It is live.
-    2. It has acknowledged a write through the HTTP API, and one through a writable gateway.
+    2. It has acknowledged a write through the HTTP API, and one through the gateway.
     3. It has served the bytes of these writes, its own and its sources', without min_position.
     4. It has listed its tables. The list must reflect each write acknowledged before the probe.
     """
@@ -80,9 +76,9 @@ class RecoveryProbe:
         return next((endpoint for endpoint in endpoints if endpoint.is_live(since)), None)
 
     def _write_probes(self, written_logs: list[TableLog], endpoint: Endpoint) -> bool:
-        for generate in _list_probe_generators(endpoint.member)[len(written_logs) :]:
+        for generate in PROBE_GENERATORS[len(written_logs) :]:
             key = (endpoint.member, generate)
-            log = self._logs.pop(key, None) or self._client.create_log(endpoint.member)
+            log = self._logs.pop(key, None) or self._client.create_log(key[0], kind="probe")
             operation = generate(log, self._client.generator)
             assert operation is not None
             if self._client.write(log, operation, endpoint):
@@ -99,7 +95,7 @@ class RecoveryProbe:
             read = self._client.read(endpoint, log, query)
             return read.answer == compute_answer(log.state, query)
 
-        is_written = len(written_logs) == len(_list_probe_generators(origin))
+        is_written = len(written_logs) == len(PROBE_GENERATORS)
         return is_written and all(map(is_served, written_logs))
 
     def _read_summaries(self, versions: dict[Table, int], endpoint: Endpoint) -> bool:
@@ -112,7 +108,8 @@ class RecoveryProbe:
             return False
         tables = [log.table for log in self._client.list_logs(endpoint.member)]
         # The model holds no part in a table that nobody has written to this member.
-        unknown_names = summaries.keys() - {table.name for table in tables}
+        unknown_names = set(filter(has_sequential_client, summaries))
+        unknown_names -= {table.name for table in tables}
         for table in tables + [Table(endpoint.member, name) for name in unknown_names]:
             min_version, answer = versions.get(table, 0), summaries.get(table.name, EMPTY_SUMMARY)
             if self._summaries.get((endpoint.member, table)) != (min_version, answer):

@@ -3,31 +3,32 @@
 import random
 import time
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import BLOB_PREFIX, POOL_PREFIX, EmulatorControl, map_in_parallel
+from harness import BLOB_PREFIX, EmulatorControl
+from harness.stores import ADMIN_ACCESS_KEY
 from history.checks import MAX_RECOVERY_SECONDS, has_held_insert
 from history.client import RecordingClient
 from history.endpoint import Endpoint
 from history.fault_log import FaultLog
-from history.final_phase import collect_garbage, drop_everything, read_everything
+from history.final_phase import collect_garbage, read_everything, reclaim_everything
 from history.fleet import LocalFleet
 from history.loops import LoopGroup
 from history.process_faults import EXCLUSIVE_FAULTS, ProcessFaultInjector
-from history.records import Fault, History
+from history.records import Fault, History, WorkSample
 from history.recovery import RecoveryProbe
-from history.store_faults import inject_store_fault, make_fault_rules
-from history.topology import list_replicas
+from history.scenarios import run_scenarios
+from history.store_faults import SHORT_FAULT_SECONDS, inject_store_fault, make_fault_rules
+from history.topology import SCENARIO_PREFIX, list_replicas
 from history.workload import Workload, start_status_polls
 
 # The workload continues for so long after the recovery bound, and no request may fail.
 FAULT_FREE_SECONDS = 5
-MAX_RECLAMATION_PASS_COUNT = 3
 MAX_HOLD_REPETITION_COUNT = 20
-REPACKED_BYTES_METRIC = "blobpool_repacked_bytes_total"
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,10 @@ class RunOptions:
     pass_count: int = 1
     # The mean pause of each client thread between two requests.
     mean_delay: float = 0.03
+    # The duration of the fault in which the store throttles 80% of the requests.
+    storm_seconds: float = SHORT_FAULT_SECONDS
+    # Selects the faults and scenarios by name.
+    is_selected: Callable[[str], bool] = lambda _: True
 
 
 class RecoveryFailedError(Exception):
@@ -52,7 +57,7 @@ class Runner(ABC):
         self._emulator = emulator
         self._options = options
         self._generator = random.Random(options.seed)
-        self._rules = make_fault_rules(options.lease_ttl)
+        self._rules = make_fault_rules(options.lease_ttl, options.storm_seconds)
         self._client = RecordingClient(self.history, endpoints, options.seed)
         self._workload_loops = LoopGroup()
         self._probe = RecoveryProbe(self._client)
@@ -99,30 +104,7 @@ class Runner(ABC):
         self.history.has_full_read = True
         if not client.run_fsck(endpoints["writer-0"], is_deep=True):
             return
-        map_in_parallel(lambda endpoint: drop_everything(client, endpoint), endpoints.values())
-        self.history.remaining_blob_count = self._collect_until_deleted(
-            endpoints["writer-0"], lambda: self._count_objects(BLOB_PREFIX)
-        )
-        self.history.remaining_metadata_object_count = self._collect_until_deleted(
-            endpoints["writer-0"], self._count_metadata_objects
-        )
-
-    def _collect_until_deleted(self, endpoint: Endpoint, count_objects: Callable[[], int]) -> int:
-        """Returns the number of objects that remain."""
-        for _ in range(MAX_RECLAMATION_PASS_COUNT):
-            if not count_objects():
-                return 0
-            collect_garbage(self._client, endpoint)
-        return count_objects()
-
-    def _count_objects(self, prefix: str) -> int:
-        return int(self._emulator.get_statistics(prefix)["object_count"])
-
-    def _count_metadata_objects(self) -> int:
-        """Excludes the summary that each member's namespace keeps."""
-        log_count = self._count_objects(f"{POOL_PREFIX}/logs/")
-        segment_count = max(0, log_count - len(self.history.get_members()))
-        return segment_count + self._count_objects(f"{POOL_PREFIX}/index/")
+        reclaim_everything(client, endpoints, self._emulator)
 
     def _get_live_endpoints(self) -> dict[str, Endpoint]:
         return {
@@ -131,7 +113,7 @@ class Runner(ABC):
         }
 
     def _shuffle(self, names: Sequence[str]) -> list[str]:
-        return self._generator.sample(names, k=len(names))
+        return list(filter(self._options.is_selected, self._generator.sample(names, k=len(names))))
 
     def _inject_store_faults(self, names: Sequence[str]) -> None:
         for name in names:
@@ -164,8 +146,27 @@ class Runner(ABC):
         delete_count = self._emulator.get_statistics(BLOB_PREFIX)["requests"]["DELETE"]
         history.blob_delete_request_count = max(history.blob_delete_request_count, delete_count)
         endpoints = self._get_live_endpoints().values()
-        byte_count = sum(endpoint.get_metric(REPACKED_BYTES_METRIC) for endpoint in endpoints)
-        history.repacked_byte_count = max(history.repacked_byte_count, int(byte_count))
+        metrics = {endpoint.get_process(): endpoint.get_metrics() for endpoint in endpoints}
+
+        def get_values(name: str) -> dict[str, int]:
+            return {process: int(values[name]) for process, values in metrics.items()}
+
+        byte_count = sum(get_values("repacked_bytes_total").values())
+        history.repacked_byte_count = max(history.repacked_byte_count, byte_count)
+        request_counts: Counter[str] = Counter()
+        for access_key, statistics in self._emulator.get_statistics()["by_access_key"].items():
+            if not access_key.startswith((SCENARIO_PREFIX, ADMIN_ACCESS_KEY)):
+                request_counts.update(statistics["requests"])
+        sample = WorkSample(
+            time.monotonic(),
+            get_values("resynchronizations_total"),
+            max(get_values("gc_generation").values()),
+            request_counts["PUT"],
+            request_counts["GET"] + request_counts["HEAD"] + request_counts["LIST"],
+            history.fsck_count,
+            max(get_values("parts").values()),
+        )
+        history.work_samples.append(sample)
 
 
 class LocalRunner(Runner):
@@ -188,9 +189,13 @@ class LocalRunner(Runner):
             for faults in self._plan_rounds():
                 self._run_round(*faults)
             for _ in range(MAX_HOLD_REPETITION_COUNT):
-                if has_held_insert(self.history, self.history.holds[-1]):
+                holds = self.history.holds
+                if not holds or has_held_insert(self.history, holds[-1]):
                     break
                 self._run_round("hold_head_writes", [])
+        # They run in the fault-free interval, because they must not disturb the workload.
+        options = self._options
+        run_scenarios(self._fleet, self._client, options.lease_ttl, options.is_selected)
 
     def _restart_cold(self) -> None:
         self._run_round("cold_restart", [])

@@ -13,13 +13,15 @@ SHORT_FAULT_SECONDS = 1.5
 LONG_OUTAGE_SECONDS = 40
 
 
-def make_fault_rules(lease_ttl: float) -> Mapping[str, tuple[float, Mapping[str, Any]]]:
+def make_fault_rules(
+    lease_ttl: float, storm_seconds: float
+) -> Mapping[str, tuple[float, Mapping[str, Any]]]:
     """Returns (minimum duration, rule) by name. They cover every kind of the emulator."""
     short, past_lease = SHORT_FAULT_SECONDS, lease_ttl + 1
     return {
         "throttle_all": (past_lease, {"kind": "throttle"}),
         "long_outage": (LONG_OUTAGE_SECONDS, {"kind": "error", "status": 503}),
-        "throttle_most": (short, {"kind": "throttle", "probability": 0.8}),
+        "throttle_most": (storm_seconds, {"kind": "throttle", "probability": 0.8}),
         "limit_rate": (short, {"kind": "throttle", "max_requests_per_second": 10}),
         "stall_all": (past_lease, {"kind": "stall", "delay_seconds": 2 * lease_ttl}),
         "stall_some": (

@@ -43,6 +43,7 @@ class TableChecker:
         self._acknowledgement_times = [
             write.attempts[-1].ended_at for write in self._writes if write.is_acknowledged
         ]
+        self._promotions = [entry for entry in history.promotions if entry.covers(table)]
         # By member, its valid reads with their versions, in order of completion.
         self._observations: dict[str, list[tuple[Read, int]]] = defaultdict(list)
         # By member, (completion time, newest version that it has shown by then).
@@ -51,7 +52,8 @@ class TableChecker:
     def find_violations(self) -> Iterator[Violation]:
         for read in self._reads:
             yield from self._check_read(read)
-        yield from self._check_held_writes()
+        yield from self._check_effective_writes()
+        yield from self._check_refusals()
         if self._history.has_full_read:
             yield from self._check_final_reads()
         if self._writes and not self._writes[-1].is_acknowledged:
@@ -63,11 +65,41 @@ class TableChecker:
                 return version
         return None
 
+    def _find_durable_version(self, read: Read) -> int:
+        """Returns the newest version that the member had acknowledged, or got by a promotion."""
+        member, started_at = read.exchange.member, read.exchange.started_at
+        version = bisect.bisect_left(self._acknowledgement_times, started_at)
+        if read.is_final:
+            return version
+        while version and self._writes[version - 1].member != member:
+            version -= 1
+        for promotion in self._promotions:
+            if promotion.new_writer == member and promotion.ended_at < started_at:
+                sent_version = bisect.bisect_left(self._start_times, promotion.ended_at)
+                version = max(version, min(sent_version, len(self._acknowledgement_times)))
+        return version
+
+    def _list_possible_writers(self, started_at: float, ended_at: float) -> set[str]:
+        """Returns the members that can have been the table's writer within the interval."""
+        members = {self._table.origin}
+        for promotion in self._promotions:
+            if promotion.ended_at < started_at:
+                members.clear()
+            if promotion.started_at < ended_at:
+                members.add(promotion.new_writer)
+        return members
+
+    def _check_refusals(self) -> Iterator[Violation]:
+        for write in self._refused_writes + self._writes:
+            attempt = write.attempts[-1]
+            if attempt.outcome == Outcome.NOT_WRITER:
+                members = self._list_possible_writers(attempt.started_at, attempt.ended_at)
+                if members == {write.member}:
+                    yield Violation(Promise.HANDOVER, f"the table's writer refused {write}")
+
     def _check_read(self, read: Read) -> Iterator[Violation]:
         exchange = read.exchange
-        durable_version = read.min_version
-        if exchange.member == self._table.origin or read.is_final:
-            durable_version = bisect.bisect_left(self._acknowledgement_times, exchange.started_at)
+        durable_version = max(read.min_version, self._find_durable_version(read))
         shown = self._shown_versions[exchange.member]
         shown_version = shown[bisect.bisect_left(shown, (exchange.started_at, 0)) - 1][1]
         sent_version = bisect.bisect_left(self._start_times, exchange.ended_at)
@@ -132,7 +164,7 @@ class TableChecker:
         if not showing_reads:
             return
         fence_time = self._find_fence_time(write)
-        for read, _ in self._observations[self._table.origin]:
+        for read, _ in self._observations[write.member]:
             if (
                 read.exchange.started_at > fence_time
                 and compute_answer(self._states[-1], read.query) != read.answer
@@ -144,7 +176,7 @@ class TableChecker:
                 return
 
     def _find_fence_time(self, write: Write) -> float:
-        """Returns a time by which the origin was live in a later epoch than every attempt's."""
+        """Returns a time by which the writer was live in a later epoch than every attempt's."""
         attempts = (entry for entry in write.attempts if entry.outcome not in NO_EFFECT_OUTCOMES)
         return max(self._find_next_epoch_time(attempt) for attempt in attempts)
 
@@ -170,16 +202,17 @@ class TableChecker:
                 return exchange.ended_at
         return math.inf
 
-    def _check_held_writes(self) -> Iterator[Violation]:
+    def _check_effective_writes(self) -> Iterator[Violation]:
         shown_versions = {version for _, version in self._get_all_observations()}
         for version, write in enumerate(self._writes, start=1):
             has_taken_effect = write.is_acknowledged or version in shown_versions
-            if (
-                has_taken_effect
-                and self._states[version] != self._states[version - 1]
-                and any(is_held_write(write, hold) for hold in self._history.holds)
-            ):
+            if not has_taken_effect or self._states[version] == self._states[version - 1]:
+                continue
+            if any(is_held_write(write, hold) for hold in self._history.holds):
                 yield Violation(Promise.LATE_WRITE_IS_VOID, f"{write} took effect")
+            interval = (write.attempts[0].started_at, write.attempts[-1].ended_at)
+            if write.member not in self._list_possible_writers(*interval):
+                yield Violation(Promise.HANDOVER, f"{write} took effect: {self._promotions}")
 
 
 def is_held_write(write: Write, hold: Hold) -> bool:
@@ -189,7 +222,7 @@ def is_held_write(write: Write, hold: Hold) -> bool:
     head write are acknowledged, so an unknown outcome identifies a held one.
     """
     first, last = write.attempts[0], write.attempts[-1]
-    if write.table.origin != hold.member or last.outcome == Outcome.TIMED_OUT:
+    if write.member != hold.member or last.outcome == Outcome.TIMED_OUT:
         return False
     is_in_hold = hold.started_at < last.ended_at < hold.ended_at
     return is_in_hold and (first.started_at > hold.started_at or not write.is_acknowledged)

@@ -1,37 +1,54 @@
 """Who follows whom. A member's name determines its role."""
 
+import random
 from collections.abc import Mapping, Sequence
 
 # Follows nobody, and relinks parts explicitly.
 RELINKER = "relinker"
+# Begins the names of the scenarios' members and tables.
+SCENARIO_PREFIX = "scenario-"
+# Ends the name of each writer's table for concurrent mutations.
+RACE_TABLE_SUFFIX = "-races"
 
 
 def is_writer(member: str) -> bool:
     return member.startswith("writer-")
 
 
-def has_unfiltered_rules(member: str) -> bool:
-    """Each odd reader follows without a table pattern, so its gateway refuses every write."""
-    role, _, index = member.partition("-")
-    return role == "reader" and int(index) % 2 == 1
+def has_sequential_client(table: str) -> bool:
+    return not (table.startswith(SCENARIO_PREFIX) or table.endswith(RACE_TABLE_SUFFIX))
 
 
 def make_follow_rules(writer_count: int, reader_count: int) -> dict[str, list[str]]:
-    """Returns the rules by member. The writers follow each other, and the readers follow them.
+    """Returns the rules by member. Every writer and reader gets every table of every writer.
 
-    The last reader gets every table through the first writer. Any other reader without table
-    patterns gets each table through every writer.
+    The writers and the odd readers follow every writer without a pattern. An even reader follows
+    one writer without a pattern, and the others with two overlapping patterns that match only some
+    tables. The last reader follows only the first writer.
     """
     writers = [f"writer-{index}" for index in range(writer_count)]
     readers = [f"reader-{index}" for index in range(reader_count)]
-    rules = {
-        member: [f"{writer}:{writer}-*" for writer in writers if writer != member]
-        for member in writers + readers
-    }
-    rules[readers[-1]] = [f"{writers[0]}:writer-*"]
-    for reader in filter(has_unfiltered_rules, readers):
-        rules[reader] = [rule.partition(":")[0] for rule in rules[reader]]
+    rules = {name: [other for other in writers if other != name] for name in writers + readers}
+    for index, reader in enumerate(readers[::2]):
+        relay = writers[(index + 1) % writer_count]
+        rules[reader] = [relay] + [
+            f"{writer}:{glob}" for writer in writers if writer != relay for glob in ("*2*", "*3*")
+        ]
+    rules[readers[-1]] = writers[:1]
     return rules | {RELINKER: []}
+
+
+def generate_follow_rules(
+    member: str, writers: Sequence[str], generator: random.Random
+) -> list[str]:
+    """Returns other rules that give `member` every table. The writers keep at least a ring."""
+    index = writers.index(member) + 1 if is_writer(member) else generator.randrange(len(writers))
+    relay = writers[index % len(writers)]
+    return [f"{relay}:*-*"] + [
+        f"{writer}:*{generator.randrange(10)}"
+        for writer in writers
+        if writer != member and generator.random() < 0.5
+    ]
 
 
 def list_replicas(members: Sequence[str]) -> Mapping[str, tuple[str, ...]]:

@@ -9,12 +9,15 @@ from history.client import RETRY_DELAY_SECONDS, RecordingClient
 from history.endpoint import Endpoint
 from history.loops import LoopGroup
 from history.model import OBJECT_PATH, Query, QueryKind
+from history.mutation_races import run_mutation_race
 from history.operations import (
     OperationGenerator,
     TableLog,
     generate_api_operation,
+    generate_api_probe,
     generate_dead_space_operation,
     generate_gateway_operation,
+    generate_gateway_probe,
     generate_relink_operation,
     generate_slow_insert,
 )
@@ -25,6 +28,8 @@ WRITE_COUNT_PER_TABLE = 150
 STATUS_INTERVAL_SECONDS = 0.2
 FSCK_INTERVAL_SECONDS = 5
 DEAD_SPACE_INTERVAL_SECONDS = 0.4
+RACE_INTERVAL_SECONDS = 0.5
+FORMER_WRITER_PROBABILITY = 0.05
 # Larger files are read in full only by one read in a hundred.
 MAX_READ_SIZE = 3_000_000
 
@@ -66,6 +71,7 @@ class Workload:
         if RELINKER in self._members:
             loops.start_loop(partial(self._write_table, RELINKER, generate_relink_operation, []))
         loops.start_loop(self._run_fsck)
+        loops.start_loop(self._race_mutations)
 
     def _wait_after_request(self, is_successful: bool = True) -> None:
         mean_delay = self._mean_delay if is_successful else RETRY_DELAY_SECONDS
@@ -75,6 +81,23 @@ class Workload:
         """Finds a deleted blob even if every member that reads it has it in a cache."""
         self._client.run_fsck(self._generator.choice(self._client.endpoints), is_deep=False)
         time.sleep(FSCK_INTERVAL_SECONDS)
+
+    def _race_mutations(self) -> None:
+        run_mutation_race(self._client, self._generator.choice(self._writers))
+        time.sleep(RACE_INTERVAL_SECONDS)
+
+    def _write_to_former_writer(self, log: TableLog) -> bool:
+        """Acts as a client that has missed a promotion. Returns whether the write was refused."""
+        promotions = self._client.history.promotions
+        members = {entry.old_writer for entry in promotions if entry.covers(log.table)}
+        members.discard(log.next_writer)
+        if not members or not log.named_parts:
+            return True
+        log.next_writer = self._generator.choice(sorted(members))
+        generate = generate_gateway_probe if log.has_objects() else generate_api_probe
+        operation = generate(log, self._generator)
+        self._client.write(log, operation)
+        return operation.write.is_refused
 
     def _create_dead_space(self, idle_logs: list[TableLog]) -> None:
         self._write_table(self._writers[0], generate_dead_space_operation, idle_logs)
@@ -101,8 +124,11 @@ class Workload:
             log = self._create_log(origin)
         if log:
             self._recent_logs[origin].append(log)
+            log.next_writer = self._client.get_writer(log)
             operation = generate(log, self._generator)
             is_settled = operation is None or self._client.write(log, operation)
+            if is_settled and self._generator.random() < FORMER_WRITER_PROBABILITY:
+                is_settled = self._write_to_former_writer(log)
             log.step_count += 1
             if is_settled and log.step_count < WRITE_COUNT_PER_TABLE:
                 idle_logs.append(log)
@@ -124,10 +150,7 @@ class Workload:
         query = _generate_query(log, self._generator)
         endpoint = self._client.choose_endpoint(member)
         has_position = (
-            log.positions
-            and query.kind != QueryKind.OBJECTS
-            and endpoint.supports_position(log.table.origin)
-            and self._generator.random() < 0.3
+            log.positions and query.kind != QueryKind.OBJECTS and self._generator.random() < 0.3
         )
         read = self._client.read(
             endpoint,

@@ -1,0 +1,149 @@
+"""The members and assertions of a scenario."""
+
+import time
+import traceback
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+
+from botocore.exceptions import ClientError
+
+from blobpool import BlobpoolError, Client
+from harness import BUCKET, Member, map_in_parallel
+from history.checks import MAX_RECOVERY_SECONDS
+from history.client import RecordingClient
+from history.fleet import LocalFleet
+from history.model import compute_digest
+from history.records import Observation
+from history.topology import SCENARIO_PREFIX
+from history.violations import Promise
+
+# The writer that follows the temporary members.
+RELAY = "writer-1"
+FILE_PATH = "data.bin"
+
+
+def insert_part(member: Member, part: str, data: bytes) -> str:
+    """Inserts into the table that has the member's name, and returns the position."""
+    return member.client.insert_part(member.name, part, {FILE_PATH: data}).position
+
+
+class ScenarioContext:
+    """Its clients retry transient errors. A wrong answer violates `promise`."""
+
+    def __init__(
+        self, fleet: LocalFleet, client: RecordingClient, lease_ttl: float, promise: Promise
+    ) -> None:
+        self.cluster = fleet.cluster
+        self.lease_ttl = lease_ttl
+        self.maintenance_lock = client.maintenance_lock
+        self.s3_client = fleet.s3_client
+        self._fleet = fleet
+        self._client = client
+        self._promise = promise
+
+    def run_scenario(self, run: Callable[["ScenarioContext"], None]) -> None:
+        started_at, error = time.monotonic(), None
+        try:
+            run(self)
+        except (BlobpoolError, RuntimeError, TimeoutError):
+            error = traceback.format_exc()
+        self.record_observation(f"error of {run.__name__}", None, error)
+        print(f"scenario {run.__name__}: {time.monotonic() - started_at:.1f} s", flush=True)
+
+    def get_client(self, member: str = RELAY) -> Client:
+        endpoints = self._client.list_endpoints(member)
+        return self._fleet.processes[max(endpoints, key=lambda entry: entry.last_live_epoch)].client
+
+    @contextmanager
+    def start_source(self, name: str, is_followed: bool = True) -> Iterator[Member]:
+        """Yields a live member. Afterwards its table and the member itself are dropped."""
+        member = self.cluster.start_member(
+            SCENARIO_PREFIX + name, arguments=["--no-gc", "--cache-size", "0"]
+        )
+        try:
+            if is_followed:
+                self.follow_source(member)
+            yield member
+            for part in self.get_client().list_parts(member.name):
+                self.get_client().drop_part(member.name, part.name)
+            self.get_client().request_json("DELETE", "/v1/follows", {"follows": [member.name]})
+            self.drop_member(member)
+        finally:
+            member.kill()
+
+    @contextmanager
+    def pause_collector(self) -> Iterator[None]:
+        with self.maintenance_lock:
+            self.get_client().request_json("POST", "/v1/gc/pause")
+            try:
+                yield
+            finally:
+                self.get_client().request_json("POST", "/v1/gc/resume")
+
+    def follow_source(self, member: Member) -> None:
+        self.get_client().request_json("POST", "/v1/follows", {"follows": [member.name]})
+
+    def drop_member(self, member: Member) -> None:
+        self.record_observation(f"exit status of {member}", 0, member.terminate())
+        self.cluster.run_cli("member", "drop", member.name, *self.cluster.pool_arguments)
+
+    def get_head_key(self, member: Member) -> str:
+        return self._client.choose_endpoint(RELAY).get_head_key(member.name)
+
+    def get_log_prefix(self, member: Member) -> str:
+        return self.get_head_key(member).replace("/heads/", "/logs/")
+
+    def list_objects(self, prefix: str) -> dict[str, int]:
+        return self.cluster.store.list_objects(prefix, self.s3_client)
+
+    def read_object(self, key: str) -> bytes:
+        """Returns no bytes if the collector has deleted the object."""
+        try:
+            return bytes(self.s3_client.get_object(Bucket=BUCKET, Key=key)["Body"].read())
+        except self.s3_client.exceptions.NoSuchKey:
+            return b""
+
+    def restamp_object(self, key: str) -> None:
+        """Rewrites the same bytes. A concurrent write, which also restamps the object, stays."""
+        reply = self.s3_client.get_object(Bucket=BUCKET, Key=key)
+        try:
+            content = reply["Body"].read()
+            self.s3_client.put_object(Bucket=BUCKET, Key=key, Body=content, IfMatch=reply["ETag"])
+        except ClientError as error:
+            if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (409, 412):
+                raise
+
+    def write_object(self, key: str, content: bytes) -> None:
+        self.s3_client.put_object(Bucket=BUCKET, Key=key, Body=content)
+
+    def record_observation(self, description: str, expected: object, actual: object) -> None:
+        observation = Observation(self._promise.name, description, expected, actual)
+        self._client.history.observations.append(observation)
+
+    def expect_answer(
+        self, description: str, expected: object, read: Callable[[Client], object]
+    ) -> None:
+        """Calls `read` on every writer and reader. The answer of a failed call is its code."""
+
+        def observe_member(member: str) -> None:
+            url = self.get_client(member).url
+            try:
+                with Client(url, token="", retry_timeout=MAX_RECOVERY_SECONDS) as client:
+                    actual = read(client)
+            except BlobpoolError as error:
+                actual = error.code if error.code == expected else str(error)
+            self.record_observation(f"{description} on {member=}", expected, actual)
+
+        map_in_parallel(observe_member, self._client.history.replicas[RELAY])
+
+    def expect_table(self, table: str, position: str, parts: Mapping[str, bytes]) -> None:
+        """Expects exactly `parts` in a read with min_position=`position`."""
+
+        def read_table(client: Client) -> dict[str, str]:
+            return {
+                part.name: compute_digest(client.read_file(table, part.name, FILE_PATH))
+                for part in client.list_parts(table, min_position=position)
+            }
+
+        digests = {name: compute_digest(data) for name, data in parts.items()}
+        self.expect_answer(f"{table=} at {position=}", digests, read_table)

@@ -1,0 +1,143 @@
+"""Scenarios in which a part name, a member name, a head or the whole pool exists twice."""
+
+import random
+import time
+from contextlib import nullcontext
+
+from harness import BUCKET, POOL_PREFIX, POOL_URL, Member, map_in_parallel, wait_until
+from history.final_phase import COLLECTION_COUNT
+from history.scenarios.context import FILE_PATH, RELAY, ScenarioContext, insert_part
+
+# Large enough for a blob that no head carries, and for a deduplication lookup on other writers.
+LARGE_PART_SIZE = 1_000_000
+COPY_PREFIX = "copy"
+
+
+def create_name_conflict(context: ScenarioContext) -> None:
+    with context.start_source("conflict", is_followed=False) as source:
+        table = source.name
+        contents = {source.name: b"first", RELAY: b"second"}
+        source_position = insert_part(source, "p", contents[source.name])
+        reply = context.get_client().insert_part(table, "p", {FILE_PATH: contents[RELAY]})
+        context.expect_table(table, reply.position, {"p": contents[RELAY]})
+        context.follow_source(source)
+
+        context.expect_answer(
+            "read of a conflicted part",
+            "conflict",
+            lambda client: client.get_part(table, "p", min_position=source_position).content_hash,
+        )
+        context.expect_answer(
+            "listing of a conflicted part",
+            [("p", True)],
+            lambda client: [(part.name, part.is_conflicted) for part in client.list_parts(table)],
+        )
+        context.expect_answer(
+            "reads by origin",
+            [content.decode() for content in contents.values()],
+            lambda client: [
+                client.read_file(table, "p", FILE_PATH, origin=name).decode() for name in contents
+            ],
+        )
+        context.expect_table(table, source.client.drop_part(table, "p"), {"p": contents[RELAY]})
+
+
+def recreate_member(context: ScenarioContext) -> None:
+    """Replicas keep a dropped member's parts, but its content yields to the new member's."""
+    with context.start_source("recreated") as source:
+        insert_part(source, "kept", b"old")
+        position = insert_part(source, "p", b"old")
+        context.expect_table(source.name, position, {"kept": b"old", "p": b"old"})
+        context.drop_member(source)
+        source.restart()
+        position = insert_part(source, "p", b"new")
+        context.expect_table(source.name, position, {"kept": b"old", "p": b"new"})
+
+
+def restamp_head(context: ScenarioContext) -> None:
+    """A killed writer's head gets a late Last-Modified. A follower has its last write."""
+    with context.start_source("restamped") as source:
+        key = context.get_head_key(source)
+        context.get_client().list_tables(min_position=insert_part(source, "a", b"a"))
+        context.get_client().list_tables(min_position=insert_part(source, "b", b"b"))
+        source.kill()
+        time.sleep(context.lease_ttl + 1)
+        context.restamp_object(key)
+        source.restart()
+        position = insert_part(source, "c", b"c")
+        context.expect_table(source.name, position, {"a": b"a", "b": b"b", "c": b"c"})
+        names = [part.name for part in source.client.list_parts(source.name)]
+        context.record_observation(f"parts of {source}", ["a", "b", "c"], names)
+
+
+def restore_head(context: ScenarioContext) -> None:
+    """The head is restored to before writes that followers and the collector have read."""
+    with context.start_source("restored") as source:
+        table, key = source.name, context.get_head_key(source)
+        parts = {"old": random.Random("old").randbytes(LARGE_PART_SIZE)}
+        insert_part(source, "old", parts["old"])
+        source.terminate()
+        saved_head = context.read_object(key)
+        log_keys = context.list_objects(context.get_log_prefix(source))
+        saved_logs = {log_key: context.read_object(log_key) for log_key in log_keys}
+        source.restart()
+        insert_part(source, "reused", b"lost")
+        position = insert_part(source, "lost", b"lost")
+        context.expect_table(table, position, parts | {"reused": b"lost", "lost": b"lost"})
+        generation = source.client.get_status().generation
+        wait_until(lambda: source.client.get_status().generation > generation + 1, "a round ends")
+        source.terminate()
+        # A round that has read the newer head could delete the restored log objects.
+        with context.pause_collector() if saved_logs else nullcontext():
+            for log_key, content in saved_logs.items():
+                context.write_object(log_key, content)
+            context.write_object(key, saved_head)
+            source.restart()
+
+        parts["reused"] = random.Random("reused").randbytes(LARGE_PART_SIZE)
+        position = insert_part(source, "reused", parts["reused"])
+        generation = source.client.get_status().generation
+        wait_until(
+            lambda: source.client.get_status().generation > generation + COLLECTION_COUNT,
+            "the collector would have deleted a blob whose ref it has missed",
+        )
+        context.expect_table(table, position, parts)
+
+
+def _copy_metadata(context: ScenarioContext, source: Member) -> None:
+    """Copies what a follower of `source` needs to mount and to list its parts."""
+
+    def copy_object(key: str) -> None:
+        context.write_object(COPY_PREFIX + key.removeprefix(POOL_PREFIX), context.read_object(key))
+
+    # An object is copied before those that it names.
+    for prefix in (f"{POOL_PREFIX}/pool/", f"{POOL_PREFIX}/heads/", context.get_log_prefix(source)):
+        map_in_parallel(copy_object, context.list_objects(prefix))
+
+
+def copy_pool(context: ScenarioContext) -> None:
+    """The copied heads have the addresses of the original's members, and the same peer secret."""
+    with context.start_source("copied") as source:
+        table, parts = source.name, {"before": random.Random(0).randbytes(LARGE_PART_SIZE)}
+        insert_part(source, "before", parts["before"])
+        _copy_metadata(context, source)
+        follower = context.cluster.create_member(
+            f"{source.name}-follower", follow=[source.name], arguments=["--no-gc"]
+        )
+        copy_url = f"s3://{BUCKET}/{COPY_PREFIX}"
+        follower.command = [copy_url if entry == POOL_URL else entry for entry in follower.command]
+        follower.restart()
+
+        # Each pool stores one content first, so that the other could deduplicate onto it.
+        for name, members in {"copy": (follower, source), "original": (source, follower)}.items():
+            parts[name] = random.Random(name).randbytes(LARGE_PART_SIZE)
+            positions = {member: insert_part(member, name, parts[name]) for member in members}
+        context.expect_table(table, positions[source], parts)
+        context.record_observation(
+            "number of contents in the copy's blobs",
+            2,
+            sum(context.list_objects(f"{COPY_PREFIX}/blobs/").values()) // LARGE_PART_SIZE,
+        )
+        names = [part.name for part in follower.client.list_parts(table)]
+        context.record_observation("followed parts in the copy", ["before"], names)
+        follower.kill()
