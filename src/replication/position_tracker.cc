@@ -1,7 +1,5 @@
 #include "replication/position_tracker.h"
 
-#include <ranges>
-
 #include "replication/peer_messages.h"
 #include "replication/proofs.pb.h"
 
@@ -11,6 +9,14 @@ namespace {
 constexpr Duration kPositionTimeout = 10s;
 // Leaves time to fall back on the head of a relay that has stalled.
 constexpr Duration kRelayTimeout = 2s;
+
+/// An empty `table` stands for all.
+bool covers_table(const TableFilter& filter, const std::string& table) {
+  if (!table.empty()) return filter.matches_table(table);
+  TableFilter all_tables;
+  all_tables.add_pattern("*");
+  return filter == all_tables;
+}
 
 }  // namespace
 
@@ -26,7 +32,16 @@ struct PositionTracker::Query {
   TimePoint deadline;
   /// The members that others ask. Empty for a client's query.
   std::set<NamespaceId> excluded_relays;
+  /// The members that others ask for only some tables, with the checksum of that filter.
+  std::map<NamespaceId, std::uint64_t> filtered_relays;
   std::map<NamespaceId, std::optional<RelayAnswer>> answers;
+
+  /// Returns whether another member waits for all that `filter` selects from `relay`.
+  [[nodiscard]] bool is_asked_elsewhere(NamespaceId relay, const TableFilter& filter) const {
+    const auto entry = filtered_relays.find(relay);
+    return excluded_relays.contains(relay) ||
+           (entry != filtered_relays.end() && entry->second == filter.get_checksum());
+  }
 };
 
 PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
@@ -106,7 +121,8 @@ std::optional<bool> PositionTracker::advance_query(const std::shared_ptr<Query>&
 
   bool is_complete = follower_.are_sources_current() && (origin == nullptr || reaches_origin);
   for (const auto& [id, relay] : follower_.get_sources()) {
-    if (id == origin_id || query->excluded_relays.contains(id) || relay->is_stopped() ||
+    if (id == origin_id || query->is_asked_elsewhere(id, relay->get_filter()) ||
+        relay->is_stopped() ||
         (!query->table.empty() && !relay->get_filter().matches_table(query->table))) {
       continue;
     }
@@ -137,7 +153,18 @@ Task<Result<PositionTracker::RelayAnswer>> PositionTracker::request_answer(const
   request.set_sequence(query.position.sequence);
   request.set_table(query.table);
   std::set<NamespaceId> excluded_relays = query.excluded_relays;
-  excluded_relays.insert_range(query.answers | std::views::keys);
+  auto& filtered_relays = *request.mutable_filtered_relays();
+  for (const auto& [id, checksum] : query.filtered_relays) {
+    filtered_relays[std::to_underlying(id)] = checksum;
+  }
+  for (const auto& [id, source] : follower_.get_sources()) {
+    if (!query.answers.contains(id)) continue;
+    if (covers_table(source->get_filter(), query.table)) {
+      excluded_relays.insert(id);
+    } else {
+      filtered_relays[std::to_underlying(id)] = source->get_filter().get_checksum();
+    }
+  }
   excluded_relays.insert(own_namespace_.get_id().value());
   for (const NamespaceId id : excluded_relays) request.add_excluded_relays(std::to_underlying(id));
 

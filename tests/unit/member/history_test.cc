@@ -192,6 +192,16 @@ TEST_F(HistoryTest, PositionWaitsForTableThatArrivesThroughRelay) {
   EXPECT_TRUE(has_error(read_part(reader, "p", position, "unfollowed"), ErrorCode::not_found));
 }
 
+TEST_F(HistoryTest, TableListingWaitsForRelayThatIsAlsoFollowedWithPattern) {
+  const auto& writer = fixture.start_live_member("writer");
+  fixture.start_live_member("first", {{"writer"}});
+  fixture.start_live_member("second", {{"first"}});
+  const auto& reader = fixture.start_live_member("reader", {{"first", "events*"}, {"second"}});
+  const std::string position = insert_part(writer, "p", "p");
+  EXPECT_EQ(fixture.time.run(reader.member->list_tables({.min_position = position})).value().size(),
+            1);
+}
+
 TEST_F(HistoryTest, ChangedPatternAmongMutualFollowersCausesOneResynchronization) {
   const auto& first = fixture.start_live_member("first", {{"second", "x*"}});
   const auto& second = fixture.start_live_member("second", {{"first"}});
