@@ -6,10 +6,13 @@
 #include <cstring>
 #include <map>
 #include <random>
+#include <ranges>
 
 #include "base/errors.h"
 #include "base/hashing.h"
+#include "format/envelope.h"
 #include "format/manifest.h"
+#include "format/run_nodes.h"
 #include "refs/limits.h"
 
 namespace blobpool::bench {
@@ -65,34 +68,52 @@ void run_on_all_cores(std::uint64_t count, const std::function<void(std::uint64_
   threads.join();
 }
 
+/// Stores sorted records as one run, with its leaves in one pack and its index in another.
+StoredTable store_table(const SyntheticPool& pool, Generation generation,
+                        std::span<const RefRecord> records) {
+  const auto store_pack = [&](std::string_view payload) {
+    const Bytes object = seal_envelope(ObjectType::node_pack, payload);
+    const ContentKey key{generation, compute_hash(object.get_view())};
+    pool.store_object(make_node_pack_key(key), object);
+    const auto size = static_cast<std::uint32_t>(payload.size());
+    return NodeRange{key, size, 0, size};
+  };
+  std::string leaves;
+  RunIndex index;
+  for (const auto leaf : records | std::views::chunk(LogLimits().leaf_record_count)) {
+    const Bytes node = encode_leaf(leaf);
+    index.leaves.emplace_back(leaf.back().named.part, 0, leaves.size(), node.size(),
+                              make_fingerprints(leaf));
+    leaves += node.get_view();
+  }
+  StoredTable table{
+      {{store_pack(encode_run_index(index).get_view()), {store_pack(leaves)}, records.size()}},
+      records.size(),
+      records.size()};
+  for (const RefRecord& record : records) table.byte_count += record.named.ref.byte_count;
+  return table;
+}
+
 /// The content of a checkpoint that all namespaces share, apart from their follow cursors.
 struct SharedCheckpoint {
-  struct Shard {
-    std::uint64_t ref_count = 0;
-    Hash hash;
-    Bytes content;
-  };
-
-  explicit SharedCheckpoint(std::vector<NamedRef> refs) : sequence(refs.size()) {
-    std::ranges::sort(refs, {},
-                      [](const NamedRef& named) { return std::tie(named.table, named.part); });
-    std::map<std::string, Version> versions;
-    for (const NamedRef& named : refs) versions[named.table] = named.ref.version;
-    for (const auto& [table, version] : versions)
-      summary.table_versions.push_back({table, version});
-    const std::size_t shard_size = 32768;
-    shards.resize((refs.size() + shard_size - 1) / shard_size);
-    run_on_all_cores(shards.size(), [&](std::uint64_t index) {
-      const auto rest = std::span(refs).subspan(index * shard_size);
-      const auto shard_refs = rest.first(std::min(shard_size, rest.size()));
-      const Bytes content = encode_ref_shard(shard_refs);
-      shards[index] = {shard_refs.size(), compute_hash(content.get_view()), content};
-    });
+  SharedCheckpoint(const SyntheticPool& pool, Generation generation, std::vector<NamedRef> refs)
+      : sequence(refs.size()) {
+    std::map<std::string, std::vector<RefRecord>> tables;
+    for (NamedRef& named : refs) {
+      const std::string table = std::exchange(named.table, {});
+      tables[table].push_back({std::move(named)});
+    }
+    TableDirectory stored{sequence};
+    for (const auto& [table, records] : tables) {
+      summary.table_versions.push_back({table, records.back().named.ref.version});
+      stored.tables[table] = store_table(pool, generation, records);
+    }
+    directory = encode_directory(stored);
   }
 
   Sequence sequence;
   SummaryRecords summary;
-  std::vector<Shard> shards;
+  Bytes directory;
 };
 
 void store_namespace(const SyntheticPool& pool, const Registration& registration,
@@ -104,10 +125,9 @@ void store_namespace(const SyntheticPool& pool, const Registration& registration
             .generation = generation,
             .confirmed_sequence = shared.sequence,
             .checkpoint = {.sequence = shared.sequence}};
-  for (const SharedCheckpoint::Shard& shard : shared.shards) {
-    head.checkpoint.shards.push_back(
-        {shard.ref_count, pool.store_log_object(id, {generation, shard.hash}, shard.content)});
-  }
+  head.checkpoint.ref_count = shared.sequence;
+  head.checkpoint.directory = pool.store_log_object(
+      id, {generation, compute_hash(shared.directory.get_view())}, shared.directory);
   SummaryRecords summary = shared.summary;
   if (id != kLoaderId)
     summary.cursors.push_back({kLoaderId, shared.sequence, compute_checksum("*")});
@@ -182,7 +202,7 @@ void generate_pool(const SyntheticPool& pool, const PoolConfig& config, const Po
     pool.store_orphans(index + 1, shape.orphan_count / generation_count);
   });
 
-  const SharedCheckpoint checkpoint(std::move(refs));
+  const SharedCheckpoint checkpoint(pool, generation_count, std::move(refs));
   PoolState state{.write_id = 1, .generation = generation_count + kEvidenceWindow + 1};
   for (std::uint64_t index = 0; index <= shape.reader_count; ++index) {
     state.registrations.push_back({index == 0 ? "loader" : fmt::format("reader-{}", index - 1),

@@ -159,14 +159,14 @@ struct LostPart {
 
 struct RepairReport {
   std::vector<RepairedNamespace> namespaces;
-  /// The keys of the blobs that get their bytes back from the members' caches.
+  /// The keys of the blobs and node packs that get their bytes back from the members' caches.
   std::vector<std::string> rebuilt_blobs;
   /// The refs that move to an intact part with the same content.
   std::vector<std::string> relocated_refs;
   std::vector<LostPart> lost_parts;
   /// True if the next round rebuilds the pool index.
   bool is_index_rebuilt = false;
-  /// There is more damage than one call repairs.
+  /// There may be more damage than this call has examined.
   bool is_truncated = false;
 };
 

@@ -53,6 +53,20 @@ Task<Result<ManifestReplacements>> MemberClient::wait_for_repacking(const gc::Me
   }
 }
 
+Task<Result<std::optional<Bytes>>> MemberClient::search_caches(
+    const gc::HeadSet& heads, proto::CacheRequest request,
+    std::function<bool(const Bytes&)> is_valid) {
+  for (const gc::MemberHead& member : heads) {
+    if (!member.is_running) continue;
+    CO_ASSIGN_OR_RETURN(auto reply, co_await call_member<proto::CacheReply>(
+                                        member, PeerMethod::read_cache, request));
+    const Bytes content(std::move(*reply.mutable_content()));
+    if (co_await runtime_.offload([&] { return is_valid(content); }, WorkerPool::background))
+      co_return content;
+  }
+  co_return std::nullopt;
+}
+
 Task<Result<Bytes>> MemberClient::exchange_bytes(const gc::MemberHead& member, PeerMethod method,
                                                  Bytes request, Duration timeout) {
   const Holder& holder = member.head.holder;

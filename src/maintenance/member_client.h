@@ -60,6 +60,12 @@ class MemberClient {
                                                         Generation generation,
                                                         bool awaits_adopted_parts);
 
+  /// Asks the running members in turn, and returns the first content for which `is_valid` holds.
+  /// That runs on a worker thread.
+  Task<Result<std::optional<Bytes>>> search_caches(const gc::HeadSet& heads,
+                                                   proto::CacheRequest request,
+                                                   std::function<bool(const Bytes&)> is_valid);
+
   /// How long a member keeps a RelocationRequest waiting.
   static constexpr Duration kRelocationPollTimeout = 2s;
 

@@ -16,6 +16,8 @@ namespace {
 constexpr std::uint32_t kSmallAllowanceDivisor = 32;
 // 4 TiB in full chunks. The manifest of such a part takes about 200 MB of memory.
 constexpr std::size_t kMaxChunksPerPart = 1U << 20U;
+// Reuse costs a GET, for which a smaller file would miss the pack and the commit of its burst.
+constexpr std::uint64_t kMinReusedFileSize = 4 * kKiB;
 
 std::unexpected<Error> make_finished_error() {
   return make_error(ErrorCode::invalid_argument, "the part is already finished");
@@ -140,7 +142,8 @@ class StreamingPartUploader final : public PartUploader {
     for (const ManifestFile& file : manifest.files) part.byte_count += file.size;
     part.content_hash = co_await context_.run_computation(
         estimate_manifest_size(manifest), [&] { return compute_content_hash(manifest); });
-    if (co_await reuse_identical_part(part)) {
+    const bool is_tiny_file = manifest.files.size() == 1 && part.byte_count < kMinReusedFileSize;
+    if (!is_tiny_file && co_await reuse_identical_part(part)) {
       context_.statistics.deduplicated_bytes += last_pack.get_size();
     } else {
       CO_RETURN_IF_ERROR(co_await store_manifest(std::move(manifest), std::move(last_pack), part));

@@ -198,7 +198,7 @@ std::string format_repair_report(const json::value& document) {
     text += fmt::format("the next round {} the pool index\n",
                         is_dry_run ? "would rebuild" : "rebuilds");
   }
-  if (report.is_truncated) text += "there is more damage: repeat the repair\n";
+  if (report.is_truncated) text += "there may be more damage: repeat the repair\n";
   return text;
 }
 

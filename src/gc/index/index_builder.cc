@@ -84,6 +84,9 @@ class IndexBuilder {
     if (!request_.is_full) {
       CO_ASSIGN_OR_RETURN(built_.root, co_await store_.read_index_root(published));
       built_.damage = published.damage();
+    } else if (const Status status = co_await copy_unreferenced_blobs();
+               !status && !is_damage_error(status.error())) {
+      co_return status;
     }
     built_.cursors = advance_cursors(published.cursors(), heads_, request_.generation);
     CO_RETURN_IF_ERROR(co_await mark_namespaces(
@@ -93,6 +96,20 @@ class IndexBuilder {
     job_.begin_phase("sorting refs");
     co_return co_await ref_changes_.merge_records(
         [&](KeyRange, std::vector<ManifestRecord>& window) { return apply_ref_changes(window); });
+  }
+
+  /// Otherwise a listing would have to find them again, and it may omit keys.
+  Task<Status> copy_unreferenced_blobs() {
+    CO_ASSIGN_OR_RETURN(IndexRoot root, co_await store_.read_index_root(request_.published));
+    std::erase_if(root.blobs.shards,
+                  [](const IndexShard& shard) { return !shard.oldest_last_seen; });
+    co_return co_await scan_run<BlobRecord>(
+        store_, root.blobs, {}, [&](KeyRange, std::vector<BlobRecord>& records) -> Task<Status> {
+          co_await job_.offload([&] {
+            std::erase_if(records, [](const BlobRecord& blob) { return blob.count > 0; });
+          });
+          co_return co_await blob_changes_.add_records(records);
+        });
   }
 
   Task<Status> apply_ref_changes(std::vector<ManifestRecord>& changes) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "gc/index/mark_output.h"
+#include "refs/runs/record_scanner.h"
 
 namespace blobpool::gc {
 
@@ -17,6 +18,8 @@ class RunMarker {
   Task<Status> mark_runs();
 
  private:
+  /// The pack, offset and length of each extent.
+  using RunLocation = std::vector<std::tuple<ContentKey, std::uint32_t, std::uint32_t>>;
   struct SharedRun {
     RefRun run;
     /// One of the members that use it.
@@ -24,12 +27,13 @@ class RunMarker {
     std::int32_t use_count = 0;
   };
 
-  Task<Status> mark_slice(std::span<const SharedRun> runs);
+  Task<Status> mark_run(RecordScanner scanner, std::int32_t use_count);
 
   Job& job_;
   MarkOutput output_;
-  /// By the location of their index nodes, so that the runs of one pack are adjacent.
-  std::map<std::pair<ContentKey, std::uint32_t>, SharedRun> runs_;
+  /// By the locations of their leaves, so that the runs of one pack are adjacent. An index node
+  /// identifies no run: those of two runs with the same part names can be equal.
+  std::map<RunLocation, SharedRun> runs_;
 };
 
 }  // namespace blobpool::gc

@@ -6,10 +6,13 @@
 
 namespace blobpool::gc {
 
-using PackKeys = absl::flat_hash_set<ContentKey>;
+struct NamedPacks {
+  absl::flat_hash_set<ContentKey> keys;
+  /// An unreadable directory may name the packs below this generation.
+  Generation retained_bound = 0;
+};
 
-/// Returns the node packs that the heads' directories name, or nullopt if damage hides some of
-/// them.
-Task<Result<std::optional<PackKeys>>> list_named_packs(Job& job, const HeadSet& heads);
+/// Returns the node packs that the directories of the readable heads name.
+Task<Result<NamedPacks>> list_named_packs(Job& job, const HeadSet& heads);
 
 }  // namespace blobpool::gc

@@ -74,18 +74,17 @@ Task<Status> Sweep::find_unnamed_log_objects(const HeadSet& heads) {
       named_keys.insert(make_log_key(member.head.namespace_id, key));
     }
   }
-  CO_ASSIGN_OR_RETURN(const auto pack_keys, co_await list_named_packs(job_, heads));
-  if (pack_keys) {
-    for (const ContentKey& key : *pack_keys) named_keys.insert(make_node_pack_key(key));
-  } else {
-    damaged_prefixes.emplace_back(kNodePackPrefix);
-  }
+  CO_ASSIGN_OR_RETURN(const NamedPacks packs, co_await list_named_packs(job_, heads));
+  for (const ContentKey& key : packs.keys) named_keys.insert(make_node_pack_key(key));
+  const Generation pack_bound =
+      std::max(packs.retained_bound, damaged_prefixes.empty() ? 0 : retained_bound_);
   co_return co_await list_objects(
       job_, "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
         for (ListedObject& object : page) {
           const std::optional<ContentKey> key = parse_content_key(object.key);
           if (!key || key->generation >= get_window_start(generation_) ||
               named_keys.contains(object.key) ||
+              (object.key.starts_with(kNodePackPrefix) && key->generation < pack_bound) ||
               std::ranges::any_of(damaged_prefixes, [&](const std::string& prefix) {
                 return object.key.starts_with(prefix);
               })) {

@@ -88,20 +88,16 @@ class DamageSearch {
       request.mutable_block_checksums()->Assign(chunk->block_checksums.begin(),
                                                 chunk->block_checksums.end());
     }
-    for (const MemberHead& member : heads_) {
-      if (!member.is_running) continue;
-      CO_ASSIGN_OR_RETURN(auto reply, co_await members_.call_member<proto::CacheReply>(
-                                          member, PeerMethod::read_cache, request));
-      const Bytes candidate(std::move(*reply.mutable_content()));
-      const bool is_valid = co_await job_.offload([&] {
-        return chunk != nullptr ? compute_hash(candidate.get_view()) == chunk->hash
-                                : verify_manifest(id, candidate).has_value();
-      });
-      if (!is_valid) continue;
-      CO_ASSIGN_OR_RETURN(saved_key, co_await store_.write_object(candidate));
-      co_return candidate;
+    CO_ASSIGN_OR_RETURN(
+        const std::optional<Bytes> content,
+        co_await members_.search_caches(heads_, request, [&](const Bytes& candidate) {
+          return chunk != nullptr ? compute_hash(candidate.get_view()) == chunk->hash
+                                  : verify_manifest(id, candidate).has_value();
+        }));
+    if (content) {
+      CO_ASSIGN_OR_RETURN(saved_key, co_await store_.write_object(*content));
     }
-    co_return std::nullopt;
+    co_return content;
   }
 
   IndexStore& store_;

@@ -9,6 +9,34 @@
 namespace blobpool::gc {
 namespace {
 
+/// Returns none if the segment is damaged.
+std::vector<Batch> decode_batches(const Bytes& segment) {
+  std::vector<Batch> batches;
+  for (const Bytes& encoded : decode_segment(segment).value_or({})) {
+    if (Result<Batch> batch = decode_batch(encoded)) batches.push_back(*std::move(batch));
+  }
+  return batches;
+}
+
+/// By last sequence. A batch that has a segment to itself may have been uploaded for a head write
+/// that failed, so it counts only if another batch continues from it.
+std::map<Sequence, Batch> select_committed_batches(const std::vector<Bytes>& segments) {
+  std::set<std::uint64_t> continued_checksums;
+  for (const Bytes& segment : segments) {
+    for (const Batch& batch : decode_batches(segment))
+      continued_checksums.insert(batch.previous_checksum);
+  }
+  std::map<Sequence, Batch> batches;
+  for (const Bytes& segment : segments) {
+    const std::vector<Bytes> encoded = decode_segment(segment).value_or({});
+    if (encoded.size() == 1 && !continued_checksums.contains(get_chain_checksum(encoded.front())))
+      continue;
+    for (const Batch& batch : decode_batches(segment))
+      batches.emplace(batch.get_last_sequence(), batch);
+  }
+  return batches;
+}
+
 class LogRecovery {
  public:
   LogRecovery(Job& job, const MemberHead& member) : job_(job), member_(member) {}
@@ -194,15 +222,11 @@ class LogRecovery {
       TableDirectory directory = decode_directory(content).value_or({});
       if (directory.sequence > newest_directory.sequence) newest_directory = std::move(directory);
     }
+    log_.intact_sequence = newest_directory.sequence;
     CO_RETURN_IF_ERROR(co_await read_tables(std::move(newest_directory)));
-    std::map<Sequence, Batch> batches;
-    for (const Bytes& content : select_objects(objects, ObjectType::log_segment)) {
-      for (Batch& batch : decode_batches(content)) {
-        const Sequence sequence = batch.get_last_sequence();
-        batches.emplace(sequence, std::move(batch));
-      }
-    }
-    for (const auto& [sequence, batch] : batches) {
+    for (const auto& [sequence, batch] :
+         select_committed_batches(select_objects(objects, ObjectType::log_segment))) {
+      if (sequence <= log_.intact_sequence) continue;
       CO_RETURN_IF_ERROR(co_await replay_batch(batch));
       log_.intact_sequence = sequence;
     }
@@ -210,14 +234,6 @@ class LogRecovery {
         fmt::format("what only the head held, such as the transactions after sequence={}",
                     log_.intact_sequence));
     co_return Status();
-  }
-
-  static std::vector<Batch> decode_batches(const Bytes& segment) {
-    std::vector<Batch> batches;
-    for (const Bytes& encoded : decode_segment(segment).value_or({})) {
-      if (Result<Batch> batch = decode_batch(encoded)) batches.push_back(*std::move(batch));
-    }
-    return batches;
   }
 
   Job& job_;

@@ -5,6 +5,7 @@
 #include "maintenance/fsck.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/namespace_repair.h"
+#include "maintenance/repair/pack_repair.h"
 #include "maintenance/repair/part_repair.h"
 
 namespace blobpool::gc {
@@ -14,6 +15,12 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
   Job& job = store.get_job();
   RepairReport report;
   CO_ASSIGN_OR_RETURN(const State state, co_await shared.read_state());
+  CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(job, state.pool));
+  CO_ASSIGN_OR_RETURN(report.rebuilt_blobs,
+                      co_await restore_node_packs(job, members, heads, options.is_dry_run));
+  // A dry run cannot see past those packs, and a repair must drop nothing that its dry run omits.
+  report.is_truncated = !report.rebuilt_blobs.empty();
+  if (report.is_truncated) co_return report;
   job.begin_phase("checking namespaces", state.pool.registrations.size());
   for (const Registration& registration : state.pool.registrations) {
     CO_ASSIGN_OR_RETURN(

@@ -2,16 +2,22 @@
 
 namespace blobpool {
 
-Task<Status> MaintenanceContext::scan_refs(
-    RefPredicate is_selected, std::function<Task<Status>(std::vector<NamedRef>)> visit) const {
-  const Status status = co_await scan_tables(
-      own_namespace.get_memory().get_state().refs, {RequestClass::background},
-      [&](std::vector<NamedRef> page) -> Task<Status> {
-        std::erase_if(page,
-                      [&](const NamedRef& named) { return !is_selected(named.table, named.ref); });
-        if (page.empty()) co_return Status();
-        co_return co_await visit(std::move(page));
-      });
+Task<Status> MaintenanceContext::scan_refs(RefPredicate is_selected,
+                                           std::function<Task<Status>(std::vector<NamedRef>)> visit,
+                                           TablePredicate is_skipped) const {
+  const LayeredRefs& refs = own_namespace.get_memory().get_state().refs;
+  LayeredRefs scanned_refs(refs.get_cache());
+  for (const auto& [name, table] : refs.get_tables()) {
+    if (!is_skipped || !is_skipped(name)) scanned_refs.add_table(name, table);
+  }
+  const Status status = co_await scan_tables(std::move(scanned_refs), {RequestClass::background},
+                                             [&](std::vector<NamedRef> page) -> Task<Status> {
+                                               std::erase_if(page, [&](const NamedRef& named) {
+                                                 return !is_selected(named.table, named.ref);
+                                               });
+                                               if (page.empty()) co_return Status();
+                                               co_return co_await visit(std::move(page));
+                                             });
   co_return status.transform_error(make_node_error_transient);
 }
 

@@ -21,12 +21,14 @@ struct MaintenanceContext {
 
   [[nodiscard]] Runtime& get_runtime() const { return pool.get_runtime(); }
 
+  using TablePredicate = std::function<bool(const std::string& table)>;
   using RefPredicate = std::function<bool(const std::string& table, const Ref& ref)>;
 
   /// Visits the member's refs for which `is_selected` holds, in pages, between which other tasks
-  /// run. It sees every ref that exists throughout the call.
+  /// run. It sees every ref that exists throughout the call, and reads no table that `is_skipped`.
   Task<Status> scan_refs(RefPredicate is_selected,
-                         std::function<Task<Status>(std::vector<NamedRef>)> visit) const;
+                         std::function<Task<Status>(std::vector<NamedRef>)> visit,
+                         TablePredicate is_skipped = {}) const;
 
   /// Relocates or drops those of `refs` that are unchanged. Fails with `unproven` if the evidence
   /// of a replacement is too old.

@@ -10,6 +10,16 @@ constexpr std::size_t kManifestConcurrency = 32;
 // About 40 MB of refs, and over a grace window of work.
 constexpr std::size_t kMaxPartsPerPass = 100'000;
 
+/// True if the member follows the one that repacks the refs that `origin` put in `table`.
+bool follows_writer(const MaintenanceContext& context, const std::string& table,
+                    NamespaceId origin) {
+  const std::shared_ptr<const PoolState> state = context.pool.get_cached_state();
+  const TableWriters writers = context.follower.get_table_writers();
+  const Registration* writer = state->find_registration(writers.get_writer(table, origin));
+  return writer != nullptr && context.follower.is_following(writer->namespace_id, table) &&
+         writers.is_live_origin(table, origin);
+}
+
 }  // namespace
 
 Repacker::Repacker(const MaintenanceContext& context) : context_(context) {
@@ -51,24 +61,21 @@ Task<Status> Repacker::run_pass(Generation generation) {
 }
 
 Task<Result<Repacker::Selection>> Repacker::select_parts() {
-  std::pair<std::string, NamespaceId> last_source;
-  bool is_last_followed = false;
   const auto is_candidate = [&](const std::string& table, const Ref& ref) {
-    const NamespaceId origin = ref.version.origin;
-    if (origin != last_source.second || table != last_source.first) {
-      last_source = {table, origin};
-      const std::shared_ptr<const PoolState> state = context_.pool.get_cached_state();
-      const TableWriters writers = context_.follower.get_table_writers();
-      is_last_followed =
-          writers.is_live_origin(table, origin) &&
-          context_.follower.is_following(
-              state->find_registration(writers.get_writer(table, origin))->namespace_id, table);
-    }
-    return !is_last_followed;
+    return !follows_writer(context_, table, ref.version.origin);
+  };
+  const auto has_only_followed_writers = [&](const std::string& table) {
+    const auto& vectors =
+        context_.own_namespace.get_memory().get_state().summary.get_version_vectors();
+    return vectors.contains(table) &&
+           std::ranges::all_of(vectors.at(table), [&](const auto& entry) {
+             return follows_writer(context_, table, entry.first);
+           });
   };
   Selection selection;
-  CO_RETURN_IF_ERROR(
-      co_await context_.scan_refs(is_candidate, [&](std::vector<NamedRef> page) -> Task<Status> {
+  CO_RETURN_IF_ERROR(co_await context_.scan_refs(
+      is_candidate,
+      [&](std::vector<NamedRef> page) -> Task<Status> {
         if (!selection.blobs) {
           CO_ASSIGN_OR_RETURN(selection.blobs, co_await context_.collector.select_sparse_blobs());
         }
@@ -77,7 +84,8 @@ Task<Result<Repacker::Selection>> Repacker::select_parts() {
               co_return skip_damaged_part(page[index],
                                           co_await select_part(page[index], selection));
             });
-      }));
+      },
+      has_only_followed_writers));
   if (selection.blobs && selection.blobs->has_outside_users) {
     reused_blobs_ = std::move(selection.reused_blobs);
   }

@@ -1,6 +1,8 @@
 #include "member/maintenance/repair_service.h"
 
 #include "base/log.h"
+#include "format/envelope.h"
+#include "format/proto_conversion.h"
 #include "maintenance/repair/recovered_state.h"
 #include "refs/log/log_reader.h"
 #include "refs/log/log_writer.h"
@@ -14,6 +16,13 @@ Task<Result<proto::CacheReply>> read_cache(const MaintenanceContext& context,
                                            proto::CacheRequest request) {
   const ManifestId id = read_message(request.manifest());
   proto::CacheReply reply;
+  if (request.has_node_pack()) {
+    const auto cache = context.own_namespace.get_memory().get_state().refs.get_cache();
+    if (const auto pack = cache->find_pack(read_message(request.node_pack()))) {
+      reply.set_content(seal_envelope(ObjectType::node_pack, pack->payload.get_view()).get_view());
+    }
+    co_return reply;
+  }
   if (request.chunk_size() == 0) {
     if (const auto manifest = context.blobs.find_cached_manifest(id)) {
       reply.set_content(reencode_manifest(id, *manifest).value_or({}).get_view());
@@ -72,7 +81,13 @@ Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& con
                                                    proto::EmptyRequest /*request*/) {
   CO_ASSIGN_OR_RETURN(const auto commit_queue, context.own_namespace.get_live_commit_queue());
   Head head;
-  CO_ASSIGN_OR_RETURN(gc::RecoveredState state, co_await copy_state(context, *commit_queue, head));
+  const auto add_advice = [](Error error) {
+    error.message += "; if its memory lacks that object, stop the member and repeat the repair";
+    return error;
+  };
+  CO_ASSIGN_OR_RETURN(
+      gc::RecoveredState state,
+      (co_await copy_state(context, *commit_queue, head)).transform_error(add_advice));
   CO_ASSIGN_OR_RETURN(
       const Checkpoint checkpoint,
       co_await state.store_checkpoint(context.pool, head, state.summary.to_records(),

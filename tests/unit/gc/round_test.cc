@@ -142,6 +142,23 @@ TEST_F(RoundTest, CountsAndFreesSmallPartsWithoutReadingTheirManifests) {
               ::testing::Each(::testing::Field(&RoundReport::read_manifest_count, 0)));
 }
 
+TEST_F(RoundTest, FullRoundDeletesDroppedBlobsThatItsListingOmits) {
+  insert(*writer, "p", 1);
+  drop(*writer, "p");
+  collect_repeatedly(kCollectionsUntilDeletion - 1);
+  bucket.add_fault({.kind = FaultKind::omit_list_keys});
+  ASSERT_TRUE(collect({.is_full = true}));
+  EXPECT_THAT(list_blobs(), IsEmpty());
+}
+
+TEST_F(RoundTest, FullRoundDistinguishesCheckpointsWithTheSamePartNames) {
+  insert(*writer, "p", 1);
+  insert(*other, "p", 2);
+  collect_repeatedly(6);
+  ASSERT_TRUE(collect({.is_full = true}));
+  EXPECT_THAT(check_pool().problems, IsEmpty());
+}
+
 TEST(IdleRoundTest, CostsOneReadPerMemberAndTwoStateUpdates) {
   CollectorFixture fixture(1, 5min);
   fixture.insert(*fixture.writer, "p", 1);

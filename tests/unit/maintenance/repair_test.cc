@@ -125,6 +125,34 @@ TEST_F(RepairTest, RunningMemberRewritesItsDamagedLogFromMemory) {
   expect_writer_and_follower_hold(parts);
 }
 
+TEST_F(RepairTest, NodePacksComeBackFromTheMembersMemory) {
+  fill_writer();
+  for (const std::string& key : bucket.list_keys("logs/shared/")) bucket.delete_key(key);
+  const RepairReport report = repair();
+  EXPECT_THAT(report.rebuilt_blobs, Contains(HasSubstr("logs/shared/")));
+  EXPECT_THAT(report.namespaces, IsEmpty());
+}
+
+TEST_F(RepairTest, SegmentOfAFailedHeadWriteIsNotRecovered) {
+  stop(follower);
+  fill_writer();
+  const std::string key = "heads/" + get_namespace_id("writer");
+  const auto staged = time.run(testing::stage_part(*writer->member, make_files(1))).value();
+  std::vector<Operation> operations;
+  operations.reserve(2000);
+  for (int index = 0; index < 2000; ++index)
+    operations.emplace_back(InsertOperation{"failed", std::to_string(index), staged});
+  bucket.add_fault({.kind = FaultKind::throttle, .duration = 10s, .key_prefix = key});
+  const std::size_t object_count = bucket.list_keys("logs/").size();
+  ASSERT_FALSE(commit(*writer, operations));
+  ASSERT_GT(bucket.list_keys("logs/").size(), object_count);
+  writer->kill();
+  time.run_for(10s);
+  bucket.delete_key(key);
+  repair();
+  EXPECT_THAT(list_part_names(start_live_member("writer"), "failed"), IsEmpty());
+}
+
 TEST_F(RepairTest, RunningMemberSavesItsDamagedHeadAndMountsAgain) {
   insert(*other, "unreplicated", 1);
   time.run_for(2s);
