@@ -62,6 +62,12 @@ def add_write(write: Write) -> Callable[[History], None]:
     return lambda history: history.writes.append(write)
 
 
+def remove_refusals_of_former_writers(history: History) -> None:
+    history.writes = [
+        write for write in history.writes if write.attempts[-1].outcome != Outcome.NOT_WRITER
+    ]
+
+
 def add_race(*arguments) -> Callable[[History], None]:
     return lambda history: history.mutation_races.append(make_race(*arguments))
 
@@ -195,6 +201,7 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         add_race((Outcome.INAPPLICABLE, Outcome.INAPPLICABLE), ""),
         Promise.MUTATION_ISOLATION,
     ),
+    "no_former_writer_refuses_a_write": (remove_refusals_of_former_writers, Promise.COVERAGE),
     "no_mutation_conflicts": (set_field("mutation_races", []), Promise.COVERAGE),
     "restart_reverts_the_follow_rules": (
         set_field("changed_follow_rules", {"reader": ["writer:e*"]}),
