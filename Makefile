@@ -108,6 +108,17 @@ test-models: toolchain
 test-system: build test-tools
 	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --maxschedchunk 1 $(PYTEST_OPTIONS)
 
+# The system tests on other projects' stores. Ceph comes from Debian; see CONTRIBUTING.md.
+STORES ?= minio ceph seaweedfs
+
+.PHONY: test-stores
+test-stores: programs test-tools
+	@scripts/ensure-environment.sh $(TEST_TOOLS) environment/stores.txt
+	for store in $(STORES); do \
+	  pytest tests/system --quiet --numprocesses $(SYSTEM_TEST_JOBS) --store=$$store \
+	    -m "not packaging" $(PYTEST_OPTIONS) || exit; \
+	done
+
 FUZZ_SECONDS ?= 60
 
 fuzz: test-tools
