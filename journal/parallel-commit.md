@@ -1,0 +1,45 @@
+# Writing the head beside the last packs
+
+## Problem
+
+A part above 256 KiB is too large for a head to carry, so its insert took two dependent PUTs: the
+packs, and then the head.
+
+## Design
+
+As in CockroachDB's parallel commits, the head lists the blobs in flight, and the batch counts once all
+exist (`spec/parallel_commit.pml`). A head has one unconfirmed batch, so the next head write must wait
+for those blobs. The question is therefore when to start the commit.
+
+## Figures
+
+One member in virtual time, on the `s3` latency profile: Poisson arrivals, 500 to 4,000 inserts per
+column, one seed, no CPU time. Each figure is p50 / p99 in ms. Those of 60 MB rest on 500 inserts, so
+their p99 is uncertain by tens of milliseconds.
+
+| The commit starts | 2 MB, 1/s | 2 MB, 8/s | 2 MB, 50/s | 60 MB, 8/s | 44 KB, 4/s, beside 60 MB, 4/s |
+|---|---|---|---|---|---|
+| after the uploads | 171 / 335 | 193 / 375 | 212 / 388 | 353 / 550 | 84 / 198 |
+| with the uploads | 104 / 249 | 128 / 292 | 167 / 331 | 291 / 544 | 166 / 541 |
+| **after their expected transfer time** | 113 / 257 | 135 / 299 | 173 / 321 | 291 / 483 | 90 / 262 |
+| 25 ms after that | 130 / 264 | 150 / 311 | 183 / 325 | 300 / 460 | 86 / 304 |
+| as chosen, with a hedge after 20 ms | 107 / 231 | 124 / 268 | 166 / 326 | 284 / 452 | 92 / 283 |
+
+One PUT of 2 MB has a median of about 92 ms. The insert is the slower of two PUTs, and at higher rates
+also waits for the head write in flight.
+
+Starting with the uploads doubles the latency of small inserts beside large ones. The chosen delay is the
+pack's size over a running median of the transfer rate, and leaves them a longer tail only. The early
+hedge gains 6 to 11 ms for a second PUT per commit, which is not worth its price.
+
+Not built: staged transactions outside the log, which would let later batches overtake a slow one. Their
+order would be unknown to a judge, and every reader of the log would need a second path.
+
+## Wrong guesses
+
+- It first seemed that callers must opt in, because `finish()` no longer proves the upload. Repeating a
+  failed PUT for as long as its staged part lives keeps the contract of `StagedPart`, so the API, the
+  gateway and the mount needed no change.
+- Only `append_staged_part()` passed pending uploads from one write to another. The simulator found a
+  dangling ref from the repacker, which also reuses an uncommitted blob. Now every pin of a blob depends
+  on its pending upload.
