@@ -17,7 +17,7 @@ import psutil
 from data_path.measurement import Report
 from database import phases
 from database.reports import print_report
-from database.sides import configure_direct_storage, suspend_latency
+from database.sides import configure_direct_storage, suspend_latency, time_call
 from database.traffic import Traffic
 
 from harness import Cluster, EmulatorControl, ServerProcess, map_in_parallel
@@ -61,6 +61,9 @@ def run_phases(
             run_phase("outage", phases.measure_recovery, options.duration, 1)
     run_phase("ceiling", phases.measure_ingest_ceiling, options.ceiling_duration, options.clients)
     map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
+    if traffic.readers:
+        seconds = time_call(map_in_parallel, traffic.read_every_table, traffic.readers)
+        print_report("verification", {"every_table_read_s": seconds})
 
 
 def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -69,7 +72,7 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
     with Fleet(cluster) as fleet:
         servers = fleet.start_servers(
             {name: [other for other in writer_names if other != name] for name in names},
-            arguments=["--cache-size", "1GiB"],
+            arguments=["--cache-size", "1GiB", "--memory-limit", options.memory_limit],
         )
         writers, readers = servers[: options.writers], servers[options.writers :]
         groups: ProcessGroups = {
@@ -111,6 +114,7 @@ def main() -> None:
     parser.add_argument(
         "--direct", action="store_true", help="run the writers alone, on cached `s3` disks"
     )
+    parser.add_argument("--memory-limit", default="4GiB", help="of each member")
     parser.add_argument("--emulator", metavar="URL")
     parser.add_argument("--servers", metavar="URL", nargs="+", help="the writers come first")
     options = parser.parse_args()

@@ -71,6 +71,7 @@ def measure_queries(fleet: Fleet, scale: float) -> Reports:
     shape, part_count = Shape(10, 1_000_000), 13
     queries = {
         "scan": "SELECT * APPLY sum FROM d.t",
+        "pread_scan": "SELECT * APPLY sum FROM d.t SETTINGS local_filesystem_read_method = 'pread'",
         "column": "SELECT sum(c5) FROM d.t",
         "range": "SELECT * APPLY sum FROM d.t WHERE id BETWEEN 5400000 AND 5410000",
     }

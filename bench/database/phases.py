@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from data_path.measurement import Report, summarize_latencies
 
-from database.sides import time_call
 from database.traffic import LARGE_INSERT, SMALL_INSERT, Table, Traffic
 from harness import EmulatorControl, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
@@ -33,10 +32,8 @@ def measure_steady_state(traffic: Traffic, emulator: EmulatorControl, seconds: f
 
 
 def measure_readiness(traffic: Traffic) -> Report:
-    """Returns the seconds until every server has read every table, and until it is current.
-
-    A server is current when it has a new insert of every writer, and all that preceded those.
-    """
+    """Returns the seconds until every writer has committed a new insert, and until every table on
+    every server then counts all acknowledged rows."""
 
     def try_insert(table: Table) -> bool:
         with suppress(ClickHouseError):
@@ -44,18 +41,14 @@ def measure_readiness(traffic: Traffic) -> Report:
             return True
         return False
 
-    def wait_until_current() -> None:
-        map_in_parallel(
-            lambda table: wait_until(lambda: try_insert(table), "an insert succeeds"),
-            traffic.tables[: len(traffic.writers)],
-        )
-        map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
-
-    def read_all_tables() -> None:
-        map_in_parallel(traffic.read_every_table, traffic.readers)
-
-    durations = map_in_parallel(time_call, [read_all_tables, wait_until_current])
-    return dict(zip(["every_table_read_s", "every_table_current_s"], durations, strict=True))
+    start_time = time.monotonic()
+    map_in_parallel(
+        lambda table: wait_until(lambda: try_insert(table), "an insert succeeds"),
+        traffic.tables[: len(traffic.writers)],
+    )
+    report = {"every_writer_inserts_s": time.monotonic() - start_time}
+    map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
+    return report | {"every_table_current_s": time.monotonic() - start_time}
 
 
 def measure_recovery(
@@ -70,7 +63,7 @@ def measure_ingest_ceiling(
     traffic: Traffic, emulator: EmulatorControl, seconds: float, client_count: int
 ) -> Report:
     """Each client inserts 40 MB at a time, into tables in rotation."""
-    initial_cost, start_time = emulator.get_statistics()["cost_usd"], time.monotonic()
+    initial, start_time = emulator.get_statistics(), time.monotonic()
 
     def run_client(client_index: int) -> int:
         insert_count = 0
@@ -82,7 +75,9 @@ def measure_ingest_ceiling(
 
     insert_count = sum(map_in_parallel(run_client, range(client_count), thread_count=client_count))
     byte_count = insert_count * LARGE_INSERT.get_insert_size()
+    final, seconds = emulator.get_statistics(), time.monotonic() - start_time
     return {
-        "mb_per_s": byte_count / (time.monotonic() - start_time) / 1e6,
-        "usd_per_tb": (emulator.get_statistics()["cost_usd"] - initial_cost) / byte_count * 1e12,
+        "inserted_mb_per_s": byte_count / seconds / 1e6,
+        "uploaded_mb_per_s": (final["bytes_received"] - initial["bytes_received"]) / seconds / 1e6,
+        "usd_per_tb": (final["cost_usd"] - initial["cost_usd"]) / byte_count * 1e12,
     }

@@ -91,10 +91,11 @@ Task<Status> Replica::reload_table() {
 Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   Catalog& catalog = context_.catalog;
   const std::size_t shard = context_.views.get_shard(uuid);
-  std::string current_uuid;
-  if (!std::exchange(is_name_unused_, false)) {
-    CO_ASSIGN_OR_RETURN(current_uuid, co_await catalog.find_table_uuid(name_));
+  if (std::exchange(is_name_unused_, false) &&
+      co_await catalog.attach_table(definition, name_, uuid, shard)) {
+    co_return Status();
   }
+  CO_ASSIGN_OR_RETURN(std::string current_uuid, co_await catalog.find_table_uuid(name_));
   if (current_uuid == source_uuid_ && !is_promoted_) {
     CO_RETURN_IF_ERROR(co_await catalog.detach_table(name_, definition.get_kind()));
     current_uuid.clear();

@@ -86,6 +86,20 @@ def test_statement_is_durable_at_its_reply_whatever_the_settings(fleet, settings
     assert summarize_table(writer, "d.t") == expected != initial_summary
 
 
+def test_mutation_beside_empty_part_is_durable_at_its_reply(start_fleet):
+    writer = start_writer(start_fleet(latency="s3"), "old_parts_lifetime = 480")
+    run_statements(
+        writer,
+        "TRUNCATE TABLE d.t",
+        "INSERT INTO d.t VALUES (1), (2)",
+        "DELETE FROM d.t WHERE id = 1",
+    )
+    writer.member.kill()
+    writer.member.restart()
+    part_names = [part.name for part in writer.member.client.list_parts("d.t")]
+    assert "all_2_2_0_3" in part_names
+
+
 def test_dropped_table_frees_its_blobs_although_a_reader_has_loaded_it(fleet):
     writer = start_writer(fleet, "old_parts_lifetime = 480")
     [reader] = fleet.start_servers({"reader": ["writer"]})

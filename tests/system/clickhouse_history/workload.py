@@ -158,7 +158,10 @@ class TableWriter:
             "SELECT count() FROM system.mutations WHERE NOT is_done"
             f" AND database || '.' || table IN ('{self.table}', '{self._source_table}')"
         )
-        wait_until(lambda: server.fetch_value(query) == 0, f"{self.table} has no pending mutation")
+        wait_until(
+            lambda: server is not self._run.writer or server.fetch_value(query) == 0,
+            f"{self.table} has no pending mutation",
+        )
 
     def _retry(self, function):
         """Returns function(writer). It may fail only if a fault has hit the writer meanwhile."""

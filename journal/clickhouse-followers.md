@@ -1,0 +1,44 @@
+# How a follower's ClickHouse tracks the writer
+
+A read-only MergeTree table can rescan its directory. The rescan only adds parts, activates them one by
+one in partition order, skips a part that it cannot read, and never reloads the definition or the
+mutations. The goal was that each answer of a follower equals a state that the writer's table had.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The live directory with `refresh_parts_interval=1`, paused at each new definition | A prototype. Lag 1.0 to 3.2 s. 1 to 2% of queries during REPLACE PARTITION lacked the partition. 1,000 idle tables cost 0.46 cores. |
+| A new table for every change: ATTACH on a frozen view, EXCHANGE | Exact, but each insert loads every part again, and empties the table's mark and index caches. Not built alone. |
+| Views that the agent fills, with `SYSTEM RESTART DISK` after each safe step, and a new table otherwise | Chosen. An idle table costs nothing. |
+
+`SYSTEM RESTART DISK` rescans every table of a disk, so the tables need many disks.
+
+| Disks | Result |
+|---|---|
+| One per table, by `disk = disk(type = local, ...)` | Such a disk is never found to be read-only, so ATTACH tries to create `detached/`. |
+| Many with one path | ClickHouse refuses to start. |
+| 256 in the configuration, each with its directory | Chosen. ClickHouse starts in 0.48 s, against 0.3 to 0.5 s with two. With 1,000 tables a refresh takes 5.3 ms of CPU, where `SELECT 1` takes 4.4. |
+
+## Noticing a skipped part
+
+The first version asked `system.parts` after each refresh. With 1,000 tables that took 14.6 ms of CPU,
+three times the refresh. Now the agent reads a part's metadata files itself before it shows the part,
+which also warms the cache. A listing of `system.tables` every 5 s (18 ms) catches the remaining cases.
+
+## Wrong guesses
+
+- **A transaction's parts can be loaded in block order.** DROP PARTITION commits the deferred rename of
+  the insert before it, and its covering part has the lower block. The history check saw the drop without
+  the insert. Inserts now go first.
+- **The block that REPLACE PARTITION reserves tells it from ATTACH PARTITION FROM.** A dropped part leaves
+  the same gap, which stalled a restarted follower. A timeout bounded the stall, but then a longer outage
+  showed old and new rows together. Now the writer's mount clears the parts' flag when no covering part
+  follows, and the follower leaves flagged parts out without any timeout.
+- **A column that read as zeros during RENAME COLUMN was our fault.** ClickHouse 26.7.2 does the same on
+  a local disk, within 20 s of a loop that starts merges while a rename is pending.
+- **ATTACH PARTITION is atomic on the writer.** On a local disk, queries see its parts one by one.
+- **A promoted or restored table can be loaded by `ATTACH TABLE d.t`.** ClickHouse refuses a UUID that
+  it did not see at startup, so that server restarts.
+- **`CREATE OR REPLACE TABLE` can replace ATTACH and EXCHANGE.** It works, but its temporary table is in
+  the user's database, where a `Merge` table could count it twice.
