@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from botocore.exceptions import ClientError
 
 from blobpool import BlobpoolError, Client
-from harness import BUCKET, Member, map_in_parallel
+from harness import BUCKET, POOL_PREFIX, Member, map_in_parallel
 from history.checks import MAX_RECOVERY_SECONDS
 from history.client import RecordingClient
 from history.fleet import LocalFleet
@@ -72,13 +72,14 @@ class ScenarioContext:
             member.kill()
 
     @contextmanager
-    def pause_collector(self) -> Iterator[None]:
-        with self.maintenance_lock:
-            self.get_client().request_json("POST", "/v1/gc/pause")
-            try:
-                yield
-            finally:
-                self.get_client().request_json("POST", "/v1/gc/resume")
+    def keep_log_inline(self, member: Member) -> Iterator[None]:
+        """Refuses the member's log objects, so that a copy of its head is its whole namespace."""
+        emulator, prefix = self.cluster.emulator, f"{POOL_PREFIX}/logs/"
+        fault_id = emulator.add_fault("throttle", access_key=member.access_key, key_prefix=prefix)
+        try:
+            yield
+        finally:
+            emulator.remove_fault(fault_id)
 
     def follow_source(self, member: Member) -> None:
         self.get_client().request_json("POST", "/v1/follows", {"follows": [member.name]})
@@ -89,9 +90,6 @@ class ScenarioContext:
 
     def get_head_key(self, member: Member) -> str:
         return self._client.choose_endpoint(RELAY).get_head_key(member.name)
-
-    def get_log_prefix(self, member: Member) -> str:
-        return self.get_head_key(member).replace("/heads/", "/logs/")
 
     def list_objects(self, prefix: str) -> dict[str, int]:
         return self.cluster.store.list_objects(prefix, self.s3_client)

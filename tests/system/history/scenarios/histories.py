@@ -2,9 +2,8 @@
 
 import random
 import time
-from contextlib import nullcontext
 
-from harness import BUCKET, POOL_PREFIX, POOL_URL, Member, map_in_parallel, wait_until
+from harness import BUCKET, POOL_PREFIX, POOL_URL, wait_until
 from history.final_phase import COLLECTION_COUNT
 from history.scenarios.context import FILE_PATH, RELAY, ScenarioContext, insert_part
 
@@ -75,11 +74,10 @@ def restore_head(context: ScenarioContext) -> None:
     with context.start_source("restored") as source:
         table, key = source.name, context.get_head_key(source)
         parts = {"old": random.Random("old").randbytes(LARGE_PART_SIZE)}
-        insert_part(source, "old", parts["old"])
-        source.terminate()
+        with context.keep_log_inline(source):
+            insert_part(source, "old", parts["old"])
+            source.terminate()
         saved_head = context.read_object(key)
-        log_keys = context.list_objects(context.get_log_prefix(source))
-        saved_logs = {log_key: context.read_object(log_key) for log_key in log_keys}
         source.restart()
         insert_part(source, "reused", b"lost")
         position = insert_part(source, "lost", b"lost")
@@ -87,12 +85,8 @@ def restore_head(context: ScenarioContext) -> None:
         generation = source.client.get_status().generation
         wait_until(lambda: source.client.get_status().generation > generation + 1, "a round ends")
         source.terminate()
-        # A round that has read the newer head could delete the restored log objects.
-        with context.pause_collector() if saved_logs else nullcontext():
-            for log_key, content in saved_logs.items():
-                context.write_object(log_key, content)
-            context.write_object(key, saved_head)
-            source.restart()
+        context.write_object(key, saved_head)
+        source.restart()
 
         parts["reused"] = random.Random("reused").randbytes(LARGE_PART_SIZE)
         position = insert_part(source, "reused", parts["reused"])
@@ -104,23 +98,16 @@ def restore_head(context: ScenarioContext) -> None:
         context.expect_table(table, position, parts)
 
 
-def _copy_metadata(context: ScenarioContext, source: Member) -> None:
-    """Copies what a follower of `source` needs to mount and to list its parts."""
-
-    def copy_object(key: str) -> None:
-        context.write_object(COPY_PREFIX + key.removeprefix(POOL_PREFIX), context.read_object(key))
-
-    # An object is copied before those that it names.
-    for prefix in (f"{POOL_PREFIX}/pool/", f"{POOL_PREFIX}/heads/", context.get_log_prefix(source)):
-        map_in_parallel(copy_object, context.list_objects(prefix))
-
-
 def copy_pool(context: ScenarioContext) -> None:
-    """The copied heads have the addresses of the original's members, and the same peer secret."""
+    """Copies what a follower of one member needs, including its address and the peer secret."""
     with context.start_source("copied") as source:
         table, parts = source.name, {"before": random.Random(0).randbytes(LARGE_PART_SIZE)}
-        insert_part(source, "before", parts["before"])
-        _copy_metadata(context, source)
+        keys = [f"{POOL_PREFIX}/pool/{name}" for name in ("config", "state")]
+        with context.keep_log_inline(source):
+            insert_part(source, "before", parts["before"])
+            for key in [*keys, context.get_head_key(source)]:
+                copy_key = COPY_PREFIX + key.removeprefix(POOL_PREFIX)
+                context.write_object(copy_key, context.read_object(key))
         follower = context.cluster.create_member(
             f"{source.name}-follower", follow=[source.name], arguments=["--no-gc"]
         )
