@@ -119,7 +119,8 @@ std::optional<bool> PositionTracker::advance_query(const std::shared_ptr<Query>&
     return decide_if(reaches_origin);
   }
 
-  bool is_complete = follower_.are_sources_current() && (origin == nullptr || reaches_origin);
+  bool is_complete = follower_.are_sources_current() && !follower_.is_changing_rules() &&
+                     (origin == nullptr || reaches_origin);
   for (const auto& [id, relay] : follower_.get_sources()) {
     if (id == origin_id || query->is_asked_elsewhere(id, relay->get_filter()) ||
         relay->is_stopped() ||

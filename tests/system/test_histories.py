@@ -1,5 +1,7 @@
 """Followers of a source that is restored, re-created, copied, dropped or damaged."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from blobpool import Relink, TransientError
@@ -127,6 +129,22 @@ def test_position_waits_for_a_table_that_arrives_through_a_relay(cluster):
     reader = cluster.start_member("reader", follow=["writer:events*", "relay"])
     position = insert_part(writer, "metrics", "p")
     assert reader.client.read_part("metrics", "p", min_position=position) == make_part_files("p")
+
+
+def test_position_waits_for_a_relay_that_is_replacing_its_rule(cluster):
+    writer = cluster.start_member("writer")
+    relay = cluster.start_member("relay", follow=["writer"])
+    reader = cluster.start_member("reader", follow=["writer:events*", "relay"])
+    cluster.emulator.add_fault("stall", access_key="relay", operations=["put"], delay_seconds=1)
+    rules = ["writer:metrics"]
+    with ThreadPoolExecutor() as executor:
+        change = executor.submit(
+            relay.client.request_json, "PUT", "/v1/follows", {"follows": rules}
+        )
+        wait_until(lambda: change.done() or not get_status(relay)["sources"], "the change begins")
+        position = insert_part(writer, "metrics", "p")
+        assert len(reader.client.list_parts("metrics", min_position=position)) == 1
+        assert change.result() == {"follows": rules}
 
 
 def test_changes_omit_the_drop_of_a_replica_whose_part_was_relinked(cluster):
