@@ -152,14 +152,15 @@ class PendingCommit {
                          TransactionBuilder& builder) {
     RETURN_IF_ERROR(check_precondition(builder, name, drop.precondition));
     const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
-    const auto* const own_ref = std::ranges::find_if(refs, [&](const Ref& ref) {
-      return is_divergent(refs) && get_writers().is_own_origin(name.first, ref.version.origin);
-    });
-    if (own_ref != refs.end()) {
-      builder.drop_content(name, own_ref->content_hash);
-    } else {
-      builder.drop_part(name);
+    bool has_own_content = false;
+    for (const Ref& ref : is_divergent(refs) ? refs : RefList()) {
+      if (ref.version.origin != builder.get_version().origin &&
+          !get_writers().is_own_origin(name.first, ref.version.origin))
+        continue;
+      has_own_content = true;
+      builder.drop_content(name, ref.content_hash);
     }
+    if (!has_own_content) builder.drop_part(name);
     return {};
   }
 

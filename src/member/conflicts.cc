@@ -44,7 +44,7 @@ Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList
     }
   }
   refs = select_live_refs(writers, table, std::move(refs));
-  if (!is_divergent(refs)) return std::move(refs.front());
+  if (!is_divergent(refs)) return get_visible_ref(refs);
   return make_error(ErrorCode::conflict,
                     "table={} part={} has different content from origin={}; select an origin, or "
                     "drop the part on one of them",

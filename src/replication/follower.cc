@@ -226,10 +226,16 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
     const auto filter = filters.find(registration.name);
     if (filter == filters.end()) continue;
     const auto previous = previous_sources.find(registration.namespace_id);
-    if (previous != previous_sources.end() && previous->second->get_filter() == filter->second) {
+    // A source stops by itself at the end of a retired log, from which no later rule takes
+    // anything.
+    if (previous != previous_sources.end() &&
+        (previous->second->get_filter() == filter->second || previous->second->is_stopped())) {
       sources_.insert(previous_sources.extract(previous));
       continue;
     }
+    if (registration.is_dropped &&
+        !needs_retired_source(*commit_queue, get_summary(), registration.namespace_id))
+      continue;
     auto source =
         std::make_shared<SourceFollower>(context_, commit_queue, registration, filter->second);
     sources_.emplace(registration.namespace_id, source);
@@ -237,7 +243,11 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
     runtime_.spawn([source] { return source->run(); });
   }
   for (const auto& source : previous_sources | std::views::values) source->stop();
-  context_.memory.set_followed_sources(sources_ | std::views::keys | std::ranges::to<std::set>());
+  std::set<NamespaceId> followed_sources;
+  for (const auto& [id, source] : sources_) {
+    if (!source->is_stopped()) followed_sources.insert(id);
+  }
+  context_.memory.set_followed_sources(std::move(followed_sources));
   commit_queue->notify_work();
 
   const auto previous_unknown_sources = std::exchange(unknown_sources_, {});

@@ -10,6 +10,15 @@
 
 namespace blobpool {
 
+bool needs_retired_source(const CommitQueue& commit_queue, const NamespaceSummary& summary,
+                          NamespaceId source) {
+  const auto is_inherited = [&](const Handover& handover) {
+    return handover.old_namespace_id == source && handover.accepted_sequence == 0;
+  };
+  return commit_queue.get_lease().get_head().find_cursor(source) != nullptr ||
+         std::ranges::any_of(summary.get_handover_set().get_handovers(), is_inherited);
+}
+
 RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
                              NamespaceId source, TableFilter filter)
     : context_(context),
@@ -30,7 +39,12 @@ FollowCursor RelinkApplier::get_cursor() const {
 
 Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
   const Head& head = current.head;
-  if (head.state == HeadState::retired && !needs_retired_head(head)) co_return true;
+  // Without evidence, the collector may have freed all that a retired head names.
+  if (head.state == HeadState::retired &&
+      (!commit_queue_->get_pins().accepts_evidence(head.generation) ||
+       !needs_retired_source(*commit_queue_, get_own_state().summary, source_))) {
+    co_return true;
+  }
   CO_RETURN_IF_ERROR(co_await record_source());
 
   const RequestOptions options{RequestClass::metadata};
@@ -71,17 +85,6 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
   if (is_inherited) co_return co_await apply_head(current);
   CO_RETURN_IF_ERROR(co_await resynchronize(head));
   co_return true;
-}
-
-bool RelinkApplier::needs_retired_head(const Head& head) const {
-  const NamespaceSummary& summary = get_own_state().summary;
-  const auto is_inherited = [&](const Handover& handover) {
-    return handover.old_namespace_id == source_ && handover.accepted_sequence == 0;
-  };
-  // Without evidence, the collector may have freed all that the head names.
-  return commit_queue_->get_pins().accepts_evidence(head.generation) &&
-         (summary.find_cursor(source_) ||
-          std::ranges::any_of(summary.get_handover_set().get_handovers(), is_inherited));
 }
 
 Task<Status> RelinkApplier::record_source() {

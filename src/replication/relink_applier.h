@@ -31,6 +31,11 @@ struct FollowContext {
       std::make_shared<std::list<PendingComparison>>();
 };
 
+/// True if the member's head shows that it has not finished following a namespace that is now
+/// retired, or if it has yet to accept tables from it.
+bool needs_retired_source(const CommitQueue& commit_queue, const NamespaceSummary& summary,
+                          NamespaceId source);
+
 /// Turns one source's batches and states into this member's relinks, during one epoch.
 class RelinkApplier {
  public:
@@ -59,7 +64,6 @@ class RelinkApplier {
  private:
   [[nodiscard]] const NamespaceState& get_own_state() const { return context_.memory.get_state(); }
   [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
-  [[nodiscard]] bool needs_retired_head(const Head& head) const;
 
   /// Waits until this member's head names the source, which keeps it from being collected.
   Task<Status> record_source();

@@ -187,8 +187,13 @@ bool EventLoop::run_until(const std::function<bool()>& is_finished) {
 }
 
 bool EventLoop::stop_processes() {
-  for (Process& process : processes_) process.stop();
-  std::ignore = run_until([] { return false; });
+  // A handler that was ready can still add a process.
+  std::size_t stopped_count = 0;
+  std::ignore = run_until([&] {
+    if (std::exchange(stopped_count, processes_.size()) < processes_.size())
+      std::ranges::for_each(processes_, &Process::stop);
+    return false;
+  });
   return std::ranges::all_of(
       processes_, [](const Process& process) { return process.runtime_.get_task_count() == 0; });
 }

@@ -29,7 +29,9 @@ std::string get_descriptor_path(int descriptor) {
 
 [[noreturn]] void run_child(const Child& child,
                             const std::function<RunResult(std::uint64_t)>& run) {
-  const rlimit limit{kMaxCpuSeconds, kMaxCpuSeconds};
+  rlimit limit{};
+  BLOBPOOL_ASSERT(getrlimit(RLIMIT_CPU, &limit) == 0);
+  limit.rlim_cur = limit.rlim_max = std::min(limit.rlim_max, kMaxCpuSeconds);
   BLOBPOOL_ASSERT(setrlimit(RLIMIT_CPU, &limit) == 0);
   const RunResult result = run(child.seed);
   const Violation violation = result.violation.value_or(Violation());

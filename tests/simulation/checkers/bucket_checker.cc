@@ -53,7 +53,7 @@ void BucketChecker::check_write(const emulator::AppliedWrite& write) {
   if (status) status = index_required_blob(key);
   if (const auto content_key = parse_content_key(key);
       content_key && !is_in_window(content_key->generation, generation_)) {
-    history_.late_keys.insert(key);
+    history_.unlisted_keys.insert(key);
   }
   if (!status) recorder_.report_violation("invalid_log", "key={}: {}", key, status.error());
 }
@@ -157,7 +157,7 @@ void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& he
   if (!head.verdict || head.verdict->kind == VerdictKind::kept ||
       head.verdict->last_sequence != history.get_sequence()) {
     lease_checker_.check_kept_batch(history, *batch, writer);
-    history.committed_manifests.insert_range(history.manifests | std::views::values);
+
     return;
   }
   recorder_.record_event("  the last batch is void: {}", get_verdict_name(head.verdict->kind));
@@ -238,6 +238,13 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   }
   state.live = (state.live & ~drops) | puts;
   state.seen |= puts;
+  // A new own version supersedes those of its table that a rollback has lost.
+  for (const NamedRef& put : transaction.puts) {
+    if (!history.lost_states.empty() && !transaction.cursor)
+      state.seen |= catalog.select_versions(put.table, {history.id, transaction.sequence});
+  }
+  catalog.sort_by_age(state.order);
+  state.is_relinked = transaction.cursor.has_value();
   // A snapshot that is attached again has the same versions.
   if (!transaction.drops.empty() && is_hidden_table(transaction.drops[0].table))
     state.seen &= ~drops;
@@ -294,6 +301,13 @@ Status BucketChecker::release_manifest(NamespaceHistory& history, const NamedRef
                                         *history_.grace_windows.begin() * (1 - kMaxClockDrift));
   }
   return {};
+}
+
+bool BucketChecker::is_reachable(const std::string& key) const {
+  return std::ranges::any_of(history_.namespaces | std::views::values,
+                             [&](const NamespaceHistory& history) {
+                               return !history.is_retired() && find_naming_refs(history, key).any();
+                             });
 }
 
 RefSet BucketChecker::find_naming_refs(const NamespaceHistory& history,
@@ -369,7 +383,8 @@ void BucketChecker::check_new_log_keys(const NamespaceHistory& history, const He
 void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
                                       const std::set<std::string>& keys) {
   for (const std::string& key : keys) {
-    const RefSet naming_refs = find_naming_refs(history, key);
+    RefSet naming_refs = find_naming_refs(history, key);
+    if (history_.lost_keys.contains(key)) naming_refs &= ~history_.refs_before_loss;
     const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
     if (naming_refs.none() || bucket_.find_body(key) ||
         (history.last_batch && history.last_batch->missing_keys.contains(key)) ||

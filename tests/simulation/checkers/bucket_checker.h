@@ -35,6 +35,8 @@ class BucketChecker {
   void rebuild_history(const Head& head, const std::vector<NamedRef>& refs,
                        const SummaryRecords& summary);
 
+  /// True if a live ref of a member reaches the blob.
+  [[nodiscard]] bool is_reachable(const std::string& key) const;
   /// The generation in pool/state.
   [[nodiscard]] Generation get_generation() const { return generation_; }
   /// The generation in which the bucket last applied a delete.

@@ -39,6 +39,7 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
     history.manifests[id] = named.ref.manifest;
     exposed_blobs_.insert_range(blobs_by_manifest_[named.ref.manifest]);
   }
+  catalog.sort_by_age(state.order);
   state.seen = state.live;
   for (const auto& [table, version] : summary.table_versions)
     state.seen |= catalog.select_versions(table, version);

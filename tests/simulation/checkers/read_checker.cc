@@ -45,10 +45,10 @@ StateSet list_showable_states(const PoolHistory& history, const std::set<std::st
   return states;
 }
 
-/// `ids` are the refs of one name: the committed ones, oldest first, and then the others, whose
-/// order is unknown. Of several refs with one content, the oldest is visible.
-bool is_part_shown_as(const PoolHistory& history, const RefSet& committed,
-                      const std::vector<RefId>& ids, const ShownValue& shown) {
+/// `ids` are the refs of one name, oldest first. Of several with one content, the
+/// first is visible.
+bool is_part_shown_as(const PoolHistory& history, const std::vector<RefId>& ids,
+                      const ShownValue& shown) {
   const RefCatalog& catalog = history.catalog;
   const Hash hash = shown.value_or(catalog.get_value(ids.front())).content_hash;
   const auto has_other_content = [&](RefId id) {
@@ -64,25 +64,22 @@ bool is_part_shown_as(const PoolHistory& history, const RefSet& committed,
     return false;
   for (const RefId id : ids) {
     if (catalog.get_value(id) == shown) return true;
-    if (committed[id] && !may_be_ignored(id)) return false;
+    if (!may_be_ignored(id)) return false;
   }
   return false;
 }
 
 /// `live` has refs of one table.
-bool is_shown_as(const PoolHistory& history, const CommittedState& committed, const RefSet& live,
+bool is_shown_as(const PoolHistory& history, const RefSet& live,
                  const std::map<std::string, ShownValue>& parts) {
   if (live.count() < parts.size()) return false;
   const RefCatalog& catalog = history.catalog;
   std::map<std::string, std::vector<RefId>> ids_by_part;
-  for (const RefId id : committed.order) {
-    if (live[id]) ids_by_part[catalog.get_ref(id).part].push_back(id);
-  }
-  for (const RefId id : catalog.list_ids(live & ~committed.live))
-    ids_by_part[catalog.get_ref(id).part].push_back(id);
+  std::vector<RefId> live_ids = catalog.list_ids(live);
+  catalog.sort_by_age(live_ids);
+  for (const RefId id : live_ids) ids_by_part[catalog.get_ref(id).part].push_back(id);
   return std::ranges::equal(ids_by_part, parts, [&](const auto& ids, const auto& shown) {
-    return ids.first == shown.first &&
-           is_part_shown_as(history, committed.live, ids.second, shown.second);
+    return ids.first == shown.first && is_part_shown_as(history, ids.second, shown.second);
   });
 }
 
@@ -124,7 +121,7 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
     if (previous != nullptr && previous->includes(committed, mask)) continue;
     previous = &committed;
     for (const RefState& state : list_showable_states(history, sources, committed, mask)) {
-      if (!is_shown_as(history, committed, state.live, observation.parts)) continue;
+      if (!is_shown_as(history, state.live, observation.parts)) continue;
       has_consistent_state = true;
       if (!state.includes(required, mask)) continue;
       certain = certain ? RefState{certain->live | state.live, certain->seen & state.seen} : state;
@@ -159,8 +156,7 @@ void check_changes(Recorder& recorder, const PoolHistory& history, std::string_v
     for (const RefId id : state.order) tables.try_emplace(catalog.get_ref(id).table);
     return std::ranges::all_of(tables, [&](const auto& table) {
       return is_hidden_table(table.first) ||
-             is_shown_as(history, state, state.live & catalog.get_table_refs(table.first),
-                         table.second);
+             is_shown_as(history, state.live & catalog.get_table_refs(table.first), table.second);
     });
   };
 

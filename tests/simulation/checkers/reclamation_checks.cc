@@ -15,7 +15,7 @@ constexpr double kMaxDeadSpaceRatio = 0.1;
 
 std::uint64_t count_transactions(const PoolHistory& history) {
   std::uint64_t count = 0;
-  for (const auto& [id, entry] : history.namespaces) count += entry.get_sequence();
+  for (const auto& [id, entry] : history.namespaces) count += entry.states.size();
   return count;
 }
 
@@ -111,6 +111,7 @@ Task<> LivenessChecker::check_reclamation() {
   const std::uint64_t transaction_count = count_transactions(history);
   co_await wait_for_generations("garbage_remains", get_reclamation_bound(),
                                 [this] { return find_garbage(/*is_complete=*/false); });
+  if (cluster_.get_recorder().has_violation()) co_return;
   if (!find_garbage(/*is_complete=*/true).empty()) {
     cluster_.get_recorder().record_probe("operator", "full_round_requested");
     Maintenance& maintenance =
@@ -161,21 +162,13 @@ Task<Status> LivenessChecker::drop_everything(Server& server) {
 std::string LivenessChecker::find_garbage(bool is_complete) const {
   const PoolHistory& history = cluster_.get_history();
   std::set<std::string> summary_keys;
-  std::set<std::string> logged_keys;
   for (const auto& [id, member] : history.namespaces) {
-    for (const ManifestId& manifest : member.committed_manifests) {
-      if (history.omission_generation && !member.is_retired())
-        logged_keys.insert(make_blob_key(manifest.blob));
-    }
     const std::optional<LogObject>& summary = member.head.checkpoint.summary;
     if (summary && summary->key && !member.is_retired())
       summary_keys.insert(make_log_key(id, *summary->key));
   }
   const auto needs_full_round = [&](const std::string& key) {
-    return key.starts_with("blobs/") &&
-           (history.late_keys.contains(key) ||
-            (!logged_keys.contains(key) &&
-             parse_content_key(key).value().generation <= history.omission_generation));
+    return key.starts_with("blobs/") && history.unlisted_keys.contains(key);
   };
   for (const std::string prefix : {"blobs/", "index/", "logs/"}) {
     for (const std::string& key : cluster_.get_bucket().list_keys(prefix)) {

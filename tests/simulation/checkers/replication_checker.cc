@@ -15,7 +15,7 @@ RefSet get_refs_of_changed_tables(const RefCatalog& catalog, const Transaction& 
   return refs;
 }
 
-/// Omits the rules that the last change has added for a source that was already followed: relinks
+/// Omits the rules that the last change has added for a source that may have been followed: relinks
 /// that were made during the change can be committed after it.
 StoredFollowRules get_established_rules(const NamespaceHistory& follower,
                                         const std::string& source) {
@@ -23,7 +23,7 @@ StoredFollowRules get_established_rules(const NamespaceHistory& follower,
   for (const CommittedState& state : follower.states | std::views::reverse) {
     const std::vector<FollowRule>& previous = state.follow_rules.current;
     if (previous == rules.current) continue;
-    if (std::ranges::contains(previous, source, &FollowRule::member))
+    if (std::ranges::contains(previous, source, &FollowRule::member) || !state.handovers.empty())
       remove_other_rules(rules.current, previous);
     break;
   }

@@ -5,10 +5,20 @@
 
 #include "simulation/checkers/handover_checker.h"
 #include "simulation/checkers/lease_checker.h"
+#include "simulation/checkers/snapshot_checker.h"
 #include "simulation/scenario.h"
 
 namespace blobpool::simulation {
 namespace {
+
+/// The model of a request gives a new ref no version, so outcomes are compared in another order.
+std::expected<Parts, ErrorCode> sort_refs(std::expected<Parts, ErrorCode> outcome) {
+  if (!outcome) return outcome;
+  for (PartRefs& refs : *outcome | std::views::values) {
+    std::ranges::sort(refs, {}, [](const PartRef& ref) { return std::tie(ref.value, ref.is_own); });
+  }
+  return outcome;
+}
 
 const RelinkStep* find_relink(const TrackedWrite& write) {
   for (const Step& step : write.attempted_steps.front()) {
@@ -62,38 +72,6 @@ std::vector<PartRefs> list_provable_refs(const PoolHistory& history, const Names
   return versions;
 }
 
-/// A large snapshot is copied between its call and its commit. It has every ref that was live
-/// throughout, and no ref that never was.
-bool is_attached_snapshot(const RefCatalog& catalog, const TrackedWrite& write,
-                          const NamespaceHistory& own) {
-  const auto* step = std::get_if<SnapshotStep>(&write.attempted_steps.front().front());
-  if (step == nullptr || step->kind != SnapshotStep::Kind::create) return false;
-  const std::string prefix = kHiddenTablePrefix + step->snapshot + kHiddenTablePrefix;
-  const RefSet saved =
-      catalog.select_tables([&](const std::string& table) { return table.starts_with(prefix); });
-  const RefSet selected = catalog.select_tables([&](const std::string& table) {
-    return step->table.empty() ? !is_hidden_table(table) : table == step->table;
-  });
-  RefSet always_live = selected;
-  RefSet ever_live;
-  for (StateIndex index = write.first_start.get_index(own); index < own.get_last_index(); ++index) {
-    always_live &= own.states[index].live;
-    ever_live |= own.states[index].live & selected;
-  }
-  const auto list_versions = [&](const RefSet& refs, const std::string& table_prefix) {
-    std::set<std::tuple<std::string, std::string, Version>> versions;
-    for (const RefId id : catalog.list_ids(refs)) {
-      const auto& [table, part, ref] = catalog.get_ref(id);
-      versions.emplace(table_prefix + table, part, ref.version);
-    }
-    return versions;
-  };
-  const auto copied = list_versions(own.states.back().live & saved, "");
-  return (own.states[own.get_last_index() - 1].live & saved).none() &&
-         std::ranges::includes(copied, list_versions(always_live, prefix)) &&
-         std::ranges::includes(list_versions(ever_live, prefix), copied);
-}
-
 }  // namespace
 
 TrackedWrite& WriteChecker::add_write(CallStart start) {
@@ -124,6 +102,9 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
       })) {
     return {};
   }
+  if (has_error(status, ErrorCode::conflict) &&
+      may_save_conflicted_part(history_.catalog, write, own, start))
+    return {};
   // A retry repeats the answer of an earlier attempt, which may have changed nothing.
   std::optional<StateIndex> index =
       status ? find_idle_outcome(write, own, write.first_start, std::nullopt)
@@ -222,7 +203,8 @@ std::vector<OriginRoles> WriteChecker::list_origin_roles(const NamespaceHistory&
 }
 
 bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory& own,
-                               StateIndex index, const Outcome& expected) const {
+                               StateIndex index, const Outcome& outcome) const {
+  const Outcome expected = sort_refs(outcome);
   const RefCatalog& catalog = history_.catalog;
   const CommittedState& state = own.states.at(index);
   const Parts parts = catalog.make_parts(state, own.id);
@@ -232,7 +214,7 @@ bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory
     if (!source_refs.empty()) read_parts[relink->name].append_range(source_refs);
     for (const OriginRoles& roles : list_origin_roles(own, read_parts)) {
       for (const std::vector<Step>& steps : write.attempted_steps) {
-        if (apply_steps(parts, steps, source_refs, roles) == expected) return true;
+        if (sort_refs(apply_steps(parts, steps, source_refs, roles)) == expected) return true;
       }
     }
   }
@@ -257,7 +239,7 @@ bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory
   const Outcome remaining = expected.transform(omit_dropped_parts);
   return std::ranges::any_of(list_origin_roles(own, parts), [&](const OriginRoles& roles) {
     const auto apply_to = [&](const Parts& shown) {
-      return apply_steps(shown, steps, {}, roles).transform(omit_dropped_parts);
+      return sort_refs(apply_steps(shown, steps, {}, roles)).transform(omit_dropped_parts);
     };
     return apply_to(parts) == remaining || apply_to(omit_dropped_parts(parts)) == remaining;
   });

@@ -58,9 +58,9 @@ class WriteChecker {
   /// handovers with a delay.
   [[nodiscard]] std::vector<OriginRoles> list_origin_roles(const NamespaceHistory& own,
                                                            const Parts& parts) const;
-  /// True if the write turns the state at `index` into `expected`.
+  /// True if the write turns the state at `index` into `outcome`.
   [[nodiscard]] bool has_outcome(const TrackedWrite& write, const NamespaceHistory& own,
-                                 StateIndex index, const Outcome& expected) const;
+                                 StateIndex index, const Outcome& outcome) const;
   /// Returns the first state since `start` at which the write changes nothing, and either
   /// succeeds or fails with `error`.
   [[nodiscard]] std::optional<StateIndex> find_idle_outcome(const TrackedWrite& write,

@@ -50,7 +50,11 @@ Task<> FaultInjector::wait_for_faulted_requests() {
   while (cluster_.get_bucket().get_faulted_request_count() > 0) {
     co_await cluster_.get_runtime().sleep_for(100ms);
   }
-  if (has_omitted_keys_) cluster_.get_history().omission_generation = cluster_.get_generation();
+  if (!has_omitted_keys_) co_return;
+  for (const std::string& key : cluster_.get_bucket().list_keys("blobs/")) {
+    if (!cluster_.get_bucket_checker().is_reachable(key))
+      cluster_.get_history().unlisted_keys.insert(key);
+  }
 }
 
 void FaultInjector::end_faults() {

@@ -75,6 +75,8 @@ Task<> Incidents::erase_part() {
 void Incidents::lose_object(const std::string& key) {
   recorder_.record_event("key={} is lost", key);
   history_.lost_keys.insert(key);
+  history_.refs_before_loss =
+      history_.catalog.select_tables([](const std::string&) { return true; });
   if (draw_boolean(cluster_.get_random())) return bucket_.delete_key(key);
   std::string body(bucket_.find_body(key).value().get_view());
   for (char& byte : body) byte = static_cast<char>(~byte);

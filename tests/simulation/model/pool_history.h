@@ -52,8 +52,6 @@ struct NamespaceHistory {
   std::map<Sequence, CommittedState> lost_states;
   /// Of the live refs. Replicas of one ref differ while a relocation spreads.
   std::map<RefId, ManifestId> manifests;
-  /// Those that were live after any batch that was kept.
-  std::set<ManifestId> committed_manifests;
   std::uint64_t chain_checksum = 0;
   /// Includes the transactions of void batches.
   Sequence highest_sequence = 0;
@@ -132,16 +130,17 @@ struct PoolHistory {
   /// Counts the requests for, and the commits of, a change of any member's follow rules.
   std::uint64_t rule_change_count = 0;
 
-  /// The objects whose PUT has landed after their generation had left the window.
-  std::set<std::string> late_keys;
-  /// The newest generation in which a fault can have omitted a key from a listing.
-  std::optional<Generation> omission_generation;
+  /// The garbage that only a full round may find: its PUT has landed after its generation had left
+  /// the window, or a listing can have omitted it.
+  std::set<std::string> unlisted_keys;
 
   /// Those that may be in effect: the last acknowledged one, and those of unfinished changes.
   std::multiset<Duration> grace_windows;
 
   /// The objects that a fault has removed or damaged for good.
   std::set<std::string> lost_keys;
+  /// Only these refs may name a lost object.
+  RefSet refs_before_loss;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
   /// When the last fault of the peers' network ended, or will end.

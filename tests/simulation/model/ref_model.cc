@@ -38,6 +38,12 @@ RefSet RefCatalog::select_versions(const std::string& table, const Version& last
   return selected;
 }
 
+void RefCatalog::sort_by_age(std::vector<RefId>& ids) const {
+  std::ranges::sort(ids, {}, [this](RefId id) {
+    return std::tuple(get_ref(id).ref.modified_at, get_ref(id).ref.version, id);
+  });
+}
+
 std::vector<RefId> RefCatalog::list_ids(const RefSet& refs) const {
   std::vector<RefId> ids;
   for (RefId id = 0; id < refs_.size(); ++id) {

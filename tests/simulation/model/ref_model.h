@@ -69,11 +69,12 @@ using StateIndex = std::size_t;
 
 /// A namespace after one transaction.
 struct CommittedState : RefState {
-  /// The live refs, in the order of their puts.
+  /// The live refs, oldest first.
   std::vector<RefId> order;
   Sequence sequence = 0;
   /// By the transaction that led to this state.
   bool has_attached_tables = false;
+  bool is_relinked = false;
   StoredFollowRules follow_rules;
   /// Those that the log has up to here.
   std::vector<Handover> handovers;
@@ -95,6 +96,7 @@ class RefCatalog {
       const std::function<bool(const std::string&)>& is_selected) const;
   /// The refs of `table` that the origin of `last` has created up to it.
   [[nodiscard]] RefSet select_versions(const std::string& table, const Version& last) const;
+  void sort_by_age(std::vector<RefId>& ids) const;
   [[nodiscard]] std::vector<RefId> list_ids(const RefSet& refs) const;
 
   [[nodiscard]] Parts make_parts(const CommittedState& state, NamespaceId owner) const;

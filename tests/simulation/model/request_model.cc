@@ -40,16 +40,16 @@ class StepApplier {
   // Of a conflicted part, an origin drops its own content, and any other member all contents.
   StepStatus operator()(const DropStep& step) {
     const PartRefs refs = omit_ignored_refs(step.name, get_refs(step.name));
-    const auto own = std::ranges::find_if(refs, [&](const PartRef& ref) {
-      return ref.is_own || roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
-    });
-    if (!has_several_contents(refs) || own == refs.end()) {
-      parts_.erase(step.name);
-      return {};
+    std::set<Hash> own_hashes;
+    for (const PartRef& ref : refs) {
+      const bool is_own =
+          ref.is_own || roles_.contains({OriginRole::inherited, ref.origin, step.name.first});
+      if (is_own && has_several_contents(refs)) own_hashes.insert(ref.value.content_hash);
     }
-    std::erase_if(parts_.at(step.name), [&](const PartRef& ref) {
-      return ref.value.content_hash == own->value.content_hash;
+    std::erase_if(parts_[step.name], [&](const PartRef& ref) {
+      return own_hashes.empty() || own_hashes.contains(ref.value.content_hash);
     });
+    if (parts_.at(step.name).empty()) parts_.erase(step.name);
     return {};
   }
 

@@ -25,6 +25,12 @@ struct ConflictTest : ::testing::Test {
   Process& follower = fixture.start_live_member("follower", {{"first"}, {"second"}});
 };
 
+TEST_F(ConflictTest, WriterOfBothContentsDropsBoth) {
+  ASSERT_TRUE(fixture.time.run(first.member->promote("second", "*")));
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "p"}}));
+  EXPECT_THAT(fixture.list_part_names(first, "t"), IsEmpty());
+}
+
 TEST_F(ConflictTest, EveryMemberReportsTheSameConflict) {
   std::set<std::pair<Hash, std::uint64_t>> listed_hashes_and_sizes;
   for (const Process* process : {&first, &second, &follower}) {

@@ -113,6 +113,19 @@ TEST_F(HistoryTest, RecreatedMemberReplacesThePartOfItsPredecessor) {
   EXPECT_THAT(fixture.list_part_names(new_follower, "t"), ElementsAre("p"));
 }
 
+TEST_F(HistoryTest, WiderRuleTakesNothingFromADroppedSource) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer", "t"}});
+  const auto& writer = fixture.start_live_member("writer");
+  insert_part(writer, "p", "p", "other");
+  ASSERT_TRUE(read_part(follower, "q", insert_part(writer, "q", "q")));
+  stop_member(writer);
+  drop_member(follower, "writer");
+  wait_for_convergence();
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({{"writer", "t"}, {"writer"}})));
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(follower, "other"), IsEmpty());
+}
+
 TEST_F(HistoryTest, DroppedSourceStaysUntilItsFollowerHasRecoveredWhatItShowed) {
   const auto& operator_member = fixture.start_live_member("operator");
   const auto& writer = fixture.start_live_member("writer");
