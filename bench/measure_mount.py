@@ -1,0 +1,87 @@
+"""Measures the mount without a database, on the emulator with its `s3` profile."""
+
+import argparse
+import os
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from data_path.measurement import Report
+from database.reports import print_report
+from database.sides import time_call
+
+from harness import BLOB_PREFIX, Cluster, Member
+
+MIB = 1 << 20
+COLUMN_COUNT = 100
+
+
+def get_peak_memory_mib(member: Member) -> float:
+    words = Path(f"/proc/{member.pid}/status").read_text().split()
+    return int(words[words.index("VmHWM:") + 1]) / 1024
+
+
+def measure_large_part(directory: Path, scale: float) -> Report:
+    """Writes a part of 20 GB as a merge does: 1 MiB to each of its open files in turn."""
+    round_count = round(20e9 * scale / MIB / COLUMN_COUNT)
+    arguments = ["--sample-prefix", BLOB_PREFIX]
+    with Cluster(directory, latency="s3", emulator_arguments=arguments) as cluster:
+        writer = cluster.start_member("writer", mount=True)
+        staging = writer.mount / "t/tmp_p"
+        staging.mkdir(parents=True)
+        block, start_time = bytearray(os.urandom(MIB)), time.monotonic()
+        with ExitStack() as stack:
+            paths = [staging / f"c{index}.bin" for index in range(COLUMN_COUNT)]
+            streams = [stack.enter_context(path.open("wb", buffering=0)) for path in paths]
+            for stream in streams * round_count:
+                block[:16] = os.urandom(16)
+                stream.write(block)
+        rename_seconds = time_call(staging.rename, writer.mount / "t/p")
+        size = round_count * COLUMN_COUNT * MIB
+        if writer.client.get_part("t", "p").size != size:
+            raise AssertionError(f"the part does not have size={size}")
+        return {
+            "gigabytes_per_second": size / 1e9 / (time.monotonic() - start_time),
+            "rename_seconds": rename_seconds,
+            "peak_memory_mib": get_peak_memory_mib(writer),
+        }
+
+
+def measure_small_files(directory: Path, scale: float) -> Report:
+    """Writes 200,000 files of 100 bytes from one thread, and restarts the member."""
+    table_count, file_count = 100, round(2000 * scale)
+    with Cluster(directory, latency="s3") as cluster:
+        writer = cluster.start_member("writer", mount=True)
+        start_time = time.monotonic()
+        for table in (writer.mount / f"t{index}" for index in range(table_count)):
+            table.mkdir()
+            for index in range(file_count):
+                (table / str(index)).write_bytes(os.urandom(100))
+        (table / "0").rename(table / "last")
+        seconds, writer_memory = time.monotonic() - start_time, get_peak_memory_mib(writer)
+        restart_seconds = time_call(writer.restart)
+        if writer.client.get_status().part_count != table_count * file_count:
+            raise AssertionError("files are missing after the restart")
+        return {
+            "files_per_second": table_count * file_count / seconds,
+            "peak_memory_mib": writer_memory,
+            "restart_seconds": restart_seconds,
+            "restart_memory_mib": get_peak_memory_mib(writer),
+        }
+
+
+SCENARIOS = {"large_part": measure_large_part, "small_files": measure_small_files}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--scale", type=float, default=1, help="multiplies the size")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        print_report(options.scenario, SCENARIOS[options.scenario](Path(directory), options.scale))
+
+
+if __name__ == "__main__":
+    main()
