@@ -7,19 +7,14 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from data_path.measurement import Report
+from data_path.measurement import Report, get_peak_memory_mib
 from database.reports import print_report
 from database.sides import time_call
 
-from harness import BLOB_PREFIX, Cluster, Member
+from harness import BLOB_PREFIX, Cluster
 
 MIB = 1 << 20
 COLUMN_COUNT = 100
-
-
-def get_peak_memory_mib(member: Member) -> float:
-    words = Path(f"/proc/{member.pid}/status").read_text().split()
-    return int(words[words.index("VmHWM:") + 1]) / 1024
 
 
 def measure_large_part(directory: Path, scale: float) -> Report:
@@ -39,7 +34,7 @@ def measure_large_part(directory: Path, scale: float) -> Report:
                 stream.write(block)
         rename_seconds = time_call(staging.rename, writer.mount / "t/p")
         size = round_count * COLUMN_COUNT * MIB
-        if writer.client.get_part("t", "p").size != size:
+        if writer.client.get_part("t", "p").bytes != size:
             raise AssertionError(f"the part does not have size={size}")
         return {
             "gigabytes_per_second": size / 1e9 / (time.monotonic() - start_time),

@@ -124,6 +124,9 @@ class FileSystem {
   Durability record_entry_change(Node& directory);
   void convert_to_part(Node& directory);
   void flush_writes(Node& file);
+  /// Reads the stored bytes that a commit must copy after a change at `offset`, up to `end`. Damage
+  /// then fails the change, and not the commit.
+  Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end);
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes);
   std::shared_ptr<PartUpload> get_upload(Node& unit);
   Task<FileStatus> finish_call(Durability durability);

@@ -28,6 +28,9 @@ Task<FileResult<NodeStatus>> FileSystem::set_attributes(Inode inode, AttributeCh
   if (change.size && node->is_directory()) co_return make_errno(EISDIR);
   if (change.size > kMaxFileSize) co_return make_errno(EFBIG);
   if (state_.policies.find_policy(*node) == nullptr) co_return make_errno(EROFS);
+  if (change.size && *change.size != node->content->get_size()) {
+    CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*node, *change.size, *change.size));
+  }
   CO_RETURN_IF_ERROR(co_await check_node_writable(node));
   CO_RETURN_IF_ERROR(tree_.find_node(inode));
 
@@ -110,6 +113,7 @@ Task<FileStatus> FileSystem::write_file(Inode inode, std::uint64_t offset, Bytes
 
 Task<FileStatus> FileSystem::try_write(NodePointer file, std::uint64_t offset, Bytes bytes) {
   if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
+  CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize));
   std::shared_ptr<PartUpload> upload = get_upload(file->get_unit());
   CO_ASSIGN_OR_RETURN(Extent extent,
                       co_await contents_.spool.store_bytes(upload->get_spool_account(), bytes));
@@ -128,6 +132,21 @@ Task<FileStatus> FileSystem::try_write(NodePointer file, std::uint64_t offset, B
   upload->stream_file(content, !is_unit && policy.is_final_size(content.get_size()));
   co_await upload->wait_for_backlog();
   co_return co_await finish_call(durability);
+}
+
+Task<FileStatus> FileSystem::verify_stored_bytes(Node& file, std::uint64_t offset,
+                                                 std::uint64_t end) {
+  const StoredFile* stored = file.content->find_stored_prefix();
+  if (file.is_verified ||
+      (stored != nullptr && offset >= stored->size && stored->size >= kPieceSize)) {
+    co_return FileStatus();
+  }
+  end = stored == nullptr ? 0 : std::min(end, stored->size);
+  for (std::uint64_t start = 0; start < end; start += kPieceSize) {
+    CO_RETURN_IF_ERROR(co_await read_file(file.inode, {start, std::min(kPieceSize, end - start)}));
+  }
+  file.is_verified = true;
+  co_return FileStatus();
 }
 
 std::shared_ptr<PartUpload> FileSystem::get_upload(Node& unit) {

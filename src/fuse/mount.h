@@ -16,6 +16,8 @@ struct MountOptions {
   /// See FileSystemOptions.
   std::filesystem::path spool_directory;
   std::uint64_t memory_limit = 0;
+  /// The name of a user who may use the mount besides this process's, or empty.
+  std::string other_user;
 };
 
 struct CallStatistics {
@@ -40,7 +42,6 @@ class Mount : public filesystem::ViewHost {
   /// destroying the mount, and destroy it afterwards.
   static Result<std::unique_ptr<Mount>> start(Member& member, MountOptions options);
 
-  filesystem::ViewHost& get_view_host() { return *this; }
   virtual Task<MountStatus> get_status() = 0;
   /// Accepts no further call, and commits what has been written.
   virtual Task<Status> drain(Duration timeout) = 0;

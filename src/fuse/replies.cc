@@ -15,6 +15,16 @@ constexpr std::uint64_t kSectorSize = 512;
 constexpr std::size_t kMinSharedSize = kMaxTransferSize / 8 * 7;
 constexpr std::size_t kMaxSegmentCount = 256;
 
+// A call on an open file can come from the kernel itself, and its open was checked.
+bool is_allowed(fuse_req_t request, std::string_view call_name) {
+  constexpr auto kOpenFileCalls = std::to_array<std::string_view>(
+      {"read", "write", "fsync", "release", "readdir", "releasedir"});
+  const std::optional<uid_t>& other_user = get_context(request).other_user;
+  const uid_t user = fuse_req_ctx(request)->uid;
+  return !other_user || user == *other_user || std::ranges::contains(kOpenFileCalls, call_name) ||
+         user == ::geteuid();
+}
+
 Task<> run_call(fuse_req_t request, PendingCalls::CallId id, CallStatistics& statistics,
                 Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
@@ -90,6 +100,10 @@ void reply_bytes(fuse_req_t request, const ByteChain& bytes) {
 
 void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
+  if (!is_allowed(request, call_name)) {
+    fuse_reply_err(request, EACCES);
+    return;
+  }
   const MutableBuffer& buffer = context.receive_buffer;
   const auto id =
       context.pending_calls.add_call({buffer.data(), buffer.size()}, context.runtime.get_time());

@@ -17,6 +17,8 @@ struct RequestContext {
   filesystem::FileSystem& file_system;
   const MountOptions& options;
   fuse_session* session = nullptr;
+  /// If it is set, the kernel admits every user, and start_call() checks them.
+  std::optional<uid_t> other_user;
   /// Holds the request that is being dispatched.
   MutableBuffer receive_buffer;
   /// The next request needs a new buffer.

@@ -1,5 +1,7 @@
 #include "fuse/session.h"
 
+#include <pwd.h>
+
 #include <array>
 
 #include "fuse/mount_point.h"
@@ -25,6 +27,13 @@ Status Session::mount_directory() {
   const std::filesystem::path& directory = context_.options.directory;
   std::string program = "blobpool";
   std::string mount_options = "-ofsname=blobpool,subtype=blobpool,noatime";
+  if (const std::string& name = context_.options.other_user; !name.empty()) {
+    const passwd* user = ::getpwnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): the only call.
+    if (user == nullptr)
+      return make_error(ErrorCode::invalid_argument, "mount_user={:?} does not exist", name);
+    context_.other_user = user->pw_uid;
+    mount_options += ",allow_other";
+  }
   std::array words{program.data(), mount_options.data()};
   fuse_args arguments{words.size(), words.data(), 0};
   const fuse_lowlevel_ops handlers = make_request_handlers();

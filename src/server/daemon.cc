@@ -136,7 +136,8 @@ Status Daemon::start_member() {
   if (options_.mount_directory.empty()) return {};
   ASSIGN_OR_RETURN(mount_, fuse::Mount::start(
                                *member_, {options_.mount_directory, options_.member.state_directory,
-                                          options_.member.memory_limit / kMountMemoryDivisor}));
+                                          options_.member.memory_limit / kMountMemoryDivisor,
+                                          options_.mount_user}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,

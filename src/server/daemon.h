@@ -41,6 +41,8 @@ struct DaemonOptions {
   std::vector<GatewayKey> gateway_keys;
   /// Empty if there is no FUSE mount.
   std::filesystem::path mount_directory;
+  /// Empty if only the member's own user may use the mount.
+  std::string mount_user;
   /// Its URL is empty if there is no schema agent.
   clickhouse::ConnectionOptions clickhouse;
   /// Zero selects a count from the number of cores.

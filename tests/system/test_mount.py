@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import random
+import subprocess
 from contextlib import ExitStack
 
 import pytest
@@ -176,6 +177,17 @@ def test_invalid_and_unsupported_calls_fail_clearly(writer):
     ):
         with expect_errno(error_number):
             call()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a command as another user")
+def test_only_the_members_user_and_the_mount_user_have_access(cluster):
+    writer = cluster.start_member("writer", mount=True, arguments=["--mount-user", "nobody"])
+    (writer.mount / "file").write_bytes(b"1")
+    for user, is_allowed in (("nobody", True), ("daemon", False)):
+        for command in ("cat file", "ls", "echo 2 >> file", f"mkdir {user}"):
+            # The change of directory precedes that of the user, who cannot enter the test's own.
+            result = subprocess.run(["/bin/sh", "-c", command], cwd=writer.mount, user=user)
+            assert (result.returncode == 0) == is_allowed, command
 
 
 def test_open_file_pins_its_part_beyond_the_grace_window(cluster, writer, reader):

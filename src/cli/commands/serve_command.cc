@@ -170,6 +170,9 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
           "--clickhouse-url", arguments.daemon.clickhouse.url,
           "The HTTP interface of the ClickHouse on the mount, which then shows the followed tables")
       ->type_name("URL");
+  command
+      .add_option("--mount-user", arguments.daemon.mount_user, "Another user who may use the mount")
+      ->type_name("NAME");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
   add_duration_option(command, "--takeover-timeout", member.takeover_timeout,

@@ -175,14 +175,20 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   const std::string& pool_table = change.part->get_table();
   const std::string& name = change.part->get_info().name;
   const ClickHouseRef ref = parse_clickhouse_ref(pool_table, change.part->get_info()).value();
-  if (ref.table.empty()) return change.is_own ? find_database_path(ref) : std::nullopt;
+  const bool is_metadata = name == kDefinitionRef || name == kDetachedFlagRef;
+  if (!change.is_own) {
+    // ClickHouse reads a followed table through a view. The parts of one that has just been handed
+    // over stay for its running queries.
+    const Node* node = refs_.find_node({pool_table, name});
+    if (node == nullptr || is_metadata) return std::nullopt;
+    return RefPath{absl::StrJoin(node->get_path(), "/")};
+  }
+  if (ref.table.empty()) return find_database_path(ref);
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
+  if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
   const std::string label = name == kDefinitionRef ? uuid : "";
-  if (!change.is_own || (name != kDefinitionRef && name != kDetachedFlagRef)) {
-    return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name), label};
-  }
   return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
                              escape_file_name(ref.table), name.substr(name.find('.'))),
                  label};

@@ -117,7 +117,7 @@ void FeedApplier::remove_node(Node& node) {
 
 bool FeedApplier::add_node(const RefName& name, const VisibleChange& change) {
   std::optional<RefPath> location = state_.policies.find_ref_path(change);
-  if (!location) return false;
+  if (!location) return true;
   const Path path = split_path(location->path);
   if (path.empty()) return false;
   Tree& tree = state_.tree;

@@ -34,6 +34,7 @@ class FeedApplier {
   /// Returns true if the node of the ref already shows `change`. Otherwise removes that node.
   bool update_node(const RefName& name, const VisibleChange& change);
   void remove_node(Node& node);
+  /// Returns false if the ref should be shown, but is hidden.
   bool add_node(const RefName& name, const VisibleChange& change);
   Task<> recover_units();
 

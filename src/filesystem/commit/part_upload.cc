@@ -5,8 +5,6 @@
 namespace blobpool::filesystem {
 namespace {
 
-// A multiple of the chunk size, so that a streamed file has the same chunks as any other.
-constexpr std::uint64_t kPieceSize = 4 * kMiB;
 // Streaming less would save under a millisecond.
 constexpr std::uint64_t kMinStreamedTailSize = 64 * kKiB;
 constexpr std::uint64_t kMaxBacklogSize = 64 * kMiB;
@@ -89,6 +87,16 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<P
   is_finishing_ = true;
   progress_.notify_all();
   co_await progress_.wait_until([this] { return !is_stream_running_; });
+  auto part = co_await write_part(files);
+  // A replica that has been dropped is still readable, but no new ref may name its blobs.
+  if (has_error(part, ErrorCode::not_found) && std::exchange(can_link_files_, false)) {
+    part = co_await write_part(std::move(files));
+  }
+  co_return part;
+}
+
+Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::write_part(
+    std::vector<PartFile> files) {
   std::shared_ptr<PartWriter> writer = std::exchange(writer_, nullptr);
   const bool has_scratch_files = writer != nullptr;
   if (!writer) {
@@ -115,7 +123,8 @@ Task<Status> PartUpload::write_file(PartWriter& writer, const PartFile& file, bo
     CO_RETURN_IF_ERROR(co_await writer.append_scratch_file(streamed.body_id));
     if (streamed.tail_id) co_return co_await writer.append_scratch_file(*streamed.tail_id);
     offset = streamed.body_size;
-  } else if (prefix != nullptr && prefix->size >= std::min(kPieceSize, content.get_size())) {
+  } else if (can_link_files_ && prefix != nullptr &&
+             prefix->size >= std::min(kPieceSize, content.get_size())) {
     CO_RETURN_IF_ERROR(co_await writer.append_part_file(prefix->part->handle, prefix->path));
     offset = prefix->size;
   }

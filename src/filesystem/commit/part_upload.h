@@ -10,6 +10,10 @@
 
 namespace blobpool::filesystem {
 
+/// A multiple of the chunk size, so that a streamed file has the same chunks as any other. A commit
+/// does not read a stored file of this size or more that has only been appended to.
+inline constexpr std::uint64_t kPieceSize = 4 * kMiB;
+
 struct UploadContext {
   Runtime& runtime;
   Member& member;
@@ -57,6 +61,7 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
   /// Returns false if the stream must give up its memory first.
   Task<bool> wait_for_work();
   Task<Status> send_pieces();
+  Task<Result<std::shared_ptr<const StagedPart>>> write_part(std::vector<PartFile> files);
   Task<Status> write_file(PartWriter& writer, const PartFile& file, bool is_streamed);
 
   UploadContext& context_;
@@ -71,6 +76,7 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
   bool has_stream_failed_ = false;
   /// A file has grown after it seemed complete, so further guesses would upload garbage too.
   bool has_outdated_tail_ = false;
+  bool can_link_files_ = true;
   bool is_finishing_ = false;
 };
 

@@ -36,7 +36,7 @@ std::optional<RefPath> DefaultPolicy::find_ref_path(const VisibleChange& change)
   const std::string& table = change.part->get_table();
   const std::string_view name = absl::StripSuffix(change.part->get_info().name, "/");
   if (table.starts_with(kPrivateTablePrefix)) return RefPath{std::string(name)};
-  if (table.contains(kEscapedSlash)) return std::nullopt;
+  if (table.contains(kEscapedSlash)) return RefPath();
   return RefPath{fmt::format("{}/{}", absl::StrReplaceAll(table, {{"/", kEscapedSlash}}), name)};
 }
 

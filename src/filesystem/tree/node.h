@@ -69,6 +69,8 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_explicit_metadata = false;
   /// Written since it was last marked dirty.
   bool has_unflushed_writes = false;
+  /// Its bytes were written, or found readable, by this process.
+  bool is_verified = false;
 
   // The rest applies only to units.
   DirectoryRole role = DirectoryRole::plain;

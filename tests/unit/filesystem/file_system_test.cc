@@ -117,6 +117,39 @@ TEST_F(FileSystemTest, HardLinkOutlivesItsSource) {
   EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") == (Files{{"a", content}}));
 }
 
+TEST_F(FileSystemTest, HardLinkToADroppedReplicaIsCopied) {
+  const Files files{{"a", make_random_text(1, 300'000)}};
+  publish_part("base", files);
+  MountedMember& reader = fixture.start_mount("reader", {{"writer"}});
+  run(reader.make_directories("own/tmp_p"));
+  run(reader.link_path("t/base/a", "own/tmp_p/a"));
+  ASSERT_TRUE(fixture.commit(writer.process, {DropOperation{"t", "base"}}));
+  fixture.collect_garbage(writer, 8);
+
+  run(reader.rename_path("own/tmp_p", "own/p"));
+
+  EXPECT_TRUE(fixture.read_part(reader.process, "own", "p") == files);
+}
+
+TEST_F(FileSystemTest, WriteToADamagedFileFailsWithoutStoppingTheMount) {
+  const std::string content = make_random_text(1, 20 * kMiB);
+  publish_part("p", {{"a", content}});
+  fixture.time.run_for(10s);
+  writer.process.kill();
+  for (const std::string& key : fixture.bucket.list_keys("blobs/")) {
+    if (fixture.bucket.find_body(key).value().get_view().starts_with(content.substr(0, 100)))
+      fixture.bucket.delete_key(key);
+  }
+  MountedMember& mount = fixture.start_mount("writer");
+  const Inode file = fixture.time.run(mount.create_file("t/p/a")).value().inode;
+
+  EXPECT_EQ(fixture.time.run(mount.file_system->write_file(file, 5, Bytes("x"))), make_errno(EIO));
+
+  mount.file_system->close_node(file, OpenMode::write);
+  run(mount.write_file("t/other", "1"));
+  run(mount.sync_path("t/other"));
+}
+
 TEST_F(FileSystemTest, StreamedFilesCanStillBeChangedRenamedAndRemoved) {
   Files files;
   for (const char* name : {"appended", "renamed", "rewritten", "unlinked"}) {
