@@ -17,19 +17,29 @@ std::uint64_t get_max_block(std::string_view name) {
   return part ? std::max(part->max_block, part->mutation) : parse_mutation_number(name).value_or(0);
 }
 
-/// The least data version of the parts that no other covers.
-std::uint64_t get_min_data_version(std::vector<PartName> parts) {
+/// False if that is unknown, or if there are under ten: only the size of the count is in memory.
+bool has_rows(const Node& part) {
+  const Node* count = part.find_child("count.txt");
+  return count != nullptr && count->content && count->content->get_size() > 1;
+}
+
+using NamedPart = std::pair<PartName, const Node*>;
+
+/// The least data version of the parts that ClickHouse will certainly mutate. It may have outdated
+/// an empty one, although no other covers it.
+std::uint64_t get_min_data_version(std::vector<NamedPart> parts) {
   // A part then directly precedes those that it covers.
-  std::ranges::sort(parts, [](const PartName& left, const PartName& right) {
+  const auto is_before = [](const PartName& left, const PartName& right) {
     return std::tie(left.partition, left.min_block, right.max_block, right.level, right.mutation) <
            std::tie(right.partition, right.min_block, left.max_block, left.level, left.mutation);
-  });
+  };
+  std::ranges::sort(parts, is_before, &NamedPart::first);
   std::uint64_t version = std::numeric_limits<std::uint64_t>::max();
   const PartName* active = nullptr;
-  for (const PartName& part : parts) {
-    if (active != nullptr && active->covers(part)) continue;
-    active = &part;
-    version = std::min(version, part.get_data_version());
+  for (const auto& [name, node] : parts) {
+    if (active != nullptr && active->covers(name)) continue;
+    active = &name;
+    if (has_rows(*node)) version = std::min(version, name.get_data_version());
   }
   return version;
 }
@@ -51,15 +61,18 @@ bool is_part_name(std::string_view name) {
 bool completes_mutation(const Node& part) {
   const std::optional<PartName> result = PartName::parse(part.name);
   if (!result) return true;
-  std::vector<PartName> parts;
+  std::vector<NamedPart> parts;
   std::vector<std::uint64_t> mutations;
+  std::uint64_t old_version = 0;
   for (const auto& [name, child] : part.parent->children) {
     if (const auto mutation = parse_mutation_number(name)) mutations.push_back(*mutation);
     const std::optional<PartName> other = PartName::parse(name);
-    if (other && other != result && !name.starts_with("patch-")) parts.push_back(*other);
+    if (!other || name.starts_with("patch-")) continue;
+    parts.emplace_back(*other, child.get());
+    if (other != result && result->covers(*other) && other->level == result->level) {
+      old_version = std::max(old_version, other->get_data_version());
+    }
   }
-  const std::uint64_t old_version = get_min_data_version(parts);
-  parts.push_back(*result);
   const std::uint64_t new_version = get_min_data_version(std::move(parts));
   return std::ranges::any_of(mutations, [&](std::uint64_t mutation) {
     return old_version < mutation && mutation <= new_version;

@@ -42,8 +42,9 @@ struct ClickHousePolicyTest : ::testing::Test {
     run(mount->rename_path(path + ".tmp", path, mode));
   }
 
-  void stage_part(const std::string& name) {
-    run(mount->write_directory(make_table_path(name), {{"checksums.txt", name}}));
+  void stage_part(const std::string& name, int row_count = 100) {
+    run(mount->write_directory(make_table_path(name), {{"checksums.txt", name},
+                                                       {"count.txt", std::to_string(row_count)}}));
     run(mount->sync_path(make_table_path(name)));
   }
 
@@ -85,8 +86,8 @@ TEST_F(ClickHousePolicyTest, InsertIsDurableAtItsSyncAndItsRenameDoesNotWait) {
   crash_and_restart();
 
   EXPECT_THAT(list_refs(), ElementsAre("all_8_8_0", "all_9_9_0", "mutation_7.txt"));
-  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_9_9_0")),
-            (Files{{"checksums.txt", "tmp_insert_all_10_10_0"}}));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_9_9_0")).at("checksums.txt"),
+            "tmp_insert_all_10_10_0");
   EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")),
             (Files{{"t.sql", make_definition("a")}}));
 }
@@ -157,13 +158,15 @@ TEST_F(ClickHousePolicyTest, MutationIsDurableWithItsLastPart) {
     stage_part("tmp_merge_" + name);
     rename_part("tmp_merge_" + name, name);
   }
+  stage_part("tmp_empty_other_0_0_1", 0);
+  rename_part("tmp_empty_other_0_0_1", "other_0_0_1");
   publish_file(make_table_path("mutation_4.txt"), "commands: DELETE WHERE 1");
   stage_part("tmp_mut_all_1_2_1_4");
   rename_part("tmp_mut_all_1_2_1_4", "all_1_2_1_4");
-  EXPECT_EQ(list_refs().size(), 5);
+  EXPECT_EQ(list_refs().size(), 6);
   stage_part("tmp_clone_all_3_3_0_4");
   rename_part("tmp_clone_all_3_3_0_4", "all_3_3_0_4");
-  EXPECT_EQ(list_refs().size(), 7);
+  EXPECT_EQ(list_refs().size(), 8);
 }
 
 TEST_F(ClickHousePolicyTest, PartIsAReplacementOnlyWhileItsCoveringPartMayFollow) {
