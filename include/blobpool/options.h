@@ -28,6 +28,9 @@ struct StoreOptions {
   /// AES256, aws:kms or aws:kms:dsse. Empty for the bucket's default.
   std::string server_side_encryption;
   std::string kms_key_id;
+  /// If they are set, they replace the chain.
+  std::string access_key;
+  std::string secret_key;
 };
 
 /// Set when the pool is created. CollectorSettings can change `gc_grace` later.

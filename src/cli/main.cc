@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
   cli::add_write_commands(command_line);
   cli::add_read_commands(command_line);
   cli::add_maintenance_commands(command_line);
+  cli::add_backup_command(command_line);
   cli::add_snapshot_commands(command_line);
   cli::add_follow_commands(command_line);
   cli::add_clickhouse_commands(command_line);

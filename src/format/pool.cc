@@ -50,6 +50,7 @@ Bytes encode_pool_state(const PoolState& state) {
     entry.set_is_dropped(registration.is_dropped);
   }
   message.set_collector_state(state.collector_state.get_view());
+  message.set_backup_state(state.backup_state.get_view());
   message.set_revision(state.revision);
   message.set_gc_grace_ns(state.gc_grace.count());
   write_messages(state.handovers, *message.mutable_handovers());
@@ -71,6 +72,7 @@ Result<PoolState> decode_pool_state(const Bytes& object) {
                                    entry.generation(), entry.collected_sequence(),
                                    entry.is_dropped()});
   }
+  state.backup_state = Bytes(message.backup_state());
   state.gc_grace = Duration(message.gc_grace_ns());
   return state;
 }

@@ -47,6 +47,8 @@ struct PoolState {
   std::vector<Handover> handovers;
   /// Replaces PoolConfig::gc_grace, unless it is zero.
   Duration gc_grace{};
+  /// A BackupState. Empty unless the pool is a backup.
+  Bytes backup_state;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

@@ -28,6 +28,8 @@ struct JobOptions {
   /// An error ends the job at its next request.
   std::function<Status()> check_active;
   ProgressObserver observe_progress;
+  /// Replaces the timeout of send_request().
+  std::optional<Duration> request_timeout;
 };
 
 /// The context of one long operation, such as a round or a check: its priority, its cancellation
@@ -64,7 +66,9 @@ class Job {
   template <typename Send>
   auto send_request(Send send) -> std::invoke_result_t<Send, RequestOptions> {
     using Attempt = std::invoke_result_t<Send, RequestOptions>;
-    const RequestOptions options = make_request_options(pool_, RequestClass::background);
+    RequestOptions options = make_request_options(pool_, RequestClass::background);
+    if (options_.request_timeout)
+      options.deadline = get_runtime().get_time() + *options_.request_timeout;
     return retry_until(get_runtime(), options.deadline, [this, send, options]() -> Attempt {
       CO_RETURN_IF_ERROR(check_active());
       co_return co_await send(options);

@@ -99,6 +99,7 @@ Progress describe_activity(SharedState& shared, const Leader& leader,
   }
   if (!status.rounds.back().error.empty()) return {"the last round failed"};
   if (has_due_deletes) return {"deleting", 0, status.backlog_key_count};
+  if (!state->collector.delete_holds().empty()) return {"waiting for a backup"};
   return {status.backlog_key_count > 0 ? kRefusedDeletesPhase : "idle"};
 }
 

@@ -12,6 +12,9 @@
 
 namespace blobpool {
 
+/// Long enough for a short outage, and short enough for a wrong endpoint.
+inline constexpr Duration kCommandOpenTimeout = 10s;
+
 /// The real environment of a runtime: its thread, worker and I/O threads, the system clock and the
 /// S3 client. Call stop() before destroying the objects that the runtime's tasks use.
 class Host {

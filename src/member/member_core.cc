@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "blobpool/names.h"
+#include "maintenance/backup/backup_state.h"
 #include "member/cancellable_wait.h"
 #include "member/catalog.h"
 #include "member/changes.h"
@@ -71,6 +72,7 @@ Task<> MemberCore::open_pool() {
     CO_ASSIGN_OR_RETURN(
         auto pool, co_await Pool::open(runtime_, *scheduler_, environment_.location, deadline));
     CO_RETURN_IF_ERROR(co_await pool->probe_store(deadline));
+    CO_RETURN_IF_ERROR(co_await gc::install_backup_heads(*pool, {.deadline = deadline}));
     CO_RETURN_IF_ERROR(co_await migrate_pool(*pool, {.deadline = deadline}));
     co_return pool;
   };

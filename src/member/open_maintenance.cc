@@ -1,4 +1,5 @@
 #include "blobpool/maintenance.h"
+#include "maintenance/backup/backup_state.h"
 #include "maintenance/collector.h"
 #include "maintenance/member_client.h"
 #include "member/host.h"
@@ -8,9 +9,6 @@
 
 namespace blobpool {
 namespace {
-
-// Long enough for a short outage, and short enough for a wrong endpoint.
-constexpr Duration kOpenTimeout = 10s;
 
 /// A collector that works only on request, with its own threads.
 struct HostedCollector {
@@ -38,7 +36,9 @@ Result<std::shared_ptr<Maintenance>> Maintenance::open(const StoreOptions& store
     hosted->scheduler = RequestScheduler::create(runtime, store);
     CO_ASSIGN_OR_RETURN(hosted->pool,
                         co_await Pool::open(runtime, *hosted->scheduler, store.get_location(),
-                                            runtime.get_time() + kOpenTimeout));
+                                            runtime.get_time() + kCommandOpenTimeout));
+    const RequestOptions options = gc::make_request_options(*hosted->pool);
+    CO_RETURN_IF_ERROR(co_await gc::install_backup_heads(*hosted->pool, options));
     hosted->peer_transport =
         std::make_unique<HttpPeerTransport>(hosted->host->get_io_threads(), "");
     hosted->channel = std::make_unique<PeerChannel>(*hosted->pool, *hosted->peer_transport);

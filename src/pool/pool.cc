@@ -38,13 +38,19 @@ Result<PoolConfig> make_config(const PoolSettings& settings, RandomGenerator& ra
                     .gc_grace = settings.gc_grace.value_or(kDefaultGcGrace)};
   RETURN_IF_ERROR(check_setting("lease_ttl", config.lease_ttl, kMinLeaseTtl));
   RETURN_IF_ERROR(check_gc_grace(config.gc_grace));
-  for (int index = 0; index < kPeerSecretWordCount; ++index) {
-    config.peer_secret += fmt::format("{:016x}", random.generate_bits());
-  }
+  config.peer_secret = generate_peer_secret(random);
   return config;
 }
 
 }  // namespace
+
+std::string generate_peer_secret(RandomGenerator& random) {
+  std::string secret;
+  for (int index = 0; index < kPeerSecretWordCount; ++index) {
+    secret += fmt::format("{:016x}", random.generate_bits());
+  }
+  return secret;
+}
 
 Status check_gc_grace(Duration gc_grace) {
   return check_setting("gc_grace", gc_grace, kMinGcGrace);

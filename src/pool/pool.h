@@ -16,6 +16,8 @@ namespace blobpool {
 /// Fails with `invalid_argument` unless `gc_grace` is between 1 s and one year.
 Status check_gc_grace(Duration gc_grace);
 
+std::string generate_peer_secret(RandomGenerator& random);
+
 /// Creates an object unless it exists, whoever created it. Retries until the deadline.
 Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key, Bytes content,
                            RequestOptions options);

@@ -48,6 +48,12 @@ struct GetReply {
   StoreDate store_date;
 };
 
+struct CopySource {
+  /// BUCKET/KEY
+  std::string path;
+  std::uint64_t size = 0;
+};
+
 struct PutRequest {
   std::string key;
   ByteChain body;
@@ -62,6 +68,8 @@ struct PutRequest {
   std::optional<std::uint32_t> body_crc32c;
   /// Report 409, the refusal of a write that overlaps another, as `conflict`.
   bool reports_conflict = false;
+  /// An object that the store copies, instead of `body`. Only an S3Store supports it.
+  std::optional<CopySource> copy_source;
 
   [[nodiscard]] bool is_conditional() const { return if_absent || if_match.has_value(); }
 };

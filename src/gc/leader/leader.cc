@@ -226,13 +226,30 @@ Task<Status> Leader::end_round(Job& job, RoundOutcome outcome, const HeadSet& he
   co_return Status();
 }
 
+Task<Status> Leader::expire_next_hold(const proto::CollectorState& collector) {
+  const auto hold =
+      std::ranges::min_element(collector.delete_holds(), {}, &proto::DeleteHold::expires_at_ms);
+  if (hold == collector.delete_holds().end()) {
+    co_await wait_for_change(kNoDeadline);
+  } else if (const std::int64_t now_ms = shared_.get_store_time_ms();
+             now_ms < hold->expires_at_ms()) {
+    co_await wait_for_change(runtime_.get_time() + pool_.get_config().get_renewal_interval());
+  } else {
+    CO_RETURN_IF_ERROR(co_await lease_.update_state([&](State& state) {
+      auto& holds = *state.collector.mutable_delete_holds();
+      const auto expired = std::ranges::remove_if(
+          holds, [&](const auto& other) { return other.expires_at_ms() <= now_ms; });
+      holds.erase(expired.begin(), expired.end());
+      return Status();
+    }));
+  }
+  co_return Status();
+}
+
 Task<Status> Leader::run_next_deletes() {
   const std::shared_ptr<const State> cached = shared_.get_cached();
   const proto::PendingDeletes* due_deletes = find_due_deletes(*cached);
-  if (due_deletes == nullptr) {
-    co_await wait_for_change(kNoDeadline);
-    co_return Status();
-  }
+  if (due_deletes == nullptr) co_return co_await expire_next_hold(cached->collector);
   const proto::PendingDeletes& deletes = *due_deletes;
   BLOBPOOL_ASSERT(deletes.generation() <= cached->collector.index().generation());
   Job job(pool_, options_.tuning, make_job_options());

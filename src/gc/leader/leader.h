@@ -52,6 +52,8 @@ class Leader {
   Task<Status> save_round(ContentKey key, std::int64_t started_at_ms);
   Task<Status> end_round(Job& job, RoundOutcome outcome, const HeadSet& heads);
   Task<Status> run_next_deletes();
+  /// Waits for a change instead, unless a delete hold has expired.
+  Task<Status> expire_next_hold(const proto::CollectorState& collector);
 
   /// When every head was first seen at a generation.
   struct Barrier {

@@ -129,7 +129,10 @@ class BatchDeleter {
 
 const proto::PendingDeletes* find_due_deletes(const State& state) {
   for (const proto::PendingDeletes& deletes : state.collector.pending_deletes()) {
-    if (deletes.refused_generation() < state.pool.generation) return &deletes;
+    const bool is_held = std::ranges::any_of(state.collector.delete_holds(), [&](const auto& hold) {
+      return deletes.generation() > hold.generation();
+    });
+    if (!is_held && deletes.refused_generation() < state.pool.generation) return &deletes;
   }
   return nullptr;
 }

@@ -220,6 +220,8 @@ Result<CredentialSource> select_credential_source(const StoreOptions& options) {
 
 Result<ExpiringCredentials> fetch_credentials(const StoreOptions& options,
                                               const std::stop_token& stop_token) {
+  if (!options.access_key.empty())
+    return ExpiringCredentials{{options.access_key, options.secret_key}};
   const Result<CredentialSource> source = select_credential_source(options);
   if (!source) {
     return make_error(ErrorCode::access_denied, "no AWS credentials: {}", source.error().message);

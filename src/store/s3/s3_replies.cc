@@ -76,6 +76,14 @@ Result<GetReply> decode_get_reply(const http::ClientResponse& response,
       .store_date = version.store_date};
 }
 
+Result<PutReply> decode_copy_reply(http::ClientResponse response, TimePoint sent_at) {
+  pugi::xml_document document;
+  ASSIGN_OR_RETURN(const auto root, parse_document(document, response.body.get_view(),
+                                                   "CopyObjectResult", RequestKind::write));
+  response.headers.set("ETag", root.child_value("ETag"));
+  return decode_put_reply(response, sent_at);
+}
+
 Result<PutReply> decode_put_reply(const http::ClientResponse& response, TimePoint sent_at) {
   return decode_version(response, sent_at, RequestKind::write);
 }

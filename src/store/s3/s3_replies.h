@@ -19,6 +19,8 @@ Result<pugi::xml_node> parse_document(pugi::xml_document& document, std::string_
 
 Result<GetReply> decode_get_reply(const http::ClientResponse& response,
                                   std::optional<ByteRange> range, TimePoint sent_at);
+/// The store can report an error after status 200.
+Result<PutReply> decode_copy_reply(http::ClientResponse response, TimePoint sent_at);
 Result<PutReply> decode_put_reply(const http::ClientResponse& response, TimePoint sent_at);
 Result<ListReply> decode_list_reply(std::string_view body, std::string_view key_prefix);
 

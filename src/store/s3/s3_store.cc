@@ -182,6 +182,7 @@ class HttpS3Store final : public S3Store {
     http::Headers& headers = request.request.headers = encryption_headers_;
     if (put.if_match) headers.add("If-Match", *put.if_match);
     if (put.if_absent) headers.add("If-None-Match", "*");
+    if (put.copy_source) headers.add("x-amz-copy-source", http::encode_path(put.copy_source->path));
     if (put.body_hash) {
       request.payload_hash = put.body_hash->to_hex();
     } else if (put.body_crc32c) {
@@ -191,6 +192,7 @@ class HttpS3Store final : public S3Store {
     }
     const TimePoint sent_at = get_boot_time();
     auto response = co_await client_->send_request(std::move(request));
+    if (response && put.copy_source) co_return decode_copy_reply(*std::move(response), sent_at);
     if (response) co_return decode_put_reply(*response, sent_at);
     // Amazon S3 answers If-Match on an absent key with 404.
     if (has_error(response, ErrorCode::not_found)) {

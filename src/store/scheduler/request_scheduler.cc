@@ -28,12 +28,12 @@ class DispatchingScheduler final : public RequestScheduler {
   }
 
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
-    DispatchedRequest dispatched{.description = "PUT " + request.key,
-                                 .transfer_size = request.body.size(),
-                                 .operation = request.is_conditional()
-                                                  ? StoreOperation::conditional_put
-                                                  : StoreOperation::put,
-                                 .hedge_policy = options.is_hedged ? &put_hedge_policy_ : nullptr};
+    DispatchedRequest dispatched{
+        .description = "PUT " + request.key,
+        .transfer_size = request.copy_source ? request.copy_source->size : request.body.size(),
+        .operation =
+            request.is_conditional() ? StoreOperation::conditional_put : StoreOperation::put,
+        .hedge_policy = options.is_hedged ? &put_hedge_policy_ : nullptr};
     return dispatch<PutReply>(std::move(dispatched), options,
                               [this, request = std::move(request)](RequestOptions attempt) {
                                 return send_put(request, attempt);

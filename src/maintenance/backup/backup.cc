@@ -1,0 +1,83 @@
+#include "maintenance/backup/backup.h"
+
+#include "gc/index/index_builder.h"
+#include "gc/index/index_cursors.h"
+#include "gc/index/index_damage.h"
+#include "gc/round/named_packs.h"
+#include "maintenance/backup/backup_state.h"
+#include "maintenance/backup/consistent_heads.h"
+#include "maintenance/backup/delete_hold.h"
+#include "maintenance/backup/object_copier.h"
+
+namespace blobpool::gc {
+namespace {
+
+// Outlasts a throttling storm of 40 s.
+constexpr Duration kRequestTimeout = 60s;
+
+/// Brings a private copy of the published index up to `heads`, so that only the manifests which
+/// have changed since the last round are read.
+Task<Result<IndexRun>> find_blobs(IndexStore& store, const State& state, const HeadSet& heads) {
+  const proto::PublishedIndex& published = state.collector.index();
+  CO_ASSIGN_OR_RETURN(const HistoryRelation relation,
+                      co_await compare_histories(store.get_job(), published.cursors(), heads));
+  const bool is_full = published.full_round_generation() == 0 ||
+                       relation != HistoryRelation::continued || is_inexact(published.damage());
+  CO_ASSIGN_OR_RETURN(BuiltIndex built, co_await build_index(store, heads,
+                                                             {.generation = state.pool.generation,
+                                                              .is_full = is_full,
+                                                              .published = published}));
+  if (built.damage.messages().empty()) co_return std::move(built.root.blobs);
+  co_return make_error(ErrorCode::corrupt, "the pool is damaged: {}", format_damage(built.damage));
+}
+
+Task<Result<std::set<std::string>>> find_log_keys(Job& job, const HeadSet& heads) {
+  std::set<std::string> keys;
+  for (const MemberHead& member : heads) {
+    for (const ContentKey& key : member.head.get_log_keys())
+      keys.insert(make_log_key(member.head.namespace_id, key));
+  }
+  CO_ASSIGN_OR_RETURN(const NamedPacks packs, co_await list_named_packs(job, heads));
+  if (packs.retained_bound > 0)
+    co_return make_error(ErrorCode::corrupt,
+                         "the pool is damaged: a checkpoint's directory is unreadable");
+  keys.insert_range(packs.keys | std::views::transform(make_node_pack_key));
+  co_return keys;
+}
+
+}  // namespace
+
+Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tuning,
+                                        BackupTarget target, ProgressObserver observe_progress) {
+  Job source(pool, tuning,
+             {.observe_progress = std::move(observe_progress), .request_timeout = kRequestTimeout});
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Pool> copy,
+                      co_await open_backup(pool, target.store, target.location));
+  Job target_job(*copy, tuning, {.request_timeout = kRequestTimeout});
+  CO_ASSIGN_OR_RETURN(const PoolState started, co_await start_backup_run(target_job));
+  ObjectCopier copier(source, target_job, target.copy_source_prefix);
+
+  CO_RETURN_IF_ERROR(co_await hold_deletes(source, [&](const State& state) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_consistent_heads(source, state.pool));
+    // It is at least as new as every generation that the heads name.
+    CO_ASSIGN_OR_RETURN(PoolState later_state,
+                        co_await source.send_request(
+                            [&](RequestOptions options) { return pool.read_state(options); }));
+    later_state.registrations = state.pool.registrations;
+
+    IndexStore store(source);
+    CO_ASSIGN_OR_RETURN(const IndexRun blobs, co_await find_blobs(store, state, heads));
+    CO_ASSIGN_OR_RETURN(auto log_keys, co_await find_log_keys(source, heads));
+    CO_RETURN_IF_ERROR(
+        co_await copier.copy_log_objects(std::move(log_keys), state.pool.generation));
+    CO_RETURN_IF_ERROR(co_await copier.copy_blobs(store, blobs, heads, state.pool.generation));
+    co_return co_await publish_backup_run(target_job, started, std::move(later_state),
+                                          std::move(heads));
+  }));
+  CO_RETURN_IF_ERROR(co_await copier.delete_obsolete_objects());
+  BackupReport report = copier.get_report();
+  report.member_count = copy->get_cached_state()->registrations.size();
+  co_return report;
+}
+
+}  // namespace blobpool::gc
