@@ -66,7 +66,7 @@ class LargeFleet:
 
     def measure_ingest(self) -> None:
         prefixes = {"log": LOG_PREFIX, "node": f"{LOG_PREFIX}shared/", "head": "pool/heads/"}
-        initial = {name: self._get_traffic(prefix) for name, prefix in prefixes.items()}
+        initial = {name: self._get_written_sizes(prefix) for name, prefix in prefixes.items()}
         initial_count = self.readers[0].client.get_status().part_count
         self.cluster.run_cli(
             *("bench", "small", "--json", "--keep-parts", "--rate", str(self.options.part_rate)),
@@ -76,10 +76,13 @@ class LargeFleet:
             timeout=self.options.duration + 240,
         )
         part_count = self.readers[0].client.get_status().part_count - initial_count
-        report: Report = {"part_count": part_count, **self._describe_memory(self.members)}
+        report: Report = {"part_count": part_count, **self._describe_memory(self.readers)}
         for name, prefix in prefixes.items():
-            size = self._get_traffic(prefix)["bytes_received"] - initial[name]["bytes_received"]
-            report[f"{name}_bytes_per_part"] = round(size / part_count)
+            final_sizes = self._get_written_sizes(prefix)
+            report[f"{name}_bytes_per_part"] = {
+                role: round((size - initial[name][role]) / part_count)
+                for role, size in final_sizes.items()
+            }
         print_report("ingest", report)
 
     def measure_restarts(self) -> None:
@@ -138,6 +141,15 @@ class LargeFleet:
 
     def _get_traffic(self, prefix: str) -> Any:
         return self.cluster.emulator.get_statistics(prefix)
+
+    def _get_written_sizes(self, prefix: str) -> dict[str, int]:
+        traffic = self._get_traffic(prefix)["by_access_key"]
+        return {
+            role: sum(
+                entry["bytes_received"] for name, entry in traffic.items() if name.startswith(role)
+            )
+            for role in ("writer", "reader")
+        }
 
     @staticmethod
     def _get_first_part(member: Member, table: str) -> str:

@@ -8,8 +8,8 @@
 namespace blobpool {
 namespace {
 
-// 128 MiB by default: the indexes of 27 million refs, or the leaves of 1.2 million.
-constexpr std::uint64_t kMemoryToNodeCacheRatio = 16;
+// 102 MiB by default: the indexes of 35 million refs, or the leaves of one million.
+constexpr std::uint64_t kMemoryToNodeCacheRatio = 20;
 constexpr std::uint64_t kCacheToNodeFilesRatio = 2;
 
 LogLimits make_log_limits(const MemberTuning& tuning, const MemberOptions& options) {

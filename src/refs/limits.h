@@ -30,8 +30,8 @@ struct LogLimits {
   /// A checkpoint follows this many bytes of the member's own transactions. Each of its followers'
   /// checkpoints repeats half as many, on average.
   std::uint64_t min_checkpoint_log_size = 3 * kMiB / 2;
-  /// Bounds the log that a start replays, and the changes in memory: about 110,000.
-  std::uint64_t max_tail_size = 12 * kMiB;
+  /// Bounds the log that a start replays, and the changes in memory: about 120,000.
+  std::uint64_t max_tail_size = 8 * kMiB;
   /// A lookup decodes one leaf, in about 30 us.
   std::size_t leaf_record_count = 64;
   /// A cache miss reads one pack, whose transfer takes a tenth of the request's latency.

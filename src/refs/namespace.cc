@@ -15,6 +15,22 @@ namespace {
 
 // A standby then takes over a released lease in about half a second, for $4 a month.
 constexpr Duration kStandbyPollInterval = 250ms;
+// Less than a restart takes.
+constexpr auto kLocalClockTolerance = 50ms;
+
+/// Returns a time that is after that of every earlier mount, and not in the future.
+Task<WallTime> select_mount_time(Runtime& runtime, StoreClock clock) {
+  // The local clock only orders mounts within one second of the store's.
+  const WallTime time = runtime.get_wall_time();
+  const WallTime lower_bound = clock.get_lower_bound(runtime.get_time());
+  const WallTime upper_bound = clock.get_upper_bound(runtime.get_time());
+  if (lower_bound - kLocalClockTolerance <= time && time <= upper_bound + kLocalClockTolerance) {
+    co_return time;
+  }
+  const WallTime later_time = upper_bound + (2 * kLocalClockTolerance);
+  co_await runtime.sleep_for(later_time - lower_bound);
+  co_return later_time;
+}
 
 }  // namespace
 
@@ -170,6 +186,12 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(head, generation_));
   if (is_standby_) standby_head_ = std::make_shared<const Head>(head);
   if (is_standby_ || release_deadline_) co_return nullptr;
+  const bool has_new_holder =
+      std::exchange(previous_instance_id_, head.holder.instance_id) != head.holder.instance_id &&
+      head.holder.instance_id != holder_.instance_id;
+  if (has_new_holder || !memory_.has_load_gap()) {
+    memory_.reserve_sequences(get_sequence_at(co_await select_mount_time(runtime_, clock)));
+  }
   auto lease = std::make_shared<Lease>(
       pool_, std::move(head), current.etag, clock,
       newest_lease_ ? newest_lease_->get_stamp_agreement() : StampAgreement::inconclusive);

@@ -93,6 +93,8 @@ class Namespace {
   Generation generation_ = 0;
   std::uint64_t lapse_count_ = 0;
   std::uint64_t other_holder_count_ = 0;
+  /// The holder in the head of the last attempt to mount.
+  std::uint64_t previous_instance_id_ = 0;
   bool has_caught_up_ = false;
   bool is_standby_ = false;
   bool was_drained_ = false;

@@ -20,15 +20,6 @@ constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
 constexpr Duration kBurstQuietInterval = 2ms;
 constexpr Duration kMaxBurstDelay = 20ms;
 
-Sequence get_mount_sequence(const Pool& pool, const Head& head) {
-  const WallTime date =
-      head.lease_expires_at - std::chrono::floor<WallTime::duration>(pool.get_config().lease_ttl);
-  // The local clock only orders mounts within one second of the store's.
-  const WallTime time =
-      std::clamp(pool.get_runtime().get_wall_time(), date, date + kStampResolution);
-  return get_sequence_at(time);
-}
-
 }  // namespace
 
 CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Lease> lease,
@@ -41,9 +32,7 @@ CommitQueue::CommitQueue(Pool& pool, NamespaceMemory& memory, std::shared_ptr<Le
       statistics_(statistics),
       pins_(std::make_shared<PinSet>(runtime_, lease_, memory.get_deferred_uploads(), limits)),
       compactor_(std::make_shared<LogCompactor>(pool, memory, lease_, limits)),
-      work_arrived_(runtime_) {
-  memory_.reserve_sequences(get_mount_sequence(pool, lease_->get_head()));
-}
+      work_arrived_(runtime_) {}
 
 Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
   const auto self = shared_from_this();

@@ -162,8 +162,11 @@ void TransactionBuilder::reissue_refs(const std::string& table,
   };
   for (const RefName& name : list_parts(table)) {
     RefList& refs = access_refs(name);
-    auto* const ref = std::ranges::find_if(refs, is_outdated);
-    if (ref == refs.end()) continue;
+    // A name has at most one ref of each origin.
+    auto* ref = std::ranges::find_if(
+        refs, [&](const Ref& own) { return own.version.origin == version_.origin; });
+    if (ref == refs.end()) ref = std::ranges::find_if(refs, is_outdated);
+    if (ref == refs.end() || !is_outdated(*ref)) continue;
     ref->version = version_;
     std::rotate(ref, std::next(ref), refs.end());
   }

@@ -18,12 +18,11 @@ class StoreClock {
   void add_reading(const StoreDate& reading, TimePoint now);
 
   [[nodiscard]] WallTime get_lower_bound(TimePoint now) const;
+  [[nodiscard]] WallTime get_upper_bound(TimePoint now) const;
   /// The earliest local time at which the store's clock can show `store_time`.
   [[nodiscard]] TimePoint get_earliest_time(WallTime store_time) const;
 
  private:
-  [[nodiscard]] WallTime get_upper_bound(TimePoint now) const;
-
   /// The store's clock showed at least `lower_bound_` at `lower_bound_time_`, and at most
   /// `upper_bound_` at `upper_bound_time_`.
   WallTime lower_bound_;

@@ -3,10 +3,17 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/buffer_pool.h"
 #include "base/errors.h"
 #include "refs/runs/prefetch.h"
 
 namespace blobpool {
+namespace {
+
+// The checkpoint of a smaller namespace leaves little free memory in the allocator.
+constexpr std::uint64_t kMinReleasedRefCount = 100'000;
+
+}  // namespace
 
 NamespaceMemory::NamespaceMemory(Pool& pool, const LogLimits& limits, NodeFiles node_files)
     : pool_(pool),
@@ -98,6 +105,8 @@ bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
   sent_batch_.reset();
   relinks_.pop_relinks(relink_count);
   state_.apply_batch(batch, encoded, relink_count);
+  // Another process has won the mount.
+  if (get_load_gap().contains(state_.sequence)) load_gap_->previous_sequence = state_.sequence;
   for (const Transaction& transaction : batch.transactions | std::views::drop(relink_count)) {
     const auto& link = transaction.attached_tables;
     const bool adds_visible_tables =
@@ -170,7 +179,13 @@ Task<Status> NamespaceMemory::adopt_checkpoint(Head head) {
   checkpoint_ = head.checkpoint;
   start_prefetch(state_.refs);
   changed_.notify_all();
-  co_await pool_.get_runtime().offload([&] { next = {}; }, WorkerPool::background);
+  co_await pool_.get_runtime().offload(
+      [&] {
+        const bool is_large = next.refs.count_refs() >= kMinReleasedRefCount;
+        next = {};
+        if (is_large) release_free_memory();
+      },
+      WorkerPool::background);
   co_return Status();
 }
 

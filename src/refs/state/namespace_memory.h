@@ -57,6 +57,7 @@ class NamespaceMemory {
   void reserve_sequences(Sequence sequence);
   [[nodiscard]] Sequence get_reserved_sequence() const { return reserved_sequence_; }
   /// What this process skipped at its first mount, or at the latest that found another history.
+  [[nodiscard]] bool has_load_gap() const { return load_gap_.has_value(); }
   [[nodiscard]] SequenceGap get_load_gap() const { return load_gap_.value_or({}); }
 
   /// Sets the sources for which heads record a cursor. Until the first call they keep theirs.
