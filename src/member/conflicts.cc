@@ -27,6 +27,16 @@ std::vector<std::string> list_origins(const TableWriters& writers, const RefList
 
 RefList select_live_refs(const TableWriters& writers, const std::string& table, RefList refs) {
   if (!is_divergent(refs)) return refs;
+  // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
+  refs = filter_refs(refs, [&](NamespaceId origin) {
+    const Sequence sequence = std::ranges::find(refs, origin, [](const Ref& ref) {
+                                return ref.version.origin;
+                              })->version.sequence;
+    return std::ranges::none_of(refs, [&](const Ref& other) {
+      return other.version.origin != origin && other.version.sequence > sequence &&
+             writers.get_origin_name(other.version.origin) == writers.get_origin_name(origin);
+    });
+  });
   const RefList live_refs =
       filter_refs(refs, [&](NamespaceId origin) { return writers.is_live_origin(table, origin); });
   return live_refs.empty() ? refs : live_refs;

@@ -79,7 +79,9 @@ Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string ta
       follower_.get_table_writers().list_own_tables({.table_pattern = table_pattern});
   std::erase_if(promotion.tables, [&](const std::string& table) {
     const std::string* successor = get_handover_set().find_successor(table, old_writer);
-    return successor == nullptr || *successor != own_name_;
+    // A table that came through a third member may not be accepted yet.
+    return successor == nullptr || *successor != own_name_ ||
+           !get_handover_set().check_write(table, own_name_);
   });
   co_return promotion;
 }

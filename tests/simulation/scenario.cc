@@ -60,6 +60,7 @@ MemberTuning draw_tuning(RandomGenerator& random) {
   }
   tuning.log_limits =
       make_small_log_limits(draw_value<std::uint32_t>(random, {1, 32, 128, 512, 4096}));
+  if (draw_boolean(random)) tuning.log_limits.min_shared_ref_count = draw_value(random, {1, 4});
   if (draw_boolean(random)) {
     tuning.collector = testing::make_minimal_collector_tuning(draw_boolean(random));
     tuning.collector.full_round_interval = draw_value<std::uint64_t>(random, {3, 6, 100});

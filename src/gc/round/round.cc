@@ -100,6 +100,12 @@ class Round {
     CO_ASSIGN_OR_RETURN(
         saved_round_, co_await store_.read_message<proto::SavedRound>(
                           ObjectType::saved_round, read_message(state_.progress().saved_round())));
+    // The sweep reads the current heads, and needs a bound on what each damaged one can name.
+    const auto is_newly_damaged = [&](const MemberHead& member) {
+      return member.damage && !find_index_cursor(saved_round_.cursors(), member.head.namespace_id)
+                                   .has_damaged_etag();
+    };
+    if (std::ranges::any_of(heads_, is_newly_damaged)) saved_round_.Clear();
     co_return Status();
   }
 

@@ -238,11 +238,6 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   }
   state.live = (state.live & ~drops) | puts;
   state.seen |= puts;
-  // A new own version supersedes those of its table that a rollback has lost.
-  for (const NamedRef& put : transaction.puts) {
-    if (!history.lost_states.empty() && !transaction.cursor)
-      state.seen |= catalog.select_versions(put.table, {history.id, transaction.sequence});
-  }
   catalog.sort_by_age(state.order);
   state.is_relinked = transaction.cursor.has_value();
   // A snapshot that is attached again has the same versions.

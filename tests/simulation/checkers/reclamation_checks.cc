@@ -25,6 +25,7 @@ std::string find_excess_dead_space(const PoolHistory& history) {
   for (const NamespaceHistory& member : history.namespaces | std::views::values) {
     if (member.is_retired()) continue;
     for (const ManifestId& id : member.manifests | std::views::values) {
+      if (!history.manifest_contents.contains(id)) return "a manifest is still being uploaded";
       blob_sizes[id.blob] = id.blob_size;
       extent_sizes[{id.blob, id.offset}] = id.length;
       for (const ManifestFile& file : history.manifest_contents.at(id).files) {

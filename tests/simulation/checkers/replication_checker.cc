@@ -30,6 +30,23 @@ StoredFollowRules get_established_rules(const NamespaceHistory& follower,
   return rules;
 }
 
+/// The refs that a rollback has lost, and whose origin has since given their table a version that
+/// `state` has seen. The reissue drops them, but a comparison of whole states does so earlier.
+RefSet find_superseded_refs(const PoolHistory& history, const RefState& state) {
+  const RefCatalog& catalog = history.catalog;
+  RefSet superseded;
+  for (const auto& [id, origin] : history.namespaces) {
+    if (origin.lost_states.empty()) continue;
+    for (const RefId later : catalog.list_ids(state.seen & origin.states.back().seen)) {
+      const NamedRef& named = catalog.get_ref(later);
+      if (named.ref.version.origin != id) continue;
+      superseded |= catalog.select_versions(named.table, named.ref.version) &
+                    ~origin.states.at(origin.find_index(named.ref.version.sequence)).seen;
+    }
+  }
+  return superseded;
+}
+
 }  // namespace
 
 void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
@@ -65,7 +82,8 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
   const RefState expected =
       follower.states.at(follower.get_last_index() - 1).merge_with(source_state, mask);
   current.seen = expected.seen;
-  if (expected.live == current.live) return;
+  const RefSet optional_refs = expected.live & find_superseded_refs(history, expected);
+  if (((expected.live ^ current.live) & ~optional_refs).none()) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",
                             follower.member, source.member, cursor.sequence,
                             history.catalog.describe_refs(expected.live & ~current.live),

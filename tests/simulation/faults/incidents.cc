@@ -286,6 +286,7 @@ Task<> Incidents::recreate_member() {
 // The parts share packs, and their origin is gone. A reader of the remaining one stays open.
 Task<> Incidents::drop_most_orphaned_parts() {
   constexpr std::size_t kPartCount = 12;
+  static constexpr Duration kReadDelay = 15s;
   MemberScenario& member = draw_writer();
   const std::vector<MemberScenario*> followers = co_await list_followers(member);
   std::vector<RefName> names;
@@ -301,8 +302,16 @@ Task<> Incidents::drop_most_orphaned_parts() {
     co_await liveness_.drop_member(member);
     cluster_.start_server(member);
   }
+  if (Server* server =
+          co_await liveness_.find_live_server(followers.empty() ? member : *followers.front())) {
+    server->get_runtime().spawn([this, server, name = names.back()]() -> Task<> {
+      std::ignore =
+          co_await Client(cluster_, *server).read_part(name, /*is_whole=*/true, kReadDelay);
+    });
+  }
   names.pop_back();
   for (MemberScenario& holder : cluster_.get_scenario().members) co_await drop_parts(holder, names);
+  co_await cluster_.get_runtime().sleep_for(kReadDelay + 1s);
   co_await liveness_.check_dead_space();
 }
 

@@ -115,7 +115,9 @@ class StepApplier {
     for (const auto& [name, refs] : saved) {
       const std::string& table = *tables.insert(name.first.substr(prefix.size())).first;
       const RefName target(table, name.second);
-      if (read_value(target, get_refs(target)) != refs.front().value) parts_[target] = refs;
+      const auto value = read_value(name, refs);
+      if (!value) return std::unexpected(value.error());
+      if (read_value(target, get_refs(target)) != value) parts_[target] = {{*value}};
     }
     std::erase_if(parts_, [&](const auto& entry) {
       const auto& [table, part] = entry.first;

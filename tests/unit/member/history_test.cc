@@ -113,6 +113,18 @@ TEST_F(HistoryTest, RecreatedMemberReplacesThePartOfItsPredecessor) {
   EXPECT_THAT(fixture.list_part_names(new_follower, "t"), ElementsAre("p"));
 }
 
+TEST_F(HistoryTest, PartOfTheLaterOfTwoDroppedNamespacesStaysReadable) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  for (const char* content : {"old", "new"}) {
+    const auto& writer = fixture.start_live_member("writer");
+    ASSERT_TRUE(read_part(follower, "p", insert_part(writer, "p", content)));
+    stop_member(writer);
+    drop_member(follower, "writer");
+  }
+  wait_for_convergence();
+  EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("new"));
+}
+
 TEST_F(HistoryTest, WiderRuleTakesNothingFromADroppedSource) {
   const auto& follower = fixture.start_live_member("follower", {{"writer", "t"}});
   const auto& writer = fixture.start_live_member("writer");

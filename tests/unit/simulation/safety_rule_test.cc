@@ -10,15 +10,27 @@
 namespace blobpool::simulation {
 namespace {
 
-// The rule that is hardest to notice fails about one seed in 200.
-constexpr std::uint64_t kMaxSeedCount = 5000;
+// The rule that is hardest to notice fails about one seed in 1,000.
+constexpr std::uint64_t kMaxSeedCount = 20'000;
+
+/// Gives every seed the setting without which the rule has no effect.
+Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
+  Scenario scenario = generate_scenario(seed);
+  if (rule == SafetyRule::takeover_waits_out_skew) {
+    scenario.lease_ttl = 20s;
+    scenario.store_clock_skew = scenario.lease_ttl / 4;
+    scenario.store_node_period = 3s;
+    scenario.fault_duration = 4 * scenario.lease_ttl;
+  }
+  return scenario;
+}
 
 class SafetyRuleTest : public ::testing::TestWithParam<std::pair<const std::string, SafetyRule>> {};
 
 TEST_P(SafetyRuleTest, SimulatorNoticesDisabledRule) {
   set_log_level(LogLevel::off);
   const auto run_without_rule = [](std::uint64_t seed) {
-    Scenario scenario = generate_scenario(seed);
+    Scenario scenario = generate_scenario_for(GetParam().second, seed);
     scenario.disabled_rule = GetParam().second;
     return run_simulation(scenario);
   };
@@ -31,7 +43,8 @@ TEST_P(SafetyRuleTest, SimulatorNoticesDisabledRule) {
               return !failed_seed;
             });
   ASSERT_TRUE(failed_seed.has_value());
-  EXPECT_FALSE(run_simulation(generate_scenario(failed_seed.value_or(0))).violation.has_value())
+  EXPECT_FALSE(run_simulation(generate_scenario_for(GetParam().second, failed_seed.value_or(0)))
+                   .violation.has_value())
       << "the seed also fails with the rule enforced";
 }
 
