@@ -33,7 +33,12 @@ Task<Reply<http::ServerResponse>> Gateway::execute_request(const http::ServerReq
                          ObjectWriter(member_, epoch, http_request.is_client_gone),
                          std::move(ordered.tickets),
                          {.origin = request.get_parameter("origin")}});
-  co_return co_await service_.execute_request(request, backend);
+  Reply<http::ServerResponse> reply = co_await service_.execute_request(request, backend);
+  if (!reply && reply.error().status == 409) {
+    // The table may have been handed over since the request was admitted.
+    CO_RETURN_IF_ERROR(co_await admit_request(request));
+  }
+  co_return reply;
 }
 
 Task<Reply<Gateway::OrderedRequest>> Gateway::receive_request(

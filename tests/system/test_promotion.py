@@ -3,6 +3,9 @@
 import itertools
 import json
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 from botocore.exceptions import ClientError
@@ -121,3 +124,24 @@ def test_gateway_refuses_only_the_tables_of_followed_sources(cluster, member):
         client.put_object(Bucket=bucket, Key="key", Body=b"")
     with pytest.raises(ClientError, match="member=other"):
         client.put_object(Bucket="metrics", Key="key", Body=b"")
+
+
+def test_conditional_put_that_a_promotion_overtakes_is_no_conflict(cluster):
+    writer = cluster.start_member("writer", gateway=True)
+    replica = cluster.start_member("replica", follow=["writer"])
+    writer.client.insert_part("events", "old", FILES)
+    target = {"Bucket": "events", "Key": "key"}
+    headers = {"Content-Length": "2", "If-None-Match": "*"}
+    url = urlsplit(
+        writer.make_gateway_client(signature_version="s3v4").generate_presigned_url(
+            "put_object", target
+        )
+    )
+    with closing(HTTPConnection(url.netloc)) as connection:
+        connection.request("PUT", f"{url.path}?{url.query}", b"a", headers)
+        writer.make_gateway_client().list_objects_v2(Bucket="events")
+        replica.client.promote("writer")
+        connection.send(b"b")
+        response = connection.getresponse()
+        # 503 if the gateway has received the header only during the promotion.
+        assert response.status in (403, 503), response.read()
