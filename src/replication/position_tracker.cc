@@ -178,11 +178,26 @@ Task<Result<PositionTracker::RelayAnswer>> PositionTracker::request_answer(const
       co_return RelayAnswer{reply->reaches_origin(), reply->sequence()};
     }
   }
-  CO_ASSIGN_OR_RETURN(
-      const EffectiveHead current,
-      co_await read_head(pool_, relay, {.deadline = runtime_.get_time() + kRelayTimeout}));
-  if (current.head.cursors.empty()) co_return RelayAnswer();
+  CO_ASSIGN_OR_RETURN(const bool is_following, co_await has_sources(relay));
+  if (!is_following) co_return RelayAnswer();
   co_return make_error(ErrorCode::unproven, "namespace_id={} does not answer", relay);
+}
+
+Task<Result<bool>> PositionTracker::has_sources(NamespaceId relay) {
+  const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, relay, options));
+  const Head& head = current.head;
+  if (!head.cursors.empty()) co_return true;
+  const auto known = sequences_without_rules_.find(relay);
+  if (known != sequences_without_rules_.end() && known->second == head.get_sequence()) {
+    co_return false;
+  }
+  // A head has no cursor for a rule that is new, or that is being replaced.
+  CO_ASSIGN_OR_RETURN(const NamespaceState state,
+                      co_await load_state(std::make_shared<NodeCache>(pool_), head, options));
+  if (!state.summary.get_follow_rules().current.empty()) co_return true;
+  sequences_without_rules_[relay] = head.get_sequence();
+  co_return false;
 }
 
 }  // namespace blobpool

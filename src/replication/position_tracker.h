@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "replication/follower.h"
@@ -31,6 +32,8 @@ class PositionTracker {
   std::optional<bool> advance_query(const std::shared_ptr<Query>& query);
   Task<> query_relay(std::shared_ptr<Query> query, NamespaceId relay);
   Task<Result<RelayAnswer>> request_answer(const Query& query, NamespaceId relay);
+  /// Returns whether the bucket shows that `relay` follows another member.
+  Task<Result<bool>> has_sources(NamespaceId relay);
 
   Pool& pool_;
   Runtime& runtime_;
@@ -38,6 +41,8 @@ class PositionTracker {
   Namespace& own_namespace_;
   NamespaceMemory& memory_;
   const Follower& follower_;
+  /// By relay, a sequence at which it had no follow rule.
+  std::map<NamespaceId, Sequence> sequences_without_rules_;
 };
 
 }  // namespace blobpool

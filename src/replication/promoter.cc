@@ -52,8 +52,12 @@ Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
                               });
   const std::set<std::string> writers = follower_.get_table_writers().get_writers(table);
   if (writers.contains(own_name_)) return TableAccess{own_name_, !is_in_handover};
-  return TableAccess{writers.empty() ? "" : *writers.begin(),
-                     !is_in_handover && !follower_.is_replica(table)};
+  const bool is_replica = follower_.is_replica(table);
+  if (!is_replica && !writers.empty() && follower_.is_changing_rules()) {
+    return make_error(ErrorCode::overloaded,
+                      "a pending change of the follow rules may make table={} a replica", table);
+  }
+  return TableAccess{writers.empty() ? "" : *writers.begin(), !is_in_handover && !is_replica};
 }
 
 Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string table_pattern) {

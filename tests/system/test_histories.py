@@ -131,10 +131,11 @@ def test_position_waits_for_a_table_that_arrives_through_a_relay(cluster):
     assert reader.client.read_part("metrics", "p", min_position=position) == make_part_files("p")
 
 
-def test_position_waits_for_a_relay_that_is_replacing_its_rule(cluster):
+def test_table_stays_followed_while_its_rule_is_being_replaced(cluster):
     writer = cluster.start_member("writer")
     relay = cluster.start_member("relay", follow=["writer"])
     reader = cluster.start_member("reader", follow=["writer:events*", "relay"])
+    relay.client.list_tables(min_position=insert_part(writer, "metrics", "old"))
     cluster.emulator.add_fault("stall", access_key="relay", operations=["put"], delay_seconds=1)
     rules = ["writer:metrics"]
     with ThreadPoolExecutor() as executor:
@@ -142,8 +143,10 @@ def test_position_waits_for_a_relay_that_is_replacing_its_rule(cluster):
             relay.client.request_json, "PUT", "/v1/follows", {"follows": rules}
         )
         wait_until(lambda: change.done() or not get_status(relay)["sources"], "the change begins")
+        access = executor.submit(relay.client.get_table_access, "metrics")
         position = insert_part(writer, "metrics", "p")
-        assert len(reader.client.list_parts("metrics", min_position=position)) == 1
+        assert len(reader.client.list_parts("metrics", min_position=position)) == 2
+        assert not access.result().is_writable
         assert change.result() == {"follows": rules}
 
 
