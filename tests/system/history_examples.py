@@ -67,6 +67,11 @@ def make_promoted_listing(member: str, time: float, *parts: str, is_final: bool 
     return Read(PROMOTED_TABLE, LIST_PARTS, exchange, answer, is_final=is_final)
 
 
+def make_refused_summary(time: float) -> Read:
+    exchange = make_exchange("reader", time, Outcome.REFUSED)
+    return Read(TABLE, Query(QueryKind.SUMMARY), exchange, min_version=1)
+
+
 def make_race(
     outcomes: tuple[Outcome, Outcome], added_paths: str | None, drop_outcome: Outcome | None = None
 ) -> MutationRace:
@@ -98,6 +103,7 @@ def make_valid_history() -> History:
             make_promoted_listing("reader", 12.6),
             make_promoted_listing("writer", 16, "old"),
             *(make_promoted_listing(name, 50, "old", "new", is_final=True) for name in members),
+            make_refused_summary(60),
             make_listing("reader", 2),
             make_listing("writer", 4, "a", "b"),
             make_listing("reader", 8, "a"),
@@ -129,6 +135,7 @@ def make_valid_history() -> History:
         observations=[Observation(Promise.REPAIR.name, "read", "corrupt", "corrupt")],
         work_samples=[WorkSample(30, {"first": 7}), WorkSample(40, {"first": 8}, 10, 100, 100)],
         changed_follow_rules={"reader": ["writer"]},
+        damage_interval=(55, 65),
         remaining_byte_count=10,
         orphaned_byte_count=10,
         blob_delete_request_count=1,

@@ -32,6 +32,7 @@ from history_examples import (
     make_promoted_insert,
     make_promoted_listing,
     make_race,
+    make_refused_summary,
     make_valid_history,
 )
 
@@ -202,6 +203,10 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         Promise.MUTATION_ISOLATION,
     ),
     "no_former_writer_refuses_a_write": (remove_refusals_of_former_writers, Promise.COVERAGE),
+    "listing_fails_after_the_repair": (
+        add_read(make_refused_summary(66)),
+        Promise.NO_REMEMBERED_ERROR,
+    ),
     "no_mutation_conflicts": (set_field("mutation_races", []), Promise.COVERAGE),
     "restart_reverts_the_follow_rules": (
         set_field("changed_follow_rules", {"reader": ["writer:e*"]}),

@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from history.model import Table
+from history.model import QueryKind, Table
 from history.mutation_races import check_mutation_race
 from history.records import Exchange, Fault, History, Hold, Outcome, Read, StatusSample, Write
 from history.table_checks import TableChecker, is_held_write
@@ -82,7 +82,10 @@ def _check_single_writer(history: History) -> Iterator[Violation]:
 def _check_errors(history: History) -> Iterator[Violation]:
     # Each fault with the time by which every member had recovered from it.
     disruptions = [(fault, _find_recovery_end(history, fault)) for fault in history.faults]
+    damaged_exchanges = _list_reads_of_damaged_source(history)
     for exchange in history.list_exchanges():
+        if exchange in damaged_exchanges:
+            continue
         if exchange.outcome in (Outcome.OK, Outcome.INAPPLICABLE, Outcome.NOT_WRITER):
             continue
         begun_faults = [entry for entry in disruptions if entry[0].started_at <= exchange.ended_at]
@@ -102,6 +105,24 @@ def _check_errors(history: History) -> Iterator[Violation]:
             yield Violation(Promise.NO_REMEMBERED_ERROR, f"{exchange}, {last_fault_end=}")
     for description in history.unexpected_exits:
         yield Violation(Promise.NO_RESTART, description)
+
+
+def _list_reads_of_damaged_source(history: History) -> set[Exchange]:
+    """Returns the refused listings of all tables with min_position, while a head was corrupt.
+
+    They depend on every source, since any can relay the position. No other request may fail.
+    """
+    started_at, ended_at = history.damage_interval
+    return {
+        read.exchange
+        for read in history.reads
+        if read.query.kind == QueryKind.SUMMARY
+        and read.min_version
+        and read.exchange.outcome == Outcome.REFUSED
+        and read.exchange.has_reply
+        and read.exchange.ended_at > started_at
+        and read.exchange.started_at < ended_at
+    }
 
 
 def _is_sent_to_standby(history: History, exchange: Exchange) -> bool:

@@ -35,7 +35,6 @@ class ScenarioContext:
     ) -> None:
         self.cluster = fleet.cluster
         self.lease_ttl = lease_ttl
-        self.maintenance_lock = client.maintenance_lock
         self.s3_client = fleet.s3_client
         self._fleet = fleet
         self._client = client
@@ -80,6 +79,14 @@ class ScenarioContext:
             yield
         finally:
             emulator.remove_fault(fault_id)
+
+    @contextmanager
+    def record_damage(self) -> Iterator[None]:
+        """The pool is damaged during the block, so the workload's fsck waits."""
+        with self._client.maintenance_lock:
+            started_at = time.monotonic()
+            yield
+            self._client.history.damage_interval = (started_at, time.monotonic())
 
     def follow_source(self, member: Member) -> None:
         self.get_client().request_json("POST", "/v1/follows", {"follows": [member.name]})

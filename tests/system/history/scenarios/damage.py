@@ -68,7 +68,7 @@ def damage_and_repair(context: ScenarioContext) -> None:
         map_in_parallel(lambda generator: next(generator, None), generators)
 
     run_next_steps()
-    with context.maintenance_lock:
+    with context.record_damage():
         run_next_steps()
         context.get_client().repair_pool()
     run_next_steps()

@@ -104,7 +104,7 @@ def copy_pool(context: ScenarioContext) -> None:
         table, parts = source.name, {"before": random.Random(0).randbytes(LARGE_PART_SIZE)}
         keys = [f"{POOL_PREFIX}/pool/{name}" for name in ("config", "state")]
         with context.keep_log_inline(source):
-            insert_part(source, "before", parts["before"])
+            copied_position = insert_part(source, "before", parts["before"])
             for key in [*keys, context.get_head_key(source)]:
                 copy_key = COPY_PREFIX + key.removeprefix(POOL_PREFIX)
                 context.write_object(copy_key, context.read_object(key))
@@ -125,6 +125,7 @@ def copy_pool(context: ScenarioContext) -> None:
             2,
             sum(context.list_objects(f"{COPY_PREFIX}/blobs/").values()) // LARGE_PART_SIZE,
         )
-        names = [part.name for part in follower.client.list_parts(table)]
+        copied_parts = follower.client.list_parts(table, min_position=copied_position)
+        names = [part.name for part in copied_parts]
         context.record_observation("followed parts in the copy", ["before"], names)
         follower.kill()
