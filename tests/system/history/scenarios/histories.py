@@ -105,6 +105,9 @@ def copy_pool(context: ScenarioContext) -> None:
         keys = [f"{POOL_PREFIX}/pool/{name}" for name in ("config", "state")]
         with context.keep_log_inline(source):
             copied_position = insert_part(source, "before", parts["before"])
+            # The next head write confirms that batch, which would be void without its blobs.
+            parts["last"] = b"last"
+            insert_part(source, "last", parts["last"])
             for key in [*keys, context.get_head_key(source)]:
                 copy_key = COPY_PREFIX + key.removeprefix(POOL_PREFIX)
                 context.write_object(copy_key, context.read_object(key))
@@ -126,6 +129,6 @@ def copy_pool(context: ScenarioContext) -> None:
             sum(context.list_objects(f"{COPY_PREFIX}/blobs/").values()) // LARGE_PART_SIZE,
         )
         copied_parts = follower.client.list_parts(table, min_position=copied_position)
-        names = [part.name for part in copied_parts]
+        names = [part.name for part in copied_parts if part.name != "last"]
         context.record_observation("followed parts in the copy", ["before"], names)
         follower.kill()
