@@ -95,6 +95,17 @@ struct ByteRange {
   friend bool operator==(const ByteRange&, const ByteRange&) = default;
 };
 
+/// Accumulates the bytes of a stream, and can free its memory while the stream is slow.
+class ByteConsumer {
+ public:
+  virtual ~ByteConsumer() = default;
+
+  virtual Task<Status> append_bytes(Bytes bytes) = 0;
+  /// Frees every buffer. Returns the last bytes, which it could not yet process: append them again
+  /// before any other call.
+  virtual Task<Result<ByteChain>> release_memory() = 0;
+};
+
 /// A stream of bytes. At most one read may be pending.
 class ByteSource {
  public:
@@ -102,6 +113,11 @@ class ByteSource {
 
   /// Returns the next bytes, or empty Bytes at the end. A stream that is cut short is an error.
   virtual Task<Result<Bytes>> read_next() = 0;
+  /// Frees the read-ahead, because the next read is not imminent. No read may be pending.
+  virtual void release_memory() {}
+  /// Lets a read that has to wait for long release the memory of `consumer` meanwhile. `consumer`
+  /// is null, or outlives every later read.
+  virtual void set_consumer(ByteConsumer* /*consumer*/) {}
 };
 
 /// Reads `source` to its end. Fails with `too_large` above `max_size` bytes.

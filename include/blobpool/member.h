@@ -161,6 +161,8 @@ class Member {
   /// Replaces the rules durably. Parts that were relinked stay. A later start applies only the
   /// difference between its MemberOptions::follow_rules and those of the start before it.
   virtual Task<Status> set_follow_rules(std::vector<FollowRule> rules) = 0;
+  /// Changes the rules as a start with `rules` as MemberOptions::follow_rules would. Idempotent.
+  virtual Task<Status> configure_follow_rules(std::vector<FollowRule> rules) = 0;
 
   /// Makes this member the writer of the tables that `old_writer` writes, or would create, and that
   /// match `table_pattern`, a shell glob. Afterwards `old_writer` refuses to write them, and it and

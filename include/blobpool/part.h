@@ -85,13 +85,10 @@ class PartHandle;
 /// A part that append_stored_file() or keep_files() reads by name is a *base*. The commit fails
 /// with `conflict` if a base has other content by then, and with `not_found` if it has been
 /// dropped.
-class PartWriter {
+class PartWriter : public ByteConsumer {
  public:
-  virtual ~PartWriter() = default;
-
   /// Ends the previous file and begins another. A duplicate or invalid path is `invalid_argument`.
   virtual Task<Status> begin_file(std::string path) = 0;
-  virtual Task<Status> append_bytes(Bytes bytes) = 0;
   /// Appends an earlier file of this part to the current file, without copying bytes.
   virtual Task<Status> append_written_file(std::string path) = 0;
   /// Appends all files of `part` to the current file, without copying bytes.
@@ -114,7 +111,8 @@ class PartWriter {
   virtual Task<Status> write_scratch_file(std::uint64_t id, ByteChain bytes) = 0;
   /// Appends a scratch file to the current file, without copying bytes.
   virtual Task<Status> append_scratch_file(std::uint64_t id) = 0;
-  /// Starts the upload of all buffered bytes, so that an idle writer holds no memory.
+  /// Starts the upload of all buffered bytes, so that an idle writer holds no memory. Unlike
+  /// release_memory(), it ends the current chunk, on which the content hash depends.
   virtual Task<Status> flush_chunks() = 0;
 
   virtual Task<Result<std::shared_ptr<const StagedPart>>> finish() = 0;

@@ -1,11 +1,26 @@
 #include "blobpool/bytes.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/buffer_pool.h"
 #include "base/errors.h"
 
 namespace blobpool {
+namespace {
+
+struct ByteCollector final : ByteConsumer {
+  Task<Status> append_bytes(Bytes bytes) override {
+    content.append(std::move(bytes));
+    co_return Status();
+  }
+  Task<Result<ByteChain>> release_memory() override { co_return std::exchange(content, {}); }
+
+  ByteChain content;
+};
+
+}  // namespace
 
 Bytes::Bytes(std::string content) {
   auto owner = std::make_shared<const std::string>(std::move(content));
@@ -48,7 +63,10 @@ Bytes ByteChain::copy_bytes() const {
 }
 
 Task<Result<ByteChain>> read_all(ByteSource& source, std::uint64_t max_size) {
-  ByteChain content;
+  ByteCollector collector;
+  source.set_consumer(&collector);
+  const absl::Cleanup remove_consumer = [&] { source.set_consumer(nullptr); };
+  ByteChain& content = collector.content;
   while (true) {
     CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
     if (bytes.empty()) co_return content;

@@ -66,7 +66,6 @@ struct BlobContext {
   Semaphore read_memory;
   /// The part of `bulk_upload_memory` that PUTs in progress will release.
   std::uint64_t sending_bytes = 0;
-  std::uint64_t upload_count = 0;
   /// Blobs that deduplication must not reuse: those that are being repacked, and those that a read
   /// found absent or damaged, so that inserting the same bytes again repairs the data.
   LruCache<BlobKey, std::monostate> avoided_blobs;

@@ -30,8 +30,10 @@ class PackingBlobStore final : public BlobStore {
   Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) override {
     const std::uint64_t max_upload_count =
         std::max(kMinUploadLimit, context_.options.memory_limit / kMemoryPerUpload);
-    if (context_.upload_count >= max_upload_count) {
-      return make_error(ErrorCode::overloaded, "max_upload_count={} uploads are in progress",
+    if (context_.bulk_upload_memory.get_waiter_count() +
+            context_.small_upload_memory.get_waiter_count() >=
+        max_upload_count) {
+      return make_error(ErrorCode::overloaded, "max_upload_count={} uploads are waiting for memory",
                         max_upload_count);
     }
     return make_part_uploader({context_, deduplicator_, combiner_, manifests_}, std::move(pin));

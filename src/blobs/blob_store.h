@@ -48,6 +48,8 @@ class PartUploader {
   virtual Status append_scratch_file(std::uint64_t id) = 0;
   /// Starts the upload of every byte so far, and returns the memory that is only reserved.
   virtual Task<Status> flush_chunks() = 0;
+  /// See ByteConsumer::release_memory(). Returns the current file's incomplete chunk.
+  virtual Task<Result<ByteChain>> release_memory() = 0;
   /// Makes the next byte begin a chunk. The content hash depends on the chunk boundaries.
   virtual void end_chunk() = 0;
   [[nodiscard]] virtual bool has_file(std::string_view path) const = 0;
@@ -80,7 +82,7 @@ class BlobStore : public ChunkLocator {
   static std::unique_ptr<BlobStore> create(Runtime& runtime, ObjectStore& store,
                                            BlobStoreOptions options);
 
-  /// Fails with `overloaded` if too many uploads are in progress.
+  /// Fails with `overloaded` if too many uploads are waiting for memory.
   virtual Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) = 0;
 
   /// Returns a part with the same content as `manifest` that uses none of `sparse_blobs`: their

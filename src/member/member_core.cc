@@ -251,6 +251,12 @@ Task<Status> MemberCore::set_follow_rules(std::vector<FollowRule> rules) {
       [&](Services& services) { return services.follower.set_rules(std::move(rules)); });
 }
 
+Task<Status> MemberCore::configure_follow_rules(std::vector<FollowRule> rules) {
+  CO_RETURN_IF_ERROR(check_follow_rules(rules, options_.name));
+  co_return co_await call_services<void, ErrorCode::outcome_unknown>(
+      [&](Services& services) { return services.follower.configure_rules(std::move(rules)); });
+}
+
 Task<Result<Promotion>> MemberCore::promote(std::string old_writer, std::string table_pattern) {
   CO_RETURN_IF_ERROR(check_member_name(old_writer));
   CO_RETURN_IF_ERROR(check_name("table", table_pattern));

@@ -38,6 +38,7 @@ class MemberCore : public Member {
                                              std::string idempotency_key) override;
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots() override;
   Task<Status> set_follow_rules(std::vector<FollowRule> rules) override;
+  Task<Status> configure_follow_rules(std::vector<FollowRule> rules) override;
   Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) override;
   Task<Result<TableAccess>> get_table_access(std::string table) override;
   Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) override;

@@ -46,6 +46,13 @@ class FileStream final : public ByteSource {
     co_return co_await part_->services.runtime.call(read_on_runtime());
   }
 
+  // The next read and the destructor run on the member's thread too, and therefore later.
+  void release_memory() override {
+    asio::dispatch(part_->services.runtime.get_executor(), [this] {
+      if (source_) source_->release_memory();
+    });
+  }
+
  private:
   Task<Result<Bytes>> read_on_runtime() {
     while (true) {

@@ -124,6 +124,15 @@ class BufferedPartWriter final : public PartWriter {
     return flush_and_run([this] { return uploader_->flush_chunks(); });
   }
 
+  Task<Result<ByteChain>> release_memory() override {
+    ByteChain incomplete_chunk;
+    CO_RETURN_IF_ERROR(co_await flush_and_run([&]() -> Task<Status> {
+      CO_ASSIGN_OR_RETURN(incomplete_chunk, co_await uploader_->release_memory());
+      co_return Status();
+    }));
+    co_return incomplete_chunk;
+  }
+
   Task<Result<std::shared_ptr<const StagedPart>>> finish() override {
     std::shared_ptr<const StagedPart> staged;
     CO_RETURN_IF_ERROR(co_await flush_and_run([&]() -> Task<Status> {

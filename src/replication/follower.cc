@@ -84,15 +84,28 @@ void Follower::describe_status(MemberStatus& status) const {
 }
 
 Task<Status> Follower::set_rules(std::vector<FollowRule> rules) {
+  co_return co_await store_rules({std::move(rules), rule_store_.get_stored_rules().configured});
+}
+
+Task<Status> Follower::configure_rules(std::vector<FollowRule> rules) {
+  // A standby applies them when it takes over.
+  if (configured_rules_ && !own_namespace_.get_commit_queue()) {
+    configured_rules_ = std::move(rules);
+    co_return Status();
+  }
+  co_return co_await store_rules(apply_configuration(rule_store_.get_stored_rules(), rules));
+}
+
+Task<Status> Follower::store_rules(StoredFollowRules rules) {
   // The change outlives a caller that times out.
   const Future<Status> result(runtime_);
-  const auto try_change = [this, rules = std::move(rules)]() -> Task<Status> {
+  const auto try_change = [this, rules = std::move(rules),
+                           previous = rule_store_.get_stored_rules()]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
-    if (rule_store_.is_changing()) {
+    if (rule_store_.is_changing() || rule_store_.get_stored_rules() != previous) {
       co_return make_error(ErrorCode::overloaded, "another change of the follow rules is pending");
     }
-    StoredFollowRules next_rules{rules, rule_store_.get_stored_rules().configured};
-    co_return co_await change_rules(commit_queue, std::move(next_rules));
+    co_return co_await change_rules(commit_queue, rules);
   };
   runtime_.spawn([result, try_change]() -> Task<> { result.set_value(co_await try_change()); });
   if (co_await result.wait(runtime_.get_time() + kRuleChangeTimeout)) co_return result.get_value();

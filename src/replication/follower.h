@@ -52,6 +52,8 @@ class Follower {
 
   /// Returns once the rules, and the parts that the previous rules relinked, are durable.
   Task<Status> set_rules(std::vector<FollowRule> rules);
+  /// See Member::configure_follow_rules().
+  Task<Status> configure_rules(std::vector<FollowRule> rules);
 
   /// True once the old writer's state of the tables of a handover to this member is applied.
   [[nodiscard]] bool has_handed_over_state(const Handover& handover) const;
@@ -67,6 +69,7 @@ class Follower {
 
   Task<> run();
   Task<> follow_sources(std::shared_ptr<CommitQueue> commit_queue);
+  Task<Status> store_rules(StoredFollowRules rules);
   Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
   [[nodiscard]] SourceFilters make_filters() const;
   /// Starts and stops source followers.

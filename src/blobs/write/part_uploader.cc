@@ -38,14 +38,11 @@ class StreamingPartUploader final : public PartUploader {
       : services_(services),
         context_(services.context),
         pin_(std::move(pin)),
-        pipeline_(std::make_shared<ChunkPipeline>(context_, services.deduplicator, pin_)) {
-    ++context_.upload_count;
-  }
+        pipeline_(std::make_shared<ChunkPipeline>(context_, services.deduplicator, pin_)) {}
   StreamingPartUploader(const StreamingPartUploader&) = delete;
   StreamingPartUploader& operator=(const StreamingPartUploader&) = delete;
   ~StreamingPartUploader() override {
     pipeline_->record_status(make_error(ErrorCode::internal, "the part was abandoned"));
-    --context_.upload_count;
   }
 
   Status begin_file(std::string path) override {
@@ -66,7 +63,10 @@ class StreamingPartUploader final : public PartUploader {
         const Bytes piece = remainder.get_slice(0, chunk_size - buffer_.get_size());
         remainder = remainder.get_slice(piece.size());
         written_bytes_ += piece.size();
-        context_.statistics.written_bytes += piece.size();
+        if (written_bytes_ > reported_bytes_) {
+          context_.statistics.written_bytes += written_bytes_ - reported_bytes_;
+          reported_bytes_ = written_bytes_;
+        }
         if (!is_chunk_reserved_) pipeline_->record_status(co_await reserve_memory());
         CO_RETURN_IF_ERROR(pipeline_->get_status());
         buffer_.append_bytes(piece);
@@ -113,6 +113,14 @@ class StreamingPartUploader final : public PartUploader {
     end_chunk();
     bulk_memory_ = {};
     return pipeline_->flush_chunks();
+  }
+
+  Task<Result<ByteChain>> release_memory() override {
+    ByteChain incomplete_chunk = buffer_.take_content();
+    written_bytes_ -= incomplete_chunk.size();
+    small_memory_ = {};
+    CO_RETURN_IF_ERROR(co_await flush_chunks());
+    co_return incomplete_chunk;
   }
 
   void end_chunk() override {
@@ -300,6 +308,8 @@ class StreamingPartUploader final : public PartUploader {
   std::size_t file_index_ = 0;
   ChunkBuffer buffer_;
   std::uint64_t written_bytes_ = 0;
+  /// The peak of `written_bytes_`, which release_memory() lowers.
+  std::uint64_t reported_bytes_ = 0;
   std::size_t chunk_count_ = 0;
   Semaphore::Permit small_memory_;
   /// Reserved, and not yet passed on with a chunk.

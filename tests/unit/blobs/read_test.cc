@@ -82,6 +82,17 @@ TEST_F(ReadTest, StalledReadersDoNotBlockOthers) {
   EXPECT_TRUE(read_file(store, part_, "a") == content_);
 }
 
+TEST_F(ReadTest, IdleReaderFreesItsMemoryAndContinuesAtItsOffset) {
+  BlobStore& store = add_store();
+  const auto reader = store.read_file(part_.manifest, 0, whole_file_);
+  ByteChain content = fixture_.time.run(reader->read_next()).value();
+  EXPECT_GT(store.get_statistics().buffered_bytes, content.size());
+  fixture_.time.run_for(2s);
+  EXPECT_EQ(store.get_statistics().buffered_bytes, 0);
+  content.append(fixture_.time.run(read_all(*reader, content_.size())).value());
+  EXPECT_TRUE(content.flatten().get_view() == content_);
+}
+
 TEST_F(ReadTest, RepeatsGetWhoseBodyWasDamagedInTransit) {
   BlobStore& store = add_store();
   ASSERT_TRUE(fixture_.time.run(store.load_manifest(part_.manifest_id)));

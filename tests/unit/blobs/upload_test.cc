@@ -176,6 +176,25 @@ TEST_F(UploadTest, StalledWriterMakesLargePartOverloadedButNotSmallPart) {
   EXPECT_TRUE(fixture_.time.run(upload_files(store, make_small_part(3))));
 }
 
+TEST_F(UploadTest, ReleasingMemoryFreesTheBudgetAndKeepsTheContentHash) {
+  const Files files{{"a", generate_content(2 * kPackSize, 1)}};
+  const Bytes content(files.begin()->second);
+  BlobStore& store = add_store();
+  const auto uploader = begin_upload(store);
+  ASSERT_TRUE(uploader->begin_file("a"));
+  for (std::size_t offset = 0; offset < content.size(); offset += 300'001) {
+    ASSERT_TRUE(fixture_.time.run(uploader->append_bytes(content.get_slice(offset, 300'001))));
+    const ByteChain incomplete_chunk = fixture_.time.run(uploader->release_memory()).value();
+    fixture_.time.run_for(5s);
+    EXPECT_EQ(store.get_statistics().buffered_bytes, 0);
+    ASSERT_TRUE(fixture_.time.run(uploader->append_bytes(incomplete_chunk)));
+  }
+  const UploadedPart part = fixture_.time.run(uploader->finish()).value();
+  expect_stored_files(part, files);
+  EXPECT_EQ(store.get_statistics().written_bytes, content.size());
+  EXPECT_EQ(part.content_hash, insert_part(add_store(), files).content_hash);
+}
+
 TEST_F(UploadTest, FailsIfAnyPutFails) {
   const Files files{{"a", generate_content(3 * kPackSize + 1000, 1)}};
   for (std::uint64_t skip_count = 0; skip_count < 4; ++skip_count) {
