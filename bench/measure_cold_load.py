@@ -18,6 +18,7 @@ from typing import Any
 import psutil
 from data_path.measurement import get_peak_memory_mib
 
+from blobpool import TableInfo
 from harness import Cluster, Member, make_environment, map_in_parallel, wait_until
 from harness.process import BIN_DIRECTORY
 
@@ -111,20 +112,22 @@ class LargeFleet:
 
     def measure_listings(self) -> None:
         member = self.readers[0]
-        tables = [table.name for table in member.client.list_tables()]
+        tables = member.client.list_tables()
+        tables *= max(1, LISTING_COUNT // len(tables))
 
-        def list_all_parts(_: int) -> None:
-            part_count = 0
-            for table in tables:
-                with urllib.request.urlopen(f"{member.url}/v1/tables/{table}/parts") as reply:
-                    part_count -= 1
-                    while chunk := reply.read(1 << 20):
-                        part_count += chunk.count(b"{")
-            if part_count != member.make_client().get_status().part_count:
-                raise AssertionError(f"the listings have part_count={part_count}")
+        def list_parts(table: TableInfo) -> None:
+            part_count = -1  # For the document's own brace.
+            with urllib.request.urlopen(f"{member.url}/v1/tables/{table.name}/parts") as reply:
+                while chunk := reply.read(1 << 20):
+                    part_count += chunk.count(b"{")
+            if part_count != table.part_count:
+                raise AssertionError(f"the listing of {table} has part_count={part_count}")
 
-        seconds = measure_seconds(lambda: map_in_parallel(list_all_parts, range(LISTING_COUNT)))
-        print_report("listings", {"seconds": seconds, **self._describe_memory([member])})
+        seconds = measure_seconds(
+            lambda: map_in_parallel(list_parts, tables, thread_count=LISTING_COUNT)
+        )
+        report = {"part_count": sum(table.part_count for table in tables), "seconds": seconds}
+        print_report("listings", {**report, **self._describe_memory([member])})
 
     def _fill_writer(self, name: str) -> None:
         command = [

@@ -76,8 +76,8 @@ Task<Status> Sweep::find_unnamed_log_objects(const HeadSet& heads) {
   }
   CO_ASSIGN_OR_RETURN(const NamedPacks packs, co_await list_named_packs(job_, heads));
   for (const ContentKey& key : packs.keys) named_keys.insert(make_node_pack_key(key));
-  const Generation pack_bound =
-      std::max(packs.retained_bound, damaged_prefixes.empty() ? 0 : retained_bound_);
+  // The bound on a damaged head's blobs does not hold for its packs: a checkpoint needs no commit.
+  const Generation pack_bound = damaged_prefixes.empty() ? packs.retained_bound : generation_;
   co_return co_await list_objects(
       job_, "logs/", "", "", [&](std::vector<ListedObject> page) -> Task<Status> {
         for (ListedObject& object : page) {

@@ -152,6 +152,22 @@ TEST_F(SharedRunsTest, SnapshotCopiesFewRefsAndKeepsItsBlobsUntilItIsDeleted) {
   expect_reclamation(writer);
 }
 
+TEST_F(SharedRunsTest, PacksOfAnUnreadableHeadAreKept) {
+  const auto& other = fixture.start_live_member("other");
+  insert_parts(0, 10);
+  collect_garbage(fixture, other, 8);
+  ASSERT_TRUE(fixture.time.run(writer.member->release(10s)));
+  const std::string key = make_head_key(read_member_head(fixture, "writer").head.namespace_id);
+  const Bytes head = fixture.bucket.find_body(key).value();
+  fixture.bucket.put_body(key, Bytes(std::string("damaged")));
+  Maintenance* maintenance = fixture.time.run(other.member->get_maintenance()).value();
+  for (int index = 0; index < 6; ++index) {
+    EXPECT_FALSE(fixture.time.run(maintenance->collect_garbage({})));
+  }
+  fixture.bucket.put_body(key, head);
+  EXPECT_EQ(fixture.list_part_names(fixture.start_live_member("writer"), "t"), names);
+}
+
 TEST_F(SharedRunsTest, ListingShowsTheTableAsOfItsOpening) {
   insert_parts(0, kPartCount);
   const std::set<std::string> expected_names = names;

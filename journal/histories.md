@@ -1,0 +1,47 @@
+# Converging after a head is restored
+
+Restoring an earlier head, or copying a pool beside its writers, gives a namespace a second history.
+Release 0.1.0 compared only sequence numbers: a follower skipped the new history's first transactions,
+and answered a read at a new position with the lost bytes. `tests/system/test_histories.py` reproduces it.
+
+## Keeping numbers apart
+
+The process that mounts a restored head cannot know that it is restored.
+
+| Option | Verdict |
+|---|---|
+| Ask the other heads for their cursors before the first write | Misses cursors that are not durable yet, and the positions that clients hold. |
+| A counter in `pool/state`, raised by each start | 24 starts contend for one key, and a restore of the whole pool restores it too. |
+| A new origin id for each mount | Version vectors grow with every restart. |
+| **Continue at the store's time in microseconds** | No request. Sequences take 8 bytes, and stay below 2^53. |
+
+`Date` has a resolution of 1 s. The local clock orders mounts within it if it lies between the bounds on
+the store's clock. The first version clamped a wrong local clock to the bounds, and the simulator then
+found equal sequences after a restore and restart within 300 ms. Such a process now waits out the second.
+Waiting at every attempt was wrong too: with a grace window of 1 s, the collector's fence always won.
+
+## Bringing dropped refs back
+
+A follower has seen the drop of a ref that the restored source has again, and relinks no version twice.
+
+| Option | Verdict |
+|---|---|
+| The follower puts the same version again, with a flag that its followers honour | Rejected on paper. In a cycle the old drop and the new put chase each other for ever, and any limit on hops can end on the drop. |
+| The follower drops the lost puts at once | With a mutual follow, the source replays the lost merge and then that drop, and loses inputs and output. |
+| **The origin reissues its refs under new versions** | The set's rules stay as they are. The follower waits for the reissue, so that it changes in one step. |
+
+The simulator found three more orders that lost a merge or reissued without need: a relink admitted while
+the reissue was in flight, the echo of a lost merge after a newer own write, and a fence's transaction
+numbered inside the gap of a mount.
+
+## Telling copies apart
+
+A copy has the same secret, ids and addresses. Its location may be equal, and endpoint names differ
+among members of one pool, so neither identifies a bucket. A mount that happened after the copy does: it
+is in only one of the two. Each side verifies the other's, for one GET per pair of processes.
+
+## Dropping a source
+
+`member drop` could refuse while a follower is behind, but a follower can start between the check and
+the write, and a dead follower would need a flag. Instead the collector moves a retired head along with
+the generations while a durable cursor is behind it.
