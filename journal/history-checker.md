@@ -1,0 +1,63 @@
+# History checker: roles, histories and damage
+
+## Problem
+
+The checker passed at 25f985d, which loses data under concurrent mutations, promotions, restored heads
+and copies. Its follow patterns were disjoint, each table had one writer for good, it passed
+`min_position` only to direct followers, and it forced a full round before it counted what remained.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| Promotions | A scripted scenario; or the workload's own tables | The workload's tables. The version chain stays, and the promotion lasts through every later fault. |
+| Rollbacks, conflicts, damage | Extend the version chain; or temporary members with expected answers | Temporary members, since these faults lose or fork versions by design. They run beside the workload, but not beside store faults. |
+| Time in CI, on 4 cores (236 s before) | One pool: 252 to 275 s. Two pools in parallel: 198 to 216 s and 162 to 171 s. | Two pools. They also cover both kinds of stamp, and one has no repair and so no full round. |
+| The copy of the pool | All logs and the index, with the collector paused: up to 109 s on 24 processes. One member's logs: missed the shared packs. One head whose log is inline: 7 to 23 s. | The last. |
+
+At 25f985d, without gateway writes, promotions and `repair`, which it lacks or refuses, one run gave 150
+violations, among them 54 of `MUTATION_ISOLATION`, 35 of `DURABILITY`, 28 of `NAME_CONFLICT`, 14 of
+`CONVERGENCE`, 9 of `COPY_ISOLATION` and 2 of `DURABLE_FOLLOW_RULES`. `BOUNDED_WORK` did not fire there.
+
+## What it found
+
+| Violation | Cause |
+|---|---|
+| A stale `GET /v1/tables?min_position` | A relay skipped a source that the reader asked itself, but followed only with a pattern. |
+| A stale part listing with `min_position` | A relay that was replacing a rule had no source, and its head no cursor, so it counted as following nobody. |
+| 409 instead of 403 for a conditional PUT | A promotion came between the gateway's admission and the commit. |
+| 74 problems in `fsck`, and negative counts in the index | A full round took two shared runs with equal part names for one. 2663a1c had fixed that meanwhile. |
+
+Two violations were the checker's own. A copy without blobs rightly voids an unconfirmed batch. And a
+listing of all tables with `min_position` rightly fails while a source's head is corrupt, which the
+checker had counted as a time without faults. One more run was invalid, because the program was replaced
+by one with another stored format while it ran.
+
+## Recovery from a 40 s storm
+
+`bench/measure_recovery.py`, 24 members on 8 cores, old and new alternately on one machine per row. The
+figure is the worst member's seconds until it is live, has written and has read. The first new run is
+461aa82, and the others 6100728. No run gave a wrong answer.
+
+| Storm | 25f985d | New |
+|---|---|---|
+| `mostly_503` | 2.51, 2.65, 1.76 | 2.48, 2.55, 1.95 |
+| `rate_limit` | 1.03, 1.34, 0.85 | 1.03, 0.78, 0.94 |
+| `total_503` | 2.01, 1.24, 1.35 | 1.20, 2.35, 1.67 |
+
+## Runs after the fixes
+
+The TTL is 5 s. The runs of 24 processes have 8 cores, and include both promotions, a change of rules,
+a 40 s storm and every scenario. Their recovery times are mostly the checker's own delay. Each build is
+the named commit before its last rebase.
+
+| Commit | Setup | Faults | Acknowledged writes | Reads | Violations | Worst recovery |
+|---|---|---|---|---|---|---|
+| 12a4efa | 24 processes, `applied`, seed 301 | 5 | 4,258 | 57,296 | 0 | 7.7 s |
+| 12a4efa | 24 processes, `arrival`, seed 302 | 5 | 4,310 | 57,209 | 0 | 7.3 s |
+| c6bf19f | 24 processes, `applied`, seed 301 | 32 | 10,175 | 130,656 | 0 | 8.7 s |
+| c6bf19f | 24 processes, `arrival`, seed 302 | 32 | | | unknown: stopped in its final phase | |
+| c6bf19f | 9 processes, `s3-strict`, TLS, takeover timeout, seed 303 | 32 | 6,821 | 47,217 | 0 | 7.5 s |
+
+In these, reclamation took 2 or 3 requested rounds and no forced full one. GETs reached at most 56% of
+their budget, and PUTs 46%.
