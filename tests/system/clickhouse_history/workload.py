@@ -4,8 +4,8 @@ import itertools
 import time
 from collections import Counter
 
+from clickhouse_checks import wait_for_result
 from clickhouse_history.model import Step, TableHistory, ViolationError, fetch_state
-from harness import wait_until
 from harness.clickhouse import ClickHouseError
 
 PARTITION_COUNT = 3
@@ -155,13 +155,10 @@ class TableWriter:
     def _wait_for_mutations(self, server):
         """ClickHouse refuses to repeat a RENAME while the mutation of its first attempt runs."""
         query = (
-            "SELECT count() FROM system.mutations WHERE NOT is_done"
-            f" AND database || '.' || table IN ('{self.table}', '{self._source_table}')"
+            "SELECT command, parts_to_do_names, latest_fail_reason FROM system.mutations"
+            f" WHERE NOT is_done AND 'd.' || table IN ('{self.table}', '{self._source_table}')"
         )
-        wait_until(
-            lambda: server is not self._run.writer or server.fetch_value(query) == 0,
-            f"{self.table} has no pending mutation",
-        )
+        wait_for_result(lambda: server.run_query(query) if server is self._run.writer else [], [])
 
     def _retry(self, function):
         """Returns function(writer). It may fail only if a fault has hit the writer meanwhile."""
