@@ -29,6 +29,10 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
     <max_suspicious_broken_parts>0</max_suspicious_broken_parts>
     <!-- The pool orders its commits, and followers pin the parts that they read. -->
     <old_parts_lifetime>0</old_parts_lifetime>
+    <!-- After a restart, an empty part that is yet to be removed can block every mutation. -->
+    <cleanup_delay_period>1</cleanup_delay_period>
+    <cleanup_delay_period_random_add>1</cleanup_delay_period_random_add>
+    <max_cleanup_delay_period>5</max_cleanup_delay_period>
     <search_orphaned_parts_disks>none</search_orphaned_parts_disks>
   </merge_tree>
   <!-- The disk also has the directories of other members' tables. -->
