@@ -1,6 +1,7 @@
 """The schema agent keeps the tables of followed members current in ClickHouse."""
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
 
@@ -15,7 +16,7 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
-from harness import wait_until
+from harness import ROOT_DIRECTORY, wait_until
 from harness.clickhouse import ClickHouseClient, ClickHouseError
 from pool_checks import collect_dead_blobs, get_blob_bytes
 
@@ -233,3 +234,20 @@ def test_configuration_needs_a_mount_and_escapes_its_path(fleet):
     assert document.tag == "clickhouse"
     create_table(server, "d.t")
     assert "d.t" in [table.name for table in server.member.client.list_tables()]
+
+
+def test_agent_takes_its_credentials_from_the_configuration_file(fleet, tmp_path):
+    path = tmp_path / "blobpool.toml"
+    path.write_text('clickhouse-user = "agent"\nclickhouse_password = "secret"\n')
+    server = fleet.create_server("reader", arguments=["--config", str(path)])
+    server.environment = {"CLICKHOUSE_USER": "agent", "CLICKHOUSE_PASSWORD": "secret"}
+    server.restart_with_member()
+    wait_until(lambda: server.member.client.get_clickhouse_status().is_connected, "a connection")
+
+
+@pytest.mark.fleet
+@pytest.mark.usefixtures("start_fleet")
+def test_demo_runs_its_tour():
+    command = [ROOT_DIRECTORY / "scripts/python", "-m", "demo.clickhouse", "--exit"]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert "The fleet is running" in output

@@ -59,6 +59,7 @@ def test_no_write_succeeds_without_the_mount(fleet, stop_method):
     assert summarize_table(writer, "d.t") == expected
 
 
+@pytest.mark.fleet
 @pytest.mark.parametrize(
     ("settings", "statement"),
     [

@@ -18,6 +18,7 @@ from pool_checks import count_blob_uploads
 SCRIPT_PATHS = sorted(Path(__file__).with_name("clickhouse").glob("statements/*.sql"))
 
 
+@pytest.mark.fleet
 @pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_script_has_the_same_effects_as_on_a_local_disk(fleet, tmp_path, script_path):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
