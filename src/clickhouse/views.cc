@@ -20,13 +20,12 @@ bool is_metadata_file(const FileInfo& file) {
 
 /// Spares ClickHouse a round trip for each file, and a damaged part, which a refresh would skip.
 Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry) {
-  CO_ASSIGN_OR_RETURN(const auto reader, co_await entry->open_part());
-  std::vector<FileInfo> files = reader->list_files();
-  std::erase_if(files, std::not_fn(is_metadata_file));
+  CO_ASSIGN_OR_RETURN(std::vector<ListedFile> files, co_await entry->list_files());
+  std::erase_if(
+      files, [](const ListedFile& file) { return file.content || !is_metadata_file(file.info); });
   const auto read_file = [&](std::size_t index) -> Task<Status> {
-    const FileInfo& file = files[index];
-    CO_ASSIGN_OR_RETURN(const auto content, reader->read_file(file.path, {0, file.size}));
-    CO_RETURN_IF_ERROR(co_await read_all(*content, file.size));
+    const FileInfo& file = files[index].info;
+    CO_RETURN_IF_ERROR(co_await entry->read_file(file.path, {0, file.size}));
     co_return Status();
   };
   co_return co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file);
