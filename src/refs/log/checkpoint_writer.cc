@@ -18,9 +18,10 @@ constexpr std::size_t kIdempotencyShardRecordCount = kMaxIdempotencyKeyCount / 1
 using SourceDirectories = std::map<NamespaceId, StoredTables>;
 
 /// Omits the sources that are unreadable or behind the generation of `head`.
-Task<SourceDirectories> read_source_directories(Pool& pool, const Head& head) {
+Task<SourceDirectories> read_source_directories(Pool& pool, const Head& head,
+                                                RequestClass request_class) {
   SourceDirectories directories;
-  const RequestOptions options{RequestClass::background, pool.make_request_options().deadline};
+  const RequestOptions options{request_class, pool.make_request_options().deadline};
   const auto read_source = [&](std::size_t index) -> Task<Status> {
     const NamespaceId id = head.cursors[index].source;
     const Result<EffectiveHead> source = co_await read_head(pool, id, options);
@@ -66,12 +67,13 @@ Task<Result<LogObject>> write_object(Pool& pool, const Head& head, std::function
 
 /// Moves the records of `summary` to a new shard if there are enough, and removes expired shards.
 Task<Status> rotate_idempotency_shards(Pool& pool, const Head& head, SummaryRecords& summary,
-                                       std::vector<CheckpointShard>& shards) {
+                                       std::vector<CheckpointShard>& shards,
+                                       RequestClass request_class) {
   if (summary.idempotency_records.size() < kIdempotencyShardRecordCount) co_return Status();
   const SummaryRecords shard{.idempotency_records = std::exchange(summary.idempotency_records, {})};
-  CO_ASSIGN_OR_RETURN(LogObject content, co_await write_object(
-                                             pool, head, [&] { return encode_summary(shard); },
-                                             RequestClass::background));
+  CO_ASSIGN_OR_RETURN(
+      LogObject content,
+      co_await write_object(pool, head, [&] { return encode_summary(shard); }, request_class));
   shards.push_back({shard.idempotency_records.size(), std::move(content)});
   auto oldest = shards.end();
   for (std::uint64_t count = 0; oldest != shards.begin() && count < kMaxIdempotencyKeyCount;) {
@@ -83,7 +85,8 @@ Task<Status> rotate_idempotency_shards(Pool& pool, const Head& head, SummaryReco
 
 Task<Result<Checkpoint>> write_state(const Head& head, LayeredRefs refs, SummaryRecords summary,
                                      const LogLimits& limits, StoredTables source_tables,
-                                     std::vector<CheckpointShard> idempotency_shards) {
+                                     std::vector<CheckpointShard> idempotency_shards,
+                                     RequestClass request_class) {
   Pool& pool = refs.get_cache()->get_pool();
   Checkpoint checkpoint{.sequence = head.get_sequence(),
                         .chain_checksum = head.get_chain_checksum(),
@@ -92,7 +95,7 @@ Task<Result<Checkpoint>> write_state(const Head& head, LayeredRefs refs, Summary
   if (checkpoint.ref_count > 0) {
     CompactionRequest request{.generation = head.generation,
                               .limits = limits,
-                              .options = {RequestClass::background},
+                              .options = {request_class},
                               .merges_runs = true,
                               .source_tables = std::move(source_tables)};
     CO_ASSIGN_OR_RETURN(TableDirectory directory,
@@ -101,44 +104,45 @@ Task<Result<Checkpoint>> write_state(const Head& head, LayeredRefs refs, Summary
     CO_ASSIGN_OR_RETURN(
         checkpoint.directory,
         co_await write_object(
-            pool, head, [&] { return encode_directory(directory); }, RequestClass::background));
+            pool, head, [&] { return encode_directory(directory); }, request_class));
   }
-  CO_RETURN_IF_ERROR(
-      co_await rotate_idempotency_shards(pool, head, summary, checkpoint.idempotency_shards));
+  CO_RETURN_IF_ERROR(co_await rotate_idempotency_shards(
+      pool, head, summary, checkpoint.idempotency_shards, request_class));
   const std::uint64_t max_inline_size =
       checkpoint.directory ? limits.max_inline_object_size : limits.max_lone_summary_size;
   CO_ASSIGN_OR_RETURN(checkpoint.summary, co_await write_object(
                                               pool, head, [&] { return encode_summary(summary); },
-                                              RequestClass::background, max_inline_size));
+                                              request_class, max_inline_size));
   co_return checkpoint;
 }
 
 }  // namespace
 
 Task<Result<PreparedCheckpoint>> write_checkpoint(std::shared_ptr<NodeCache> cache, Head head,
-                                                  LogLimits limits, bool may_borrow) {
+                                                  LogLimits limits, bool may_borrow,
+                                                  RequestClass request_class) {
   Pool& pool = cache->get_pool();
   SourceDirectories directories;
-  CO_ASSIGN_OR_RETURN(NamespaceState state,
-                      co_await load_state(cache, head, {RequestClass::background}));
+  CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(cache, head, {request_class}));
   if (may_borrow && state.refs.count_refs() >= limits.min_shared_ref_count) {
-    directories = co_await read_source_directories(pool, head);
+    directories = co_await read_source_directories(pool, head, request_class);
   }
   StoredTables source_tables =
       select_source_tables(head.namespace_id, state, std::move(directories));
   const Generation max_generation =
       head.generation + (source_tables.empty() ? kEvidenceWindow - 1 : 0);
-  CO_ASSIGN_OR_RETURN(
-      Checkpoint checkpoint,
-      co_await write_state(head, state.refs, state.summary.to_records(), limits,
-                           std::move(source_tables), head.checkpoint.idempotency_shards));
+  CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                      co_await write_state(head, state.refs, state.summary.to_records(), limits,
+                                           std::move(source_tables),
+                                           head.checkpoint.idempotency_shards, request_class));
   co_await pool.get_runtime().offload([&] { state = {}; }, WorkerPool::background);
   co_return PreparedCheckpoint{std::move(checkpoint), max_generation};
 }
 
 Task<Result<Checkpoint>> write_checkpoint(const Head& head, LayeredRefs refs,
                                           SummaryRecords summary, LogLimits limits) {
-  co_return co_await write_state(head, std::move(refs), std::move(summary), limits, {}, {});
+  co_return co_await write_state(head, std::move(refs), std::move(summary), limits, {}, {},
+                                 RequestClass::background);
 }
 
 Task<Result<DirectoryLink>> store_tables(const Lease& lease, LayeredRefs refs, LogLimits limits) {

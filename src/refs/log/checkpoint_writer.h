@@ -17,7 +17,8 @@ struct PreparedCheckpoint {
 /// member's memory, so it is exact and never delays the member's readers. With `may_borrow`,
 /// followed tables name the runs of their sources' checkpoints.
 Task<Result<PreparedCheckpoint>> write_checkpoint(std::shared_ptr<NodeCache> cache, Head head,
-                                                  LogLimits limits, bool may_borrow);
+                                                  LogLimits limits, bool may_borrow,
+                                                  RequestClass request_class);
 
 /// Returns a checkpoint with the given content, at the sequence of `head`, for a repair.
 Task<Result<Checkpoint>> write_checkpoint(const Head& head, LayeredRefs refs,

@@ -29,6 +29,13 @@ std::uint64_t get_total_size(std::ranges::range auto&& entries) {
   return size;
 }
 
+/// The log after the checkpoint.
+std::span<const LogEntry> get_tail(const Head& head) {
+  return {
+      std::ranges::upper_bound(head.log, head.checkpoint.sequence, {}, &LogEntry::last_sequence),
+      head.log.end()};
+}
+
 /// The collector may free an object of an older generation that the previous head did not name.
 bool can_name(const Head& head, const LogObject& object) {
   return !object.key || is_in_window(object.key->generation, head.generation);
@@ -133,11 +140,15 @@ Task<Result<LogCompactor::HeadEdit>> LogCompactor::merge_entries(std::vector<Log
 
 Task<Result<LogCompactor::HeadEdit>> LogCompactor::make_checkpoint() {
   own_size_ = 0;
+  // On a busy machine, background work may fall behind for good.
+  const bool is_behind =
+      get_total_size(get_tail(lease_->get_head())) > limits_.max_tail_size * 5 / 4;
+  const RequestClass request_class = is_behind ? RequestClass::metadata : RequestClass::background;
   const std::optional<LogObject> base = lease_->get_head().checkpoint.directory;
   CO_ASSIGN_OR_RETURN(
       const PreparedCheckpoint prepared,
       co_await write_checkpoint(memory_.get_state().refs.get_cache(), lease_->get_head(), limits_,
-                                !was_checkpoint_late_));
+                                !was_checkpoint_late_, request_class));
   pool_.get_runtime().record_probe("checkpoint_written");
   co_return [this, base, prepared](Head& head) {
     was_checkpoint_late_ = lease_->get_head().generation > prepared.max_generation;
@@ -182,9 +193,7 @@ std::vector<LogEntry> LogCompactor::select_entries_to_merge() const {
 
 bool LogCompactor::needs_checkpoint() const {
   const Head& head = lease_->get_head();
-  const std::span tail(
-      std::ranges::upper_bound(head.log, head.checkpoint.sequence, {}, &LogEntry::last_sequence),
-      head.log.end());
+  const std::span tail = get_tail(head);
   // A start reads all refs of a checkpoint of format version 1.
   if (head.checkpoint.shards.size() > 1) return true;
   if (tail.empty()) return false;
