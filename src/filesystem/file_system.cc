@@ -22,10 +22,10 @@ constexpr std::uint64_t kMemoryPerIdleStream = 96 * kMiB;
 constexpr std::uint64_t kMaxStagingCount = 256;
 // A program that only happens to use a staging name loses nothing, if it stops for this long.
 constexpr Duration kStagingTimeout = 60s;
-// A store that has failed for this long, or a commit this old, is an outage. A shorter failure only
-// delays a write.
+// A store that has failed for this long, or has delayed a commit for that long, is in an outage. A
+// shorter failure only delays a write.
 constexpr Duration kOutageStoreAge = 2s;
-constexpr Duration kOutageCommitLag = 10s;
+constexpr Duration kOutageCommitLag = 3s;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
 constexpr Duration kFeedTimeout = 1s;
 
@@ -155,7 +155,7 @@ Task<bool> FileSystem::is_in_outage() {
       store.state == StoreState::unavailable || store.state == StoreState::stalled;
   co_return status.state != MemberState::live ||
       (is_store_down && store.state_age >= kOutageStoreAge) ||
-      (store.state == StoreState::throttled && log_.get_lag() >= kOutageCommitLag);
+      (store.state != StoreState::healthy && log_.get_lag() >= kOutageCommitLag);
 }
 
 NodeStatus FileSystem::describe_node(Node& node) {

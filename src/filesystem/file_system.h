@@ -91,11 +91,14 @@ class FileSystem {
   /// Commits all that can be committed of `tables`, or of every table if that is nullopt. The
   /// caller has made them read-only, or has stopped making calls.
   Task<Status> drain_tables(std::optional<std::vector<std::string>> tables);
-  /// Commits the recovery of the tables that have become the member's own.
+  /// Applies what the member has committed so far. Then commits every deferred change, and the
+  /// recovery of the tables that were promoted or restored.
   Task<Status> recover_tables();
   /// Call it when the TableAccess of any table may have changed.
   void refresh_access() { state_.access.invalidate_tables(); }
 
+  /// When another interface last dropped or replaced an own ref.
+  [[nodiscard]] TimePoint get_own_removal_time() const { return feed_.get_own_removal_time(); }
   /// The error for which the file system has stopped. All changes then fail with EIO.
   [[nodiscard]] const Status& get_status() const { return log_.get_status(); }
   [[nodiscard]] FileSystemStatistics get_statistics() const;

@@ -8,8 +8,7 @@ namespace {
 
 // A quarter of the member's limit for a whole part.
 constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
-// As long as the member tries a commit.
-constexpr Duration kOutageCheckInterval = 10s;
+constexpr Duration kOutageCheckInterval = 2s;
 
 }  // namespace
 

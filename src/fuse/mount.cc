@@ -54,21 +54,20 @@ class ThreadedMount final : public Mount, public HandoverListener {
     co_return co_await run_on(runtime_.get_executor(), describe());
   }
 
+  Task<Status> synchronize(Duration timeout) override {
+    return runtime_.call(commit_in_time(timeout, [this]() -> Task<Status> {
+      CO_RETURN_IF_ERROR(co_await recover_tables({}));
+      co_await runtime_.sleep_until(file_system_->get_own_removal_time() + kKernelCacheTime);
+      co_return Status();
+    }));
+  }
+
   Task<Status> drain(Duration timeout) override {
-    const auto drain_in_time = [&]() -> Task<Status> {
+    return runtime_.call(commit_in_time(timeout, [this]() -> Task<Status> {
       if (!session_) co_return Status();
       session_->stop_receiving();
-      const Future<Status> drained(runtime_);
-      runtime_.spawn([this, drained]() -> Task<> {
-        drained.set_value(co_await file_system_->drain_tables(std::nullopt));
-      });
-      if (co_await drained.wait(runtime_.get_time() + timeout)) co_return drained.get_value();
-      co_return make_error(ErrorCode::storage_unavailable,
-                           "transaction_count={} of mount={} are not committed after {} s",
-                           file_system_->get_statistics().pending_transaction_count,
-                           options_.directory.native(), to_seconds(timeout));
-    };
-    co_return co_await runtime_.call(drain_in_time());
+      co_return co_await file_system_->drain_tables(std::nullopt);
+    }));
   }
 
   Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
@@ -102,6 +101,16 @@ class ThreadedMount final : public Mount, public HandoverListener {
     CO_RETURN_IF_ERROR(session_->mount_directory());
     log_event(LogLevel::info, "directory_mounted", "mount={}", options_.directory.native());
     co_return Status();
+  }
+
+  /// `function` continues after the timeout.
+  Task<Status> commit_in_time(Duration timeout, std::function<Task<Status>()> function) {
+    const Future<Status> result(runtime_);
+    runtime_.spawn([function, result]() -> Task<> { result.set_value(co_await function()); });
+    if (co_await result.wait(runtime_.get_time() + timeout)) co_return result.get_value();
+    co_return make_error(ErrorCode::storage_unavailable,
+                         "the changes of mount={} are not committed after {} s",
+                         options_.directory.native(), to_seconds(timeout));
   }
 
   Task<Status> call_when_mounted(std::function<Task<Status>()> function) {

@@ -43,6 +43,8 @@ class Mount : public filesystem::ViewHost {
   static Result<std::unique_ptr<Mount>> start(Member& member, MountOptions options);
 
   virtual Task<MountStatus> get_status() = 0;
+  /// Commits the deferred changes, and returns once clients see all that the member has committed.
+  virtual Task<Status> synchronize(Duration timeout) = 0;
   /// Accepts no further call, and commits what has been written.
   virtual Task<Status> drain(Duration timeout) = 0;
 };

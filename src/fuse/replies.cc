@@ -6,9 +6,6 @@
 namespace blobpool::fuse {
 namespace {
 
-// How long the kernel may use a name and its attributes without asking. Only `stat` can be stale:
-// an open or a listing of a node that has been replaced gets ESTALE, and is then repeated.
-constexpr double kCacheSeconds = 1;
 constexpr double kStableCacheSeconds = 86'400;
 constexpr std::uint64_t kSectorSize = 512;
 // A smaller write would waste over an eighth of the receive buffer.
@@ -61,7 +58,8 @@ fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
   const auto time = status.metadata.modified_at.time_since_epoch();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
   fuse_entry_param entry{.ino = status.inode};
-  entry.attr_timeout = entry.entry_timeout = status.is_stable ? kStableCacheSeconds : kCacheSeconds;
+  entry.attr_timeout = entry.entry_timeout =
+      status.is_stable ? kStableCacheSeconds : to_seconds(kKernelCacheTime);
   struct stat& attributes = entry.attr;
   attributes.st_ino = status.inode;
   attributes.st_mode = status.metadata.get_posix_mode();

@@ -53,6 +53,7 @@ void fill_page_cache(RequestContext& context, fuse_ino_t inode) {
   const std::optional<ByteChain> content = context.file_system.take_prefetched_file(inode);
   if (!content) return;
   std::string bytes(content->flatten().get_view());
+  // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): no flag is set.
   fuse_bufvec buffers{.count = 1, .buf = {{.size = bytes.size(), .mem = bytes.data()}}};
   fuse_lowlevel_notify_store(context.session, inode, 0, &buffers, FUSE_BUF_NO_SPLICE);
 }

@@ -10,6 +10,9 @@
 namespace blobpool::fuse {
 
 inline constexpr std::size_t kMaxTransferSize = kMiB;
+/// How long the kernel may use a name and its attributes without asking. Only `stat` can be stale:
+/// an open or a listing of a node that has been replaced gets ESTALE, and is then repeated.
+inline constexpr Duration kKernelCacheTime = 1s;
 
 /// The user data of a session. Everything runs on the runtime's thread.
 struct RequestContext {

@@ -78,6 +78,7 @@ void Session::receive_request() {
 void Session::dispatch_request(const boost::system::error_code& error, std::size_t size) {
   if (!device_.is_open()) return;
   if (!error) {
+    // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): no flag is set.
     const fuse_buf request{.size = size, .mem = context_.receive_buffer.data()};
     fuse_session_process_buf(session_.get(), &request);
   } else if (error.value() != ENOENT) {  // That is a request that was interrupted before its read.

@@ -70,6 +70,5 @@ def get_metric(member, name, **labels):
 
 @contextmanager
 def expect_errno(error_number):
-    with pytest.raises(OSError) as raised:
+    with pytest.raises(OSError, match=os.strerror(error_number)):
         yield
-    assert raised.value.errno == error_number

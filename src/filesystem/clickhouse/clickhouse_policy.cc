@@ -137,7 +137,9 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
 
 // ClickHouse reads this file only when it loads the table, so no statement is in progress.
 void ClickHousePolicy::observe_open(Node& node) {
-  if (node.name == "format_version.txt") held_files_.roll_back_files(*node.parent);
+  if (node.name != "format_version.txt") return;
+  held_files_.roll_back_files(*node.parent);
+  covering_drops_.release_drops(*node.parent);
 }
 
 // A record of type 1 adds a block. Without its part, it would make ClickHouse discard the retry.
@@ -185,6 +187,7 @@ Durability ClickHousePolicy::observe_part_rename(const CompletedRename& rename) 
   Node& part = rename.node;
   if (part.is_plain_directory()) return Durability::immediate;
   part.label.clear();
+  covering_drops_.observe_rename(part, rename.old_name);
   if (part.role != DirectoryRole::part) return to_durability(rename.was_committed_early);
   add_to_group(part, rename.thread);
   if (rename.old_name.starts_with(kMergePrefix)) {

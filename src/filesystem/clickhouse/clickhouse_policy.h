@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "filesystem/clickhouse/covering_drops.h"
 #include "filesystem/clickhouse/disk_layout.h"
 #include "filesystem/clickhouse/held_files.h"
 
@@ -75,6 +76,7 @@ class ClickHousePolicy final : public Policy {
   Tree& tree_;
   ContentStore& contents_;
   DiskLayout layout_;
+  CoveringDrops covering_drops_{runtime_};
   HeldFiles held_files_{runtime_, tree_};
   std::map<ThreadId, PartGroup> groups_;
 };

@@ -17,12 +17,6 @@ std::uint64_t get_max_block(std::string_view name) {
   return part ? std::max(part->max_block, part->mutation) : parse_mutation_number(name).value_or(0);
 }
 
-/// False if that is unknown, or if there are under ten: only the size of the count is in memory.
-bool has_rows(const Node& part) {
-  const Node* count = part.find_child("count.txt");
-  return count != nullptr && count->content && count->content->get_size() > 1;
-}
-
 using NamedPart = std::pair<PartName, const Node*>;
 
 /// The least data version of the parts that ClickHouse will certainly mutate. It may have outdated
@@ -56,6 +50,11 @@ bool is_part_name(std::string_view name) {
     return http::parse_decimal(field).has_value();
   };
   return !std::ranges::search_n(std::span(fields).subspan(1), 3, true, {}, is_number).empty();
+}
+
+bool has_rows(const Node& part) {
+  const Node* count = part.find_child("count.txt");
+  return count != nullptr && count->content && count->content->get_size() > 1;
 }
 
 bool completes_mutation(const Node& part) {

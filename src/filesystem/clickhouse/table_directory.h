@@ -16,6 +16,9 @@ bool is_part_name(std::string_view name);
 /// numbers above every block and mutation. Their INSERTs may have been acknowledged.
 void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts);
 
+/// False if that is unknown, or if there are under ten: only the size of the count is in memory.
+bool has_rows(const Node& part);
+
 /// True if `part`, which a mutation has just published, is the last that some mutation lacked.
 bool completes_mutation(const Node& part);
 

@@ -97,6 +97,7 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
 
 void FeedApplier::remove_node(Node& node) {
   state_.refs.unbind_ref(node);
+  if (!node.is_followed) own_removal_time_ = context_.runtime.get_time();
   Tree& tree = state_.tree;
   Node* directory = &node;
   if (node.is_plain_directory()) {
@@ -148,7 +149,9 @@ bool FeedApplier::add_node(const RefName& name, const VisibleChange& change) {
   return true;
 }
 
+// A second caller waits, because it must not return before the recovery has ended.
 Task<> FeedApplier::recover_units() {
+  const auto permit = co_await recovery_lock_.acquire(1);
   while (!unrecovered_units_.empty()) {
     std::erase_if(unrecovered_units_, [](const NodePointer& unit) {
       return !unit->is_linked() || !unit->ref || unit->is_followed;

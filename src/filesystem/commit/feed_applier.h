@@ -23,6 +23,7 @@ class FeedApplier {
   Task<Status> confirm_commit(CommitLog::Commit commit);
 
   [[nodiscard]] std::size_t get_hidden_ref_count() const { return hidden_refs_.size(); }
+  [[nodiscard]] TimePoint get_own_removal_time() const { return own_removal_time_; }
 
  private:
   struct PendingName {
@@ -45,6 +46,8 @@ class FeedApplier {
   /// Refs that have no valid path, or whose path another node has.
   std::map<RefName, VisibleChange> hidden_refs_;
   std::vector<NodePointer> unrecovered_units_;
+  Semaphore recovery_lock_{context_.runtime, 1};
+  TimePoint own_removal_time_ = TimePoint::min();
 };
 
 }  // namespace blobpool::filesystem

@@ -52,7 +52,7 @@ Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, 
 void Tree::remove_node(Node& node) {
   remove_children(node);
   const NodePointer removed = unlink_node(node);
-  node.held_until = TimePoint::min();
+  if (node.role != DirectoryRole::discarded) node.held_until = TimePoint::min();
   if (node.ref) add_dirty_node(node);
   if (node.open_count == 0) nodes_.erase(node.inode);
 }

@@ -153,6 +153,23 @@ TEST_F(ClickHousePolicyTest, PartsOfOneStatementAreOneTransaction) {
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_1"));
 }
 
+TEST_F(ClickHousePolicyTest, CoveringPartIsNotDroppedBeforeThePartsThatItCovers) {
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  stage_part("tmp_empty_all_1_1_1", 0);
+  rename_part("tmp_empty_all_1_1_1", "all_1_1_1");
+  rename_part("all_1_1_1", "delete_tmp_all_1_1_1");
+  for (const char* suffix : {"/checksums.txt", "/count.txt", ""}) {
+    run(mount->remove_path(make_table_path("delete_tmp_all_1_1_1") + suffix));
+  }
+  fixture.time.run_for(60s);
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "all_1_1_1"));
+
+  rename_part("all_1_1_0", "delete_tmp_all_1_1_0");
+  fixture.time.run_for(1s);
+  EXPECT_THAT(list_refs(), IsEmpty());
+}
+
 TEST_F(ClickHousePolicyTest, MutationIsDurableWithItsLastPart) {
   for (const std::string name : {"all_1_1_0", "all_2_2_0", "all_1_2_1", "all_3_3_0"}) {
     stage_part("tmp_merge_" + name);

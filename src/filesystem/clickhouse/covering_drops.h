@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "filesystem/clickhouse/table_directory.h"
+
+namespace blobpool::filesystem {
+
+/// Keeps the ref of a removed empty part until the parts that it covers are removed too. Two of
+/// ClickHouse's threads can remove them in the other order, and the dropped rows would then return,
+/// on readers and after a crash.
+class CoveringDrops {
+ public:
+  explicit CoveringDrops(Runtime& runtime) : runtime_(runtime) {}
+
+  /// Call it after each rename of a part, which may be its removal.
+  void observe_rename(Node& part, std::string_view old_name);
+  /// ClickHouse loads the table, and so uses whatever parts are left.
+  void release_drops(const Node& directory);
+
+ private:
+  struct Drop {
+    NodePointer part;
+    clickhouse::PartName name;
+    Inode directory = 0;
+    TimePoint deadline;
+  };
+
+  void release_matching(const Node& directory, const std::function<bool(const Drop&)>& predicate);
+
+  Runtime& runtime_;
+  std::vector<Drop> drops_;
+};
+
+}  // namespace blobpool::filesystem
