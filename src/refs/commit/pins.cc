@@ -32,9 +32,7 @@ bool Pin::defer_upload(const BlobKey& key, const ByteChain& content) {
 
 void Pin::add_upload(std::shared_ptr<const PackUpload> upload) {
   BLOBPOOL_ASSERT(contains_blob(upload->key));
-  pin_set_->pending_uploads_.emplace(upload->key, upload);
-  pin_set_->runtime_.spawn(
-      [pin_set = pin_set_, copy = *upload] { return pin_set->track_upload(copy); });
+  pin_set_->add_upload(upload);
   std::erase_if(uploads_,
                 [&](const auto& other) { return other->is_stored() || other->key == upload->key; });
   uploads_.push_back(std::move(upload));
@@ -69,6 +67,15 @@ std::shared_ptr<const PackUpload> PinSet::find_upload(const BlobKey& key) const 
     if (auto upload = entry->second.lock()) return upload;
   }
   return nullptr;
+}
+
+// Every part of a shared pack adds the same upload, which must be measured only once.
+void PinSet::add_upload(const std::shared_ptr<const PackUpload>& upload) {
+  for (auto [entry, end] = pending_uploads_.equal_range(upload->key); entry != end; ++entry) {
+    if (entry->second.lock() == upload) return;
+  }
+  pending_uploads_.emplace(upload->key, upload);
+  runtime_.spawn([self = shared_from_this(), copy = *upload] { return self->track_upload(copy); });
 }
 
 // `upload` is a copy, so that this task does not keep the PUT from being abandoned.

@@ -81,6 +81,7 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
   friend class Pin;
 
   [[nodiscard]] std::shared_ptr<const PackUpload> find_upload(const BlobKey& key) const;
+  void add_upload(const std::shared_ptr<const PackUpload>& upload);
   Task<> track_upload(PackUpload upload);
 
   Runtime& runtime_;
