@@ -200,17 +200,27 @@ class PendingCommit {
   std::vector<UploadedPart> committed_parts_;
 };
 
-}  // namespace
-
-Task<> publish_parts(const CommitServices& services, std::vector<UploadedPart> parts,
-                     CommitOutcome outcome) {
+/// Offers committed parts for deduplication, once their blobs are in the bucket.
+void publish_parts(const CommitServices& services, std::vector<UploadedPart> parts,
+                   const CommitOutcome& outcome) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
-  co_await memory.get_changed().wait_until([&] {
-    return memory.get_deferred_uploads().get_uploaded_sequence(outcome.sequence) ==
-           outcome.sequence;
+  const auto is_uploaded = [&memory, sequence = outcome.sequence] {
+    return memory.get_deferred_uploads().get_uploaded_sequence(sequence) == sequence;
+  };
+  auto publish = [&services, parts = std::move(parts), evidence = outcome.generation] {
+    for (const UploadedPart& part : parts) services.blobs.publish_part(part, evidence);
+  };
+  if (is_uploaded()) {
+    publish();
+    return;
+  }
+  services.runtime.spawn([&memory, is_uploaded, publish = std::move(publish)]() -> Task<> {
+    co_await memory.get_changed().wait_until(is_uploaded);
+    publish();
   });
-  for (const UploadedPart& part : parts) services.blobs.publish_part(part, outcome.generation);
 }
+
+}  // namespace
 
 Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request) {
   const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));
@@ -235,7 +245,7 @@ Task<Result<CommitResult>> commit_request(const CommitServices& services, Commit
   // A request that has waited for a later batch can turn out to be a repetition after it was built.
   if (outcome.is_repeated) co_return CommitResult{format_position(services, outcome.sequence)};
   if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {
-    services.runtime.spawn(publish_parts(services, std::move(parts), outcome));
+    publish_parts(services, std::move(parts), outcome);
   }
   co_return CommitResult{format_position(services, outcome.sequence), pending->has_created_part()};
 }
