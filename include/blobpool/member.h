@@ -116,7 +116,10 @@ class Member {
   /// Fails with the mount error if the member gives up, and with `not_mounted` after `timeout`.
   virtual Task<Status> wait_until_live(Duration timeout) = 0;
 
-  virtual Task<Result<std::shared_ptr<PartWriter>>> begin_part() = 0;
+  /// An overloaded member serves the values of `table` in rotation, so one table's backlog does not
+  /// delay the others. The part may still be committed to any table.
+  virtual Task<Result<std::shared_ptr<PartWriter>>> begin_part(std::string table) = 0;
+  Task<Result<std::shared_ptr<PartWriter>>> begin_part() { return begin_part(std::string()); }
 
   /// On success the transaction is durable. After `outcome_unknown` it may be; after any other
   /// error it had no effect. Transactions that name the same part apply in the order of the calls.

@@ -9,6 +9,8 @@ constexpr std::uint32_t kDefaultPackSize = 12 * kMiB;
 constexpr std::uint64_t kMaxAvoidedBlobCount = 16'384;
 // In bytes per second: about 1% of what one connection to Amazon S3 delivers.
 constexpr double kMinTransferRate = kMiB;
+// 23 parts of 44 KB, which take the member thread about a millisecond.
+constexpr std::uint64_t kUploadQuantum = kMiB;
 
 BlobStoreOptions apply_default_sizes(BlobStoreOptions options) {
   if (options.chunk_size == 0) options.chunk_size = kDefaultChunkSize;
@@ -34,8 +36,8 @@ BlobContext::BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOpt
       store(object_store),
       options(apply_default_sizes(std::move(store_options))),
       budget(options.memory_limit),
-      bulk_upload_memory(runtime, budget.bulk_uploads),
-      small_upload_memory(runtime, budget.small_uploads),
+      bulk_upload_memory(runtime, budget.bulk_uploads, kUploadQuantum),
+      small_upload_memory(runtime, budget.small_uploads, kUploadQuantum),
       read_memory(runtime, budget.reads),
       avoided_blobs(kMaxAvoidedBlobCount) {}
 

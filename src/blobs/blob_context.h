@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/concurrency.h"
+#include "base/fair_semaphore.h"
 #include "base/lru_cache.h"
 #include "blobs/blob_store.h"
 #include "blobs/read/blob_range.h"
@@ -61,8 +61,8 @@ struct BlobContext {
   /// With the default sizes filled in.
   BlobStoreOptions options;
   MemoryBudget budget;
-  Semaphore bulk_upload_memory;
-  Semaphore small_upload_memory;
+  FairSemaphore bulk_upload_memory;
+  FairSemaphore small_upload_memory;
   Semaphore read_memory;
   /// The part of `bulk_upload_memory` that PUTs in progress will release.
   std::uint64_t sending_bytes = 0;

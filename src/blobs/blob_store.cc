@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint64_t kMemoryPerUpload = 128 * kKiB;
 // Above the parallel PUTs of one wide ClickHouse part.
 constexpr std::uint64_t kMinUploadLimit = 512;
+// A table with fewer waiting uploads is admitted until the limit is exceeded by a quarter.
+constexpr std::uint64_t kMaxReservedUploadsPerTable = 64;
 
 class PackingBlobStore final : public BlobStore {
  public:
@@ -27,16 +29,22 @@ class PackingBlobStore final : public BlobStore {
         combiner_(context_, /*can_defer_uploads=*/true),
         repack_combiner_(context_, /*can_defer_uploads=*/false) {}
 
-  Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) override {
+  Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin,
+                                                     std::string table) override {
     const std::uint64_t max_upload_count =
         std::max(kMinUploadLimit, context_.options.memory_limit / kMemoryPerUpload);
-    if (context_.bulk_upload_memory.get_waiter_count() +
-            context_.small_upload_memory.get_waiter_count() >=
-        max_upload_count) {
+    const auto count_waiters = [&](const auto&... key) {
+      return context_.bulk_upload_memory.get_waiter_count(key...) +
+             context_.small_upload_memory.get_waiter_count(key...);
+    };
+    const std::uint64_t reserved_count =
+        count_waiters(table) < kMaxReservedUploadsPerTable ? max_upload_count / 4 : 0;
+    if (count_waiters() >= max_upload_count + reserved_count) {
       return make_error(ErrorCode::overloaded, "max_upload_count={} uploads are waiting for memory",
                         max_upload_count);
     }
-    return make_part_uploader({context_, deduplicator_, combiner_, manifests_}, std::move(pin));
+    return make_part_uploader({context_, deduplicator_, combiner_, manifests_}, std::move(pin),
+                              std::move(table));
   }
 
   Task<Result<UploadedPart>> repack_part(std::shared_ptr<const Manifest> manifest,

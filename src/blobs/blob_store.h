@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,11 @@ struct UploadedPart {
   Hash content_hash;
   std::uint64_t byte_count = 0;
   std::shared_ptr<WritePin> pin;
+};
+
+struct BufferedFile {
+  std::string_view path;
+  ByteChain content;
 };
 
 /// Streams the files of one part into blobs, in bounded memory. One call may be pending at a time.
@@ -54,6 +60,11 @@ class PartUploader {
   virtual void end_chunk() = 0;
   [[nodiscard]] virtual bool has_file(std::string_view path) const = 0;
 
+  /// Hashes and packs a whole part on the calling thread, which can be any. Only finish() may
+  /// follow. Returns false, without an effect, if the part has been begun, has conflicting paths,
+  /// or is too large.
+  virtual bool set_small_content(std::span<const BufferedFile> files) = 0;
+
   virtual Task<Result<UploadedPart>> finish() = 0;
 };
 
@@ -82,8 +93,10 @@ class BlobStore : public ChunkLocator {
   static std::unique_ptr<BlobStore> create(Runtime& runtime, ObjectStore& store,
                                            BlobStoreOptions options);
 
-  /// Fails with `overloaded` if too many uploads are waiting for memory.
-  virtual Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin) = 0;
+  /// Fails with `overloaded` if too many uploads are waiting for memory. Uploads of different
+  /// values of `table` get memory in rotation.
+  virtual Result<std::unique_ptr<PartUploader>> begin_upload(std::shared_ptr<WritePin> pin,
+                                                             std::string table) = 0;
 
   /// Returns a part with the same content as `manifest` that uses none of `sparse_blobs`: their
   /// chunks are copied, and the others carried over. `evidence` is as in append_stored_file().

@@ -169,8 +169,8 @@ Task<Status> MemberCore::poll_until_live(Duration timeout) {
   }
 }
 
-Task<Result<std::shared_ptr<PartWriter>>> MemberCore::begin_part() {
-  return call_services<std::shared_ptr<PartWriter>>(blobpool::begin_part);
+Task<Result<std::shared_ptr<PartWriter>>> MemberCore::begin_part(std::string table) {
+  return call_services<std::shared_ptr<PartWriter>>(blobpool::begin_part, std::move(table));
 }
 
 Task<Result<CommitResult>> MemberCore::commit(CommitRequest request) {

@@ -17,7 +17,7 @@ class MemberCore : public Member {
   Task<MemberStatus> get_status() override;
   Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) override;
   Task<Status> wait_until_live(Duration timeout) override;
-  Task<Result<std::shared_ptr<PartWriter>>> begin_part() override;
+  Task<Result<std::shared_ptr<PartWriter>>> begin_part(std::string table) override;
   Task<Result<CommitResult>> commit(CommitRequest request) override;
   Task<Result<CommitResult>> find_commit(std::string idempotency_key) override;
   Task<Result<std::vector<TableInfo>>> list_tables(ListOptions options) override;

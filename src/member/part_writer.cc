@@ -134,6 +134,7 @@ class BufferedPartWriter final : public PartWriter {
   }
 
   Task<Result<std::shared_ptr<const StagedPart>>> finish() override {
+    pack_small_content();
     std::shared_ptr<const StagedPart> staged;
     CO_RETURN_IF_ERROR(co_await flush_and_run([&]() -> Task<Status> {
       CO_ASSIGN_OR_RETURN(UploadedPart uploaded, co_await uploader_->finish());
@@ -146,6 +147,22 @@ class BufferedPartWriter final : public PartWriter {
 
  private:
   using Step = std::function<Task<Status>()>;
+
+  /// Does the work of a small part's buffered calls on the caller's thread.
+  void pack_small_content() {
+    std::vector<BufferedFile> files;
+    files.reserve(buffered_calls_.size());
+    for (const auto& call : buffered_calls_) {
+      if (const auto* path = std::get_if<std::string>(&call)) {
+        files.push_back({*path});
+      } else if (std::holds_alternative<ByteChain>(call) && !files.empty()) {
+        files.back().content.append(std::get<ByteChain>(call));
+      } else {
+        return;
+      }
+    }
+    if (uploader_ && uploader_->set_small_content(files)) buffered_calls_.clear();
+  }
 
   Task<Status> flush_if_full() {
     if (buffered_size_ < kMaxBufferedSize && buffered_calls_.size() < kMaxBufferedCallCount) {
@@ -228,11 +245,11 @@ class BufferedPartWriter final : public PartWriter {
 
 }  // namespace
 
-Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services) {
+Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services, std::string table) {
   ASSIGN_OR_RETURN(std::shared_ptr<CommitQueue> commit_queue,
                    services.own_namespace.get_live_commit_queue());
-  ASSIGN_OR_RETURN(auto uploader,
-                   services.blobs.begin_upload(commit_queue->get_pins().create_pin()));
+  ASSIGN_OR_RETURN(auto uploader, services.blobs.begin_upload(commit_queue->get_pins().create_pin(),
+                                                              std::move(table)));
   return make_shared_on<BufferedPartWriter>(services.runtime, services, std::move(commit_queue),
                                             std::move(uploader));
 }

@@ -5,7 +5,7 @@
 
 namespace blobpool {
 
-Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services);
+Result<std::shared_ptr<PartWriter>> begin_part(const PartServices& services, std::string table);
 
 std::shared_ptr<const StagedPart> make_staged_part(const PartServices& services, UploadedPart part,
                                                    PartBases bases = {});

@@ -39,13 +39,11 @@ Task<ManifestCache::ManifestResult> ManifestCache::load_manifest(ManifestId id) 
   co_return load.get_value();
 }
 
-Task<ManifestCache::ManifestResult> ManifestCache::add_manifest(ManifestId id, Bytes encoded) {
-  CO_ASSIGN_OR_RETURN(Manifest decoded, co_await context_.run_computation(encoded.size(), [&] {
-    return decode_manifest(id, encoded);
-  }));
+std::shared_ptr<const Manifest> ManifestCache::add_manifest(const ManifestId& id,
+                                                            Manifest decoded) {
   auto manifest = std::make_shared<const Manifest>(std::move(decoded));
   manifests_.insert_value(id, manifest, estimate_manifest_size(*manifest));
-  co_return manifest;
+  return manifest;
 }
 
 Task<ManifestCache::ManifestResult> ManifestCache::download_manifest(ManifestId id) {
@@ -53,9 +51,11 @@ Task<ManifestCache::ManifestResult> ManifestCache::download_manifest(ManifestId 
   const ByteRange range{id.offset - prefix_size, std::uint64_t{prefix_size} + id.length};
   co_return co_await context_.read_blob_range(
       id.blob, range, [&](Bytes content) -> Task<ManifestResult> {
-        ManifestResult manifest = co_await add_manifest(id, content.get_slice(prefix_size));
-        if (manifest && prefix_size > 0)
-          cache_local_chunks(**manifest, id.blob, range.offset, content);
+        CO_ASSIGN_OR_RETURN(Manifest decoded, co_await context_.run_computation(id.length, [&] {
+          return decode_manifest(id, content.get_slice(prefix_size));
+        }));
+        std::shared_ptr<const Manifest> manifest = add_manifest(id, std::move(decoded));
+        if (prefix_size > 0) cache_local_chunks(*manifest, id.blob, range.offset, content);
         co_return manifest;
       });
 }

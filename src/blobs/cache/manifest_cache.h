@@ -20,8 +20,7 @@ class ManifestCache {
       : context_(context), blocks_(blocks), manifests_(context.budget.manifest_cache) {}
 
   Task<ManifestResult> load_manifest(ManifestId id);
-  /// Verifies, decodes and caches a manifest whose bytes the caller has.
-  Task<ManifestResult> add_manifest(ManifestId id, Bytes encoded);
+  std::shared_ptr<const Manifest> add_manifest(const ManifestId& id, Manifest decoded);
   /// Returns nullptr unless the manifest is cached.
   std::shared_ptr<const Manifest> find_manifest(const ManifestId& id);
 

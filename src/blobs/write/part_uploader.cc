@@ -3,11 +3,10 @@
 #include <algorithm>
 #include <map>
 
-#include "base/hashing.h"
 #include "blobpool/part.h"
-#include "blobs/checksums.h"
 #include "blobs/write/chunk_buffer.h"
 #include "blobs/write/chunk_pipeline.h"
+#include "blobs/write/last_pack.h"
 
 namespace blobpool {
 namespace {
@@ -18,14 +17,13 @@ constexpr std::uint32_t kSmallAllowanceDivisor = 32;
 constexpr std::size_t kMaxChunksPerPart = 1U << 20U;
 // Reuse costs a GET, for which a smaller file would miss the pack and the commit of its burst.
 constexpr std::uint64_t kMinReusedFileSize = 4 * kKiB;
+// Hashing this much blocks the caller's thread for 0.1 ms.
+constexpr std::uint64_t kMaxSmallContentSize = 128 * kKiB;
+// The manifest and the coroutine frames of a part in progress.
+constexpr std::uint64_t kMinSmallContentCost = 8 * kKiB;
 
 std::unexpected<Error> make_finished_error() {
   return make_error(ErrorCode::invalid_argument, "the part is already finished");
-}
-
-std::unexpected<Error> make_directory_error(std::string_view path, std::string_view child_path) {
-  return make_error(ErrorCode::invalid_argument, "path={:?} is both a file and a directory of {:?}",
-                    path, child_path);
 }
 
 /// Splits files into chunks, reserves the memory for them, and builds the manifest.
@@ -34,10 +32,11 @@ std::unexpected<Error> make_directory_error(std::string_view path, std::string_v
 /// with more than its small allowance in a partial chunk.
 class StreamingPartUploader final : public PartUploader {
  public:
-  StreamingPartUploader(UploadServices services, std::shared_ptr<WritePin> pin)
+  StreamingPartUploader(UploadServices services, std::shared_ptr<WritePin> pin, std::string table)
       : services_(services),
         context_(services.context),
         pin_(std::move(pin)),
+        table_(std::move(table)),
         pipeline_(std::make_shared<ChunkPipeline>(context_, services.deduplicator, pin_)) {}
   StreamingPartUploader(const StreamingPartUploader&) = delete;
   StreamingPartUploader& operator=(const StreamingPartUploader&) = delete;
@@ -50,7 +49,7 @@ class StreamingPartUploader final : public PartUploader {
       return make_error(ErrorCode::too_large, "the part exceeds max_file_count={}",
                         kMaxFilesPerPart);
     }
-    RETURN_IF_ERROR(check_path_is_free(path));
+    RETURN_IF_ERROR(check_path_is_free(files_, path));
     select_file(files_[std::move(path)]);
     return {};
   }
@@ -136,25 +135,43 @@ class StreamingPartUploader final : public PartUploader {
     return files_.contains(path);
   }
 
+  bool set_small_content(std::span<const BufferedFile> files) override {
+    std::uint64_t byte_count = 0;
+    for (const BufferedFile& file : files) {
+      if (services_.deduplicator.is_candidate(file.content.size())) return false;
+      byte_count += file.content.size();
+    }
+    if (current_file_ != nullptr ||
+        byte_count > std::min<std::uint64_t>(kMaxSmallContentSize, context_.options.chunk_size)) {
+      return false;
+    }
+    Result<LastPack> packed = pack_whole_part(files);
+    if (!packed) return false;
+    last_pack_ = *std::move(packed);
+    content_hash_ = compute_content_hash(last_pack_.manifest);
+    written_bytes_ = byte_count;
+    return true;
+  }
+
   Task<Result<UploadedPart>> finish() override {
     if (std::exchange(is_finished_, true)) co_return make_finished_error();
-    end_chunk();
-    bulk_memory_ = {};
-    // The manifest's own pack must end with a chunk that the manifest names.
-    if (!unused_scratch_ids_.empty()) CO_RETURN_IF_ERROR(co_await pipeline_->flush_chunks());
-    const Semaphore::Permit small_memory = std::exchange(small_memory_, {}).split(written_bytes_);
-    CO_ASSIGN_OR_RETURN(Pack last_pack, co_await pipeline_->drain_chunks());
+    const bool is_packed = last_pack_.manifest_length > 0;
+    CO_ASSIGN_OR_RETURN(const Semaphore::Permit small_memory,
+                        co_await (is_packed ? admit_small_content() : drain_pipeline()));
 
-    UploadedPart part{.pin = pin_};
-    Manifest manifest = build_manifest();
+    UploadedPart part{.content_hash = content_hash_, .pin = pin_};
+    const Manifest& manifest = last_pack_.manifest;
     for (const ManifestFile& file : manifest.files) part.byte_count += file.size;
-    part.content_hash = co_await context_.run_computation(
-        estimate_manifest_size(manifest), [&] { return compute_content_hash(manifest); });
     const bool is_tiny_file = manifest.files.size() == 1 && part.byte_count < kMinReusedFileSize;
     if (!is_tiny_file && co_await reuse_identical_part(part)) {
-      context_.statistics.deduplicated_bytes += last_pack.get_size();
+      context_.statistics.deduplicated_bytes += last_pack_.get_data_size();
+      last_pack_ = {};
     } else {
-      CO_RETURN_IF_ERROR(co_await store_manifest(std::move(manifest), std::move(last_pack), part));
+      if (!is_packed) {
+        co_await context_.run_computation(estimate_manifest_size(manifest),
+                                          [&] { last_pack_.append_manifest(); });
+      }
+      CO_RETURN_IF_ERROR(co_await store_last_pack(part));
     }
     CO_RETURN_IF_ERROR(co_await pipeline_->wait_for_uploads());
     CO_RETURN_IF_ERROR(pin_->check_lease());
@@ -163,6 +180,30 @@ class StreamingPartUploader final : public PartUploader {
 
  private:
   using ChunkList = std::vector<std::shared_ptr<const Chunk>>;
+
+  /// Returns the memory for the bytes of set_small_content().
+  Task<Result<Semaphore::Permit>> admit_small_content() {
+    std::optional<Semaphore::Permit> memory = co_await context_.small_upload_memory.acquire(
+        table_, std::max(written_bytes_, kMinSmallContentCost), context_.get_deadline());
+    if (!memory) co_return make_memory_error();
+    context_.statistics.written_bytes += written_bytes_;
+    context_.statistics.deduplicated_bytes += written_bytes_ - last_pack_.get_data_size();
+    co_return *std::move(memory);
+  }
+
+  /// Sets `last_pack_` and `content_hash_`, and returns the small memory that the part still needs.
+  Task<Result<Semaphore::Permit>> drain_pipeline() {
+    end_chunk();
+    bulk_memory_ = {};
+    // The manifest's own pack must end with a chunk that the manifest names.
+    if (!unused_scratch_ids_.empty()) CO_RETURN_IF_ERROR(co_await pipeline_->flush_chunks());
+    Semaphore::Permit small_memory = std::exchange(small_memory_, {}).split(written_bytes_);
+    CO_ASSIGN_OR_RETURN(last_pack_.pack, co_await pipeline_->drain_chunks());
+    const Manifest& manifest = last_pack_.manifest = build_manifest();
+    content_hash_ = co_await context_.run_computation(
+        estimate_manifest_size(manifest), [&] { return compute_content_hash(manifest); });
+    co_return small_memory;
+  }
 
   void select_file(ChunkList& file) {
     end_chunk();
@@ -176,20 +217,6 @@ class StreamingPartUploader final : public PartUploader {
     }
     RETURN_IF_ERROR(pipeline_->get_status());
     return pin_->check_lease();
-  }
-
-  /// A part must be exportable to a file system, so no path may be a directory of another.
-  [[nodiscard]] Status check_path_is_free(std::string_view path) const {
-    if (has_file(path)) return make_error(ErrorCode::invalid_argument, "duplicate path={:?}", path);
-    const std::string prefix = fmt::format("{}/", path);
-    const auto child = files_.lower_bound(prefix);
-    if (child != files_.end() && child->first.starts_with(prefix)) {
-      return make_directory_error(path, child->first);
-    }
-    for (auto end = path.find('/'); end != std::string_view::npos; end = path.find('/', end + 1)) {
-      if (has_file(path.substr(0, end))) return make_directory_error(path.substr(0, end), path);
-    }
-    return {};
   }
 
   [[nodiscard]] Status check_chunk_count(std::size_t added_count) const {
@@ -215,20 +242,22 @@ class StreamingPartUploader final : public PartUploader {
     co_return Status();
   }
 
+  [[nodiscard]] std::unexpected<Error> make_memory_error() const {
+    return make_error(ErrorCode::overloaded, "no upload memory within timeout={}s",
+                      to_seconds(context_.options.request_timeout));
+  }
+
   /// Replaces `permit` with one of `byte_count` units.
-  Task<Status> acquire_memory(Semaphore& semaphore, std::uint64_t byte_count,
+  Task<Status> acquire_memory(FairSemaphore& semaphore, std::uint64_t byte_count,
                               Semaphore::Permit& permit) {
     permit = {};
-    std::optional<Semaphore::Permit> acquired = semaphore.try_acquire(byte_count);
+    std::optional<Semaphore::Permit> acquired = semaphore.try_acquire(table_, byte_count);
     if (!acquired) {
       pipeline_->set_blocked(true);
-      acquired = co_await semaphore.acquire(byte_count, context_.get_deadline());
+      acquired = co_await semaphore.acquire(table_, byte_count, context_.get_deadline());
       pipeline_->set_blocked(false);
     }
-    if (!acquired) {
-      co_return make_error(ErrorCode::overloaded, "no upload memory within timeout={}s",
-                           to_seconds(context_.options.request_timeout));
-    }
+    if (!acquired) co_return make_memory_error();
     permit = *std::move(acquired);
     co_return Status();
   }
@@ -244,8 +273,10 @@ class StreamingPartUploader final : public PartUploader {
 
   Manifest build_manifest() {
     Manifest manifest;
+    manifest.files.reserve(files_.size());
     for (const auto& [path, chunks] : std::exchange(files_, {})) {
       ManifestFile& file = manifest.files.emplace_back(path);
+      file.chunks.reserve(chunks.size());
       for (const std::shared_ptr<const Chunk>& source : chunks) {
         Chunk& chunk = file.chunks.emplace_back(*source);
         const bool is_carried_over = chunk.location.blob_size != 0;
@@ -272,33 +303,26 @@ class StreamingPartUploader final : public PartUploader {
     return last_pack.get_size() <= kMaxSmallPackSize ? PackSharing::in_burst : PackSharing::never;
   }
 
-  /// Stores `last_pack` with the manifest at its end, and sets the manifest of `part`.
-  Task<Status> store_manifest(Manifest manifest, Pack last_pack, UploadedPart& part) {
-    Bytes encoded;
-    Hash encoded_hash;
-    co_await context_.run_computation(estimate_manifest_size(manifest), [&] {
-      encoded = encode_manifest(manifest);
-      encoded_hash = compute_hash(encoded.get_view());
-    });
-    const std::uint32_t manifest_offset =
-        last_pack.append_pack({encoded, {encoded_hash}, compute_crc32c(encoded.get_view())});
-    const PackSharing sharing = get_pack_sharing(last_pack, manifest.files.size());
-    CO_ASSIGN_OR_RETURN(const ChunkLocation location, co_await services_.combiner.store_pack(
-                                                          std::move(last_pack), pin_, sharing));
-    part.manifest_id = {location.blob, location.offset + manifest_offset,
-                        static_cast<std::uint32_t>(encoded.size()), location.blob_size,
-                        compute_checksum(encoded.get_view())};
-    CO_ASSIGN_OR_RETURN(part.manifest,
-                        co_await services_.manifests.add_manifest(part.manifest_id, encoded));
-    part.manifest_id.self_contained_size =
-        compute_self_contained_size(part.manifest_id, *part.manifest);
+  /// Stores `last_pack_`, and sets the manifest of `part`.
+  Task<Status> store_last_pack(UploadedPart& part) {
+    const PackSharing sharing = get_pack_sharing(last_pack_.pack, last_pack_.manifest.files.size());
+    const std::uint32_t pack_size = last_pack_.pack.get_size();
+    CO_ASSIGN_OR_RETURN(
+        const ChunkLocation location,
+        co_await services_.combiner.store_pack(std::move(last_pack_.pack), pin_, sharing));
+    part.manifest_id = last_pack_.resolve_locations(location, pack_size);
+    part.manifest =
+        services_.manifests.add_manifest(part.manifest_id, std::move(last_pack_.manifest));
     co_return Status();
   }
 
   UploadServices services_;
   BlobContext& context_;
   std::shared_ptr<WritePin> pin_;
+  std::string table_;
   std::shared_ptr<ChunkPipeline> pipeline_;
+  LastPack last_pack_;
+  Hash content_hash_;
 
   std::map<std::string, ChunkList, std::less<>> files_;
   std::map<std::uint64_t, ChunkList> scratch_files_;
@@ -321,8 +345,8 @@ class StreamingPartUploader final : public PartUploader {
 }  // namespace
 
 std::unique_ptr<PartUploader> make_part_uploader(UploadServices services,
-                                                 std::shared_ptr<WritePin> pin) {
-  return std::make_unique<StreamingPartUploader>(services, std::move(pin));
+                                                 std::shared_ptr<WritePin> pin, std::string table) {
+  return std::make_unique<StreamingPartUploader>(services, std::move(pin), std::move(table));
 }
 
 }  // namespace blobpool

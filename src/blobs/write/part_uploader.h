@@ -17,6 +17,7 @@ struct UploadServices {
 };
 
 std::unique_ptr<PartUploader> make_part_uploader(UploadServices services,
-                                                 std::shared_ptr<WritePin> pin);
+                                                 std::shared_ptr<WritePin> pin,
+                                                 std::string table = {});
 
 }  // namespace blobpool

@@ -78,7 +78,7 @@ Task<ApiResult> insert_part(const ApiRequest& request) {
                          "a mutation needs exactly one base parameter, but the request has {}",
                          bases.size());
   }
-  CO_ASSIGN_OR_RETURN(const auto writer, co_await request.member.begin_part());
+  CO_ASSIGN_OR_RETURN(const auto writer, co_await request.member.begin_part(table));
   CO_RETURN_IF_ERROR(co_await write_tar_to_part(*request.message.body, *writer));
   if (!bases.empty()) co_return co_await commit_mutation(request, *writer, bases.front());
   co_return co_await commit_insert(request, *writer,

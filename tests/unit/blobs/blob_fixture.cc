@@ -45,7 +45,7 @@ BlobStore& BlobTest::add_store(BlobStoreOptions options) {
 }
 
 std::unique_ptr<PartUploader> BlobTest::begin_upload(BlobStore& store) {
-  return store.begin_upload(std::make_shared<FakePin>(namespace_)).value();
+  return store.begin_upload(std::make_shared<FakePin>(namespace_), "events").value();
 }
 
 Task<Status> BlobTest::write_files(PartUploader& uploader, Files files, std::size_t piece_size) {
