@@ -5,3 +5,10 @@ find_package(Boost REQUIRED COMPONENTS process)
 blobpool_add_module(cli blobpool_server blobpool_load_generator Boost::process
                     CLI11::CLI11 tomlplusplus::tomlplusplus indicators::indicators)
 blobpool_add_program(blobpool main.cc blobpool_cli)
+
+# A sanitizer needs its own allocator.
+if(NOT BLOBPOOL_SANITIZERS)
+  find_package(mimalloc CONFIG REQUIRED)
+  target_sources(blobpool PRIVATE allocator_main.cc)
+  target_link_libraries(blobpool PRIVATE mimalloc)
+endif()
