@@ -83,6 +83,7 @@ def measure_workload(
     arguments: Sequence[str],
     settings: RunSettings,
     *,
+    writer_count: int = WRITER_COUNT,
     reader_count: int = READER_COUNT,
     is_sampled: bool = False,
     part_rate: float | None = None,
@@ -90,7 +91,7 @@ def measure_workload(
     settings = replace(settings, part_rate=settings.part_rate or part_rate)
     with settings.create_cluster(is_sampled=is_sampled) as cluster:
         writers, readers = cluster.start_fleet(
-            WRITER_COUNT, reader_count, arguments=settings.serve_arguments
+            writer_count, reader_count, arguments=settings.serve_arguments
         )
         initial_totals = _read_totals(cluster, writers, readers)
         arguments = [*arguments, *(_SAMPLED_READS if is_sampled else ())]
@@ -135,6 +136,16 @@ SCENARIOS: dict[str, Scenario] = {
     ),
     "many-small": partial(measure_workload, ["small", "--threads", "8"], part_rate=10_000),
     "burst": partial(measure_workload, ["burst", "--threads", "8"], part_rate=10_000),
+    "one-writer": partial(
+        measure_workload, ["small", "--threads", "8"], writer_count=1, part_rate=10_000
+    ),
+    # The other tables get 1,000 parts/s, as in `one-writer --rate 1000`.
+    "hot-table": partial(
+        measure_workload,
+        ["burst", "--threads", "8", "--hot-table-share", "0.95"],
+        writer_count=1,
+        part_rate=20_000,
+    ),
     "240-members": partial(measure_workload, ["mixed"], reader_count=240 - WRITER_COUNT),
     "cpp-44kb": partial(measure_interface, "44KB", 8, True),
     "http-44kb": partial(measure_interface, "44KB", 8, False),

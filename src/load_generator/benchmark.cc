@@ -183,13 +183,15 @@ PartHandle Benchmark::create_part(std::size_t writer_index, std::size_t table_in
       PartContent{run_id_ + number, shape.size, shape.file_count});
 }
 
-Task<Status> Benchmark::send_insert(PartHandle part, std::vector<PartHandle> replaced_parts) {
+Task<Status> Benchmark::send_insert(PartHandle part, std::vector<PartHandle> replaced_parts,
+                                    bool is_hot) {
   std::vector<std::string> replaced_names;
   for (const PartHandle& replaced : replaced_parts) replaced_names.push_back(replaced->name.part);
   registry_.record_insert_sent(part);
-  CO_ASSIGN_OR_RETURN(part->position,
-                      co_await run_on_io_thread(fleet_.writers[part->writer_index]->insert_part(
-                          part->name, part->content, std::move(replaced_names))));
+  MemberDriver& writer = is_hot && fleet_.hot_table_writer ? *fleet_.hot_table_writer
+                                                           : *fleet_.writers[part->writer_index];
+  CO_ASSIGN_OR_RETURN(part->position, co_await run_on_io_thread(writer.insert_part(
+                                          part->name, part->content, std::move(replaced_names))));
   registry_.record_insert_acknowledged(part, part->content.size <= options_.max_read_part_size);
   for (const PartHandle& replaced : replaced_parts) replaced->is_removal_acknowledged = true;
   if (!replaced_parts.empty()) ++report_.merge_count;
@@ -202,7 +204,8 @@ Task<Result<Benchmark::Outcome>> Benchmark::insert_part(TimePoint scheduled_at, 
   const PartHandle part =
       create_part(plan.writer_index, plan.table_index, {plan.size, shape.file_count});
   CO_RETURN_IF_ERROR(co_await send_insert(
-      part, registry_.take_oldest_parts(part->name.table, plan.is_merge ? kMergeWidth : 0)));
+      part, registry_.take_oldest_parts(part->name.table, plan.is_merge ? kMergeWidth : 0),
+      plan.is_hot));
 
   const TimePoint now = runtime_.get_time();
   report_.record_acknowledgement(now - start_time_, plan.size);

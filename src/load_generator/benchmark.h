@@ -17,6 +17,9 @@ namespace blobpool::bench {
 struct Fleet {
   std::vector<std::unique_ptr<MemberDriver>> writers;
   std::vector<std::unique_ptr<MemberDriver>> readers;
+  /// The first writer, on connections of its own, so that the inserts of other tables do not wait
+  /// for those of the hot table. Null if that writer is embedded.
+  std::unique_ptr<MemberDriver> hot_table_writer;
 };
 
 struct BenchmarkOptions {
@@ -66,7 +69,8 @@ class Benchmark {
   Outcome record_wrong_answer(std::string description);
 
   PartHandle create_part(std::size_t writer_index, std::size_t table_index, PartShape shape);
-  Task<Status> send_insert(PartHandle part, std::vector<PartHandle> replaced_parts);
+  Task<Status> send_insert(PartHandle part, std::vector<PartHandle> replaced_parts,
+                           bool is_hot = false);
   Task<Result<Outcome>> insert_part(TimePoint scheduled_at, PlannedPart plan);
   Task<Result<Outcome>> drop_part();
   Task<Result<Outcome>> read_range(TimePoint scheduled_at);

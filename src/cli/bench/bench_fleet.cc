@@ -62,9 +62,13 @@ Task<Status> BenchFleet::connect_members(BenchFleetOptions options) {
       drivers->push_back(std::make_unique<bench::MemberDriver>(std::move(client)));
     }
   }
-  // A wrong address or token fails here, and not in each operation.
-  if (!fleet_.writers.empty())
+  if (!options.writer_urls.empty()) {
+    CO_ASSIGN_OR_RETURN(api::Client client,
+                        create_client(options.client, options.writer_urls.front()));
+    fleet_.hot_table_writer = std::make_unique<bench::MemberDriver>(std::move(client));
+    // A wrong address or token fails here, and not in each operation.
     CO_RETURN_IF_ERROR(co_await fleet_.writers.front()->get_client().get_status());
+  }
   for (const std::string& name : options.embedded_writer_names) {
     CO_RETURN_IF_ERROR(co_await start_embedded_writer(options, name));
   }
