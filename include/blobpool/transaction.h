@@ -60,7 +60,8 @@ struct CommitRequest {
   /// Applied in order, and atomically.
   std::vector<Operation> operations;
   /// A request that repeats the key of a committed one does nothing, or fails with `conflict` if
-  /// its operations differ. A namespace remembers its newest kMaxIdempotencyKeyCount keys.
+  /// its operations differ. A namespace remembers its newest kMaxIdempotencyKeyCount keys, and all
+  /// of the last kIdempotencyKeyRetention.
   std::string idempotency_key;
   /// Set it if the caller waits for many parallel commits, as an engine does for its files. The
   /// commit then waits a few milliseconds for parts that have just been begun, to share one write.
@@ -68,6 +69,8 @@ struct CommitRequest {
 };
 
 inline constexpr std::size_t kMaxIdempotencyKeyCount = 250'000;
+/// Exceeds the default retry timeout of the clients.
+inline constexpr Duration kIdempotencyKeyRetention = 2min;
 
 struct CommitResult {
   /// Opaque. See ReadOptions::min_position.

@@ -43,11 +43,13 @@ static LogEntry read_message(const proto::LogEntry& message) {
 
 static void write_message(const CheckpointShard& shard, proto::CheckpointShard& message) {
   message.set_ref_count(shard.ref_count);
+  message.set_last_committed_at(shard.last_committed_at.time_since_epoch().count());
   write_message(shard.content, *message.mutable_content());
 }
 
 static CheckpointShard read_message(const proto::CheckpointShard& message) {
-  return {message.ref_count(), read_message(message.content())};
+  return {message.ref_count(), read_message(message.content()),
+          WallTime(std::chrono::milliseconds(message.last_committed_at()))};
 }
 
 static void write_message(const Checkpoint& checkpoint, proto::Checkpoint& message) {

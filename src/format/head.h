@@ -36,6 +36,8 @@ struct LogEntry {
 struct CheckpointShard {
   std::uint64_t ref_count = 0;
   LogObject content;
+  /// Of its newest idempotency record.
+  WallTime last_committed_at;
 };
 
 /// The exact state after transaction `sequence`, which is the last of a batch.

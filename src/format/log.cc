@@ -41,11 +41,13 @@ static void write_message(const IdempotencyRecord& record, proto::IdempotencyRec
   message.set_key_high(record.key_high);
   message.set_key_low(record.key_low);
   message.set_request_checksum(record.request_checksum);
+  message.set_committed_at(record.committed_at.time_since_epoch().count());
   message.set_sequence(record.sequence);
 }
 
 static IdempotencyRecord read_message(const proto::IdempotencyRecord& message) {
-  return {message.key_high(), message.key_low(), message.request_checksum(), message.sequence()};
+  return {message.key_high(), message.key_low(), message.request_checksum(), message.sequence(),
+          WallTime(std::chrono::milliseconds(message.committed_at()))};
 }
 
 static void write_message(const Transaction& transaction, proto::Transaction& message) {

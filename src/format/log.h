@@ -124,6 +124,8 @@ struct IdempotencyRecord {
   std::uint64_t key_low = 0;
   std::uint64_t request_checksum = 0;
   Sequence sequence = 0;
+  /// Zero in a record of format version 1.
+  WallTime committed_at;
 };
 
 /// An atomic change, fully resolved: every drop removes a ref that exists, and every put adds one

@@ -59,6 +59,7 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   if (request.idempotency) {
     transaction.idempotency = request.idempotency;
     transaction.idempotency->sequence = sequence;
+    transaction.idempotency->committed_at = time_;
     batch_summary_.apply_transaction({.idempotency = transaction.idempotency});
   }
   if (transaction.has_effect()) {

@@ -69,14 +69,21 @@ Task<Result<LogObject>> write_object(Pool& pool, const Head& head, std::function
 Task<Status> rotate_idempotency_shards(Pool& pool, const Head& head, SummaryRecords& summary,
                                        std::vector<CheckpointShard>& shards,
                                        RequestClass request_class) {
-  if (summary.idempotency_records.size() < kIdempotencyShardRecordCount) co_return Status();
-  const SummaryRecords shard{.idempotency_records = std::exchange(summary.idempotency_records, {})};
-  CO_ASSIGN_OR_RETURN(
-      LogObject content,
-      co_await write_object(pool, head, [&] { return encode_summary(shard); }, request_class));
-  shards.push_back({shard.idempotency_records.size(), std::move(content)});
+  std::vector<IdempotencyRecord>& records = summary.idempotency_records;
+  if (records.empty()) co_return Status();
+  const WallTime last_committed_at = records.back().committed_at;
+  if (records.size() >= kIdempotencyShardRecordCount) {
+    const SummaryRecords shard{.idempotency_records = std::exchange(records, {})};
+    CO_ASSIGN_OR_RETURN(
+        LogObject content,
+        co_await write_object(pool, head, [&] { return encode_summary(shard); }, request_class));
+    shards.push_back({shard.idempotency_records.size(), std::move(content), last_committed_at});
+  }
   auto oldest = shards.end();
-  for (std::uint64_t count = 0; oldest != shards.begin() && count < kMaxIdempotencyKeyCount;) {
+  std::uint64_t count = records.size();
+  while (
+      oldest != shards.begin() &&
+      !is_idempotency_key_expired(std::prev(oldest)->last_committed_at, count, last_committed_at)) {
     count += (--oldest)->ref_count;
   }
   shards.erase(shards.begin(), oldest);

@@ -7,6 +7,13 @@
 
 namespace blobpool {
 
+bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count,
+                                WallTime last_committed_at) {
+  // A clock that has been set back must not stop the expiry.
+  return newer_count >= kMaxIdempotencyKeyCount &&
+         std::chrono::abs(last_committed_at - committed_at) > kIdempotencyKeyRetention;
+}
+
 NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
     : reissued_sequence_(records.reissued_sequence), follow_rules_(records.follow_rules) {
   handovers_.add_handovers(records.handovers);
@@ -119,11 +126,13 @@ void NamespaceSummary::add_idempotency_record(const IdempotencyRecord& record) {
   record_indexes_[{record.key_high, record.key_low}] =
       expired_record_count_ + idempotency_records_.size();
   idempotency_records_.push_back(record);
-  if (idempotency_records_.size() <= kMaxIdempotencyKeyCount) return;
-  const IdempotencyRecord& oldest = idempotency_records_.front();
-  record_indexes_.erase({oldest.key_high, oldest.key_low});
-  idempotency_records_.pop_front();
-  ++expired_record_count_;
+  while (is_idempotency_key_expired(idempotency_records_.front().committed_at,
+                                    idempotency_records_.size() - 1, record.committed_at)) {
+    const IdempotencyRecord& oldest = idempotency_records_.front();
+    record_indexes_.erase({oldest.key_high, oldest.key_low});
+    idempotency_records_.pop_front();
+    ++expired_record_count_;
+  }
 }
 
 }  // namespace blobpool

@@ -12,6 +12,11 @@
 
 namespace blobpool {
 
+/// True if a key of `committed_at` is forgotten once `newer_count` keys follow it, up to one of
+/// `last_committed_at`.
+bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count,
+                                WallTime last_committed_at);
+
 /// The state of a namespace other than its refs: version vectors, follow rules and cursors,
 /// handovers and idempotency keys. It is a function of the log, and a checkpoint stores it as
 /// SummaryRecords.

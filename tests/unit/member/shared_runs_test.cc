@@ -97,12 +97,31 @@ TEST_F(SharedRunsTest, NewFollowerOfMutualFollowersComparesWithOnlyOne) {
   EXPECT_EQ(fixture.get_status(follower).statistics.replication.resynchronization_count, 1);
 }
 
+Task<Status> commit_key(const MemberFixture::Process& process, std::size_t index) {
+  CommitRequest request{.idempotency_key = std::to_string(index)};
+  request.operations.emplace_back(DropOperation{"t", "p"});
+  co_return (co_await process.member->commit(std::move(request))).transform([](const auto&) {});
+}
+
+TEST_F(SharedRunsTest, IdempotencyKeysOfABurstLastForTheirRetention) {
+  constexpr std::size_t kKeyCount = kMaxIdempotencyKeyCount + 100'000;
+  auto& member = fixture.start_live_member("member", {}, "disk");
+  ASSERT_TRUE(fixture.time.run(run_in_parallel(fixture.runtime, kKeyCount, 5000,
+                                               std::bind_front(commit_key, std::cref(member)))));
+  fixture.time.run_for(90s);
+  ASSERT_TRUE(fixture.time.run(commit_key(member, kKeyCount)));
+  member.kill();
+  const auto& restarted = fixture.start_live_member("member", {}, "disk");
+  EXPECT_TRUE(fixture.time.run(restarted.member->find_commit("0")));
+
+  fixture.time.run_for(kIdempotencyKeyRetention);
+  ASSERT_TRUE(fixture.time.run(commit_key(restarted, kKeyCount + 1)));
+  EXPECT_TRUE(
+      has_error(fixture.time.run(restarted.member->find_commit("0")), ErrorCode::not_found));
+  EXPECT_TRUE(fixture.time.run(restarted.member->find_commit("110000")));
+}
+
 TEST_F(SharedRunsTest, IdempotencyKeysSurviveCheckpointsInShards) {
-  const auto commit_key = [](const Process& process, std::size_t index) -> Task<Status> {
-    CommitRequest request{.idempotency_key = std::to_string(index)};
-    request.operations.emplace_back(DropOperation{"t", "p"});
-    co_return (co_await process.member->commit(std::move(request))).transform([](const auto&) {});
-  };
   auto& member = fixture.start_live_member("member");
   ASSERT_TRUE(fixture.time.run(run_in_parallel(fixture.runtime, 20'000, 5000,
                                                std::bind_front(commit_key, std::cref(member)))));
