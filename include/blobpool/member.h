@@ -13,6 +13,7 @@
 #include "blobpool/options.h"
 #include "blobpool/part.h"
 #include "blobpool/part_feed.h"
+#include "blobpool/snapshot.h"
 #include "blobpool/statistics.h"
 #include "blobpool/transaction.h"
 
@@ -57,6 +58,8 @@ struct MemberStatus {
   std::set<std::string> void_snapshots;
   /// The head names a standby that has a MemberOptions::takeover_timeout.
   bool has_successor = false;
+  /// Why the last attempt to create or delete a scheduled snapshot failed.
+  std::optional<Error> snapshot_error;
 };
 
 struct ReadOptions {
@@ -67,6 +70,8 @@ struct ReadOptions {
   /// Selects the content that this member gave the part. Without it, a read of a part that
   /// `is_conflicted` fails with `conflict`.
   std::string origin;
+  /// Reads this snapshot instead of the current tables. An unknown one is `not_found`.
+  std::string snapshot;
 };
 
 struct ListOptions {
@@ -75,6 +80,8 @@ struct ListOptions {
   /// Exclusive.
   std::string start_after;
   std::size_t limit = std::numeric_limits<std::size_t>::max();
+  /// See ReadOptions.
+  std::string snapshot;
 };
 
 /// The parts that a table had when the listing was opened. Its memory does not grow with their
@@ -85,13 +92,6 @@ class PartListing {
 
   /// Returns the next parts, sorted by name, and none at the end. One call may be pending.
   virtual Task<Result<std::vector<PartInfo>>> read_parts() = 0;
-};
-
-struct SnapshotInfo {
-  std::string name;
-  std::uint64_t table_count = 0;
-  std::uint64_t part_count = 0;
-  std::uint64_t byte_count = 0;
 };
 
 /// One server's namespace in a pool.
@@ -155,8 +155,9 @@ class Member {
   /// see CommitRequest.
   virtual Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
                                                      std::string idempotency_key) = 0;
-  virtual Task<Result<CommitResult>> restore_snapshot(std::string name,
-                                                      std::string idempotency_key) = 0;
+  virtual Task<Result<RestoreResult>> restore_snapshot(std::string name,
+                                                       std::string idempotency_key,
+                                                       RestoreOptions options = {}) = 0;
   virtual Task<Result<CommitResult>> delete_snapshot(std::string name,
                                                      std::string idempotency_key) = 0;
   virtual Task<Result<std::vector<SnapshotInfo>>> list_snapshots() = 0;

@@ -69,6 +69,11 @@ struct MemberOptions {
   /// holder of that length then causes a failover. Set it where a dead machine costs more than that
   /// (journal/successor.md).
   std::optional<Duration> takeover_timeout;
+  /// Creates a snapshot of all tables in every interval, and deletes it after the retention. Set
+  /// both or neither. Off by default, because snapshots retain merged and dropped parts
+  /// (journal/snapshots.md).
+  std::optional<Duration> snapshot_interval;
+  std::optional<Duration> snapshot_retention;
 };
 
 }  // namespace blobpool

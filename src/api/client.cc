@@ -132,26 +132,33 @@ Task<Result<WriteResult>> Client::commit_transaction(json::array operations,
                     std::move(idempotency_key));
 }
 
-Task<Result<TableListDocument>> Client::list_tables(std::string min_position) const {
+Task<Result<TableListDocument>> Client::list_tables(std::string min_position,
+                                                    std::string snapshot) const {
   return fetch_document<TableListDocument>(
-      {.segments = {"v1", "tables"}, .query = {{"min_position", std::move(min_position)}}});
+      {.segments = {"v1", "tables"},
+       .query = {{"min_position", std::move(min_position)}, {"snapshot", std::move(snapshot)}}});
 }
 
-Task<Result<PartListDocument>> Client::list_parts(std::string table,
-                                                  std::string min_position) const {
-  return fetch_document<PartListDocument>({.segments = {"v1", "tables", std::move(table), "parts"},
-                                           .query = {{"min_position", std::move(min_position)}}});
+Task<Result<PartListDocument>> Client::list_parts(std::string table, std::string min_position,
+                                                  std::string snapshot) const {
+  return fetch_document<PartListDocument>(
+      {.segments = {"v1", "tables", std::move(table), "parts"},
+       .query = {{"min_position", std::move(min_position)}, {"snapshot", std::move(snapshot)}}});
 }
 
 Task<Result<PartDetailDocument>> Client::get_part(const FileRequest& file) const {
   return fetch_document<PartDetailDocument>(
       {.segments = {"v1", "tables", file.table, "parts", file.part},
-       .query = {{"min_position", file.min_position}, {"origin", file.origin}}});
+       .query = {{"min_position", file.min_position},
+                 {"origin", file.origin},
+                 {"snapshot", file.snapshot}}});
 }
 
 Task<Result<FileContent>> Client::read_file(FileRequest file) const {
   Request request{.segments = {"v1", "tables", file.table, "parts", file.part, "files", file.path},
-                  .query = {{"min_position", file.min_position}, {"origin", file.origin}},
+                  .query = {{"min_position", file.min_position},
+                            {"origin", file.origin},
+                            {"snapshot", file.snapshot}},
                   .is_streaming = true};
   if (file.range) request.headers.add("Range", http::format_range(*file.range));
   if (!file.content_hash.empty()) request.headers.add("If-Match", '"' + file.content_hash + '"');

@@ -72,6 +72,8 @@ struct FileRequest {
   std::string min_position;
   /// Selects among the contents of a conflicted part.
   std::string origin;
+  /// Empty for the current tables.
+  std::string snapshot;
 };
 
 struct FileContent {
@@ -94,8 +96,10 @@ class Client {
   Task<Result<WriteResult>> commit_transaction(json::array operations,
                                                std::string idempotency_key = {}) const;
 
-  Task<Result<TableListDocument>> list_tables(std::string min_position = {}) const;
-  Task<Result<PartListDocument>> list_parts(std::string table, std::string min_position = {}) const;
+  Task<Result<TableListDocument>> list_tables(std::string min_position = {},
+                                              std::string snapshot = {}) const;
+  Task<Result<PartListDocument>> list_parts(std::string table, std::string min_position = {},
+                                            std::string snapshot = {}) const;
   /// Describes the part that holds `file`.
   Task<Result<PartDetailDocument>> get_part(const FileRequest& file) const;
   Task<Result<FileContent>> read_file(FileRequest file) const;

@@ -90,19 +90,6 @@ struct ChangeListDocument {
 };
 BOOST_DESCRIBE_STRUCT(ChangeListDocument, (), (transactions, position))
 
-struct SnapshotDocument {
-  std::string name;
-  std::uint64_t table_count = 0;
-  std::uint64_t part_count = 0;
-  std::uint64_t bytes = 0;
-};
-BOOST_DESCRIBE_STRUCT(SnapshotDocument, (), (name, table_count, part_count, bytes))
-
-struct SnapshotListDocument {
-  std::vector<SnapshotDocument> snapshots;
-};
-BOOST_DESCRIBE_STRUCT(SnapshotListDocument, (), (snapshots))
-
 /// Each rule is MEMBER[:TABLE_GLOB].
 struct FollowListDocument {
   std::vector<std::string> follows;

@@ -59,6 +59,7 @@ struct StatusDocument {
   std::vector<std::string> conflicted_tables;
   StoreDocument store;
   std::optional<ErrorDocument> mount_error;
+  std::optional<ErrorDocument> snapshot_error;
   std::string version;
   std::vector<ProblemDocument> problems;
 };
@@ -67,7 +68,7 @@ BOOST_DESCRIBE_STRUCT(StatusDocument, (),
                        is_gc_leader, bytes, lease_margin_seconds, follows, sources,
                        uncommitted_relink_age_seconds, has_successor, void_snapshots,
                        unknown_sources, conflicted_part_count, conflicted_tables, store,
-                       mount_error, version, problems))
+                       mount_error, snapshot_error, version, problems))
 
 struct MemberDocument {
   std::string name;

@@ -19,7 +19,7 @@ class PoolCollector final : public Collector {
       : pool_(pool), members_(members), options_(std::move(options)) {}
 
   Task<Result<CollectionResult>> collect_garbage(CollectionOptions options) override {
-    if (options.is_erasure) {
+    if (options.is_erasure && !options.is_dry_run) {
       return runtime_.call(
           gc::erase_dropped_bytes(shared_, leader_, members_, options_.tuning, std::move(options)));
     }
@@ -104,6 +104,11 @@ class PoolCollector final : public Collector {
  private:
   Task<Result<CollectionResult>> preview_collection(CollectionOptions options) {
     const auto permit = co_await scan_lock_.acquire(1);
+    if (options.is_erasure) {
+      CO_RETURN_IF_ERROR(
+          co_await gc::erase_dropped_bytes(shared_, leader_, members_, options_.tuning, options));
+      options.is_full = true;
+    }
     co_return co_await gc::preview_collection(shared_, options_.tuning, std::move(options));
   }
 

@@ -3,6 +3,7 @@
 #include "blobpool/names.h"
 #include "member/conflicts.h"
 #include "member/position.h"
+#include "member/snapshots/snapshot_tables.h"
 
 namespace blobpool {
 
@@ -12,24 +13,37 @@ PartInfo make_part_info(std::string part, const Ref& ref) {
 }
 
 std::unexpected<Error> make_part_not_found(const RefName& name) {
-  return make_error(ErrorCode::not_found, "table={} has no part={}", name.first, name.second);
+  return make_error(ErrorCode::not_found, "table={} has no part={}", get_source_table(name.first),
+                    name.second);
 }
 
 Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services,
                                                  ListOptions options) {
   CO_ASSIGN_OR_RETURN(const NamespaceState* state,
                       co_await wait_for_position(services, options.min_position));
+  CO_ASSIGN_OR_RETURN(const std::string root, find_snapshot_prefix(state->refs, options.snapshot));
+  const std::string prefix = root + options.prefix;
   const std::string first_visible_name(1, kHiddenTablePrefix + 1);
   const LayeredRefs::Tables& tables = state->refs.get_tables();
   std::vector<TableInfo> infos;
   for (auto entry = tables.lower_bound(
-           std::max({options.prefix, options.start_after + '\0', first_visible_name}));
-       entry != tables.end() && entry->first.starts_with(options.prefix) &&
-       infos.size() < options.limit;
+           root + std::max({options.prefix, options.start_after + '\0', first_visible_name}));
+       entry != tables.end() && entry->first.starts_with(prefix) && infos.size() < options.limit;
        ++entry) {
-    infos.push_back({entry->first, entry->second.part_count, entry->second.byte_count});
+    infos.push_back(
+        {entry->first.substr(root.size()), entry->second.part_count, entry->second.byte_count});
   }
   co_return infos;
+}
+
+Task<Result<std::string>> wait_for_table(const CatalogServices& services, std::string table,
+                                         std::string min_position, std::string snapshot) {
+  // A snapshot does not depend on the table's sources.
+  CO_ASSIGN_OR_RETURN(
+      const NamespaceState* state,
+      co_await wait_for_position(services, std::move(min_position), snapshot.empty() ? table : ""));
+  CO_ASSIGN_OR_RETURN(const std::string prefix, find_snapshot_prefix(state->refs, snapshot));
+  co_return prefix + table;
 }
 
 Task<Result<RefList>> read_live_refs(const CatalogServices& services, RefName name) {
@@ -43,9 +57,10 @@ Task<Result<RefList>> read_live_refs(const CatalogServices& services, RefName na
 
 Task<Result<Ref>> find_ref(const CatalogServices& services, RefName name, ReadOptions options) {
   CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
-  CO_RETURN_IF_ERROR(
-      co_await wait_for_position(services, std::move(options.min_position), name.first));
-  CO_ASSIGN_OR_RETURN(RefList refs, co_await read_live_refs(services, name));
+  CO_ASSIGN_OR_RETURN(
+      const std::string stored_table,
+      co_await wait_for_table(services, name.first, options.min_position, options.snapshot));
+  CO_ASSIGN_OR_RETURN(RefList refs, co_await read_live_refs(services, {stored_table, name.second}));
   co_return select_ref(services.follower.get_table_writers(), name, std::move(refs),
                        options.origin);
 }

@@ -11,6 +11,9 @@ std::unexpected<Error> make_part_not_found(const RefName& name);
 
 Task<Result<std::vector<TableInfo>>> list_tables(const CatalogServices& services,
                                                  ListOptions options);
+/// Waits for `min_position`, and returns the name under which a read finds `table` of `snapshot`.
+Task<Result<std::string>> wait_for_table(const CatalogServices& services, std::string table,
+                                         std::string min_position, std::string snapshot);
 /// Fails unless the member is live.
 Task<Result<RefList>> read_live_refs(const CatalogServices& services, RefName name);
 /// Returns the part's visible ref.

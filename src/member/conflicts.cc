@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "member/catalog.h"
+#include "member/snapshots/snapshot_tables.h"
 
 namespace blobpool {
 namespace {
@@ -56,9 +57,10 @@ Result<Ref> select_ref(const TableWriters& writers, const RefName& name, RefList
   refs = select_live_refs(writers, table, std::move(refs));
   if (!is_divergent(refs)) return get_visible_ref(refs);
   return make_error(ErrorCode::conflict,
-                    "table={} part={} has different content from origin={}; select an origin, or "
+                    "{} has different content from origin={}; select an origin, or "
                     "drop the part on one of them",
-                    table, part, fmt::join(list_origins(writers, refs), " and origin="));
+                    describe_ref_name(name),
+                    fmt::join(list_origins(writers, refs), " and origin="));
 }
 
 PartInfo describe_part(const TableWriters& writers, const std::string& table, std::string part,

@@ -15,7 +15,8 @@
 #include "member/part_reader.h"
 #include "member/part_writer.h"
 #include "member/peer_status.h"
-#include "member/snapshots.h"
+#include "member/snapshots/restore.h"
+#include "member/snapshots/snapshots.h"
 #include "refs/head/migration.h"
 
 namespace blobpool {
@@ -49,6 +50,7 @@ Status check_member_options(const MemberOptions& options) {
                       "takeover_timeout={}s is below the minimum of {}s",
                       to_seconds(*options.takeover_timeout), to_seconds(kMinTakeoverTimeout));
   }
+  RETURN_IF_ERROR(check_snapshot_schedule(options));
   return check_follow_rules(options.follow_rules, options.name);
 }
 
@@ -81,6 +83,7 @@ Task<> MemberCore::open_pool() {
     Result<std::unique_ptr<Pool>> pool = co_await try_open();
     if (pool) {
       services_.emplace(*std::move(pool), environment_, options_);
+      snapshot_scheduler_.emplace(*services_->request_services, options_);
       serve_status(services_->channel, [this] { return describe_status(); });
       co_return;
     }
@@ -110,6 +113,7 @@ MemberStatus MemberCore::describe_status() const {
   services_->follower.describe_status(status);
   describe_conflicts(services_->follower.get_table_writers(),
                      services_->own_namespace.get_memory().get_state().refs, status);
+  if (snapshot_scheduler_) status.snapshot_error = snapshot_scheduler_->get_error();
   status.is_gc_leader = services_->collector->is_leader();
   status.statistics.blobs = services_->blobs->get_statistics();
   return status;
@@ -229,10 +233,11 @@ Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::st
       blobpool::create_snapshot, std::move(name), std::move(table), std::move(idempotency_key));
 }
 
-Task<Result<CommitResult>> MemberCore::restore_snapshot(std::string name,
-                                                        std::string idempotency_key) {
-  return call_services<CommitResult, ErrorCode::outcome_unknown>(
-      blobpool::restore_snapshot, std::move(name), std::move(idempotency_key));
+Task<Result<RestoreResult>> MemberCore::restore_snapshot(std::string name,
+                                                         std::string idempotency_key,
+                                                         RestoreOptions options) {
+  return call_services<RestoreResult, ErrorCode::outcome_unknown>(
+      blobpool::restore_snapshot, std::move(name), std::move(idempotency_key), std::move(options));
 }
 
 Task<Result<CommitResult>> MemberCore::delete_snapshot(std::string name,

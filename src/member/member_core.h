@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "member/services.h"
+#include "member/snapshots/scheduler.h"
 #include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
@@ -32,8 +33,8 @@ class MemberCore : public Member {
   Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() override;
   Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
                                              std::string idempotency_key) override;
-  Task<Result<CommitResult>> restore_snapshot(std::string name,
-                                              std::string idempotency_key) override;
+  Task<Result<RestoreResult>> restore_snapshot(std::string name, std::string idempotency_key,
+                                               RestoreOptions options) override;
   Task<Result<CommitResult>> delete_snapshot(std::string name,
                                              std::string idempotency_key) override;
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots() override;
@@ -62,6 +63,7 @@ class MemberCore : public Member {
   MemberOptions options_;
   std::unique_ptr<RequestScheduler> scheduler_;
   std::optional<Services> services_;
+  std::optional<SnapshotScheduler> snapshot_scheduler_;
   /// Why the pool is not open.
   std::optional<Error> open_error_;
   bool has_failed_ = false;

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "blobpool/names.h"
+#include "member/catalog.h"
 #include "member/conflicts.h"
-#include "member/position.h"
 #include "member/runtime_pointer.h"
 
 namespace blobpool {
@@ -12,13 +12,13 @@ namespace {
 
 class TableListing final : public PartListing {
  public:
-  TableListing(const Follower& follower, const LayeredRefs& refs, std::string table,
-               ListOptions options)
+  TableListing(const Follower& follower, const LayeredRefs& refs, const std::string& stored_table,
+               std::string table, ListOptions options)
       : runtime_(refs.get_cache()->get_pool().get_runtime()),
         follower_(follower),
         table_(std::move(table)),
         options_(std::move(options)),
-        scanner_(refs.get_cache(), RecordSum::from_table(refs.get_table(table_)),
+        scanner_(refs.get_cache(), RecordSum::from_table(refs.get_table(stored_table)),
                  std::max(options_.prefix, options_.start_after + '\0')) {}
 
   Task<Result<std::vector<PartInfo>>> read_parts() override { return runtime_.call(read_page()); }
@@ -67,10 +67,12 @@ class TableListing final : public PartListing {
 Task<Result<std::shared_ptr<TableListing>>> make_listing(const CatalogServices& services,
                                                          std::string table, ListOptions options) {
   CO_RETURN_IF_ERROR(check_name("table", table));
-  CO_ASSIGN_OR_RETURN(const NamespaceState* state,
-                      co_await wait_for_position(services, options.min_position, table));
+  CO_ASSIGN_OR_RETURN(
+      const std::string stored_table,
+      co_await wait_for_table(services, table, options.min_position, options.snapshot));
+  CO_ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
   co_return make_shared_on<TableListing>(services.runtime, services.follower, state->refs,
-                                         std::move(table), std::move(options));
+                                         stored_table, std::move(table), std::move(options));
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "member/catalog.h"
 #include "member/runtime_pointer.h"
+#include "member/snapshots/snapshot_tables.h"
 
 namespace blobpool {
 namespace {
@@ -22,8 +23,7 @@ Task<Result<Ref>> find_relocated_ref(const PartServices& services, RefName name,
   if (refs.empty()) co_return make_part_not_found(name);
   // An overwritten name has existed throughout, so `not_found` would be a wrong answer.
   co_return make_error(ErrorCode::storage_unavailable,
-                       "table={} part={} was replaced during the read; open it again", name.first,
-                       name.second);
+                       "{} was replaced during the read; open it again", describe_ref_name(name));
 }
 
 /// Shared by a PartReader and its streams. Only the member's thread may use `current`, which
@@ -131,7 +131,8 @@ class ManifestPartReader final : public PartReader {
 
 Task<Result<std::shared_ptr<const PartReader>>> open_part(const PartServices& services,
                                                           RefName name, ReadOptions options) {
-  CO_ASSIGN_OR_RETURN(const Ref ref, co_await find_ref(services, name, std::move(options)));
+  CO_ASSIGN_OR_RETURN(const Ref ref, co_await find_ref(services, name, options));
+  if (!options.snapshot.empty()) name.first.insert(0, make_snapshot_prefix(options.snapshot));
   CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services, name, ref));
   const auto find_relocation = [&services, name, ref](ManifestId id,
                                                       Error error) -> Task<Result<LoadedManifest>> {
@@ -155,8 +156,8 @@ std::shared_ptr<const PartReader> make_part_reader(const PartServices& services,
 }
 
 std::unexpected<Error> make_missing_blob_error(const RefName& name, const Error& cause) {
-  return make_error(ErrorCode::corrupt, "table={} part={} lacks a blob: {}", name.first,
-                    name.second, cause.message);
+  return make_error(ErrorCode::corrupt, "{} lacks a blob: {}", describe_ref_name(name),
+                    cause.message);
 }
 
 Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(const PartServices& services,
@@ -165,15 +166,13 @@ Task<Result<std::shared_ptr<const Manifest>>> load_part_manifest(const PartServi
   if (manifest) co_return manifest;
   CO_RETURN_IF_ERROR(co_await find_relocated_ref(services, name, ref, manifest.error()));
   co_return make_error(ErrorCode::storage_unavailable,
-                       "table={} part={} was repacked while its manifest was loading", name.first,
-                       name.second);
+                       "{} was repacked while its manifest was loading", describe_ref_name(name));
 }
 
 Result<std::size_t> find_file_index(const Manifest& manifest, const RefName& name,
                                     std::string_view path) {
   if (const ManifestFile* file = manifest.find_file(path)) return file - manifest.files.data();
-  return make_error(ErrorCode::not_found, "table={} part={} has no file={:?}", name.first,
-                    name.second, path);
+  return make_error(ErrorCode::not_found, "{} has no file={:?}", describe_ref_name(name), path);
 }
 
 }  // namespace blobpool

@@ -62,6 +62,7 @@ api::StatusDocument describe_status(const MemberStatus& status) {
                 .state_age_seconds = to_seconds(store.state_age),
                 .last_error = store.last_error},
       .mount_error = status.mount_error.transform(describe_error),
+      .snapshot_error = status.snapshot_error.transform(describe_error),
       .version = status.version};
   document.problems = find_member_problems(document);
   return document;

@@ -61,9 +61,10 @@ Result<std::uint64_t> ApiRequest::get_number(std::string_view name,
 }
 
 Task<Result<std::shared_ptr<const PartReader>>> ApiRequest::open_part() const {
-  return member.open_part(
-      variables.at("table"), variables.at("part"),
-      {.min_position = get_parameter("min_position"), .origin = get_parameter("origin")});
+  return member.open_part(variables.at("table"), variables.at("part"),
+                          {.min_position = get_parameter("min_position"),
+                           .origin = get_parameter("origin"),
+                           .snapshot = get_parameter("snapshot")});
 }
 
 Task<Result<Bytes>> ApiRequest::read_body(std::uint64_t max_size) const {

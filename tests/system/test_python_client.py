@@ -196,9 +196,9 @@ def test_glob_during_a_merge_fails_instead_of_omitting_parts(member, monkeypatch
     file_system = BlobpoolFileSystem(member.url, skip_instance_cache=True)
     get_part = file_system.client.get_part
 
-    def merge_and_get_part(table, part):
+    def merge_and_get_part(table, part, **options):
         member.client.insert_part("events", "p2_merged", {"data": b"1"}, replace=["p2"])
-        return get_part(table, part)
+        return get_part(table, part, **options)
 
     monkeypatch.setattr(file_system.client, "get_part", merge_and_get_part)
 

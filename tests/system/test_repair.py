@@ -1,12 +1,8 @@
 """`blobpool repair`, on the bucket and through a member."""
 
-import os
-import pty
-import subprocess
-
 import pytest
 
-from harness import BIN_DIRECTORY, make_environment, make_part_files
+from harness import make_part_files
 from pool_checks import assert_members_hold, list_all_parts, wait_for_parts
 from pool_objects import delete_object, flip_bit, get_head_key, insert_and_list_blobs
 
@@ -23,19 +19,6 @@ def reader(cluster, writer):
     return cluster.start_member("reader", follow=["writer"], arguments=["--no-gc"])
 
 
-def run_on_terminal(cluster, answer, *arguments):
-    controller, terminal = pty.openpty()
-    with os.fdopen(controller, "w") as keyboard, os.fdopen(terminal) as standard_input:
-        print(answer, file=keyboard, flush=True)
-        return subprocess.run(
-            [BIN_DIRECTORY / "blobpool", *arguments, *cluster.pool_arguments],
-            env=make_environment(cluster.store.get_credentials()),
-            stdin=standard_input,
-            capture_output=True,
-            text=True,
-        )
-
-
 def test_repair_restores_cached_bytes_and_drops_only_the_lost_part(cluster, writer, reader):
     (cached_key,) = insert_and_list_blobs(cluster, writer, "cached", FILES)
     (lost_key,) = insert_and_list_blobs(
@@ -50,11 +33,14 @@ def test_repair_restores_cached_bytes_and_drops_only_the_lost_part(cluster, writ
 
     plan = writer.client.repair_pool(dry_run=True)
     assert [part["refs"] for part in plan["lost_parts"]] == [["reader:t/lost", "writer:t/lost"]]
-    refused = run_on_terminal(cluster, "n", "repair")
+    refused = cluster.run_cli_on_terminal("n", "repair", *cluster.pool_arguments)
     assert refused.returncode == 1
     assert "would drop a part" in refused.stderr
     assert ("t", "lost") in list_all_parts(writer)
-    assert "writer:t/lost" in run_on_terminal(cluster, "y", "repair").stdout
+    assert (
+        "writer:t/lost"
+        in cluster.run_cli_on_terminal("y", "repair", *cluster.pool_arguments).stdout
+    )
 
     assert (
         cluster.run_cli("repair", "--deep", "--server", reader.url).stdout == "nothing to repair\n"

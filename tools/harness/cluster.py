@@ -171,18 +171,28 @@ class Cluster:
         restart_members(writers + readers)
         return writers, readers
 
+    def run_cli_on_terminal(
+        self, answer: str, *arguments: str | Path
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs `blobpool` with a terminal as its standard input, which has the line `answer`."""
+        controller, terminal = os.openpty()
+        with os.fdopen(controller, "w") as terminal_input, os.fdopen(terminal):
+            print(answer, file=terminal_input, flush=True)
+            return self.run_cli(*arguments, check=False, stdin=terminal)
+
     def run_cli(
         self,
         *arguments: str | Path,
         check: bool = True,
         environment: Mapping[str, str] | None = None,
         timeout: float = 300,
+        stdin: int = subprocess.DEVNULL,
     ) -> subprocess.CompletedProcess[str]:
         """Runs `blobpool` with the store's credentials. `check` requires exit status 0."""
         result = subprocess.run(
             [BIN_DIRECTORY / "blobpool", *arguments],
             env=make_environment({**self.store.get_credentials(), **(environment or {})}),
-            stdin=subprocess.DEVNULL,
+            stdin=stdin,
             capture_output=True,
             text=True,
             errors="surrogateescape",

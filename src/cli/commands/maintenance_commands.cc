@@ -23,7 +23,7 @@ using Formatter = std::string (*)(const json::value&);
 struct SharedArguments {
   StoreOptions store;
   MaintenanceArguments operation;
-  bool is_confirmed = false;
+  Confirmation confirmation;
 };
 
 Task<Result<json::value>> run_on_bucket(const MaintenanceOperation& operation,
@@ -61,6 +61,8 @@ bool uses_bucket(const CLI::App& command, const StoreOptions& store) {
                                      store.pool_url != get_environment_variable("BLOBPOOL_POOL"));
 }
 
+bool always_confirm(const json::value& /*plan*/) { return true; }
+
 class MaintenanceCommands {
  public:
   explicit MaintenanceCommands(CommandLine& command_line) : command_line_(command_line) {}
@@ -84,13 +86,14 @@ class MaintenanceCommands {
                    ? run_on_bucket(operation, values)
                    : run_on_member(operation, values.operation, client);
       };
-      if (needs_confirmation != nullptr && !arguments->is_confirmed &&
-          !arguments->operation.is_dry_run && is_interactive()) {
+      arguments->operation.is_dry_run = arguments->confirmation.is_dry_run;
+      // Without --erase, gc does only what the collector does by itself.
+      const bool is_routine = name == "gc" && !arguments->operation.is_erasure;
+      if (needs_confirmation != nullptr && !is_routine && arguments->confirmation.must_ask()) {
         SharedArguments dry_run = *arguments;
         dry_run.operation.is_dry_run = true;
         CO_ASSIGN_OR_RETURN(const json::value plan, co_await run_operation(dry_run));
-        if (needs_confirmation(plan))
-          CO_RETURN_IF_ERROR(ask_for_confirmation(format(plan) + "Continue?"));
+        if (needs_confirmation(plan)) CO_RETURN_IF_ERROR(ask_for_confirmation(format(plan)));
       }
       CO_ASSIGN_OR_RETURN(const json::value document, co_await run_operation(*arguments));
       context.print_result(document, context.is_json ? "" : format(document));
@@ -100,10 +103,7 @@ class MaintenanceCommands {
     };
     CLI::App& command = add_client_command(command_line_, parent, name, description, run);
     add_store_options(command, arguments_->store);
-    if (needs_confirmation != nullptr) {
-      command.add_flag("--dry-run", get_arguments().is_dry_run, "Only report what it would change");
-      command.add_flag("-y,--yes", arguments_->is_confirmed, "Do not ask first on a terminal");
-    }
+    if (needs_confirmation != nullptr) arguments_->confirmation.add_flags(command);
     return command;
   }
 
@@ -115,14 +115,12 @@ class MaintenanceCommands {
 void add_collector_commands(const MaintenanceCommands& commands, CLI::App& root) {
   MaintenanceArguments& arguments = commands.get_arguments();
   CLI::App& gc = commands.add_command(
-      root, "gc", "Wait for the next generation, and delete what no ref reaches",
-      format_collection);
+      root, "gc", "Wait for the next generation, and delete what no ref reaches", format_collection,
+      always_confirm);
   gc.require_subcommand(0, 1);
   gc.add_flag("--full", arguments.is_full, "Rebuild the index, and list every blob");
-  gc.add_flag("--dry-run", arguments.is_dry_run, "Report at once what the next round would delete");
   gc.add_flag("--erase", arguments.is_erasure,
-              "Return once no dropped byte is in the bucket or a cache")
-      ->excludes("--dry-run");
+              "Return once no dropped byte is in the bucket or a cache");
   add_duration_option(
       commands.add_command(gc, "grace", "Change the grace window", format_collector_status),
       "window", arguments.grace_window, "Such as 10m; rounded up to whole seconds")
@@ -161,9 +159,8 @@ void add_maintenance_commands(CommandLine& command_line) {
   CLI::App& member = command_line.add_group("member", "List or drop the pool's members");
   commands.add_command(member, "ls", "List the members and their leases", format_members)
       .alias("list");
-  CLI::App& drop =
-      commands.add_command(member, "drop", "Drop a stopped member and all its refs",
-                           format_dropped_member, [](const json::value&) { return true; });
+  CLI::App& drop = commands.add_command(member, "drop", "Drop a stopped member and all its refs",
+                                        format_dropped_member, always_confirm);
   drop.add_option("name", arguments.name)->required();
 }
 

@@ -37,15 +37,16 @@ Task<Status> list_entries(const CommandContext& context, const api::Client& clie
                           ReadArguments arguments) {
   const api::FileRequest& target = arguments.file;
   if (target.table.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto list, co_await client.list_tables(target.min_position));
+    CO_ASSIGN_OR_RETURN(const auto list,
+                        co_await client.list_tables(target.min_position, target.snapshot));
     Rows rows = {{"TABLE", "PARTS", "SIZE"}};
     for (const api::TableDocument& table : list.tables) {
       rows.push_back({table.name, fmt::to_string(table.part_count), format_size(table.bytes)});
     }
     context.print_result(json::value_from(list), format_table(rows));
   } else if (target.part.empty()) {
-    CO_ASSIGN_OR_RETURN(const auto list,
-                        co_await client.list_parts(target.table, target.min_position));
+    CO_ASSIGN_OR_RETURN(const auto list, co_await client.list_parts(
+                                             target.table, target.min_position, target.snapshot));
     Rows rows = {{"PART", "SIZE", "CONTENT HASH"}};
     for (const api::ListedPartDocument& part : list.parts) {
       rows.push_back({part.name, format_size(part.bytes),
@@ -186,6 +187,8 @@ std::pair<CLI::App&, ReadArguments&> add_read_command(CommandLine& command_line,
       .add_option("--origin", arguments->file.origin,
                   "Read the content that this member gave a conflicted part")
       ->type_name("MEMBER");
+  command.add_option("--snapshot", arguments->file.snapshot, "Read this snapshot")
+      ->type_name("NAME");
   return {command, *arguments};
 }
 

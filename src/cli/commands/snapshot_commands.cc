@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "api/snapshot_documents.h"
 #include "cli/commands/commands.h"
+#include "cli/confirmation.h"
 #include "cli/options.h"
 #include "cli/output/output.h"
 
@@ -12,21 +14,21 @@ namespace {
 struct SnapshotArguments {
   std::string name;
   std::string table;
+  std::string to_table;
+  std::string origin;
+  bool is_detached = false;
+  Confirmation confirmation;
 };
 
-struct SnapshotAction {
-  std::string command_name;
-  std::string description;
-  std::string past_tense_verb;
-  std::string method;
-  /// The path's segments after the snapshot's name.
-  std::vector<std::string> suffix;
-};
+using Rows = std::vector<std::vector<std::string>>;
+
+Task<Result<api::SnapshotListDocument>> fetch_snapshots(const api::Client& client) {
+  return client.fetch_document<api::SnapshotListDocument>({.segments = {"v1", "snapshots"}});
+}
 
 Task<Status> list_snapshots(const CommandContext& context, const api::Client& client) {
-  CO_ASSIGN_OR_RETURN(const auto list, co_await client.fetch_document<api::SnapshotListDocument>(
-                                           {.segments = {"v1", "snapshots"}}));
-  std::vector<std::vector<std::string>> rows = {{"SNAPSHOT", "TABLES", "PARTS", "SIZE"}};
+  CO_ASSIGN_OR_RETURN(const auto list, co_await fetch_snapshots(client));
+  Rows rows = {{"SNAPSHOT", "TABLES", "PARTS", "SIZE"}};
   for (const api::SnapshotDocument& snapshot : list.snapshots) {
     rows.push_back({snapshot.name, fmt::to_string(snapshot.table_count),
                     fmt::to_string(snapshot.part_count), format_size(snapshot.bytes)});
@@ -35,17 +37,94 @@ Task<Status> list_snapshots(const CommandContext& context, const api::Client& cl
   co_return Status();
 }
 
-Task<Status> apply_action(const CommandContext& context, const api::Client& client,
-                          SnapshotAction action, SnapshotArguments arguments) {
-  api::Request request{.method = action.method,
-                       .segments = {"v1", "snapshots", arguments.name},
-                       .query = {{"table", arguments.table}}};
-  request.segments.append_range(action.suffix);
-  CO_ASSIGN_OR_RETURN(const api::WriteResult result, co_await client.send_write(request));
-  context.print_result(
-      {{"name", arguments.name}, {"position", result.position}},
-      fmt::format("{} snapshot {}\n", action.past_tense_verb, escape_name(arguments.name)));
+Task<Status> create_snapshot(const CommandContext& context, const api::Client& client,
+                             SnapshotArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const api::WriteResult result,
+                      co_await client.send_write({.method = "PUT",
+                                                  .segments = {"v1", "snapshots", arguments.name},
+                                                  .query = {{"table", arguments.table}}}));
+  context.print_result({{"name", arguments.name}, {"position", result.position}},
+                       fmt::format("created snapshot {}\n", escape_name(arguments.name)));
   co_return Status();
+}
+
+std::string format_restore(const api::RestoreDocument& restore) {
+  std::string text =
+      fmt::format("{} snapshot {}\n", restore.is_dry_run ? "would restore" : "restored",
+                  escape_name(restore.name));
+  const auto format_parts = [](std::uint64_t part_count, std::uint64_t byte_count) {
+    return fmt::format("{}, {}", format_count(part_count, "part"), format_size(byte_count));
+  };
+  Rows rows = {{"TABLE", "ADDED", "DROPPED"}};
+  for (const RestoredTable& table : restore.tables) {
+    rows.push_back({table.name, format_parts(table.added_part_count, table.added_bytes),
+                    format_parts(table.dropped_part_count, table.dropped_bytes)});
+  }
+  text += restore.tables.empty() ? "no table changes\n" : format_table(rows);
+  if (!restore.pending_statements.empty())
+    text += "to load the tables, restart ClickHouse or run:\n";
+  for (const std::string& statement : restore.pending_statements) {
+    text += fmt::format("  {};\n", escape_name(statement));
+  }
+  return text;
+}
+
+Task<Status> restore_snapshot(const CommandContext& context, const api::Client& client,
+                              SnapshotArguments arguments) {
+  const auto send_request = [&](bool is_dry_run) {
+    api::Request request{.method = "POST",
+                         .segments = {"v1", "snapshots", arguments.name, "restore"},
+                         .query = {{"table", arguments.table},
+                                   {"to_table", arguments.to_table},
+                                   {"origin", arguments.origin},
+                                   {"detached", arguments.is_detached ? "true" : ""},
+                                   {"dry_run", is_dry_run ? "true" : ""}}};
+    request.headers.add(api::kIdempotencyKeyHeader, api::make_idempotency_key());
+    return client.fetch_document<api::RestoreDocument>(std::move(request));
+  };
+  if (arguments.confirmation.must_ask()) {
+    CO_ASSIGN_OR_RETURN(const auto plan, co_await send_request(/*is_dry_run=*/true));
+    CO_RETURN_IF_ERROR(ask_for_confirmation(format_restore(plan)));
+  }
+  CO_ASSIGN_OR_RETURN(const auto restore, co_await send_request(arguments.confirmation.is_dry_run));
+  context.print_result(json::value_from(restore), format_restore(restore));
+  co_return Status();
+}
+
+Task<Status> delete_snapshot(const CommandContext& context, const api::Client& client,
+                             SnapshotArguments arguments) {
+  CO_ASSIGN_OR_RETURN(const auto list, co_await fetch_snapshots(client));
+  const auto snapshot =
+      std::ranges::find(list.snapshots, arguments.name, &api::SnapshotDocument::name);
+  const bool is_present = snapshot != list.snapshots.end();
+  const auto format_deletion = [&](bool is_dry_run) {
+    const std::string name = escape_name(arguments.name);
+    if (!is_present) return fmt::format("nothing to delete: there is no snapshot {}\n", name);
+    return fmt::format("{} snapshot {}: {}, {}, {}\n", is_dry_run ? "would delete" : "deleted",
+                       name, format_count(snapshot->table_count, "table"),
+                       format_count(snapshot->part_count, "part"), format_size(snapshot->bytes));
+  };
+  if (is_present && arguments.confirmation.must_ask()) {
+    CO_RETURN_IF_ERROR(ask_for_confirmation(format_deletion(/*is_dry_run=*/true)));
+  }
+  const bool is_dry_run = arguments.confirmation.is_dry_run;
+  api::WriteResult result;
+  if (!is_dry_run) {
+    CO_ASSIGN_OR_RETURN(result,
+                        co_await client.send_write(
+                            {.method = "DELETE", .segments = {"v1", "snapshots", arguments.name}}));
+  }
+  context.print_result({{"name", arguments.name},
+                        {"position", result.position},
+                        {"is_dry_run", is_dry_run},
+                        {"was_present", is_present}},
+                       format_deletion(is_dry_run));
+  co_return Status();
+}
+
+/// An unset shell variable must not widen a restore to all tables.
+std::string check_not_empty(const std::string& name) {
+  return name.empty() ? "the name is empty" : "";
 }
 
 }  // namespace
@@ -54,22 +133,38 @@ void add_snapshot_commands(CommandLine& command_line) {
   CLI::App& group =
       command_line.add_group("snapshot", "Keep and restore a member's parts without copying bytes");
   const auto arguments = std::make_shared<SnapshotArguments>();
-  const auto add_action = [&](const SnapshotAction& action) -> CLI::App& {
+  const auto add_action = [&](const std::string& name, const std::string& description,
+                              auto* function) -> CLI::App& {
     CLI::App& command = add_client_command(
-        command_line, group, action.command_name, action.description,
-        [action, arguments](const CommandContext& context, const api::Client& client) {
-          return apply_action(context, client, action, *arguments);
+        command_line, group, name, description,
+        [function, arguments](const CommandContext& context, const api::Client& client) {
+          return function(context, client, *arguments);
         });
     command.add_option("name", arguments->name)->required();
     return command;
   };
-  add_action({"create", "Keep the current parts under a name", "created", "PUT"})
+  add_action("create", "Keep the current parts under a name", create_snapshot)
       .add_option("--table", arguments->table, "Only this table")
       ->type_name("TABLE");
   add_client_command(command_line, group, "ls", "List the snapshots", list_snapshots).alias("list");
-  add_action(
-      {"restore", "Make the snapshot's tables equal to it", "restored", "POST", {"restore"}});
-  add_action({"delete", "Delete a snapshot", "deleted", "DELETE"}).alias("drop");
+
+  CLI::App& restore =
+      add_action("restore", "Make the snapshot's tables equal to it", restore_snapshot);
+  restore.add_option("--table", arguments->table, "Only this table")
+      ->type_name("TABLE")
+      ->check(check_not_empty);
+  restore.add_option("--to-table", arguments->to_table, "Restore the table under this unused name")
+      ->type_name("TABLE")
+      ->check(check_not_empty);
+  restore
+      .add_option("--origin", arguments->origin,
+                  "Restore the content that this member gave each conflicted part")
+      ->type_name("MEMBER");
+  restore.add_flag("--detached", arguments->is_detached,
+                   "ClickHouse is stopped or has detached the tables, so send it no statement");
+  arguments->confirmation.add_flags(restore);
+  arguments->confirmation.add_flags(
+      *add_action("delete", "Delete a snapshot", delete_snapshot).alias("drop"));
 }
 
 }  // namespace blobpool::cli

@@ -5,6 +5,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/directory_tar.h"
+#include "cli/drop_plan.h"
 #include "cli/options.h"
 #include "cli/output/output.h"
 #include "cli/output/progress_bar.h"
@@ -15,6 +16,7 @@ namespace {
 struct InsertArguments {
   api::InsertRequest request;
   std::string directory;
+  Confirmation confirmation;
 };
 
 void add_idempotency_key_option(CLI::App& command, std::string& key) {
@@ -32,6 +34,22 @@ Task<Status> insert_part(const CommandContext& context, const api::Client& clien
   }
   const std::uint64_t total_bytes =
       std::ranges::fold_left(files | std::views::transform(&LocalFile::size), 0UL, std::plus());
+  CO_ASSIGN_OR_RETURN(const DropPlan drops,
+                      co_await confirm_drops(client, request.table, request.replaced_parts,
+                                             arguments.confirmation));
+  const bool is_dry_run = arguments.confirmation.is_dry_run;
+  json::object document{{"table", request.table},
+                        {"part", request.part},
+                        {"file_count", files.size()},
+                        {"bytes", total_bytes}};
+  const std::string summary =
+      fmt::format("{}/{}: {}, {}\n", escape_name(request.table), escape_name(request.part),
+                  format_count(files.size(), "file"), format_size(total_bytes));
+  if (is_dry_run) {
+    context.print_result(drops.extend_document(document, is_dry_run),
+                         drops.format_lines(is_dry_run) + "would insert " + summary);
+    co_return Status();
+  }
 
   auto progress = std::make_shared<ProgressBar>("insert");
   std::shared_ptr<DirectoryTar> tar;
@@ -47,16 +65,8 @@ Task<Status> insert_part(const CommandContext& context, const api::Client& clien
   tar.reset();
   progress.reset();
 
-  context.print_result(
-      {{"table", request.table},
-       {"part", request.part},
-       {"file_count", files.size()},
-       {"bytes", total_bytes},
-       {"is_created", result->is_created},
-       {"position", result->position}},
-      fmt::format("{} {}/{}: {}, {}\n", result->is_created ? "inserted" : "already present",
-                  escape_name(request.table), escape_name(request.part),
-                  format_count(files.size(), "file"), format_size(total_bytes)));
+  document.insert({{"is_created", result->is_created}, {"position", result->position}});
+  context.print_result(document, (result->is_created ? "inserted " : "already present ") + summary);
   co_return Status();
 }
 
@@ -84,6 +94,7 @@ void add_insert_command(CommandLine& command_line) {
       ->allow_extra_args(false)
       ->needs(base);
   add_idempotency_key_option(command, request.idempotency_key);
+  arguments->confirmation.add_flags(command);
 }
 
 /// The arguments of a command that applies one operation to several parts of a table.
@@ -129,11 +140,45 @@ std::pair<CLI::App&, TransactionArguments&> add_transaction_command(
   return {command, *arguments};
 }
 
+struct DropArguments {
+  std::string table;
+  std::vector<std::string> parts;
+  std::string idempotency_key;
+  Confirmation confirmation;
+};
+
+Task<Status> drop_parts(const CommandContext& context, const api::Client& client,
+                        DropArguments arguments) {
+  CO_ASSIGN_OR_RETURN(
+      const DropPlan plan,
+      co_await confirm_drops(client, arguments.table, arguments.parts, arguments.confirmation));
+  json::array operations;
+  for (const std::string& part : arguments.parts) {
+    operations.push_back({{"op", "drop"}, {"part", part}, {"table", arguments.table}});
+  }
+  const bool is_dry_run = arguments.confirmation.is_dry_run;
+  api::WriteResult result;
+  if (!is_dry_run) {
+    CO_ASSIGN_OR_RETURN(result,
+                        co_await client.commit_transaction(operations, arguments.idempotency_key));
+  }
+  context.print_result(
+      plan.extend_document({{"operations", operations}, {"position", result.position}}, is_dry_run),
+      plan.format_lines(is_dry_run));
+  co_return Status();
+}
+
 void add_drop_command(CommandLine& command_line) {
-  const auto [command, arguments] =
-      add_transaction_command(command_line, "drop", "dropped", "Drop parts atomically");
-  command.add_option("table", arguments.fields["table"])->required();
-  command.add_option("part", arguments.parts)->required();
+  const auto arguments = std::make_shared<DropArguments>();
+  CLI::App& command =
+      add_client_command(command_line, command_line.get_root(), "drop", "Drop parts atomically",
+                         [arguments](const CommandContext& context, const api::Client& client) {
+                           return drop_parts(context, client, *arguments);
+                         });
+  command.add_option("table", arguments->table)->required();
+  command.add_option("part", arguments->parts)->required();
+  add_idempotency_key_option(command, arguments->idempotency_key);
+  arguments->confirmation.add_flags(command);
 }
 
 void add_rename_command(CommandLine& command_line) {

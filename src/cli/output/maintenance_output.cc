@@ -111,6 +111,13 @@ void append_indented(const json::value& value, const std::string& indent, std::s
 std::string format_collection(const json::value& document) {
   const auto result = json::value_to<CollectionResult>(document);
   if (document.at("is_erasure").as_bool()) {
+    if (document.at("is_dry_run").as_bool()) {
+      return fmt::format(
+          "generation {}: would erase every dropped byte; the first of its rounds would delete {}, "
+          "{}\n",
+          result.generation, format_count(result.deleted_blob_count, "blob"),
+          format_size(result.deleted_bytes));
+    }
     return fmt::format(
         "generation {}: every byte that was dropped before the call is erased; deleted {}, {}\n",
         result.generation, format_count(result.deleted_blob_count, "blob"),

@@ -29,6 +29,7 @@ class Erasure {
   Task<Result<CollectionResult>> run() {
     CO_RETURN_IF_ERROR(co_await wait_for_followers());
     CO_RETURN_IF_ERROR(check_retainers(co_await find_dropped_part_retainers(store_)));
+    if (options_.is_dry_run) co_return result_;
     // Only a full round finds every orphan, and corrects an index that damage has made inexact.
     CO_RETURN_IF_ERROR(co_await run_round(/*is_full=*/true));
     const Generation orphan_generation = result_.generation + kEvidenceWindow;
@@ -193,9 +194,6 @@ Task<Result<CollectionResult>> erase_dropped_bytes(SharedState& shared, Leader& 
                                                    MemberClient& members,
                                                    const CollectorTuning& tuning,
                                                    CollectionOptions options) {
-  if (options.is_dry_run) {
-    co_return make_error(ErrorCode::invalid_argument, "erase cannot be combined with dry_run");
-  }
   Job job(shared.get_pool(), tuning, {.observe_progress = options.observe_progress});
   Erasure erasure(job, shared, leader, members, std::move(options));
   co_return co_await erasure.run();

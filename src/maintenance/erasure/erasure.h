@@ -5,7 +5,7 @@
 
 namespace blobpool::gc {
 
-/// See CollectionOptions::is_erasure.
+/// See CollectionOptions::is_erasure. A dry run only checks for retainers.
 Task<Result<CollectionResult>> erase_dropped_bytes(SharedState& shared, Leader& leader,
                                                    MemberClient& members,
                                                    const CollectorTuning& tuning,

@@ -27,6 +27,10 @@ class Lease {
   /// `not_mounted` unless the lease is valid.
   [[nodiscard]] Status check_validity() const;
   [[nodiscard]] Duration get_margin() const;
+  /// A lower bound on the store's clock.
+  [[nodiscard]] WallTime get_store_time() const {
+    return clock_.get_lower_bound(runtime_.get_time());
+  }
   /// When the next head write is due even if there is nothing to commit.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 

@@ -99,6 +99,10 @@ std::vector<api::ProblemDocument> find_member_problems(const api::StatusDocument
     writer.add_warning("{} has name conflicts: part_count={} tables={}", name,
                        status.conflicted_part_count, status.conflicted_tables);
   }
+  if (status.snapshot_error) {
+    writer.add_warning("the scheduled snapshot of {} failed: {}", name,
+                       status.snapshot_error->message);
+  }
   for (const std::string& snapshot : status.void_snapshots) {
     writer.add_warning(
         "snapshot {}@{} holds a write that appears to have landed after its lease; restore or "

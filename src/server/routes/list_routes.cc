@@ -17,7 +17,8 @@ constexpr std::uint64_t kMaxBufferedListSize = 256 * kKiB;
 Result<ListOptions> parse_list_options(const ApiRequest& request) {
   ListOptions options{.min_position = request.get_parameter("min_position"),
                       .prefix = request.get_parameter("prefix"),
-                      .start_after = request.get_parameter("start_after")};
+                      .start_after = request.get_parameter("start_after"),
+                      .snapshot = request.get_parameter("snapshot")};
   ASSIGN_OR_RETURN(options.limit, request.get_number("limit", options.limit));
   if (options.limit == 0) return make_error(ErrorCode::invalid_argument, "limit=0 is below 1");
   return options;

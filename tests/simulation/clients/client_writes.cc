@@ -70,7 +70,11 @@ Task<Result<CommitResult>> Client::send_write(const Write& write,
   if (const auto* step = std::get_if<SnapshotStep>(&write.steps.front())) {
     using enum SnapshotStep::Kind;
     if (step->kind == create) return member_.create_snapshot(step->snapshot, step->table, "");
-    if (step->kind == restore) return member_.restore_snapshot(step->snapshot, "");
+    if (step->kind == restore) {
+      return [](Task<Result<RestoreResult>> task) -> Task<Result<CommitResult>> {
+        co_return co_await std::move(task);
+      }(member_.restore_snapshot(step->snapshot, ""));
+    }
     return member_.delete_snapshot(step->snapshot, "");
   }
   CommitRequest request{.idempotency_key = write.idempotency_key};

@@ -1,27 +1,23 @@
 """The client of one member's HTTP API."""
 
 import json
-import os
 import uuid
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
-from dataclasses import asdict, replace
-from email.utils import parsedate_to_datetime
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import asdict
 from typing import Any
-from urllib.parse import quote, urlencode
+from urllib.parse import quote
 
 from urllib3 import BaseHTTPResponse
 
 from blobpool import models
-from blobpool.errors import BlobpoolError, ConflictError, OutcomeUnknownError, TransientError
+from blobpool.errors import OutcomeUnknownError
+from blobpool.read_client import ReadClient, make_part_path, make_target
 from blobpool.tar_stream import PartFiles, TarStream
-from blobpool.transport import Backoff, Transport
 
 _POSITION_HEADER = "Blobpool-Position"
-_STREAM_READ_SIZE = 1 << 20
 
 
-class Client:
+class Client(ReadClient):
     """A thread-safe client of the member at `url`.
 
     A call retries transient errors for `retry_timeout` seconds; 0 disables retries. All attempts
@@ -30,31 +26,9 @@ class Client:
 
     A write returns a position. A read with that `min_position`, on the same member or on one that
     follows it, waits until the write is applied there. A read of a part to which several origins
-    have given different content raises ConflictError, unless `origin` names one of them.
+    have given different content raises ConflictError, unless `origin` names one of them. A read
+    with `snapshot` reads that snapshot instead of the current tables.
     """
-
-    def __init__(
-        self,
-        url: str,
-        *,
-        token: str | None = None,
-        ca_file: str | None = None,
-        retry_timeout: float = 90,
-        request_timeout: float = 120,
-    ) -> None:
-        self.url = url
-        self._retry_timeout = retry_timeout
-        token = os.environ.get("BLOBPOOL_TOKEN") if token is None else token
-        self._transport = Transport(url, token, ca_file, request_timeout)
-
-    def __enter__(self) -> "Client":
-        return self
-
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
-
-    def close(self) -> None:
-        self._transport.close()
 
     def insert_part(
         self,
@@ -75,7 +49,7 @@ class Client:
         archive = TarStream(files)
         response = self._send_write(
             "PUT",
-            _make_target(_make_part_path(table, part), replace=replace, base=base, remove=remove),
+            make_target(make_part_path(table, part), replace=replace, base=base, remove=remove),
             idempotency_key,
             {"Content-Type": "application/x-tar", "Content-Length": str(archive.size)},
             archive,
@@ -84,7 +58,7 @@ class Client:
 
     def drop_part(self, table: str, part: str, *, idempotency_key: str | None = None) -> str:
         """An absent part is no error. Returns the position."""
-        response = self._send_write("DELETE", _make_part_path(table, part), idempotency_key, {})
+        response = self._send_write("DELETE", make_part_path(table, part), idempotency_key, {})
         return response.headers[_POSITION_HEADER]
 
     def commit_transaction(
@@ -96,118 +70,48 @@ class Client:
         response = self._send_write("POST", "/v1/transactions", idempotency_key, headers, body)
         return response.headers[_POSITION_HEADER]
 
-    def list_tables(self, *, min_position: str | None = None) -> list[models.TableInfo]:
-        document = self.request_json("GET", "/v1/tables", min_position=min_position)
-        return [models.parse_model(models.TableInfo, table) for table in document["tables"]]
+    def create_snapshot(
+        self, name: str, *, table: str | None = None, idempotency_key: str | None = None
+    ) -> str:
+        """Keeps the current parts of `table`, or of all tables. Returns the position."""
+        target = make_target(_make_snapshot_path(name), table=table)
+        return self._send_write("PUT", target, idempotency_key, {}).headers[_POSITION_HEADER]
 
-    def list_parts(self, table: str, *, min_position: str | None = None) -> list[models.PartInfo]:
-        """Returns one consistent snapshot, which is empty for an unknown table."""
-        document = self.request_json("GET", _make_parts_path(table), min_position=min_position)
-        return [models.parse_model(models.PartInfo, part) for part in document["parts"]]
+    def list_snapshots(self) -> list[models.SnapshotInfo]:
+        document = self.request_json("GET", "/v1/snapshots")
+        return [models.parse_model(models.SnapshotInfo, entry) for entry in document["snapshots"]]
 
-    def get_part(
-        self, table: str, part: str, *, min_position: str | None = None, origin: str | None = None
-    ) -> models.PartDetails:
-        document = self.request_json(
-            "GET", _make_part_path(table, part), min_position=min_position, origin=origin
-        )
-        files = [models.parse_model(models.FileInfo, file) for file in document["files"]]
-        return replace(models.parse_model(models.PartDetails, document), files=files)
-
-    def get_file_version(
+    def restore_snapshot(
         self,
-        table: str,
-        part: str,
-        path: str,
+        name: str,
         *,
-        min_position: str | None = None,
+        table: str | None = None,
+        to_table: str | None = None,
         origin: str | None = None,
-    ) -> models.FileVersion:
-        target = _make_target(
-            _make_file_path(table, part, path), min_position=min_position, origin=origin
-        )
-        headers = self._send_request("HEAD", target, {}).headers
-        return models.FileVersion(
-            int(headers["Content-Length"]),
-            headers["ETag"],
-            parsedate_to_datetime(headers["Last-Modified"]),
-        )
+        dry_run: bool = False,
+        detached: bool = False,
+        idempotency_key: str | None = None,
+    ) -> models.RestoreResult:
+        """Makes the snapshot's tables, or only `table`, equal to the snapshot, atomically.
 
-    def stream_file(
-        self,
-        table: str,
-        part: str,
-        path: str,
-        *,
-        offset: int = 0,
-        length: int | None = None,
-        etag: str | None = None,
-        min_position: str | None = None,
-        origin: str | None = None,
-    ) -> Iterator[bytes]:
-        """Yields up to `length` bytes from `offset`, and resumes after a broken connection.
-
-        All bytes come from one version of the file. Raises ConflictError if the file is replaced
-        meanwhile, or differs from `etag`.
+        `to_table` is an unused name that the table gets instead. `detached` states that the
+        ClickHouse on the member's mount is stopped, or has detached the tables.
         """
-        if offset < 0 or (length is not None and length < 0):
-            raise ValueError(f"the range must not be negative: offset={offset}, length={length}")
-        target = _make_target(
-            _make_file_path(table, part, path), min_position=min_position, origin=origin
+        target = make_target(
+            f"{_make_snapshot_path(name)}/restore",
+            table=table,
+            to_table=to_table,
+            origin=origin,
+            **_make_flags(dry_run=dry_run, detached=detached),
         )
-        end = None if length is None else offset + length
-        backoff = Backoff(self._retry_timeout)
-        while offset != end:
-            try:
-                with self._open_range(target, offset, end, etag) as response:
-                    etag = response.headers["ETag"]
-                    end = offset + int(response.headers["Content-Length"])
-                    for piece in response.stream(_STREAM_READ_SIZE):
-                        offset += len(piece)
-                        backoff = Backoff(self._retry_timeout)
-                        yield piece
-            except TransientError:
-                if not backoff.wait_for_retry():
-                    raise
+        document = self._send_write("POST", target, idempotency_key, {}).json()
+        tables = [models.parse_model(models.RestoredTable, entry) for entry in document["tables"]]
+        return models.parse_model(models.RestoreResult, {**document, "tables": tables})
 
-    def read_file(
-        self,
-        table: str,
-        part: str,
-        path: str,
-        *,
-        offset: int = 0,
-        length: int | None = None,
-        etag: str | None = None,
-        min_position: str | None = None,
-        origin: str | None = None,
-    ) -> bytes:
-        """Returns what stream_file() yields."""
-        return b"".join(
-            self.stream_file(
-                table,
-                part,
-                path,
-                offset=offset,
-                length=length,
-                etag=etag,
-                min_position=min_position,
-                origin=origin,
-            )
-        )
-
-    def read_part(
-        self, table: str, part: str, *, min_position: str | None = None, origin: str | None = None
-    ) -> dict[str, bytes]:
-        """Returns each file's content by path. Raises ConflictError if the part is replaced."""
-        details = self.get_part(table, part, min_position=min_position, origin=origin)
-        files = {
-            file.path: self.read_file(table, part, file.path, origin=origin)
-            for file in details.files
-        }
-        if self.get_part(table, part, origin=origin).content_hash != details.content_hash:
-            raise ConflictError("conflict", f"{table}/{part} was replaced during the read")
-        return files
+    def delete_snapshot(self, name: str, *, idempotency_key: str | None = None) -> str:
+        """An absent snapshot is no error. Returns the position."""
+        response = self._send_write("DELETE", _make_snapshot_path(name), idempotency_key, {})
+        return response.headers[_POSITION_HEADER]
 
     def promote(self, old_writer: str, *, table: str = "*") -> models.Promotion:
         """Makes this member the writer of `old_writer`'s tables that match the glob `table`.
@@ -232,13 +136,17 @@ class Client:
         document = self.request_json("GET", "/v1/clickhouse/status")
         return models.parse_model(models.ClickHouseStatus, document)
 
-    def collect_garbage(self, *, erase: bool = False) -> models.CollectionResult:
+    def collect_garbage(
+        self, *, erase: bool = False, dry_run: bool = False
+    ) -> models.CollectionResult:
         """Waits for the next generation, which can take a grace window, and runs its round.
 
         With `erase`, returns once no dropped byte is in the bucket or a running member's cache,
         and raises ConflictError if a snapshot or a stopped member prevents that.
         """
-        document = self.request_json("POST", "/v1/gc", erase="true" if erase else None)
+        document = self.request_json(
+            "POST", "/v1/gc", None, **_make_flags(erase=erase, dry_run=dry_run)
+        )
         return models.parse_model(models.CollectionResult, document)
 
     def set_grace_window(self, seconds: int) -> None:
@@ -247,30 +155,8 @@ class Client:
 
     def repair_pool(self, *, dry_run: bool = False, deep: bool = False) -> dict[str, Any]:
         """Rebuilds what is damaged, drops the parts that are lost, and returns the report."""
-        flags = {name: "true" for name, is_set in (("dry_run", dry_run), ("deep", deep)) if is_set}
+        flags = _make_flags(dry_run=dry_run, deep=deep)
         return dict(self.request_json("POST", "/v1/repair", None, **flags))
-
-    def request_json(
-        self, method: str, path: str, document: object = None, **query: str | None
-    ) -> Any:
-        """Calls a route that has no method here. The request must be safe to repeat."""
-        body = None if document is None else json.dumps(document).encode()
-        headers = {"Content-Type": "application/json"} if body else {}
-        response = self._send_request(method, _make_target(path, **query), headers, body)
-        return response.json() if response.data else None
-
-    @contextmanager
-    def _open_range(
-        self, target: str, offset: int, end: int | None, etag: str | None
-    ) -> Iterator[BaseHTTPResponse]:
-        headers = _make_range_header(offset, end)
-        response = self._transport.send_request("GET", target, headers, is_streamed=True)
-        with closing(response), self._transport.translate_errors():
-            if etag and response.headers["ETag"] != etag:
-                raise ConflictError("conflict", f"{target} was replaced: expected_etag={etag}")
-            if headers and response.status != 206:
-                raise BlobpoolError("internal", f"the reply to GET {target} ignores {headers}")
-            yield response
 
     def _send_write(
         self,
@@ -287,45 +173,10 @@ class Client:
             error.idempotency_key = key
             raise
 
-    def _send_request(
-        self,
-        method: str,
-        target: str,
-        headers: Mapping[str, str],
-        body: bytes | Iterable[bytes] | None = None,
-    ) -> BaseHTTPResponse:
-        backoff = Backoff(self._retry_timeout)
-        unknown_outcome = None
-        while True:
-            try:
-                return self._transport.send_request(method, target, headers, body)
-            except TransientError as error:
-                # A later refusal does not show that an earlier attempt had no effect.
-                if isinstance(error, OutcomeUnknownError):
-                    unknown_outcome = error
-                if not backoff.wait_for_retry():
-                    raise unknown_outcome or error from None
+
+def _make_snapshot_path(name: str) -> str:
+    return f"/v1/snapshots/{quote(name, safe='')}"
 
 
-def _make_parts_path(table: str) -> str:
-    return f"/v1/tables/{quote(table, safe='')}/parts"
-
-
-def _make_part_path(table: str, part: str) -> str:
-    return f"{_make_parts_path(table)}/{quote(part, safe='')}"
-
-
-def _make_file_path(table: str, part: str, path: str) -> str:
-    return f"{_make_part_path(table, part)}/files/{quote(path)}"
-
-
-def _make_target(path: str, **query: str | Sequence[str] | None) -> str:
-    parameters = {name: value for name, value in query.items() if value is not None}
-    encoded_query = urlencode(parameters, doseq=True, quote_via=quote)
-    return f"{path}?{encoded_query}" if encoded_query else path
-
-
-def _make_range_header(offset: int, end: int | None) -> dict[str, str]:
-    if offset == 0 and end is None:
-        return {}
-    return {"Range": f"bytes={offset}-{'' if end is None else end - 1}"}
+def _make_flags(**flags: bool) -> dict[str, str]:
+    return {name: "true" for name, is_set in flags.items() if is_set}

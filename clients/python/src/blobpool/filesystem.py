@@ -22,7 +22,8 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """A read-only view whose paths are TABLE/PART/FILE. In TABLE and PART, "/" is %2F and "%" %25.
 
     Parts are immutable and appear atomically, so write them with `client.insert_part()`. Listings
-    are never cached. `client_options` are passed to Client.
+    are never cached. `client_options` are passed to Client. With `snapshot`, it shows that
+    snapshot, which no merge or drop changes.
 
     `server` is the member's URL, by default $BLOBPOOL_SERVER or http://127.0.0.1:7070. `url` means
     the same, but fsspec's own parameter of that name excludes it from `storage_options`.
@@ -31,9 +32,15 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     protocol = "blobpool"
 
     def __init__(
-        self, url: str | None = None, *, server: str | None = None, **client_options: Any
+        self,
+        url: str | None = None,
+        *,
+        server: str | None = None,
+        snapshot: str | None = None,
+        **client_options: Any,
     ) -> None:
         super().__init__()
+        self.snapshot = snapshot
         self.client = Client(
             server or url or os.environ.get("BLOBPOOL_SERVER") or _DEFAULT_SERVER, **client_options
         )
@@ -114,12 +121,12 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _list_entries(self, path: str) -> list[Entry]:
         if not path:
-            tables = self.client.list_tables()
+            tables = self.client.list_tables(snapshot=self.snapshot)
             return [_make_directory_entry(_escape_name(table.name)) for table in tables]
         if "/" in path:
             entries = self._list_part_entries(path)
         else:
-            parts = self.client.list_parts(unquote(path))
+            parts = self.client.list_parts(unquote(path), snapshot=self.snapshot)
             entries = [_make_directory_entry(f"{path}/{_escape_name(part.name)}") for part in parts]
         if not entries and path.count("/") != 1:  # Only a part can be an empty directory.
             raise NotFoundError("not_found", path)
@@ -128,7 +135,7 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _list_part_entries(self, path: str) -> list[Entry]:
         table, part, *_ = path.split("/")
         entries = {}
-        details = self.client.get_part(unquote(table), unquote(part))
+        details = self.client.get_part(unquote(table), unquote(part), snapshot=self.snapshot)
         for file in details.files:
             file_path = f"{table}/{part}/{file.path}"
             if not f"{file_path}/".startswith(f"{path}/"):
@@ -155,10 +162,13 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
         if path.count("/") < 2:
             raise IsADirectoryError(errno.EISDIR, "expected TABLE/PART/FILE", path)
         self._client = file_system.client
+        self._snapshot = file_system.snapshot
         table, part, self._file_path = path.split("/", 2)
         self._table, self._part = unquote(table), unquote(part)
         with _translate_not_found(path):
-            self.version = self._client.get_file_version(self._table, self._part, self._file_path)
+            self.version = self._client.get_file_version(
+                self._table, self._part, self._file_path, snapshot=self._snapshot
+            )
         super().__init__(file_system, path, **{**kwargs, "size": self.version.size})
 
     def _fetch_range(self, start: int, end: int) -> bytes:
@@ -171,6 +181,7 @@ class BlobpoolFile(AbstractBufferedFile):  # type: ignore[misc]
                 offset=start,
                 length=length,
                 etag=self.version.etag,
+                snapshot=self._snapshot,
             )
 
 

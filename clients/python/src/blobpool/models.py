@@ -65,6 +65,35 @@ class MemberStatus:
 
 
 @dataclass(frozen=True)
+class SnapshotInfo:
+    name: str
+    table_count: int
+    part_count: int
+    bytes: int
+
+
+@dataclass(frozen=True)
+class RestoredTable:
+    name: str
+    source: str
+    """Its name in the snapshot."""
+    added_part_count: int
+    added_bytes: int
+    dropped_part_count: int
+    dropped_bytes: int
+
+
+@dataclass(frozen=True)
+class RestoreResult:
+    position: str
+    """Empty after a dry run."""
+    tables: list[RestoredTable]
+    """Those that change."""
+    pending_statements: list[str]
+    """What ClickHouse must run, unless it is restarted, to load the restored tables."""
+
+
+@dataclass(frozen=True)
 class Promotion:
     term: int
     tables: list[str]

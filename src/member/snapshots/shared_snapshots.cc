@@ -1,4 +1,4 @@
-#include "member/shared_snapshots.h"
+#include "member/snapshots/shared_snapshots.h"
 
 #include "member/conflicts.h"
 #include "refs/log/checkpoint_writer.h"
@@ -13,7 +13,13 @@ struct TableChange {
   std::function<Result<LayeredRefs>(const LayeredRefs& refs)> select_tables;
   std::function<Status(TransactionBuilder&, const LayeredRefs& selected, DirectoryLink)> build;
   std::optional<IdempotencyRecord> idempotency;
+  ConflictPolicy conflict_policy = ConflictPolicy::fail;
 };
+
+bool has_divergent_part(const LayeredRefs& refs) {
+  return std::ranges::any_of(
+      refs.get_tables(), [](const auto& entry) { return !entry.second.divergent_parts.empty(); });
+}
 
 Status check_unused(const TransactionBuilder& builder, const DirectoryLink& link) {
   for (const auto& [name, table] : link.directory->tables) {
@@ -44,7 +50,9 @@ Task<SnapshotOutcome> try_table_change(const CatalogServices& services, const Ta
   if (!selection) CO_RETURN_IF_ERROR(co_await commit_selection());
   CO_RETURN_IF_ERROR(selection);
   const LayeredRefs& selected = *selection;
-  if (selected.count_refs() < commit_queue->get_limits().min_shared_ref_count) {
+  const bool must_attach =
+      change.conflict_policy == ConflictPolicy::keep_all_contents && has_divergent_part(selected);
+  if (!must_attach && selected.count_refs() < commit_queue->get_limits().min_shared_ref_count) {
     co_return std::nullopt;
   }
   if (!memory.has_checkpoint(lease.get_head())) {
@@ -76,13 +84,15 @@ Task<SnapshotOutcome> commit_table_change(const CatalogServices& services, Table
 }  // namespace
 
 Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::string prefix,
-                                      std::string table, QueuedRequest precondition) {
+                                      std::string table, QueuedRequest precondition,
+                                      ConflictPolicy conflict_policy) {
   const auto select_tables = [&](const LayeredRefs& refs) -> Result<LayeredRefs> {
     const TableWriters writers = services.follower.get_table_writers();
     LayeredRefs selected(refs.get_cache());
     for (const auto& [name, layers] : refs.get_tables()) {
       if (table.empty() ? is_hidden_table(name) : name != table) continue;
-      if (const auto parts = list_conflicted_parts(writers, name, layers); !parts.empty()) {
+      if (const auto parts = list_conflicted_parts(writers, name, layers);
+          !parts.empty() && conflict_policy == ConflictPolicy::fail) {
         return make_error(ErrorCode::conflict, "table={} part={} is conflicted", name,
                           parts.front());
       }
@@ -95,8 +105,8 @@ Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::stri
     builder.set_table_change({.attached_tables = link});
     return check(builder).and_then([&] { return check_unused(builder, link); });
   };
-  co_return co_await commit_table_change(services,
-                                         {select_tables, build, precondition.idempotency});
+  co_return co_await commit_table_change(
+      services, {select_tables, build, precondition.idempotency, conflict_policy});
 }
 
 Task<SnapshotOutcome> detach_snapshot(const CatalogServices& services, std::string prefix,

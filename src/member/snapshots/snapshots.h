@@ -9,8 +9,9 @@ namespace blobpool {
 
 Task<Result<CommitResult>> create_snapshot(const CatalogServices& services, std::string name,
                                            std::string table, std::string idempotency_key);
-Task<Result<CommitResult>> restore_snapshot(const CatalogServices& services, std::string name,
-                                            std::string idempotency_key);
+/// Accepts a reserved name, and keeps every content of a conflicted part.
+Task<Result<CommitResult>> create_scheduled_snapshot(const CatalogServices& services,
+                                                     std::string name);
 Task<Result<CommitResult>> delete_snapshot(const CatalogServices& services, std::string name,
                                            std::string idempotency_key);
 Result<std::vector<SnapshotInfo>> list_snapshots(const CatalogServices& services);

@@ -9,9 +9,14 @@ namespace blobpool {
 
 using SnapshotOutcome = Result<std::optional<CommitOutcome>>;
 
+/// A transaction puts only one ref under a name, so a snapshot that keeps a conflicted part is
+/// attached whatever its size.
+enum class ConflictPolicy : std::uint8_t { fail, keep_all_contents };
+
 /// Copies `table`, or all tables if it is empty, to hidden tables that start with `prefix`.
 Task<SnapshotOutcome> attach_snapshot(const CatalogServices& services, std::string prefix,
-                                      std::string table, QueuedRequest precondition);
+                                      std::string table, QueuedRequest precondition,
+                                      ConflictPolicy conflict_policy);
 
 /// Drops the hidden tables that start with `prefix`.
 Task<SnapshotOutcome> detach_snapshot(const CatalogServices& services, std::string prefix,

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "api/documents.h"
+#include "blobpool/snapshot.h"
+
+namespace blobpool {
+
+BOOST_DESCRIBE_STRUCT(RestoredTable, (),
+                      (name, source, added_part_count, added_bytes, dropped_part_count,
+                       dropped_bytes))
+
+}  // namespace blobpool
+
+namespace blobpool::api {
+
+struct SnapshotDocument {
+  std::string name;
+  std::uint64_t table_count = 0;
+  std::uint64_t part_count = 0;
+  std::uint64_t bytes = 0;
+};
+BOOST_DESCRIBE_STRUCT(SnapshotDocument, (), (name, table_count, part_count, bytes))
+
+struct SnapshotListDocument {
+  std::vector<SnapshotDocument> snapshots;
+};
+BOOST_DESCRIBE_STRUCT(SnapshotListDocument, (), (snapshots))
+
+struct RestoreDocument {
+  std::string name;
+  bool is_dry_run = false;
+  /// Empty after a dry run.
+  std::string position;
+  std::vector<RestoredTable> tables;
+  /// What ClickHouse must run, unless it is restarted, to load the restored tables.
+  std::vector<std::string> pending_statements;
+};
+BOOST_DESCRIBE_STRUCT(RestoreDocument, (), (name, is_dry_run, position, tables, pending_statements))
+
+}  // namespace blobpool::api

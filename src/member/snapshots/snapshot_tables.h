@@ -1,0 +1,28 @@
+#pragma once
+
+#include "member/request_services.h"
+
+// The hidden tables that hold a snapshot's refs.
+
+namespace blobpool {
+
+/// A snapshot's copy of a table is named by this prefix and the table's name.
+std::string make_snapshot_prefix(std::string_view snapshot);
+
+/// Returns the prefix of an existing snapshot, or fails with `not_found`. An empty `snapshot`
+/// selects the current tables, whose prefix is empty.
+Result<std::string> find_snapshot_prefix(const LayeredRefs& refs, std::string_view snapshot);
+std::unexpected<Error> make_snapshot_not_found(std::string_view snapshot);
+
+/// Removes the prefix of any snapshot, and the one that marks the drops of a void snapshot.
+std::string get_source_table(const std::string& stored_table);
+/// Returns "table=T part=P" for an error message, with the snapshot of a hidden table.
+std::string describe_ref_name(const RefName& name);
+
+/// Makes the parts of `to_table` equal to those of `from_table`. A conflicted part needs an
+/// `origin`.
+Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
+                  const std::string& from_table, const std::string& to_table,
+                  const std::string& origin = {});
+
+}  // namespace blobpool
