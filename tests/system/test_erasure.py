@@ -110,7 +110,7 @@ def test_du_and_status_report_what_stopped_members_retain(cluster):
     assert usage["retained_bytes"] == get_blob_bytes(cluster)
     assert "reader-1, stopped for" in cluster.run_cli("du", *cluster.pool_arguments).stdout
     status = cluster.run_cli("status", "--server", writer.url).stdout
-    assert status.count("retains 1 part (1.0 MiB)") == 2
+    assert status.count("retains 1.0 MiB in 1 part") == 2
 
 
 def test_grace_window_changes_for_every_member(cluster, member):

@@ -193,9 +193,10 @@ TEST_F(OperatorTest, UsageAndMemberListReportWhatStoppedMembersRetain) {
   time.run_for(10min);
   collect_repeatedly(2);
 
+  const TimePoint lease_end = stop_time + 5s;
   const MemberInfo reader = time.run(collector->list_members()).value().back();
   EXPECT_NEAR(to_seconds(reader.stopped_duration.value_or(0s)),
-              to_seconds(time.get_time() - stop_time), 3);
+              to_seconds(time.get_time() - lease_end), 3);
   EXPECT_EQ(reader.retained_part_count, 1);
   EXPECT_EQ(reader.retained_logical_bytes, (384 * kKiB) + 1);
   const PoolUsage pool = time.run(collector->measure_usage({})).value();
