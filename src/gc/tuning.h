@@ -42,7 +42,7 @@ struct CollectorTuning {
   /// In generations: one day at the default grace window.
   std::uint64_t full_round_interval = 288;
   /// The most work that a change of leader repeats. A save interrupts the reads for about 2 s.
-  Duration progress_save_interval = 30s;
+  Duration progress_save_interval = 60s;
   /// In generations: how long a blob may stay partly referenced before it is repacked. It bounds
   /// the copying at one rewrite of each such blob per hour, at the default grace window.
   std::uint64_t erasure_delay = 12;

@@ -44,17 +44,18 @@ class Sorter {
   /// May be called concurrently. Waits while one buffer is full and another is being written.
   Task<Status> add_records(std::vector<Record> records) {
     const auto is_full = [&] {
-      return !buffer_.empty() && buffer_.size() + records.size() > capacity_;
+      return buffered_count_ > 0 && buffered_count_ + records.size() > capacity_;
     };
     while (is_full()) {
       const auto permit = co_await spill_lock_.acquire(1);
       if (is_full()) CO_RETURN_IF_ERROR(co_await spill_buffer());
     }
-    // A large buffer is allocated once, because growing it would block the runtime.
-    if (buffer_.size() + records.size() > kMaxGrownRecordCount && buffer_.capacity() < capacity_) {
-      buffer_.reserve(capacity_);
+    buffered_count_ += records.size();
+    if (!buffer_.empty() && buffer_.back().size() + records.size() <= kMaxCopiedRecordCount) {
+      buffer_.back().append_range(records);
+    } else {
+      buffer_.push_back(std::move(records));
     }
-    buffer_.append_range(records);
     co_return Status();
   }
 
@@ -62,8 +63,8 @@ class Sorter {
 
   /// Writes the buffer out, so that get_runs() covers every record.
   Task<Status> spill_buffer() {
-    std::vector<Record> records = std::exchange(buffer_, {});
-    if (records.empty()) co_return Status();
+    if (buffered_count_ == 0) co_return Status();
+    std::vector<Record> records = co_await take_buffer();
     job_.get_runtime().record_probe("gc_sorter_spill");
     co_await job_.offload([&] { sort_and_combine(records); });
     IndexRun run;
@@ -77,7 +78,7 @@ class Sorter {
 
   /// An upper bound, because records may still combine.
   [[nodiscard]] std::uint64_t get_record_count() const {
-    std::uint64_t record_count = buffer_.size();
+    std::uint64_t record_count = buffered_count_;
     for (const IndexRun& run : runs_) record_count += run.get_record_count();
     return record_count;
   }
@@ -87,11 +88,23 @@ class Sorter {
     while (runs_.size() > job_.get_tuning().max_merge_run_count) {
       CO_RETURN_IF_ERROR(co_await merge_oldest_runs());
     }
-    co_return co_await merge_runs(std::exchange(runs_, {}), std::exchange(buffer_, {}), visit);
+    std::vector<Record> records = co_await take_buffer();
+    co_return co_await merge_runs(std::exchange(runs_, {}), std::move(records), visit);
   }
 
  private:
-  static constexpr std::size_t kMaxGrownRecordCount = 65'536;
+  /// Larger additions are concatenated on a worker, because of the page faults.
+  static constexpr std::size_t kMaxCopiedRecordCount = 1024;
+
+  Task<std::vector<Record>> take_buffer() {
+    return job_.offload(
+        [pieces = std::exchange(buffer_, {}), count = std::exchange(buffered_count_, 0)]() mutable {
+          std::vector<Record> records;
+          records.reserve(count);
+          for (std::vector<Record>& piece : pieces) records.append_range(std::exchange(piece, {}));
+          return records;
+        });
+  }
 
   /// Replaces as many runs by one as a merge can take, or as make the rest fit into one merge.
   Task<Status> merge_oldest_runs() {
@@ -153,7 +166,8 @@ class Sorter {
   Job& job_ = store_.get_job();
   std::size_t capacity_ = job_.get_tuning().sort_buffer_size / sizeof(Record) + 1;
   Semaphore spill_lock_;
-  std::vector<Record> buffer_;
+  std::vector<std::vector<Record>> buffer_;
+  std::size_t buffered_count_ = 0;
   std::vector<IndexRun> runs_;
 };
 
