@@ -1,8 +1,8 @@
 #include "clickhouse/agent_thread.h"
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/use_future.hpp>
-#include <thread>
+
+#include "base/stop_runtime.h"
 
 namespace blobpool::clickhouse {
 
@@ -19,14 +19,9 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
 }
 
 AgentThread::~AgentThread() {
-  const auto stop_tasks = [this]() -> Task<bool> {
-    runtime_.stop();
+  stop_runtime(runtime_, [this] {
     if (connection_) connection_->close();
-    co_return runtime_.get_task_count() == 0;
-  };
-  while (!asio::co_spawn(runtime_.get_executor(), stop_tasks, asio::use_future).get()) {
-    std::this_thread::sleep_for(1ms);
-  }
+  });
   thread_.stop();
 }
 
