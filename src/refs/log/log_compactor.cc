@@ -139,11 +139,11 @@ Task<Result<LogCompactor::HeadEdit>> LogCompactor::merge_entries(std::vector<Log
 }
 
 Task<Result<LogCompactor::HeadEdit>> LogCompactor::make_checkpoint() {
-  own_size_ = 0;
-  // On a busy machine, background work may fall behind for good.
-  const bool is_behind =
-      get_total_size(get_tail(lease_->get_head())) > limits_.max_tail_size * 5 / 4;
-  const RequestClass request_class = is_behind ? RequestClass::metadata : RequestClass::background;
+  // Background work starves on a busy machine, where memory and the followers need checkpoints
+  // most.
+  const bool is_urgent = std::exchange(own_size_, 0) >= limits_.min_checkpoint_log_size ||
+                         get_total_size(get_tail(lease_->get_head())) >= limits_.max_tail_size;
+  const RequestClass request_class = is_urgent ? RequestClass::metadata : RequestClass::background;
   const std::optional<LogObject> base = lease_->get_head().checkpoint.directory;
   CO_ASSIGN_OR_RETURN(
       const PreparedCheckpoint prepared,
