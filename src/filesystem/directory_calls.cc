@@ -26,6 +26,8 @@ Task<FileResult<NodePointer>> FileSystem::load_directory(Inode inode) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory, tree_.find_node(inode));
   if (!directory->is_directory()) co_return make_errno(ENOTDIR);
   if (!directory->is_linked()) co_return make_errno(ESTALE);
+  if (snapshots_.is_responsible_for(*directory))
+    CO_RETURN_IF_ERROR(co_await snapshots_.load_entries(directory));
   CO_RETURN_IF_ERROR(co_await state_.loader.load_part(directory));
   co_return directory;
 }

@@ -105,10 +105,7 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
   Node& views = *tree_.get_root().find_child(kViewDirectory);
   for (const ViewEntry& entry : entries) {
     const Path path = split_path(entry.path);
-    Node* parent = path.empty()
-                       ? nullptr
-                       : tree_.add_directories(views, std::span(path).first(path.size() - 1),
-                                               tree_.get_time());
+    Node* parent = tree_.add_parent_directories(views, path, tree_.get_time());
     if (parent == nullptr) {
       return make_error(ErrorCode::invalid_argument, "path={:?} is not valid for a view entry",
                         entry.path);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filesystem/commit/tree_committer.h"
+#include "filesystem/snapshot_directory.h"
 #include "filesystem/statistics.h"
 #include "filesystem/view_host.h"
 
@@ -150,6 +151,7 @@ class FileSystem {
   FeedApplier feed_;
   CommitLog log_;
   TreeCommitter committer_;
+  SnapshotDirectory snapshots_{uploads_, tree_};
   /// By inode.
   std::map<Inode, NodePointer> open_nodes_;
   std::uint64_t refused_call_count_ = 0;

@@ -190,6 +190,34 @@ def test_only_the_members_user_and_the_mount_user_have_access(cluster):
             assert (result.returncode == 0) == is_allowed, command
 
 
+def test_snapshot_is_a_fixed_read_only_directory(cluster, writer):
+    def create_snapshot(content):
+        (writer.mount / "events/a/b.txt").write_bytes(content)
+        sync_path(writer.mount / "events/a/b.txt")
+        cluster.run_cli("snapshot", "create", "daily", "--server", writer.url)
+
+    publish_part(writer.mount / "events", "p", {"f": b"part"})
+    (writer.mount / "events/a").mkdir()
+    create_snapshot(b"old")
+    (writer.mount / "events/a/b.txt").write_bytes(b"changed")
+    sync_path(writer.mount)
+
+    snapshot = writer.mount / ".snapshots/daily"
+    assert read_files(snapshot) == {"events/p/f": b"part", "events/a/b.txt": b"old"}
+    with expect_errno(errno.EROFS):
+        (snapshot / "events/p/f").unlink()
+    os.link(snapshot / "events/a/b.txt", writer.mount / "events/restored")
+    sync_path(writer.mount)
+    assert writer.client.read_part("events", "restored") == {"object": b"old"}
+    (writer.mount / "events/restored").unlink()
+
+    cluster.run_cli("snapshot", "delete", "daily", "--server", writer.url)
+    create_snapshot(b"new")
+    wait_for_files(snapshot, {"events/p/f": b"part", "events/a/b.txt": b"new"})
+    cluster.run_cli("snapshot", "delete", "daily", "--server", writer.url)
+    assert list(snapshot.parent.iterdir()) == []
+
+
 def test_open_file_pins_its_part_beyond_the_grace_window(cluster, writer, reader):
     files = make_part_files("seed", size=3 * MIB)
     writer.client.insert_part("events", "p", files)

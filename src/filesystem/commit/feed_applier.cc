@@ -120,11 +120,9 @@ bool FeedApplier::add_node(const RefName& name, const VisibleChange& change) {
   std::optional<RefPath> location = state_.policies.find_ref_path(change);
   if (!location) return true;
   const Path path = split_path(location->path);
-  if (path.empty()) return false;
   Tree& tree = state_.tree;
   const PartInfo& info = change.part->get_info();
-  Node* parent = tree.add_directories(tree.get_root(), std::span(path).first(path.size() - 1),
-                                      info.modified_at);
+  Node* parent = tree.add_parent_directories(tree.get_root(), path, info.modified_at);
   if (parent == nullptr) return false;
 
   const RefValue value{decode_attributes(info),

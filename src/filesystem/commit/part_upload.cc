@@ -88,8 +88,8 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<P
   progress_.notify_all();
   co_await progress_.wait_until([this] { return !is_stream_running_; });
   auto part = co_await write_part(files);
-  // A replica that has been dropped is still readable, but no new ref may name its blobs.
-  if (has_error(part, ErrorCode::not_found) && std::exchange(can_link_files_, false)) {
+  // A snapshot's part, or a replica that has been dropped, can be read but not linked.
+  if (!part && !part.error().is_transient() && std::exchange(can_link_files_, false)) {
     part = co_await write_part(std::move(files));
   }
   co_return part;

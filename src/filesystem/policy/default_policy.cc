@@ -16,6 +16,10 @@ std::string get_table_name(std::string_view directory_name) {
   return absl::StrReplaceAll(directory_name, {{kEscapedSlash, "/"}});
 }
 
+std::string get_directory_name(std::string_view table) {
+  return absl::StrReplaceAll(table, {{"/", kEscapedSlash}});
+}
+
 std::optional<RefLocation> DefaultPolicy::locate_ref(const Node& unit) const {
   const Path path = unit.get_path();
   if (path.empty()) return std::nullopt;
@@ -37,7 +41,7 @@ std::optional<RefPath> DefaultPolicy::find_ref_path(const VisibleChange& change)
   const std::string_view name = absl::StripSuffix(change.part->get_info().name, "/");
   if (table.starts_with(kPrivateTablePrefix)) return RefPath{std::string(name)};
   if (table.contains(kEscapedSlash)) return RefPath();
-  return RefPath{fmt::format("{}/{}", absl::StrReplaceAll(table, {{"/", kEscapedSlash}}), name)};
+  return RefPath{fmt::format("{}/{}", get_directory_name(table), name)};
 }
 
 DirectoryRole DefaultPolicy::get_directory_role(const Path& path) const {

@@ -7,6 +7,7 @@ namespace blobpool::filesystem {
 
 /// The table that a directory of the mount's root shows.
 std::string get_table_name(std::string_view directory_name);
+std::string get_directory_name(std::string_view table);
 
 /// The path TABLE/NAME is the ref NAME of table TABLE, where NAME may have several components.
 class DefaultPolicy final : public Policy {

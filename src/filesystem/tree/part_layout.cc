@@ -29,9 +29,7 @@ void collect_files(const Node& directory, const std::string& prefix, std::vector
 /// that no file system can have.
 Node* add_entry(Tree& tree, Node& part, std::string_view path, const Metadata& metadata) {
   const Path names = split_path(path);
-  if (names.empty()) return nullptr;
-  Node* parent = tree.add_directories(part, std::span(names).first(names.size() - 1),
-                                      part.metadata.modified_at);
+  Node* parent = tree.add_parent_directories(part, names, part.metadata.modified_at);
   if (parent == nullptr) return nullptr;
   Node* existing = parent->find_child(names.back());
   return existing != nullptr ? existing : &tree.add_node(*parent, names.back(), metadata);

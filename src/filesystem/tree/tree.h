@@ -29,6 +29,11 @@ class Tree {
   /// Creates the missing directories of `path`. Returns nullptr if one of its nodes is not a plain
   /// directory.
   Node* add_directories(Node& base, std::span<const std::string_view> path, FileTime time);
+  /// The same for all but the last name. Returns nullptr for an empty path too.
+  Node* add_parent_directories(Node& base, const Path& path, FileTime time) {
+    return path.empty() ? nullptr
+                        : add_directories(base, std::span(path).first(path.size() - 1), time);
+  }
   /// Removes `node` and its subtree. Open nodes live on, unlinked.
   void remove_node(Node& node);
   void remove_children(Node& node);

@@ -1,0 +1,145 @@
+#include "filesystem/snapshot_directory.h"
+
+#include <absl/strings/strip.h>
+
+#include "base/hashing.h"
+#include "filesystem/content/retry.h"
+#include "filesystem/policy/default_policy.h"
+#include "filesystem/tree/part_layout.h"
+#include "filesystem/view_host.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+constexpr Duration kMinListingLifetime = 1s;
+// A large table spends at most a tenth of the time in listings.
+constexpr int kListingLifetimeFactor = 10;
+
+/// The snapshot keeps the part, so the handle pins nothing. A hard link copies its bytes.
+class SnapshotPart final : public PartHandle {
+ public:
+  SnapshotPart(Member& member, std::string snapshot, std::string table, PartInfo info)
+      : member_(member),
+        snapshot_(std::move(snapshot)),
+        table_(std::move(table)),
+        info_(std::move(info)) {}
+
+  [[nodiscard]] const std::string& get_table() const override { return table_; }
+  [[nodiscard]] const PartInfo& get_info() const override { return info_; }
+
+  Task<Result<std::shared_ptr<const PartReader>>> open_part() override {
+    auto reader = co_await member_.open_part(table_, info_.name, {.snapshot = snapshot_});
+    if (!reader || (*reader)->get_info().content_hash == info_.content_hash) co_return reader;
+    co_return make_error(ErrorCode::not_found, "snapshot={} has been replaced", snapshot_);
+  }
+
+  Task<Result<std::vector<ListedFile>>> list_files() override {
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await open_part());
+    std::vector<ListedFile> files;
+    for (FileInfo& file : reader->list_files()) files.push_back({std::move(file)});
+    co_return files;
+  }
+
+  Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override {
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await open_part());
+    CO_ASSIGN_OR_RETURN(const auto source, reader->read_file(path, range));
+    co_return co_await read_all(*source, range.length);
+  }
+
+  Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override {
+    co_return make_error(ErrorCode::unsupported, "a part of snapshot={} can only be restored",
+                         snapshot_);
+  }
+
+ private:
+  Member& member_;
+  std::string snapshot_;
+  std::string table_;
+  PartInfo info_;
+};
+
+/// Gives `directory` exactly one subdirectory for each of `entries`, snapshots or tables.
+void set_subdirectories(Tree& tree, Node& directory, const auto& entries) {
+  std::set<std::string> outdated_names;
+  for (const auto& [name, child] : directory.children) outdated_names.insert(child->name);
+  for (const auto& entry : entries) {
+    const std::string name = get_directory_name(entry.name);
+    outdated_names.erase(name);
+    tree.add_directories(directory, split_path(name), tree.get_time());
+  }
+  for (const std::string& name : outdated_names) tree.remove_node(*directory.find_child(name));
+}
+
+}  // namespace
+
+SnapshotDirectory::SnapshotDirectory(UploadContext& context, Tree& tree)
+    : context_(context),
+      tree_(tree),
+      root_(*tree.add_directories(tree.get_root(), {&kSnapshotDirectory, 1}, tree.get_time())) {}
+
+bool SnapshotDirectory::is_responsible_for(const Node& directory) const {
+  const Node* parent = directory.parent;
+  return &directory == &root_ || parent == &root_ ||
+         (parent != nullptr && parent->parent == &root_);
+}
+
+Task<FileStatus> SnapshotDirectory::load_entries(NodePointer directory) {
+  const auto try_load = [&]() -> Task<Status> {
+    if (!directory->is_linked()) co_return Status();
+    if (directory.get() == &root_) co_return co_await load_snapshots();
+    if (directory->parent == &root_) co_return co_await load_tables(*directory);
+    co_return co_await load_parts(*directory);
+  };
+  const Status status =
+      co_await retry_while_transient(context_.runtime, "mount_read_failed", try_load);
+  if (!directory->is_linked() || has_error(status, ErrorCode::not_found))
+    co_return make_errno(ESTALE);
+  co_return status.transform_error([](const Error& /*error*/) { return EIO; });
+}
+
+Task<Status> SnapshotDirectory::load_snapshots() {
+  CO_ASSIGN_OR_RETURN(const auto snapshots, co_await context_.member.list_snapshots());
+  set_subdirectories(tree_, root_, snapshots);
+  co_return Status();
+}
+
+Task<Status> SnapshotDirectory::load_tables(Node& snapshot) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await context_.member.list_tables(
+                                             {.snapshot = get_table_name(snapshot.name)}));
+  if (snapshot.is_linked()) set_subdirectories(tree_, snapshot, tables);
+  co_return Status();
+}
+
+// A snapshot can be deleted and created again, so the node's label is a checksum of its listing.
+Task<Status> SnapshotDirectory::load_parts(Node& table) {
+  const TimePoint start_time = context_.runtime.get_time();
+  std::erase_if(expiry_times_, [&](const auto& entry) { return entry.second <= start_time; });
+  if (expiry_times_.contains(table.inode)) co_return Status();
+  const std::string snapshot_name = get_table_name(table.parent->name);
+  const std::string table_name = get_table_name(table.name);
+  CO_ASSIGN_OR_RETURN(const auto parts,
+                      co_await context_.member.list_parts(table_name, {.snapshot = snapshot_name}));
+  const TimePoint now = context_.runtime.get_time();
+  expiry_times_[table.inode] =
+      now + kMinListingLifetime + ((now - start_time) * kListingLifetimeFactor);
+  std::uint64_t checksum = 0;
+  for (const PartInfo& part : parts) {
+    checksum = compute_checksum(
+        fmt::format("{}{}{}", part.name, part.content_hash.get_view(), part.attributes), checksum);
+  }
+  const std::string label = std::to_string(checksum);
+  if (!table.is_linked() || std::exchange(table.label, label) == label) co_return Status();
+  tree_.remove_children(table);
+  for (const PartInfo& part : parts) {
+    const auto handle =
+        std::make_shared<SnapshotPart>(context_.member, snapshot_name, table_name, part);
+    const Path path = split_path(absl::StripSuffix(part.name, "/"));
+    Node* parent = tree_.add_parent_directories(table, path, part.modified_at);
+    if (parent == nullptr || parent->find_child(path.back()) != nullptr) continue;
+    add_stored_node(tree_, *parent, path.back(),
+                    {decode_attributes(part), std::make_shared<PartVersion>(context_, handle)});
+  }
+  co_return Status();
+}
+
+}  // namespace blobpool::filesystem

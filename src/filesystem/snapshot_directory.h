@@ -1,0 +1,29 @@
+#pragma once
+
+#include "filesystem/tree/tree.h"
+
+namespace blobpool::filesystem {
+
+/// Fills kSnapshotDirectory/SNAPSHOT/TABLE on demand.
+class SnapshotDirectory {
+ public:
+  SnapshotDirectory(UploadContext& context, Tree& tree);
+
+  /// True for that directory, and for those of its snapshots and their tables.
+  [[nodiscard]] bool is_responsible_for(const Node& directory) const;
+  /// Makes the entries of such a directory current. Waits through outages.
+  Task<FileStatus> load_entries(NodePointer directory);
+
+ private:
+  Task<Status> load_snapshots();
+  Task<Status> load_tables(Node& snapshot);
+  Task<Status> load_parts(Node& table);
+
+  UploadContext& context_;
+  Tree& tree_;
+  Node& root_;
+  /// Until when each table's listing is used without a check.
+  std::map<Inode, TimePoint> expiry_times_;
+};
+
+}  // namespace blobpool::filesystem
