@@ -8,6 +8,8 @@ namespace blobpool {
 namespace {
 
 constexpr std::uint64_t kMaxReadAheadSize = 16 * kMiB;
+// About a millisecond of small sums. On a busy thread, each yield waits for all other tasks.
+constexpr std::size_t kSumsPerYield = 16;
 // Merging this much takes about as long as handing it to a worker.
 constexpr std::size_t kMaxInlinePageSize = 16 * kKiB;
 
@@ -60,7 +62,7 @@ Task<Status> visit_sums(std::shared_ptr<NodeCache> cache, std::vector<RecordSum>
     }
     RecordScanner scanner(cache, std::move(sums[index]));
     CO_RETURN_IF_ERROR(co_await visit(index, scanner));
-    co_await cache->get_pool().get_runtime().sleep_for(0s);
+    if (index % kSumsPerYield == 0) co_await cache->get_pool().get_runtime().sleep_for(0s);
   }
   co_return Status();
 }

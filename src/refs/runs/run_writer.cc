@@ -28,9 +28,16 @@ std::vector<std::pair<RunIndex::Leaf, Bytes>> encode_leaves(std::span<const RefR
 Task<Status> RunWriter::add_records(std::vector<RefRecord> records) {
   if (records.empty()) co_return Status();
   run_.record_count += records.size();
-  auto leaves = co_await cache_.get_pool().get_runtime().offload(
-      [&] { return encode_leaves(std::exchange(records, {}), limits_.leaf_record_count); },
-      get_worker_pool(options_));
+  const auto encode = [&] {
+    return encode_leaves(std::exchange(records, {}), limits_.leaf_record_count);
+  };
+  std::vector<std::pair<RunIndex::Leaf, Bytes>> leaves;
+  // One leaf takes about as long as handing it to a worker.
+  if (records.size() <= limits_.leaf_record_count) {
+    leaves = encode();
+  } else {
+    leaves = co_await cache_.get_pool().get_runtime().offload(encode, get_worker_pool(options_));
+  }
   for (auto& [leaf, node] : leaves) {
     const NodeRange range = append_node(leaf_pack_index_, node);
     if (run_.extents.empty() || run_.extents.back().pack != range.pack) {
