@@ -47,6 +47,29 @@ otherwise clean on 400 seeds. The seeds are the first that failed. They are spec
 The simulator cannot express two faults of the release: a returning old writer, since the release had
 no record of a promotion to violate, and the gateway's refusal of writes after a rule is removed.
 
+## What the new checks found in format version 2
+
+| Fault | Rate |
+|---|---|
+| A delayed mount took a fence for a reader's confirmation, and overwrote it, also a retired head. | 1 seed in 25 |
+| A head recorded a cursor past a transaction that had had no effect only because of a pending relink from another source. After a reload, a renamed part showed under both names. | 1 in 250 |
+| A resumed round deleted the node packs of a head that had been damaged after the save. | 1 in 1,700 |
+| A rule that was widened after its source had been dropped imported the retired refs. | 1 in 700 |
+| A retraction replaced a reader's confirmation of the same batch. | 3 in 100,000 |
+| After a suspend, a holder took a renewal that had landed late for a timely one. | 1 in 10,000 |
+| Removing the rule of an unreadable source lost parts that had been shown before a crash. | 2 in 100,000 |
+| A member that had regained a table from a third member never repacked its own parts, so erasure failed. | 4 in 100,000 |
+| A new writer copied tables that its handover excluded. | 4 in 100,000 |
+| A repair believed one follower's own drops, or a former follower, or kept two versions of one origin under a name. | 7 in 100,000 |
+| Frequent full rounds listed a backlog again faster than it was deleted. | 2 in 100,000 |
+
+One finding has no free fix. A follower shows a source's first part of a new table, crashes, finds the
+source unreadable, and creates that table itself. The part is then absent. To prevent that, a follower
+must either wait for its own head write before it shows a new table, which adds lag and stops while
+its PUTs fail, or create no table while a source is damaged. The second was built and taken out again,
+because one damaged head then blocks every follower's new tables. The check stays strict, and fails
+about one seed in 100,000.
+
 ## Faults that last
 
 A lost head or a restored one invalidates what the random workload's clients have been told, so under

@@ -171,7 +171,6 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   is_standby_ = current.may_be_served;
   epoch_ = current.head.epoch;
   if (current.head.holder.instance_id != holder_.instance_id) ++other_holder_count_;
-  was_drained_ = current.head.is_drained;
   Head head = current.head;
   if (!is_standby_) {
     standby_head_.reset();
@@ -186,11 +185,19 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(head, generation_));
   if (is_standby_) standby_head_ = std::make_shared<const Head>(head);
   if (is_standby_ || release_deadline_) co_return nullptr;
+  if (head.holder.instance_id != holder_.instance_id || !memory_.has_load_gap()) {
+    was_drained_ = current.head.is_drained;
+  }
   const bool has_new_holder =
       std::exchange(previous_instance_id_, head.holder.instance_id) != head.holder.instance_id &&
       head.holder.instance_id != holder_.instance_id;
   if (has_new_holder || !memory_.has_load_gap()) {
-    memory_.reserve_sequences(get_sequence_at(co_await select_mount_time(runtime_, clock)));
+    Sequence sequence = get_sequence_at(co_await select_mount_time(runtime_, clock));
+    // A slower store node has answered. The head may be a restored one, whose next sequences are
+    // used.
+    if (sequence < head.get_next_sequence())
+      sequence = head.get_next_sequence() + get_sequence_at(WallTime(1s));
+    memory_.reserve_sequences(sequence);
   }
   auto lease = std::make_shared<Lease>(
       pool_, std::move(head), current.etag, clock,

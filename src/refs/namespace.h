@@ -31,7 +31,7 @@ class Namespace {
   /// pool's cached state changes.
   NamespaceMemory& get_memory() { return memory_; }
   [[nodiscard]] const NamespaceMemory& get_memory() const { return memory_; }
-  /// Head::is_drained before the current mount, or true after mark_relinks_recovered().
+  /// Head::is_drained when the memory was last loaded, or true after mark_relinks_recovered().
   [[nodiscard]] bool was_drained() const { return was_drained_; }
   /// Records that the memory has every relink that an earlier holder has shown.
   void mark_relinks_recovered() { was_drained_ = true; }

@@ -102,7 +102,9 @@ Task<Status> Follower::store_rules(StoredFollowRules rules) {
   const auto try_change = [this, rules = std::move(rules),
                            previous = rule_store_.get_stored_rules()]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
-    if (rule_store_.is_changing() || rule_store_.get_stored_rules() != previous) {
+    CO_RETURN_IF_ERROR(check_rule_removal(rules.current));
+    if (configured_rules_ || rule_store_.is_changing() ||
+        rule_store_.get_stored_rules() != previous) {
       co_return make_error(ErrorCode::overloaded, "another change of the follow rules is pending");
     }
     co_return co_await change_rules(commit_queue, rules);
@@ -111,6 +113,23 @@ Task<Status> Follower::store_rules(StoredFollowRules rules) {
   if (co_await result.wait(runtime_.get_time() + kRuleChangeTimeout)) co_return result.get_value();
   co_return make_error(ErrorCode::outcome_unknown, "the follow rules are not durable after {} s",
                        to_seconds(kRuleChangeTimeout));
+}
+
+Status Follower::check_rule_removal(const std::vector<FollowRule>& next_rules) const {
+  const auto is_kept = [&](const FollowRule& rule) {
+    return std::ranges::contains(next_rules, rule);
+  };
+  if (own_namespace_.was_drained() ||
+      std::ranges::all_of(rule_store_.get_stored_rules().current, is_kept))
+    return {};
+  for (const auto& source : sources_ | std::views::values) {
+    if (source->has_caught_up()) continue;
+    return make_error(ErrorCode::storage_unavailable,
+                      "no follow rule can be removed until the member has caught up with "
+                      "source={}; if it is damaged, repair or drop it",
+                      source->get_statistics().source);
+  }
+  return {};
 }
 
 Task<Status> Follower::change_rules(std::shared_ptr<CommitQueue> commit_queue,
@@ -171,13 +190,17 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
                           !runtime_.is_enforced(SafetyRule::catch_up_before_rule_change);
 
   while (lease.is_valid()) {
-    if (configured_rules_ && can_change_rules) {
+    if (configured_rules_ && can_change_rules && check_rule_removal(rules.current)) {
       if (!co_await change_rules(commit_queue, rules)) break;
       configured_rules_.reset();
     }
     update_sources(commit_queue);
+    const auto has_recovered = [&] {
+      return std::ranges::all_of(sources_ | std::views::values, &SourceFollower::has_caught_up);
+    };
     const auto needs_update = [&] {
       return !lease.is_valid() || !are_sources_current() ||
+             (!own_namespace_.was_drained() && has_recovered()) ||
              (!own_namespace_.is_live() && has_caught_up());
     };
     const TimePoint poll_time =
@@ -186,10 +209,8 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
       co_await retry_forever(runtime_, "follow_failed", read_registrations);
     } else if (lease.is_valid() && are_sources_current()) {
       can_change_rules = true;
-      if (std::ranges::all_of(sources_ | std::views::values, &SourceFollower::has_caught_up)) {
-        own_namespace_.mark_relinks_recovered();
-      }
-      if (!configured_rules_) own_namespace_.mark_caught_up();
+      if (has_recovered()) own_namespace_.mark_relinks_recovered();
+      if (!configured_rules_ || !check_rule_removal(rules.current)) own_namespace_.mark_caught_up();
       changed.notify_all();
     }
   }
@@ -205,8 +226,10 @@ SourceFilters Follower::make_filters() const {
   const HandoverSet& handovers = get_summary().get_handover_set();
   for (const Handover& handover : handovers.list_unaccepted(own_name_)) {
     if (std::ranges::contains(copied_handovers_, handover)) continue;
+    TableFilter all_tables;
+    all_tables.add_pattern("*");
     TableFilter tables;
-    tables.add_pattern(handover.table_pattern);
+    tables.add_intersection(all_tables, handover);
     for (const Handover& prerequisite : handovers.list_prerequisites(handover)) {
       filters[prerequisite.old_writer].add_intersection(tables, prerequisite);
     }

@@ -70,6 +70,8 @@ class Follower {
   Task<> run();
   Task<> follow_sources(std::shared_ptr<CommitQueue> commit_queue);
   Task<Status> store_rules(StoredFollowRules rules);
+  /// After a crash, a rule must first recover the relinks that it may have shown.
+  [[nodiscard]] Status check_rule_removal(const std::vector<FollowRule>& next_rules) const;
   Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
   [[nodiscard]] SourceFilters make_filters() const;
   /// Starts and stops source followers.

@@ -29,7 +29,7 @@ RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue>
       filter_checksum_(filter_.get_checksum()) {}
 
 Status RelinkApplier::check_active() const {
-  if (is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
+  if (*is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
   return commit_queue_->get_lease().check_validity();
 }
 
@@ -153,8 +153,8 @@ Task<Status> RelinkApplier::merge_state(const Head& head) {
     cursor.lost_sequence = get_cursor().lost_sequence;
   }
   CO_RETURN_IF_ERROR(check_active());
-  CO_ASSIGN_OR_RETURN(
-      tables, co_await adopt_tables(*commit_queue_, own, head, source, std::move(tables), cursor));
+  CO_ASSIGN_OR_RETURN(tables, co_await adopt_tables(*commit_queue_, own, head, source,
+                                                    std::move(tables), cursor, is_stopped_));
 
   const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
   const FollowCursor reverse = source.summary.find_cursor(own_id).value_or({});

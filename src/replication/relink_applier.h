@@ -42,8 +42,8 @@ class RelinkApplier {
   RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
                 NamespaceId source, TableFilter filter);
 
-  void stop() { is_stopped_ = true; }
-  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
+  void stop() { *is_stopped_ = true; }
+  [[nodiscard]] bool is_stopped() const { return *is_stopped_; }
   /// Fails after stop() and at the end of the lease, as every operation below then does.
   [[nodiscard]] Status check_active() const;
 
@@ -87,7 +87,7 @@ class RelinkApplier {
   NamespaceId source_;
   TableFilter filter_;
   std::uint64_t filter_checksum_;
-  bool is_stopped_ = false;
+  std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>();
 };
 
 }  // namespace blobpool

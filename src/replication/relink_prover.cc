@@ -45,16 +45,6 @@ RelinkProof make_proof(const NamespaceState& state, RefReader& reader,
   return proof;
 }
 
-SourceFilters make_filters(const Pool& pool, const NamespaceSummary& summary,
-                           const std::string& member) {
-  SourceFilters filters;
-  for (const FollowRule& rule : summary.get_follow_rules().current) {
-    filters[rule.member].add_pattern(rule.table_pattern);
-  }
-  TableWriters(summary, pool.get_cached_state(), member).redirect_filters(filters);
-  return filters;
-}
-
 }  // namespace
 
 Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
@@ -139,9 +129,11 @@ Task<> RelinkProver::serve_waiters(std::string source_name) {
     const TimePoint next_time = runtime_.get_time() + kMinRefreshInterval;
     if (const auto waiters = std::exchange(source.waiters, {}); !waiters.empty()) {
       const Result<Generation> evidence = co_await refresh_source(source_name, source);
-      const SourceFilters filters = source.is_released
-                                        ? SourceFilters()
-                                        : make_filters(pool_, source.state.summary, source_name);
+      const SourceFilters filters =
+          source.is_released
+              ? SourceFilters()
+              : TableWriters(source.state.summary, pool_.get_cached_state(), source_name)
+                    .make_stored_filters();
       const auto make_proofs = [&](RefReader& reader) -> Result<std::vector<RelinkProof>> {
         RETURN_IF_ERROR(evidence);
         std::vector<RelinkProof> proofs;

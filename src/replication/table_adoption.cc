@@ -11,7 +11,8 @@ Task<Result<std::vector<std::string>>> adopt_tables(CommitQueue& commit_queue,
                                                     const NamespaceState& own, const Head& head,
                                                     const NamespaceState& source,
                                                     std::vector<std::string> tables,
-                                                    FollowCursor cursor) {
+                                                    FollowCursor cursor,
+                                                    std::shared_ptr<const bool> is_stopped) {
   Pool& pool = own.refs.get_cache()->get_pool();
   LayeredRefs refs(own.refs.get_cache());
   Transaction change{.cursor = cursor};
@@ -43,7 +44,7 @@ Task<Result<std::vector<std::string>>> adopt_tables(CommitQueue& commit_queue,
       return own.summary.get_version_vectors().contains(name) || builder.is_table_in_batch(name);
     };
     *is_attached =
-        builder.get_generation() == generation &&
+        !*is_stopped && builder.get_generation() == generation &&
         std::ranges::none_of(change.attached_tables->directory->tables | std::views::keys, is_used);
     if (*is_attached) builder.set_table_change(change);
     return Status();

@@ -18,8 +18,8 @@ std::string TableWriters::get_origin_name(NamespaceId origin) const {
 
 std::string TableWriters::get_writer(const std::string& table, NamespaceId origin) const {
   const std::string name = get_origin_name(origin);
-  const Handover* handover = summary_.get_handover_set().find_last_handover(table, name);
-  return handover == nullptr ? name : handover->new_writer;
+  const std::string* successor = summary_.get_handover_set().find_successor(table, name);
+  return successor == nullptr ? name : *successor;
 }
 
 std::set<std::string> TableWriters::get_writers(const std::string& table) const {
@@ -33,11 +33,11 @@ std::set<std::string> TableWriters::get_writers(const std::string& table) const 
 }
 
 bool TableWriters::is_live_origin(const std::string& table, NamespaceId origin) const {
-  const Handover* handover =
-      summary_.get_handover_set().find_last_handover(table, get_origin_name(origin));
-  const Registration* registration = handover == nullptr
+  const std::string* successor =
+      summary_.get_handover_set().find_successor(table, get_origin_name(origin));
+  const Registration* registration = successor == nullptr
                                          ? pool_state_->find_registration(origin)
-                                         : pool_state_->find_registration(handover->new_writer);
+                                         : pool_state_->find_registration(*successor);
   return registration != nullptr && !registration->is_dropped &&
          registration == pool_state_->find_registration(registration->name);
 }
@@ -55,6 +55,15 @@ std::vector<std::string> TableWriters::list_own_tables(const Handover& handover)
     }
   }
   return tables;
+}
+
+SourceFilters TableWriters::make_stored_filters() const {
+  SourceFilters filters;
+  for (const FollowRule& rule : summary_.get_follow_rules().current) {
+    filters[rule.member].add_pattern(rule.table_pattern);
+  }
+  redirect_filters(filters);
+  return filters;
 }
 
 void TableWriters::redirect_filters(SourceFilters& filters) const {

@@ -37,6 +37,8 @@ class TableWriters {
   /// Adds to `filters` what the handovers imply: the old writer, and whoever follows it, follow the
   /// new writer for those tables.
   void redirect_filters(SourceFilters& filters) const;
+  /// What the summary's follow rules and handovers select.
+  [[nodiscard]] SourceFilters make_stored_filters() const;
 
  private:
   const NamespaceSummary& summary_;

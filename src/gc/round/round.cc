@@ -281,7 +281,13 @@ bool is_full_round_due(const State& state, Generation generation, const Collecto
   // A caller must not be told of damage that has been cured.
   const bool is_recheck_requested =
       !index.damage().messages().empty() && generation <= collector.requested_generation();
-  return last_full == 0 || generation >= last_full + interval ||
+  // A full round lists the blobs of a backlog again, so at a short interval that would never end.
+  const bool has_backlog =
+      std::ranges::any_of(collector.pending_deletes(), [&](const auto& deletes) {
+        return deletes.blob_count() > 0 && deletes.refused_generation() == 0 &&
+               deletes.generation() <= last_full;
+      });
+  return last_full == 0 || (generation >= last_full + interval && !has_backlog) ||
          (requested > last_full && requested <= generation) || has_last_round_failed ||
          is_recheck_requested;
 }

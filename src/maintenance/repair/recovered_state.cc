@@ -8,6 +8,14 @@ void RecoveredState::put_ref(const NamedRef& named) {
   if (drops.find_version(named)) return;
   if (!summary.has_seen(named.table, named.ref.version))
     summary.apply_transaction({.puts = {named}});
+  // An origin has one ref per name, so its newer version shows that it has dropped the older.
+  const PartSet& parts = refs.get_parts(named.table);
+  const auto entry = parts.find(named.part);
+  for (const Ref& other : entry == parts.end() ? RefList() : entry->get_refs()) {
+    if (other.version.origin != named.ref.version.origin) continue;
+    if (other.version > named.ref.version) return;
+    if (other.version < named.ref.version) drop_ref({named.table, named.part, other});
+  }
   const std::optional<Ref> existing = refs.find_version(named);
   if (!existing || existing->manifest < named.ref.manifest) refs.put_ref(named);
 }

@@ -1,5 +1,7 @@
 #include "maintenance/repair/replica_merge.h"
 
+#include <ranges>
+
 #include "maintenance/reachability.h"
 #include "replication/table_writers.h"
 
@@ -34,19 +36,26 @@ class ReplicaMerge {
           [&](const MemberHead& current) { return merge_member(current); });
       if (!status && !is_damage_error(status.error())) co_return status;
     }
-    report_.replicated_tables.assign_range(replicated_tables_);
+    report_.replicated_tables.assign_range(replicated_tables_ | std::views::keys);
     co_return Status();
   }
 
  private:
   Task<Status> merge_member(const MemberHead& member) {
+    const FollowCursor* cursor = member.head.find_cursor(id_);
+    // Followers that are equally far all count, because each may have dropped parts by itself.
+    const auto is_decided = [&](const std::string& table) {
+      const auto entry = replicated_tables_.find(table);
+      return entry != replicated_tables_.end() &&
+             (cursor == nullptr || cursor->sequence < entry->second);
+    };
     RecoveredState other;
     CO_ASSIGN_OR_RETURN(
         const SummaryRecords records,
         co_await scan_member_refs(job_, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
           co_await job_.offload([&] {
             for (const NamedRef& named : refs) {
-              if (!replicated_tables_.contains(named.table)) other.refs.put_ref(named);
+              if (!is_decided(named.table)) other.refs.put_ref(named);
             }
           });
           co_return Status();
@@ -54,14 +63,18 @@ class ReplicaMerge {
     const bool is_source = co_await job_.offload([&] {
       other.summary = NamespaceSummary(records);
       log_.state.summary.apply_transaction({.handovers = records.handovers});
+      const TableFilter filter = TableWriters(other.summary, pool_state_, member.name)
+                                     .make_stored_filters()[report_.member];
       bool has_contributed = false;
       for (const auto& [table, versions] : other.summary.get_version_vectors()) {
-        if (replicated_tables_.contains(table)) continue;
-        if (member.head.find_cursor(id_) != nullptr && is_followed(table, other, member.name)) {
+        if (is_decided(table)) continue;
+        if (cursor != nullptr && filter.matches_table(table) &&
+            is_followed(table, other, member.name)) {
           merge_follower_table(table, other, member);
-          replicated_tables_.insert(table);
+          replicated_tables_[table] = cursor->sequence;
           has_contributed = true;
-        } else if (restore_replicas(table, other, member.head.namespace_id)) {
+        } else if (!replicated_tables_.contains(table) &&
+                   restore_replicas(table, other, member.head.namespace_id)) {
           has_contributed = true;
         }
       }
@@ -95,16 +108,19 @@ class ReplicaMerge {
         versions.skipped_versions.push_back({table, {origin, sequence}});
       }
     }
-    if (follower.summary.find_cursor(id_).value_or({}).sequence > log_.intact_sequence) {
+    if (!replicated_tables_.contains(table) &&
+        follower.summary.find_cursor(id_).value_or({}).sequence > log_.intact_sequence) {
       for (const NamedRef& named : list_refs(log_.state.refs, table)) {
         if (follower.summary.has_seen(table, named.ref.version) &&
             !follower.refs.find_version(named)) {
-          log_.state.drop_ref(named);
+          log_.state.refs.drop_ref(named);
+          uncertain_drops_.put_ref(named);
         }
       }
     }
     for (const NamedRef& named : list_refs(follower.refs, table)) {
-      if (origins.contains(named.ref.version.origin) && !log_.is_covered_by_checkpoint(named)) {
+      if (uncertain_drops_.find_version(named) ||
+          (origins.contains(named.ref.version.origin) && !log_.is_covered_by_checkpoint(named))) {
         log_.state.put_ref(named);
       }
     }
@@ -131,7 +147,10 @@ class ReplicaMerge {
   RecoveredLog& log_;
   RepairedNamespace& report_;
   std::shared_ptr<const PoolState> pool_state_ = job_.get_pool().get_cached_state();
-  std::set<std::string> replicated_tables_;
+  /// With the cursor of the followers that have completed each.
+  std::map<std::string, Sequence> replicated_tables_;
+  /// The recovered refs that one of these followers has dropped.
+  RefTable uncertain_drops_;
 };
 
 }  // namespace

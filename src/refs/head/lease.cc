@@ -126,9 +126,10 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
   const TimePoint now = runtime_.get_time();
   if (result) clock_.add_reading(result->store_date, now);
   // The reply's Date can reveal a lapse that the local clock has missed, as after a suspend.
-  if (next.commit_deadline)
-    deadline = std::min(deadline, clock_.get_earliest_time(*next.commit_deadline));
-  if (result && !next.required_blobs.empty() &&
+  if (next.epoch == head_.epoch) {
+    deadline = std::min(deadline, clock_.get_earliest_time(head_.lease_expires_at));
+  }
+  if (result && !result->is_confirmed && !next.required_blobs.empty() &&
       runtime_.is_enforced(SafetyRule::confirm_needs_required_blobs) &&
       !co_await wait_for_blobs(std::min(deadline, now + kRequiredBlobTimeout))) {
     retracted_write_ids_.insert(next.write_id);

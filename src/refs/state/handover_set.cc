@@ -39,17 +39,6 @@ std::vector<Handover> HandoverSet::select_unknown(std::span<const Handover> hand
   return unknown;
 }
 
-const Handover* HandoverSet::find_last_handover(const std::string& table,
-                                                std::string_view member) const {
-  const Handover* last = nullptr;
-  for (const Handover& handover : handovers_) {
-    if (handover.old_writer != member || !handover.covers_table(table)) continue;
-    last = &handover;
-    member = handover.new_writer;
-  }
-  return last;
-}
-
 const std::string* HandoverSet::find_successor(const std::string& table,
                                                std::string_view member) const {
   // The members without a right, each with the member that it gave the right to.

@@ -28,9 +28,6 @@ class HandoverSet {
   /// Returns those of `handovers` that add_handovers() would not ignore.
   [[nodiscard]] std::vector<Handover> select_unknown(std::span<const Handover> handovers) const;
 
-  /// Returns the handover that last moved the right that `member` had at first, or nullptr.
-  [[nodiscard]] const Handover* find_last_handover(const std::string& table,
-                                                   std::string_view member) const;
   /// Returns the member that writes `table` in place of `member`, or nullptr if `member` has a
   /// right to write it: its first one, or one that it has received.
   [[nodiscard]] const std::string* find_successor(const std::string& table,

@@ -43,7 +43,8 @@ bool is_divergent(const RefList& refs) {
 
 const Ref& get_visible_ref(const RefList& refs) {
   if (is_divergent(refs)) return *std::ranges::min_element(refs, {}, &Ref::version);
-  return *std::ranges::min_element(refs, {}, &Ref::modified_at);
+  return *std::ranges::min_element(
+      refs, {}, [](const Ref& ref) { return std::tie(ref.modified_at, ref.version); });
 }
 
 PartEntry::PartEntry(std::string_view name, const RefList& refs) {

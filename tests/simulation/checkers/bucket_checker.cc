@@ -65,6 +65,8 @@ Status BucketChecker::check_pool_state(const Bytes& body) {
   }
   if (state.generation != generation_) recorder_.record_event("generation={}", state.generation);
   generation_ = state.generation;
+  if (previous_state_time_ <= history_.damage_end) overcount_generation_ = generation_;
+  previous_state_time_ = get_time();
   history_.pool_handovers = state.handovers;
   for (const Registration& registration : state.registrations) {
     history_.namespaces.at(registration.namespace_id).member = registration.name;
@@ -354,7 +356,8 @@ Status BucketChecker::index_blobs(const Ref& ref) {
 
 void BucketChecker::check_evidence(const NamespaceHistory& history, const std::string& key,
                                    Generation generation) {
-  Generation evidence = std::max(evidence_[key], parse_content_key(key).value_or({}).generation);
+  Generation evidence = std::max(
+      {evidence_[key], parse_content_key(key).value_or({}).generation, overcount_generation_});
   for (const auto& [id, other] : history_.namespaces) {
     if (other.head.generation > evidence && find_naming_refs(other, key).any()) {
       evidence = other.head.generation;

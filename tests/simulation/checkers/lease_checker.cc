@@ -18,7 +18,8 @@ void LeaseChecker::check_kept_batch(const NamespaceHistory& history, const LastB
       (holder.has_peer_endpoint && holder.process->has_run_since(batch.landed_at) &&
        history_.network_fault_end <= batch.landed_at);
   recorder_.record_probe(judge.name, "late_batch_kept");
-  if (!can_ask_holder && !history_.has_exact_stamps) return;
+  // check_bounded_work() verifies that a holder comes to trust exact stamps.
+  if (!can_ask_holder && (!history_.has_exact_stamps || history.head.has_unreliable_stamps)) return;
   recorder_.report_violation("late_write_visible",
                              "process={} has kept the batch that process={} wrote without a lease",
                              judge.name, holder.name);

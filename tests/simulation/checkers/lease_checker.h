@@ -13,7 +13,10 @@ class LeaseChecker {
 
   /// True if `writer` has no lease on the namespace now.
   [[nodiscard]] bool is_late(const NamespaceHistory& history, const ProcessHistory& writer) const {
-    return history.holder != &writer || loop_.get_wall_time() >= writer.lease_end;
+    // A holder whose clock has stood still learns of its lapse only from the store's Date.
+    const Duration clock_error =
+        std::min<Duration>(writer.clock_standstill, 2s + history_.store_clock_skew);
+    return history.holder != &writer || loop_.get_wall_time() >= writer.lease_end + clock_error;
   }
   /// A late batch may be kept only if neither its stamp nor its holder could tell `judge`.
   void check_kept_batch(const NamespaceHistory& history, const LastBatch& batch,

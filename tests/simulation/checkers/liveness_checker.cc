@@ -148,9 +148,7 @@ Task<> LivenessChecker::wait_until_converged() {
       if (!are_equivalent(rules, own.states.back().follow_rules.current)) {
         co_return fmt::format("process={} has other follow rules than its log", server->get_name());
       }
-      if (!has_converged(history, own)) {
-        co_return fmt::format("process={} lags behind its sources", server->get_name());
-      }
+      if (std::string lag = find_lag(history, own); !lag.empty()) co_return lag;
     }
     co_return "";
   });
@@ -214,6 +212,12 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
     const std::string disk = co_await kill_member(member);
     cluster_.start_server(member, has_empty_disks ? "" : disk);
   }
+  // With the smallest sizes, a load has hundreds of dependent offloads.
+  const Scenario& scenario = cluster_.get_scenario();
+  const Duration timeout =
+      (scenario.max_offload_delay > kReferenceOffloadDelay ? 2 : 1) * kRecoveryTimeout;
+  co_await run_on_members("no_recovery", timeout,
+                          [](Server&) -> Task<Status> { co_return Status(); });
   co_await check_convergence();
   Server& server = *cluster_.list_running_servers().front();
   const auto run_fsck = [&]() -> Task<std::string> {

@@ -109,6 +109,26 @@ Task<> LivenessChecker::check_reclamation() {
   co_await wait_until_converged();
   co_await resume_collector();
 
+  // A follower that has converged may still have to log puts together with their drops.
+  std::map<NamespaceId, Sequence> last_changes;
+  for (const auto& [id, source] : history.namespaces) {
+    const auto last_with_refs = std::ranges::find_last_if(
+        source.states, [](const RefState& state) { return state.live.any(); });
+    if (last_with_refs.size() > 1 && !source.is_retired())
+      last_changes[id] = last_with_refs[1].sequence;
+  }
+  co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
+    for (const NamespaceHistory& follower : history.namespaces | std::views::values) {
+      const auto is_behind = [&](const FollowCursor& cursor) {
+        return cursor.sequence < last_changes[cursor.source];
+      };
+      if (!follower.is_retired() && std::ranges::any_of(follower.head.cursors, is_behind)) {
+        co_return fmt::format("a durable cursor of member={} lags", follower.member);
+      }
+    }
+    co_return "";
+  });
+
   const std::uint64_t transaction_count = count_transactions(history);
   co_await wait_for_generations("garbage_remains", get_reclamation_bound(),
                                 [this] { return find_garbage(/*is_complete=*/false); });
@@ -149,7 +169,8 @@ Task<Status> LivenessChecker::drop_everything(Server& server) {
   // The drop of a name can expose a ref that a conflict has hidden.
   while (true) {
     Write write;
-    for (const std::string& table : kTables) {
+    CO_ASSIGN_OR_RETURN(const auto tables, co_await server.member->list_tables({}));
+    for (const std::string& table : tables | std::views::transform(&TableInfo::name)) {
       if (has_handed_over(handovers, server.scenario.name, table)) continue;
       CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts, co_await client.list_parts(table));
       for (const PartInfo& part : parts) write.steps.emplace_back(DropStep{{table, part.name}});

@@ -25,7 +25,7 @@ bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transa
   const auto is_lost = [&](const BlobKey& blob) {
     return history.lost_keys.contains(make_blob_key(blob));
   };
-  return transaction.puts.empty() &&
+  return !history.lost_keys.empty() && transaction.puts.empty() &&
          std::ranges::all_of(transaction.drops, [&](const NamedRef& drop) {
            const auto has_lost_chunk = [&](const ManifestFile& file) {
              return std::ranges::any_of(

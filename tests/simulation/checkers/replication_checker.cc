@@ -30,21 +30,19 @@ StoredFollowRules get_established_rules(const NamespaceHistory& follower,
   return rules;
 }
 
-/// The refs that a rollback has lost, and whose origin has since given their table a version that
-/// `state` has seen. The reissue drops them, but a comparison of whole states does so earlier.
-RefSet find_superseded_refs(const PoolHistory& history, const RefState& state) {
-  const RefCatalog& catalog = history.catalog;
-  RefSet superseded;
+/// The refs that their origin has lost in a rollback. A relay drops them at its next comparison of
+/// whole states, or at the reissue. Incidents::restore_earlier_head() checks that none remains.
+RefSet find_lost_refs(const PoolHistory& history) {
+  RefSet lost;
   for (const auto& [id, origin] : history.namespaces) {
     if (origin.lost_states.empty()) continue;
-    for (const RefId later : catalog.list_ids(state.seen & origin.states.back().seen)) {
-      const NamedRef& named = catalog.get_ref(later);
-      if (named.ref.version.origin != id) continue;
-      superseded |= catalog.select_versions(named.table, named.ref.version) &
-                    ~origin.states.at(origin.find_index(named.ref.version.sequence)).seen;
+    RefSet absent = origin.lost_states.rbegin()->second.seen;
+    for (const RefState& state : origin.states) absent &= ~state.live;
+    for (const RefId ref : history.catalog.list_ids(absent)) {
+      if (history.catalog.get_ref(ref).ref.version.origin == id) lost.set(ref);
     }
   }
-  return superseded;
+  return lost;
 }
 
 }  // namespace
@@ -82,8 +80,7 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
   const RefState expected =
       follower.states.at(follower.get_last_index() - 1).merge_with(source_state, mask);
   current.seen = expected.seen;
-  const RefSet optional_refs = expected.live & find_superseded_refs(history, expected);
-  if (((expected.live ^ current.live) & ~optional_refs).none()) return;
+  if (((expected.live ^ current.live) & ~find_lost_refs(history)).none()) return;
   recorder.report_violation("wrong_replication", "member={} source={}:{} missing={} unexpected={}",
                             follower.member, source.member, cursor.sequence,
                             history.catalog.describe_refs(expected.live & ~current.live),
@@ -101,28 +98,32 @@ void check_follow_rules(Recorder& recorder, const NamespaceHistory& own,
   recorder.report_violation("unrequested_follow_rules", "process={}", writer.name);
 }
 
-bool has_converged(const PoolHistory& history, const NamespaceHistory& follower) {
+std::string find_lag(const PoolHistory& history, const NamespaceHistory& follower) {
   const CommittedState& state = follower.states.back();
+  const std::vector<FollowRule>& rules = state.follow_rules.current;
   const std::vector<Handover> handovers = history.list_handovers();
-  return std::ranges::all_of(
-      history.namespaces | std::views::values, [&](const NamespaceHistory& source) {
-        if (source.is_retired()) return true;
-        const RefSet followed = history.catalog.select_tables([&](const std::string& table) {
-          return is_followed(state.follow_rules.current, source.member, table) ||
-                 std::ranges::any_of(handovers, [&](const Handover& handover) {
-                   return handover.new_writer == source.member && is_covered(handover, table) &&
-                          (handover.old_writer == follower.member ||
-                           is_followed(state.follow_rules.current, handover.old_writer, table));
-                 });
-        });
-        const auto is_relocated = [&](const auto& entry) {
-          const auto replica = follower.manifests.find(entry.first);
-          return !followed[entry.first] || replica == follower.manifests.end() ||
-                 replica->second >= entry.second;
-        };
-        return state.merge_with(source.states.back(), followed).live == state.live &&
-               std::ranges::all_of(source.manifests, is_relocated);
-      });
+  for (const NamespaceHistory& source : history.namespaces | std::views::values) {
+    if (source.is_retired()) continue;
+    const RefSet followed = history.catalog.select_tables([&](const std::string& table) {
+      return is_followed(rules, source.member, table) ||
+             std::ranges::any_of(handovers, [&](const Handover& handover) {
+               return handover.new_writer == source.member && is_covered(handover, table) &&
+                      (handover.old_writer == follower.member ||
+                       is_followed(rules, handover.old_writer, table));
+             });
+    });
+    RefSet difference = state.merge_with(source.states.back(), followed).live ^ state.live;
+    for (const auto& [id, manifest] : source.manifests) {
+      const auto replica = follower.manifests.find(id);
+      if (followed[id] && replica != follower.manifests.end() && replica->second < manifest)
+        difference.set(id);
+    }
+    if (difference.any()) {
+      return fmt::format("member={} lags behind source={} in refs={}", follower.member,
+                         source.member, history.catalog.describe_refs(difference));
+    }
+  }
+  return {};
 }
 
 }  // namespace blobpool::simulation

@@ -18,8 +18,8 @@ void check_replicated_transaction(Recorder& recorder, PoolHistory& history,
 void check_follow_rules(Recorder& recorder, const NamespaceHistory& own,
                         const ProcessHistory& writer);
 
-/// True if the namespace has committed all that its rules replicate from the current members, and
+/// Empty if the namespace has committed all that its rules replicate from the current members, and
 /// all that its successors have of the tables that it has handed over.
-bool has_converged(const PoolHistory& history, const NamespaceHistory& follower);
+std::string find_lag(const PoolHistory& history, const NamespaceHistory& follower);
 
 }  // namespace blobpool::simulation

@@ -16,6 +16,7 @@ struct WorkCounts {
   std::uint64_t resynchronization_count = 0;
   std::uint64_t head_request_count = 0;
   std::uint64_t pool_request_count = 0;
+  std::uint64_t delete_count = 0;
 };
 
 WorkCounts count_work(SimulatedCluster& cluster) {
@@ -26,7 +27,9 @@ WorkCounts count_work(SimulatedCluster& cluster) {
       .round_count = cluster.get_generation(),
       .resynchronization_count = recorder.get_probe_count("follower_resynchronized"),
       .head_request_count = cluster.get_bucket().get_report("heads/").total.get_total_count(),
-      .pool_request_count = cluster.get_bucket().get_report("pool/").total.get_total_count()};
+      .pool_request_count = cluster.get_bucket().get_report("pool/").total.get_total_count(),
+      .delete_count =
+          cluster.get_bucket().get_report().total.get_count(emulator::RequestKind::remove)};
   for (const auto& [id, history] : cluster.get_history().namespaces) {
     counts.epoch_count += history.head.epoch;
     counts.transaction_count += history.states.size();
@@ -55,11 +58,21 @@ Task<> check_bounded_work(SimulatedCluster& cluster) {
   const std::uint64_t member_count = scenario.members.size();
   const std::uint64_t process_seconds =
       cluster.list_running_servers().size() * kMeasuredDuration.count();
+  for (const auto& [id, history] : cluster.get_history().namespaces) {
+    if (history.holder == nullptr || !history.head.has_unreliable_stamps ||
+        scenario.bucket.bucket.stamp_offset > 0s)
+      continue;
+    cluster.get_recorder().report_violation("stamps_not_trusted", "member={}", history.member);
+  }
   check_count("epoch_count", &WorkCounts::epoch_count, 0);
   check_count("round_count", &WorkCounts::round_count, 1 + (kMeasuredDuration / scenario.gc_grace));
   // A follower that polls the bucket can fall behind the simulator's short generations.
   if (std::ranges::all_of(scenario.members, &MemberScenario::has_peer_endpoint)) {
-    check_count("resynchronization_count", &WorkCounts::resynchronization_count, 0);
+    // So does one whose source keeps only a few batches in memory, now and then.
+    const bool has_short_log =
+        scenario.tuning.log_limits.recent_log_size < LogLimits().recent_log_size;
+    check_count("resynchronization_count", &WorkCounts::resynchronization_count,
+                has_short_log ? member_count : 0);
   }
   // Each member logs each write once, and may touch pinned blobs or move a cursor once a second.
   check_count("transaction_count", &WorkCounts::transaction_count,
@@ -68,7 +81,8 @@ Task<> check_bounded_work(SimulatedCluster& cluster) {
               (2 * (last.transaction_count - first.transaction_count)) +
                   (4 * member_count * process_seconds));
   check_count("pool_request_count", &WorkCounts::pool_request_count,
-              (20 * kMeasuredDuration.count()) + (10 * process_seconds));
+              (20 * kMeasuredDuration.count()) + (10 * process_seconds) +
+                  (last.delete_count - first.delete_count));
 }
 
 }  // namespace blobpool::simulation

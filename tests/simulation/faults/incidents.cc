@@ -42,7 +42,15 @@ Task<> Incidents::change_follow_rules() {
 // The other members restart, and must serve a table that does not depend on the damaged head.
 Task<> Incidents::damage_stopped_head() {
   MemberScenario& source = draw_writer();
+  const auto insert_into_own_table = [&](MemberScenario& member) -> Task<> {
+    Write write = make_insert();
+    const std::string& table = get_insert(write).name.first = "own_" + member.name;
+    if (can_write(member, table)) co_await commit_write(member, write);
+  };
   const std::string disk = co_await liveness_.kill_member(source);
+  for (MemberScenario& member : cluster_.get_scenario().members) {
+    if (&member != &source) co_await insert_into_own_table(member);
+  }
   co_await cluster_.get_runtime().sleep_for(2s);
   const std::string key = make_head_key(history_.find_namespace(source.name)->id);
   const emulator::StoredObject object = *bucket_.get_objects().find_object(key);
@@ -52,11 +60,7 @@ Task<> Incidents::damage_stopped_head() {
   for (MemberScenario& member : cluster_.get_scenario().members) {
     if (&member == &source) continue;
     cluster_.start_server(member, co_await liveness_.kill_member(member));
-    Write write = make_insert();
-    get_insert(write).name.first = "own_" + member.name;
-    if (!can_write(member, get_insert(write).name.first)) continue;
-    co_await commit_write(member, write);
-    co_await drop_parts(member, {get_insert(write).name});
+    co_await insert_into_own_table(member);
   }
   std::ignore = bucket_.get_objects().put_object(key, object);
   cluster_.start_server(source, disk);
@@ -100,6 +104,21 @@ Task<> Incidents::restore_earlier_head() {
   }
   cluster_.start_server(member, disk);
   co_await insert_parts();
+
+  const NamespaceHistory& own = history_.namespaces.at(saved.id);
+  co_await liveness_.wait_until_clear(
+      "lost_refs_remain", kConvergenceTimeout, [&]() -> Task<std::string> {
+        const RefSet lost =
+            history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()}) &
+            ~own.states.back().live;
+        for (const auto& [id, follower] : history_.namespaces) {
+          if (!follower.is_retired() && (follower.states.back().live & lost).any() &&
+              history_.has_follow_path(follower, own, kTables.front())) {
+            co_return "member=" + follower.member;
+          }
+        }
+        co_return "";
+      });
 }
 
 // The new stamp makes an acknowledged batch look late. A follower can tell that it was not. In a
@@ -377,6 +396,7 @@ Task<ManifestId> Incidents::wait_for_upload(const MemberScenario& member, RefNam
       "blob_stays_carried", kRecoveryTimeout, [&]() -> Task<std::string> {
         co_return own.head.carried_blobs.empty() ? "" : "member=" + member.name;
       });
+  co_await cluster_.get_runtime().sleep_for(1s);  // For a hedged PUT.
   co_return std::ranges::find(own.manifests, name, [&](const auto& entry) {
     return history_.catalog.get_ref(entry.first).get_name();
   })->second;

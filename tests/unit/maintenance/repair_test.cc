@@ -177,6 +177,20 @@ TEST_F(RepairTest, LostHeadOfAStoppedMemberIsRebuiltFromItsLogAndAFollower) {
   expect_writer_and_follower_hold(parts);
 }
 
+TEST_F(RepairTest, PartThatOneFollowerHasDroppedIsRecoveredFromAnother) {
+  const Process& second = start_live_member("second", {{"writer"}});
+  insert(*writer, "p", 1);
+  insert(*writer, "q", 2);
+  time.run_for(3s);
+  drop(follower, "p");
+  drop(second, "q");
+  time.run_for(3s);
+  stop(*writer);
+  bucket.delete_key("heads/" + get_namespace_id("writer"));
+  repair();
+  EXPECT_THAT(list_part_names(start_live_member("writer"), "t"), IsSupersetOf({"p", "q"}));
+}
+
 TEST_F(RepairTest, LostLogObjectsWithoutAFollowerAreNamedAndTheRestIsKept) {
   stop(follower);
   const std::set<std::string> parts = fill_writer();

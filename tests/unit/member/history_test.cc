@@ -125,6 +125,25 @@ TEST_F(HistoryTest, PartOfTheLaterOfTwoDroppedNamespacesStaysReadable) {
   EXPECT_EQ(fixture.read_part(follower, "t", "p"), make_files("new"));
 }
 
+TEST_F(HistoryTest, RuleOfAnUnreadableSourceStaysUntilItsRelinksAreRecovered) {
+  const auto& writer = fixture.start_live_member("writer");
+  auto* follower = &fixture.start_live_member("follower", {{"writer"}}, "disk");
+  ASSERT_TRUE(read_part(*follower, "p", insert_part(writer, "p", "p")));
+  follower->kill();
+  stop_member(writer);
+  const std::string key = get_head_key("writer");
+  const Bytes head = fixture.bucket.find_body(key).value();
+  fixture.bucket.put_body(key, Bytes("damage"));
+
+  follower = &fixture.start_live_member("follower", {}, "disk");
+  EXPECT_TRUE(fixture.time.run(follower->member->list_parts("t", {})).error().is_transient());
+  fixture.bucket.put_body(key, head);
+  wait_for_convergence();
+  insert_part(fixture.start_live_member("writer"), "later", "later");
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(*follower, "t"), ElementsAre("p"));
+}
+
 TEST_F(HistoryTest, WiderRuleTakesNothingFromADroppedSource) {
   const auto& follower = fixture.start_live_member("follower", {{"writer", "t"}});
   const auto& writer = fixture.start_live_member("writer");

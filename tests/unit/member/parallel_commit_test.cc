@@ -72,6 +72,21 @@ TEST_F(ParallelCommitTest, SlowPackIsRetractedAndCommittedLaterWithoutBlockingOt
   EXPECT_EQ(fixture.get_status(writer).lease_lapse_count, 0);
 }
 
+TEST_F(ParallelCommitTest, BatchThatAReaderHasConfirmedIsNotRetracted) {
+  writer.is_unreachable = true;
+  fixture.bucket.add_fault({.kind = FaultKind::stall_reply,
+                            .duration = 8s,
+                            .access_key = "writer",
+                            .key_prefix = "heads/",
+                            .delay = 30s});
+  const auto result = begin_insert({.kind = FaultKind::stall_reply, .delay = 30s});
+  fixture.time.run_for(7500ms);
+  ASSERT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("large"));
+  fixture.time.run_for(10s);
+  EXPECT_FALSE(read_member_head(fixture, "writer").head.verdict.has_value());
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("large"));
+}
+
 TEST_F(ParallelCommitTest, PartThatReusesAStagedPartWaitsForItsUpload) {
   fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 5s});
   staged = fixture.time.run(testing::stage_part(*writer.member, files)).value();

@@ -181,6 +181,19 @@ TEST_F(RepackTest, PromotedMemberCopiesThePartsOfTheOldWriter) {
   EXPECT_EQ(get_repacked_bytes(old_writer) + get_repacked_bytes(reader), 0);
 }
 
+TEST_F(RepackTest, MemberThatRegainsATableFromAThirdCopiesItsNewParts) {
+  auto& writer = fixture.start_live_member("writer");
+  fixture.start_live_member("third");
+  ASSERT_TRUE(
+      fixture.time.run(fixture.start_live_member("successor").member->promote("writer", "*")));
+  ASSERT_TRUE(fixture.time.run(writer.member->promote("third", "*")));
+  mutate_part(writer);
+
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+}
+
 TEST_F(RepackTest, PartWithLargeManifestIsRepackedOnlyOnce) {
   auto& writer = fixture.start_live_member("writer");
   const Files files{{"kept", std::string(300, 'k')}, {"new", std::string(300, 'n')}};
