@@ -7,11 +7,11 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-from pathlib import Path
 
 import psutil
 
 from harness import BLOB_PREFIX, Cluster, Member
+from harness.process import get_peak_memory_mib as get_peak_memory_mib
 
 Report = dict[str, float]
 Scenario = Callable[[Cluster], Report]
@@ -47,11 +47,6 @@ def measure_usage(cluster: Cluster, member: Member) -> Iterator[Usage]:
     yield usage
     for name, value in vars(_read_usage(cluster, member)).items():
         setattr(usage, name, value - getattr(usage, name))
-
-
-def get_peak_memory_mib(member: Member) -> float:
-    lines = Path(f"/proc/{member.pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) / 1024 for line in lines if line.startswith("VmHWM"))
 
 
 def _set_affinity(pid: int, cores: list[int]) -> None:

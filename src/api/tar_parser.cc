@@ -76,6 +76,7 @@ class TarParser::Fiber {
   /// Replaces `input_`. Returns false at the end of the stream.
   bool receive_input() {
     if (has_input_ended_) return false;
+    input_ = {};  // It would keep its buffer allocated while the sender stalls.
     if (!next_input_) caller_ = std::move(caller_).resume();
     input_ = std::exchange(next_input_, std::nullopt).value_or(Bytes());
     if (const std::size_t index = input_.get_view().find_last_not_of('\0');

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <deque>
 #include <mutex>
@@ -21,7 +22,7 @@ namespace {
 constexpr std::size_t kMinPooledSize = 128 * kKiB;
 constexpr std::size_t kMaxPooledSize = 8 * kMiB;
 // A writer's buffers fluctuate by about this much with the default memory limit.
-constexpr std::size_t kMaxIdleBytes = 512 * kMiB;
+constexpr std::size_t kDefaultMaxIdleBytes = 512 * kMiB;
 // Sizes are rounded up by at most an eighth.
 constexpr std::size_t kSizeClassesPerDoubling = 8;
 
@@ -43,8 +44,10 @@ class BufferPool {
       idle_buffers_.push_front(buffer);
       idle_bytes_ += buffer.size();
     }
-    evict_buffers(kMaxIdleBytes);
+    evict_buffers(max_idle_bytes_);
   }
+
+  void set_max_idle_bytes(std::size_t byte_count) { max_idle_bytes_ = byte_count; }
 
   void evict_buffers(std::size_t max_idle_bytes) {
     std::vector<std::span<char>> evicted;
@@ -72,6 +75,7 @@ class BufferPool {
   /// Newest first: those are the most likely to be in the CPU cache.
   std::deque<std::span<char>> idle_buffers_;
   std::size_t idle_bytes_ = 0;
+  std::atomic<std::size_t> max_idle_bytes_ = kDefaultMaxIdleBytes;
 };
 
 BufferPool& get_pool() {
@@ -89,6 +93,10 @@ std::shared_ptr<char> allocate_buffer(std::size_t size) {
   }
   const std::span<char> buffer = get_pool().acquire_buffer(size);
   return {buffer.data(), [buffer](char* /*data*/) { get_pool().release_buffer(buffer); }};
+}
+
+void set_max_idle_buffer_bytes(std::size_t byte_count) {
+  get_pool().set_max_idle_bytes(byte_count);
 }
 
 void release_free_memory() {

@@ -12,6 +12,9 @@ namespace blobpool {
 /// peak of every thread's arena (journal/ingest-cpu.md).
 std::shared_ptr<char> allocate_buffer(std::size_t size);
 
+/// Sets how much memory the pool keeps in unused buffers.
+void set_max_idle_buffer_bytes(std::size_t byte_count);
+
 /// Returns the pool's idle buffers and malloc's free pages to the operating system. It can take
 /// tens of milliseconds, so call it on a worker, and only after a large job.
 void release_free_memory();

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/disk_queue.h"
 #include "base/runtime.h"
 #include "blobpool/statistics.h"
 #include "blobs/cache/cache_tag.h"
@@ -84,6 +85,8 @@ struct BlobStoreOptions {
   std::function<std::optional<Bytes>(const BlobKey&)> find_carried_blob;
   /// Asked in order for the chunks that this member's own recent parts lack. Not owned.
   std::vector<ChunkLocator*> chunk_locators;
+  /// For the disk cache. Close it when the runtime stops.
+  std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
 };
 
 /// Uploads, deduplicates, reads and caches parts. Use it, and destroy what it returns, on the

@@ -71,13 +71,13 @@ CLI::App& CommandLine::add_group(const std::string& name, const std::string& des
 }
 
 int CommandLine::run(int argument_count, char** arguments) {
+  context_.arguments = std::span(arguments, argument_count);
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
     return root_.exit(request);
   } catch (const CLI::ParseError& error) {
-    context_.is_json =
-        std::ranges::contains(std::span(arguments, argument_count), std::string_view("--json"));
+    context_.is_json = std::ranges::contains(context_.arguments, std::string_view("--json"));
     return report_error(make_usage_error(fmt::format("{} (see --help)", error.what())).error());
   }
   const CLI::App* command = &root_;

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 
 #include "api/documents.h"
@@ -13,6 +14,8 @@ namespace blobpool::cli {
 /// What every command can use.
 struct CommandContext {
   bool is_json = false;
+  /// As main() received them.
+  std::span<char*> arguments;
 
   /// Prints one line of JSON with --json, and otherwise `text`, which ends with a newline.
   void print_result(const json::value& document, std::string_view text) const;

@@ -81,12 +81,17 @@ Result<std::vector<server::GatewayKey>> parse_gateway_keys(const toml::node& nod
 
 Status apply_flag(const std::string& key, const toml::node& node, CLI::App& command) {
   CLI::Option* option = command.get_option_no_throw("--" + key);
-  if (option == nullptr || key == "config" || key == "help") {
+  if (option == nullptr || key == "config" || key == "help" || key == "check") {
     return make_located_error(
         node.source(),
         fmt::format("unknown key {:?}; the keys are the flags of `blobpool serve --help`", key));
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> values, get_values(key, node));
+  if (!values.empty() && values.front().starts_with("~/")) {
+    return make_located_error(
+        node.source(), fmt::format("{}={:?}: only a shell expands \"~\"; write the whole path", key,
+                                   values.front()));
+  }
   if (option->count() > 0 || values.empty()) return {};
   try {
     option->add_result(values);
@@ -104,7 +109,10 @@ Result<ConfiguredSecrets> apply_configuration_file(const std::string& path, CLI:
   try {
     table = toml::parse_file(path);
   } catch (const toml::parse_error& error) {
-    return make_located_error(error.source(), error.description());
+    return make_located_error(
+        error.source(),
+        fmt::format(R"({}; expected TOML, such as cache-size = "10GiB" or no-gc = true)",
+                    error.description()));
   }
   ConfiguredSecrets secrets;
   std::set<std::string> keys;

@@ -23,4 +23,14 @@ Task<bool> StopSignals::wait_for_signal(Duration timeout) {
   co_return has_arrived_;
 }
 
+ReloadSignal::ReloadSignal(const Executor& executor) : signals_(executor, SIGHUP) { start_wait(); }
+
+void ReloadSignal::start_wait() {
+  signals_.async_wait([this](const boost::system::error_code& error, int /*signal_number*/) {
+    if (error) return;
+    has_arrived_ = true;
+    start_wait();
+  });
+}
+
 }  // namespace blobpool::cli

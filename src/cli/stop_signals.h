@@ -22,4 +22,21 @@ class StopSignals {
   bool has_arrived_ = false;
 };
 
+/// Catches every SIGHUP. Use it on its executor.
+class ReloadSignal {
+ public:
+  explicit ReloadSignal(const Executor& executor);
+  ReloadSignal(const ReloadSignal&) = delete;
+  ReloadSignal& operator=(const ReloadSignal&) = delete;
+
+  /// Returns true if the signal has arrived since the previous call.
+  bool take_signal() { return std::exchange(has_arrived_, false); }
+
+ private:
+  void start_wait();
+
+  asio::signal_set signals_;
+  bool has_arrived_ = false;
+};
+
 }  // namespace blobpool::cli

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "blobpool/member.h"
@@ -18,25 +19,42 @@ class Gateway {
 
   /// `member` must outlive the gateway.
   Gateway(Member& member, std::vector<server::GatewayKey> keys, RequestObserver observe_request)
-      : member_(member), keys_(std::move(keys)), observe_request_(std::move(observe_request)) {}
+      : member_(member), observe_request_(std::move(observe_request)) {
+    set_keys(std::move(keys));
+  }
 
   Task<http::ServerResponse> handle_request(const http::ServerRequest& http_request);
 
+  /// Applies to the requests that arrive afterwards.
+  void set_keys(std::vector<server::GatewayKey> keys) {
+    keys_ = std::make_shared<const KeyList>(std::move(keys));
+  }
+
+  /// Refuses new requests, except those of unfinished multipart uploads.
+  void start_draining() { is_draining_ = true; }
+  /// Blocks until those uploads have ended. Returns false at `deadline`.
+  bool wait_for_uploads(TimePoint deadline);
+
  private:
+  using KeyList = std::vector<server::GatewayKey>;
+
   struct OrderedRequest {
     s3::Request request;
     std::vector<WriteOrder::Ticket> tickets;
+    bool has_read_only_key = true;
   };
 
   Task<s3::Reply<http::ServerResponse>> execute_request(const http::ServerRequest& http_request,
                                                         std::optional<s3::Action>& action);
   Task<s3::Reply<OrderedRequest>> receive_request(const http::ServerRequest& http_request);
   /// Fails unless the member is live and the request is permitted. Returns the member's epoch.
-  Task<Result<std::uint64_t>> admit_request(const s3::Request& request);
-  [[nodiscard]] const server::GatewayKey* find_key(std::string_view access_key) const;
+  Task<Result<std::uint64_t>> admit_request(const OrderedRequest& ordered);
 
   Member& member_;
-  const std::vector<server::GatewayKey> keys_;
+  std::atomic<std::shared_ptr<const KeyList>> keys_;
+  std::atomic<bool> is_draining_ = false;
+  /// The requests that may yet create a multipart upload.
+  std::atomic<std::size_t> pending_creation_count_ = 0;
   const RequestObserver observe_request_;
   s3::Service service_{s3::EtagMode::md5};
   WriteOrder write_order_;

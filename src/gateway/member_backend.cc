@@ -80,7 +80,8 @@ Task<Reply<http::Body>> MemberBackend::read_object(const s3::OpenObject& object,
     co_return make_error(ErrorCode::overloaded, "part={} changed during the read", file.part.name);
   }
   CO_ASSIGN_OR_RETURN(body.bytes, std::move(first_bytes));
-  if (body.bytes.size() < range.length) body.stream = std::move(stream);
+  // Also at its end, the stream accounts for the memory of its last bytes.
+  body.stream = std::move(stream);
   co_return body;
 }
 

@@ -1,5 +1,7 @@
 #include "gateway/object_writer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/clock.h"
 
 namespace blobpool::gateway {
@@ -33,6 +35,8 @@ Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
 
 Task<Reply<s3::ContentPointer>> ObjectWriter::stage_content(ByteSource& source) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartWriter> writer, co_await begin_object());
+  source.set_consumer(writer.get());
+  const absl::Cleanup remove_consumer = [&] { source.set_consumer(nullptr); };
   while (true) {
     CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
     if (bytes.empty()) break;

@@ -2,6 +2,8 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "base/errors.h"
+
 namespace blobpool::gateway {
 
 // Preconditions run on one thread, so only `overwritten_number` has concurrent writers.
@@ -33,17 +35,24 @@ Task<bool> WriteOrder::Ticket::wait_until_overwritten() const {
 WriteOrder::Arrival::Arrival(WriteOrder& order) : order_(order) {
   const std::scoped_lock lock(order_.mutex_);
   number_ = ++order_.last_number_;
-  order_.arrivals_.try_emplace(number_);
+  order_.arrival_numbers_.insert(number_);
 }
 
 WriteOrder::Arrival::~Arrival() {
-  KeyStates retained;  // Released after the lock, which their deleter takes.
+  KeyStates removed;
   const std::scoped_lock lock(order_.mutex_);
-  retained = std::move(order_.arrivals_.extract(number_).mapped());
+  order_.arrival_numbers_.erase(number_);
+  removed = order_.remove_unneeded_keys();
 }
 
-WriteOrder::Ticket WriteOrder::Arrival::take_ticket(const s3::ObjectName& name) const {
+Result<WriteOrder::Ticket> WriteOrder::Arrival::take_ticket(const s3::ObjectName& name) const {
+  KeyStates removed;
   const std::scoped_lock lock(order_.mutex_);
+  if (!order_.arrival_numbers_.contains(number_)) {
+    return make_error(ErrorCode::overloaded,
+                      "more than {} writes arrived during the request's body",
+                      kMaxRetainedKeyCount);
+  }
   std::shared_ptr<KeyState> key = order_.keys_[name].lock();
   if (!key) {
     key.reset(new KeyState, [&order = order_, name](KeyState* state) {
@@ -54,10 +63,22 @@ WriteOrder::Ticket WriteOrder::Arrival::take_ticket(const s3::ObjectName& name) 
     });
     order_.keys_[name] = key;
   }
-  for (auto& [number, retained] : order_.arrivals_) {
-    if (number < number_) retained.push_back(key);
+  order_.retained_keys_.emplace_back(number_, key);
+  removed = order_.remove_unneeded_keys();
+  return Ticket(std::move(key), number_);
+}
+
+WriteOrder::KeyStates WriteOrder::remove_unneeded_keys() {
+  KeyStates removed;
+  for (; !retained_keys_.empty(); retained_keys_.pop_front()) {
+    auto& [number, key] = retained_keys_.front();
+    const auto first_later_arrival = arrival_numbers_.lower_bound(number);
+    const bool is_needed = first_later_arrival != arrival_numbers_.begin();
+    if (is_needed && retained_keys_.size() <= kMaxRetainedKeyCount) break;
+    arrival_numbers_.erase(arrival_numbers_.begin(), first_later_arrival);
+    removed.push_back(std::move(key));
   }
-  return {std::move(key), number_};
+  return removed;
 }
 
 }  // namespace blobpool::gateway

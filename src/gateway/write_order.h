@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "s3/server/backend.h"
@@ -23,6 +25,9 @@ class WriteOrder {
   using KeyStates = std::vector<std::shared_ptr<KeyState>>;
 
  public:
+  /// Bounds the memory that a stalled request retains.
+  static constexpr std::size_t kMaxRetainedKeyCount = 65'536;
+
   /// One request's position among the writes to one key. It must not outlive the WriteOrder.
   class Ticket {
    public:
@@ -50,7 +55,8 @@ class WriteOrder {
     Arrival& operator=(const Arrival&) = delete;
     ~Arrival();
 
-    [[nodiscard]] Ticket take_ticket(const s3::ObjectName& name) const;
+    /// Fails with `overloaded` if more than kMaxRetainedKeyCount writes have overtaken the request.
+    [[nodiscard]] Result<Ticket> take_ticket(const s3::ObjectName& name) const;
 
    private:
     WriteOrder& order_;
@@ -58,11 +64,15 @@ class WriteOrder {
   };
 
  private:
+  /// Requires `mutex_`. Release the result after the lock, which its deleters take.
+  KeyStates remove_unneeded_keys();
+
   std::mutex mutex_;
   std::uint64_t last_number_ = 0;
   std::map<s3::ObjectName, std::weak_ptr<KeyState>> keys_;
-  /// Each Arrival keeps the state of every key that a later request has named.
-  std::map<std::uint64_t, KeyStates> arrivals_;
+  std::set<std::uint64_t> arrival_numbers_;
+  /// The keys that a request of that number has named while an earlier Arrival was pending.
+  std::deque<std::pair<std::uint64_t, std::shared_ptr<KeyState>>> retained_keys_;
 };
 
 }  // namespace blobpool::gateway

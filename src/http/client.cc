@@ -87,7 +87,8 @@ class Exchange final : public ByteSource {
 
   Task<> write_request(Bytes header, Body body) {
     const auto written =
-        co_await write_message(get_connection(), std::move(header), std::move(body));
+        co_await write_message(std::bind_front(&Connection::write_all, &get_connection()),
+                               std::move(header), std::move(body));
     is_request_sent_ = written.has_value();
     // After a socket error the reply may still be readable, but without the body none will come.
     if (!written && written.error().is_body_failure && !has_reply_) {

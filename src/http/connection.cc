@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <boost/asio/as_tuple.hpp>
+#include <boost/asio/cancel_after.hpp>
 #include <boost/container/static_vector.hpp>
 
 #include "base/clock.h"
@@ -17,6 +18,9 @@ constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 
 // Asio passes at most this many buffers to one sendmsg.
 constexpr std::size_t kMaxWriteBufferCount = 64;
+constexpr std::size_t kMaxUnyieldingWriteSize = 64 * kKiB;
+// A longer wait needs no timer.
+constexpr Duration kMaxWaitTimeout = 24h;
 
 }  // namespace
 
@@ -47,7 +51,10 @@ Task<Status> Connection::accept_client(TlsContext tls_context) {
 }
 
 Task<Status> Connection::start_tls(TlsContext context, std::optional<std::string> server_name) {
+  if (error_code error; socket_.non_blocking(true, error)) co_return make_io_error("open", error);
   if (!context) co_return Status();
+  // A client that sends nothing gets no TLS buffers.
+  if (!server_name) co_await wait_for_input();
   tls_ = std::make_unique<TlsSession>(socket_, context, server_name);
   const error_code error = co_await tls_->perform_handshake();
   if (!error) co_return Status();
@@ -70,28 +77,66 @@ Task<Result<std::size_t>> Connection::read_some(std::span<char> buffer) {
   co_return size;
 }
 
-Task<Status> Connection::write_all(ByteChain chain) {
-  std::span<const Bytes> segments = chain.get_segments();
-  std::size_t offset = 0;
-  while (!segments.empty()) {
-    boost::container::static_vector<asio::const_buffer, kMaxWriteBufferCount> buffers;
-    for (const Bytes& segment : segments | std::views::take(kMaxWriteBufferCount)) {
-      buffers.emplace_back(segment.data(), segment.size());
+Task<Status> Connection::write_all(ByteChain content) {
+  ByteChain output;
+  while (!content.empty() || !output.empty()) {
+    if (output.empty()) {
+      CO_RETURN_IF_ERROR(co_await encode_output(content, output));
+    } else {
+      co_await wait_until_writable();
     }
-    buffers.front() += offset;
-    const std::span<const asio::const_buffer> input(buffers.data(), buffers.size());
-    start_idle_timeout();
-    const auto [error, size] =
-        co_await (tls_ ? tls_->write_some(input) : socket_.async_write_some(input, kAsTuple));
-    stop_idle_timeout();
-    if (error) co_return make_io_error("write", error);
-    offset += size;
-    while (!segments.empty() && offset >= segments.front().size()) {
-      offset -= segments.front().size();
-      segments = segments.subspan(1);
-    }
+    CO_RETURN_IF_ERROR(send_output(output));
   }
   co_return Status();
+}
+
+Task<Status> Connection::encode_output(ByteChain& content, ByteChain& output) {
+  // A fast receiver must not keep the thread from its other connections.
+  if (content.size() > kMaxUnyieldingWriteSize) co_await asio::post(executor_, asio::use_awaitable);
+  if (!tls_) {
+    output.append(std::exchange(content, {}));
+  } else if (const error_code error = tls_->encrypt_prefix(content, output)) {
+    co_return make_io_error("write", error);
+  }
+  co_return Status();
+}
+
+Status Connection::send_output(ByteChain& output) {
+  boost::container::static_vector<asio::const_buffer, kMaxWriteBufferCount> buffers;
+  for (const Bytes& segment : output.get_segments() | std::views::take(kMaxWriteBufferCount)) {
+    buffers.emplace_back(segment.data(), segment.size());
+  }
+  error_code error;
+  const std::size_t size = socket_.write_some(buffers, error);
+  if (error && error != asio::error::would_block) return make_io_error("write", error);
+  output = output.get_slice(size, output.size() - size);
+  return {};
+}
+
+Task<bool> Connection::wait_for_input(Duration timeout) {
+  const TimePoint start_time = get_boot_time();
+  while (socket_.is_open() && !(tls_ ? tls_->has_input() : is_stale())) {
+    const Duration remaining = timeout - (get_boot_time() - start_time);
+    if (!co_await wait_for_socket(Tcp::socket::wait_read, remaining)) co_return false;
+  }
+  co_return true;
+}
+
+Task<bool> Connection::wait_until_writable(Duration timeout) {
+  return wait_for_socket(Tcp::socket::wait_write, timeout);
+}
+
+Task<bool> Connection::wait_for_socket(Tcp::socket::wait_type type, Duration timeout) {
+  if (timeout <= 0s) co_return false;
+  start_idle_timeout();
+  error_code error;
+  if (timeout > kMaxWaitTimeout) {
+    std::tie(error) = co_await socket_.async_wait(type, kAsTuple);
+  } else {
+    std::tie(error) = co_await socket_.async_wait(type, asio::cancel_after(timeout, kAsTuple));
+  }
+  stop_idle_timeout();
+  co_return error != asio::error::operation_aborted || !socket_.is_open();
 }
 
 void Connection::set_deadline(TimePoint deadline) {

@@ -31,7 +31,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   /// Returns 0 at the end of the stream.
   Task<Result<std::size_t>> read_some(std::span<char> buffer);
-  Task<Status> write_all(ByteChain chain);
+  Task<Status> write_all(ByteChain content);
+
+  /// The steps of write_all(). The first moves a prefix of `content` to the end of `output`, in the
+  /// form in which it is sent. The second removes what the socket accepts without waiting.
+  Task<Status> encode_output(ByteChain& content, ByteChain& output);
+  Status send_output(ByteChain& output);
+
+  /// Both return false after `timeout`, and true once the next transfer will progress or fail.
+  Task<bool> wait_for_input(Duration timeout = Duration::max());
+  Task<bool> wait_until_writable(Duration timeout = Duration::max());
 
   /// Aborts the connection at `deadline`.
   void set_deadline(TimePoint deadline);
@@ -48,6 +57,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
  private:
   Task<Status> start_tls(TlsContext context, std::optional<std::string> server_name);
+  Task<bool> wait_for_socket(Tcp::socket::wait_type type, Duration timeout);
   void start_idle_timeout();
   void stop_idle_timeout();
   void start_timer();

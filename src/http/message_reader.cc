@@ -3,6 +3,7 @@
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/error.hpp>
 
+#include "base/clock.h"
 #include "base/errors.h"
 
 namespace blobpool::http {
@@ -31,8 +32,6 @@ using boost::beast::string_view;
 // Body bytes that arrive in the same read as the header are copied, so that read is small.
 constexpr std::size_t kHeaderReadSize = 8 * kKiB;
 constexpr std::size_t kDelimitedReadSize = 256 * kKiB;
-// Large enough to amortize its allocation, and small enough for a slice to keep it alive.
-constexpr std::uint64_t kBodyBufferSize = kMiB;
 
 std::unexpected<Error> make_truncation_error() {
   return make_error(ErrorCode::storage_unavailable,
@@ -152,14 +151,31 @@ Task<Result<bool>> MessageReader::fill_input(std::size_t max_size) {
 }
 
 bool MessageReader::is_body_complete() const {
-  return remaining_size_ ? *remaining_size_ == 0 : parser_->is_complete();
+  return remaining_size_ ? *remaining_size_ == 0 : parser_->is_complete() && parser_->body.empty();
 }
 
-Task<Result<Bytes>> MessageReader::read_body_bytes() {
+Task<bool> MessageReader::wait_for_body(Duration timeout) {
+  if (remaining_size_) {
+    co_return is_body_complete() || has_buffered_input() ||
+        co_await connection_.wait_for_input(timeout);
+  }
+  const Result<bool> has_body = co_await parse_delimited_body(timeout);
+  if (!has_body) status_ = std::unexpected(has_body.error());
+  co_return has_body.value_or(true);
+}
+
+void MessageReader::release_buffers() {
+  body_buffer_ = {};
+  body_buffer_offset_ = 0;
+  input_.shrink_to_fit();
+  parser_->body.shrink_to_fit();
+}
+
+Task<Result<Bytes>> MessageReader::read_body_bytes(std::uint64_t buffer_size) {
   if (is_body_complete()) co_return Bytes();
   if (!remaining_size_) co_return co_await read_delimited_body();
   if (body_buffer_.size() == 0) {
-    body_buffer_ = MutableBuffer(std::min(*remaining_size_, kBodyBufferSize));
+    body_buffer_ = MutableBuffer(std::min(*remaining_size_, buffer_size));
   }
   const std::span free_space =
       std::span(body_buffer_.data(), body_buffer_.size()).subspan(body_buffer_offset_);
@@ -208,23 +224,29 @@ Task<Result<std::size_t>> MessageReader::read_sized_body(std::span<char> buffer)
 
 /// Reads from a body that is chunked, or that ends with the connection.
 Task<Result<Bytes>> MessageReader::read_delimited_body() {
-  while (true) {
+  CO_RETURN_IF_ERROR(co_await parse_delimited_body(Duration::max()));
+  co_return Bytes(std::exchange(parser_->body, {}));
+}
+
+Task<Result<bool>> MessageReader::parse_delimited_body(Duration timeout) {
+  CO_RETURN_IF_ERROR(status_);
+  const TimePoint start_time = get_boot_time();
+  const auto has_result = [this] { return !parser_->body.empty() || parser_->is_complete(); };
+  while (!has_result()) {
     parser_->body.reserve(input_.size());
     CO_RETURN_IF_ERROR(parser_->parse_input(input_));
-    if (!parser_->body.empty() || parser_->is_complete()) {
-      co_return Bytes(std::exchange(parser_->body, {}));
-    }
+    if (has_result()) break;
     if (input_.size() > kMaxHeaderSize) {
       co_return make_error(ErrorCode::invalid_argument,
                            "a chunk header or trailer exceeds max_header_size={} bytes",
                            kMaxHeaderSize);
     }
+    if (!co_await connection_.wait_for_input(timeout - (get_boot_time() - start_time)))
+      co_return false;
     CO_ASSIGN_OR_RETURN(const bool has_input, co_await fill_input(kDelimitedReadSize));
-    if (!has_input) {
-      CO_RETURN_IF_ERROR(parser_->parse_end_of_stream());
-      co_return Bytes();
-    }
+    if (!has_input) CO_RETURN_IF_ERROR(parser_->parse_end_of_stream());
   }
+  co_return true;
 }
 
 }  // namespace blobpool::http

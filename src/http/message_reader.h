@@ -12,6 +12,8 @@ namespace blobpool::http {
 
 // A target may name many parts of 1,024 bytes each, percent-encoded.
 inline constexpr std::uint32_t kMaxHeaderSize = 256 * kKiB;
+// Large enough to amortize its allocation, and small enough for a slice to keep it alive.
+inline constexpr std::uint64_t kBodyBufferSize = kMiB;
 
 struct MessageHeader {
   /// Set for a request.
@@ -38,7 +40,11 @@ class MessageReader {
   Task<Result<MessageHeader>> read_response_header(bool is_head_request);
 
   /// Returns the body bytes that have arrived, or empty Bytes at the body's end.
-  Task<Result<Bytes>> read_body_bytes();
+  Task<Result<Bytes>> read_body_bytes(std::uint64_t buffer_size = kBodyBufferSize);
+  /// Returns true once read_body_bytes() would not wait, and false after `timeout`.
+  Task<bool> wait_for_body(Duration timeout);
+  /// Frees the unused buffer space, before a long wait.
+  void release_buffers();
   /// Fails with `too_large` above `max_size` bytes.
   Task<Result<Bytes>> read_whole_body(std::uint64_t max_size);
 
@@ -53,6 +59,8 @@ class MessageReader {
   Task<Result<bool>> fill_input(std::size_t max_size);
   Task<Result<std::size_t>> read_sized_body(std::span<char> buffer);
   Task<Result<Bytes>> read_delimited_body();
+  /// Returns false after `timeout`.
+  Task<Result<bool>> parse_delimited_body(Duration timeout);
 
   Connection& connection_;
   boost::beast::flat_buffer input_;
@@ -61,6 +69,8 @@ class MessageReader {
   std::optional<std::uint64_t> remaining_size_;
   MutableBuffer body_buffer_;
   std::size_t body_buffer_offset_ = 0;
+  /// A failure of wait_for_body(), which the next read reports.
+  Status status_;
 };
 
 }  // namespace blobpool::http

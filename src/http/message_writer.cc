@@ -34,8 +34,8 @@ WriteResult make_length_failure(std::uint64_t size, std::uint64_t length) {
   return std::unexpected(WriteFailure{error, true});
 }
 
-Task<WriteResult> write_output(Connection& connection, ByteChain output) {
-  const Status status = co_await connection.write_all(std::move(output));
+Task<WriteResult> write_output(const WriteFunction& write, ByteChain output) {
+  const Status status = co_await write(std::move(output));
   co_return status.transform_error([](const Error& error) { return WriteFailure{error}; });
 }
 
@@ -71,7 +71,7 @@ std::string format_status_line(int status) {
   return fmt::format("HTTP/1.1 {} {}", status, reason);
 }
 
-Task<WriteResult> write_message(Connection& connection, Bytes header, Body body) {
+Task<WriteResult> write_message(WriteFunction write, Bytes header, Body body) {
   const std::optional<std::uint64_t> length = get_body_length(body);
   ByteChain output(std::move(header));
   ByteChain content = std::move(body.bytes);
@@ -81,13 +81,13 @@ Task<WriteResult> write_message(Connection& connection, Bytes header, Body body)
     if (length && size > *length) co_return make_length_failure(size, *length);
     length ? output.append(content) : append_chunk(output, content);
     content = {};
-    CO_RETURN_IF_ERROR(co_await write_output(connection, std::exchange(output, {})));
+    CO_RETURN_IF_ERROR(co_await write_output(write, std::exchange(output, {})));
     if (!body.stream) break;
     Result<Bytes> bytes = co_await body.stream->read_next();
     if (!bytes) co_return std::unexpected(WriteFailure{std::move(bytes).error(), true});
     content = *std::move(bytes);
   } while (!content.empty());
-  if (!length) co_return co_await write_output(connection, Bytes(nullptr, kLastChunk));
+  if (!length) co_return co_await write_output(write, Bytes(nullptr, kLastChunk));
   if (size != *length) co_return make_length_failure(size, *length);
   co_return WriteResult();
 }

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
-#include "http/connection.h"
 #include "http/message.h"
 
 namespace blobpool::http {
@@ -23,8 +23,9 @@ struct WriteFailure {
   bool is_body_failure = false;
 };
 
+using WriteFunction = std::function<Task<Status>(ByteChain)>;
+
 /// Writes `header` and `body`. The caller must close the connection after a failure.
-Task<std::expected<void, WriteFailure>> write_message(Connection& connection, Bytes header,
-                                                      Body body);
+Task<std::expected<void, WriteFailure>> write_message(WriteFunction write, Bytes header, Body body);
 
 }  // namespace blobpool::http

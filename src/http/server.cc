@@ -39,13 +39,14 @@ Result<Tcp::acceptor> open_acceptor(const Executor& executor, const std::string&
 
 class AcceptingServer final : public Server {
  public:
-  AcceptingServer(IoThreads& threads, ServerContext context,
+  AcceptingServer(IoThreads& threads, ServerContext context, TlsContext tls_context,
                   std::unique_ptr<IoThreads> accept_thread, Tcp::acceptor acceptor)
       : threads_(threads),
         context_(std::move(context)),
         accept_thread_(std::move(accept_thread)),
         acceptor_(std::move(acceptor)),
         port_(acceptor_.local_endpoint().port()),
+        tls_context_(std::move(tls_context)),
         accept_loop_(
             asio::co_spawn(acceptor_.get_executor(), accept_connections(), asio::use_future)) {}
   ~AcceptingServer() override { stop(0s); }
@@ -55,6 +56,14 @@ class AcceptingServer final : public Server {
   [[nodiscard]] std::size_t get_connection_count() const override {
     const std::scoped_lock lock(mutex_);
     return sessions_.size() - refusal_count_;
+  }
+
+  Status load_certificate(const std::string& certificate_file,
+                          const std::string& key_file) override {
+    ASSIGN_OR_RETURN(TlsContext loaded, create_server_tls_context(certificate_file, key_file));
+    const std::scoped_lock lock(mutex_);
+    tls_context_ = std::move(loaded);
+    return {};
   }
 
   void stop(Duration drain_timeout) override {
@@ -95,7 +104,8 @@ class AcceptingServer final : public Server {
         sessions_.size() - refusal_count_ >= context_.options.max_connection_count;
     if (is_refused && refusal_count_ >= kMaxRefusalCount) return;
     if (is_refused) ++refusal_count_;
-    sessions_.push_front(std::make_shared<ServerSession>(context_, std::move(socket)));
+    sessions_.push_front(
+        std::make_shared<ServerSession>(context_, tls_context_, std::move(socket)));
     asio::post(sessions_.front()->get_executor(), [this, entry = sessions_.begin(), is_refused] {
       asio::co_spawn((*entry)->get_executor(), run_session(entry, is_refused), asio::detached);
     });
@@ -135,6 +145,7 @@ class AcceptingServer final : public Server {
   std::condition_variable session_ended_;
   SessionList sessions_;
   std::size_t refusal_count_ = 0;
+  TlsContext tls_context_;
   // Last, because the loop starts at once on another thread.
   std::future<void> accept_loop_;
 };
@@ -144,15 +155,16 @@ class AcceptingServer final : public Server {
 Result<std::unique_ptr<Server>> Server::start(IoThreads& threads, const ServerOptions& options,
                                               Handler handler) {
   ServerContext context{.options = options, .handler = std::move(handler)};
+  TlsContext tls_context;
   if (!options.tls_certificate_file.empty() || !options.tls_key_file.empty()) {
-    ASSIGN_OR_RETURN(context.tls_context,
+    ASSIGN_OR_RETURN(tls_context,
                      create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
   }
   auto accept_thread = std::make_unique<IoThreads>(1, "accept");
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor,
                    open_acceptor(accept_thread->get_next_executor(), options.listen_address));
-  return std::make_unique<AcceptingServer>(threads, std::move(context), std::move(accept_thread),
-                                           std::move(acceptor));
+  return std::make_unique<AcceptingServer>(threads, std::move(context), std::move(tls_context),
+                                           std::move(accept_thread), std::move(acceptor));
 }
 
 }  // namespace blobpool::http

@@ -11,6 +11,8 @@
 
 namespace blobpool::http {
 
+struct ClientBudget;
+
 struct ServerRequest {
   std::string method;
   /// Path and query as received, still percent-encoded.
@@ -23,6 +25,9 @@ struct ServerRequest {
   ByteSource* body = nullptr;
   /// Whether the client has closed the connection. Call it after the end of the body.
   std::function<bool()> is_client_gone;
+  /// Waits for the memory in which to generate a large reply. The server gives it back while the
+  /// client is slow, and reserves it again before it reads the reply's stream.
+  std::function<Task<Status>(std::uint64_t size)> reserve_reply_memory;
 };
 
 struct ServerResponse {
@@ -53,6 +58,8 @@ struct ServerOptions {
   /// Replaces `idle_timeout` for the wait for a request's header.
   std::optional<Duration> keep_alive_timeout;
   std::uint64_t max_requests_per_connection = UINT64_MAX;
+  /// Bounds the memory of requests, and spools those of slow clients. Null sets no bound.
+  std::shared_ptr<ClientBudget> client_budget;
   /// Gives the headers and body of the server's own error replies: `overloaded` (503),
   /// `invalid_argument` (400), `too_large` (431) and `internal` (500). Plain text by default.
   std::function<ServerResponse(const Error&)> format_error;
@@ -68,6 +75,10 @@ class Server {
 
   [[nodiscard]] virtual std::uint16_t get_port() const = 0;
   [[nodiscard]] virtual std::size_t get_connection_count() const = 0;
+
+  /// Reads PEM files for the connections that follow. After an error, the previous ones stay.
+  virtual Status load_certificate(const std::string& certificate_file,
+                                  const std::string& key_file) = 0;
 
   /// Stops accepting, closes idle connections, gives the others `drain_timeout` to finish their
   /// request, closes them, and blocks until every handler has returned. Not for an I/O thread.

@@ -1,12 +1,14 @@
 #include "http/server_session.h"
 
-#include <absl/strings/match.h>
+#include <absl/cleanup/cleanup.h>
+#include <netinet/tcp.h>
 
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/log.h"
 #include "http/fields.h"
 #include "http/message_writer.h"
+#include "http/slow_clients/request_body.h"
 
 namespace blobpool::http {
 namespace {
@@ -18,9 +20,7 @@ constexpr std::uint64_t kMaxDiscardedBodySize = kMiB;
 constexpr Duration kLingerTimeout = 30s;
 // A refused connection is not counted against the limit, so it must end soon.
 constexpr Duration kRefusalTimeout = 2s;
-constexpr std::size_t kDiscardBufferSize = 64 * kKiB;
-
-constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+constexpr std::size_t kDiscardBufferSize = 128 * kKiB;
 
 bool is_peer_loopback(const Tcp::socket& socket) {
   boost::system::error_code error;
@@ -31,18 +31,28 @@ bool is_peer_loopback(const Tcp::socket& socket) {
   return !error && address.is_loopback();
 }
 
+/// The kernel would otherwise keep 4 MiB for each client that has stopped reading.
+Tcp::socket limit_unsent_bytes(Tcp::socket socket) {
+  constexpr int kMaxUnsentSize = 256 * kKiB;
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSize,
+               sizeof(kMaxUnsentSize));
+  return socket;
+}
+
 }  // namespace
 
-ServerSession::ServerSession(const ServerContext& context, Tcp::socket socket)
+ServerSession::ServerSession(const ServerContext& context, TlsContext tls_context,
+                             Tcp::socket socket)
     : context_(context),
+      tls_context_(std::move(tls_context)),
       is_from_loopback_(is_peer_loopback(socket)),
-      connection_(std::make_shared<Connection>(std::move(socket))),
+      connection_(std::make_shared<Connection>(limit_unsent_bytes(std::move(socket)))),
       reader_(*connection_) {}
 
 Task<> ServerSession::serve_requests() {
   const Duration idle_timeout = context_.options.idle_timeout;
   connection_->set_deadline(get_boot_time() + idle_timeout);
-  if (!co_await connection_->accept_client(context_.tls_context)) co_return;
+  if (!co_await connection_->accept_client(tls_context_)) co_return;
   while (!is_draining_) {
     // One deadline for the whole header, so that a slow sender cannot hold the connection.
     connection_->set_idle_timeout(std::nullopt);
@@ -64,7 +74,7 @@ Task<> ServerSession::serve_requests() {
 
 Task<> ServerSession::refuse_request() {
   connection_->set_deadline(get_boot_time() + kRefusalTimeout);
-  if (!co_await connection_->accept_client(context_.tls_context)) co_return;
+  if (!co_await connection_->accept_client(tls_context_)) co_return;
   Result<MessageHeader> header = co_await reader_.read_request_header();
   if (!header) co_return;
   if (context_.options.unlimited_targets.contains(header->target)) {
@@ -82,25 +92,12 @@ void ServerSession::start_draining() {
   if (!has_request_) close_connection();
 }
 
-Task<Result<Bytes>> ServerSession::read_next() {
-  Status status;
-  if (std::exchange(is_continue_expected_, false)) {
-    status = co_await connection_->write_all(Bytes(nullptr, kContinueResponse));
-  }
-  Result<Bytes> bytes =
-      status ? co_await reader_.read_body_bytes() : std::unexpected(status.error());
-  if (bytes) co_return bytes;
-  co_return make_error(ErrorCode::invalid_argument, "the request body is truncated: {}",
-                       bytes.error().message);
-}
-
 Task<bool> ServerSession::serve_request(MessageHeader header) {
   const bool is_head_request = header.method == "HEAD";
   const bool is_keep_alive =
       header.is_keep_alive && ++request_count_ < context_.options.max_requests_per_connection;
-  is_continue_expected_ =
-      absl::EqualsIgnoreCase(header.headers.find("Expect").value_or(""), "100-continue");
-  ServerResponse response = co_await call_handler(std::move(header));
+  ReplyWriter writer(*connection_, context_.options.client_budget.get());
+  ServerResponse response = co_await call_handler(std::move(header), writer);
   if (response.is_dropped) co_return false;
 
   const bool can_discard_body =
@@ -108,20 +105,28 @@ Task<bool> ServerSession::serve_request(MessageHeader header) {
       (!is_continue_expected_ &&
        reader_.get_remaining_size().value_or(UINT64_MAX) <= kMaxDiscardedBodySize);
   const bool is_last = !is_keep_alive || is_draining_ || !can_discard_body;
-  if (!co_await write_response(std::move(response), is_head_request, is_last)) co_return false;
+  if (!co_await write_response(writer, std::move(response), is_head_request, is_last))
+    co_return false;
   if (!is_last) co_return co_await discard_body();
   if (!reader_.is_body_complete()) co_await close_gracefully();
   co_return false;
 }
 
-Task<ServerResponse> ServerSession::call_handler(MessageHeader header) {
-  ServerRequest request{.method = std::move(header.method),
-                        .target = std::move(header.target),
-                        .headers = std::move(header.headers),
-                        .content_length = header.content_length,
-                        .is_from_loopback = is_from_loopback_,
-                        .body = this,
-                        .is_client_gone = [this] { return connection_->is_stale(); }};
+Task<ServerResponse> ServerSession::call_handler(MessageHeader header, ReplyWriter& writer) {
+  RequestBody body(*connection_, reader_, context_.options.client_budget.get(), header);
+  const absl::Cleanup end_body = [&] {
+    is_continue_expected_ = body.is_continue_expected();
+    if (!reader_.is_body_complete()) reader_.release_buffers();
+  };
+  ServerRequest request{
+      .method = std::move(header.method),
+      .target = std::move(header.target),
+      .headers = std::move(header.headers),
+      .content_length = header.content_length,
+      .is_from_loopback = is_from_loopback_,
+      .body = &body,
+      .is_client_gone = [this] { return connection_->is_stale(); },
+      .reserve_reply_memory = [&](std::uint64_t size) { return writer.reserve_memory(size); }};
   try {
     co_return co_await context_.handler(request);
   } catch (const std::exception& exception) {
@@ -131,8 +136,8 @@ Task<ServerResponse> ServerSession::call_handler(MessageHeader header) {
   }
 }
 
-Task<bool> ServerSession::write_response(ServerResponse response, bool is_head_request,
-                                         bool is_last) {
+Task<bool> ServerSession::write_response(ReplyWriter& writer, ServerResponse response,
+                                         bool is_head_request, bool is_last) {
   if (!response.headers.find("Date")) {
     response.headers.add("Date", format_date(get_system_wall_time()));
   }
@@ -145,20 +150,25 @@ Task<bool> ServerSession::write_response(ServerResponse response, bool is_head_r
     co_return false;
   }
   if (is_head_request || !has_body) response.body = {};
-  const auto written =
-      co_await write_message(*connection_, *std::move(header), std::move(response.body));
+  const auto write = [&writer, stream = response.body.stream.get()](ByteChain content) {
+    return writer.write_all(std::move(content), stream);
+  };
+  const auto written = co_await write_message(write, *std::move(header), std::move(response.body));
   co_return written.has_value();
 }
 
 Task<> ServerSession::reply_with_error(int status, Error error) {
-  if (co_await write_response(make_error_response(status, error), false, true)) {
+  ReplyWriter writer(*connection_, nullptr);
+  if (co_await write_response(writer, make_error_response(status, error), false, true)) {
     co_await close_gracefully();
   }
 }
 
 Task<bool> ServerSession::discard_body() {
   while (!reader_.is_body_complete()) {
+    co_await reader_.wait_for_body(Duration::max());
     if (!co_await reader_.read_body_bytes()) co_return false;
+    reader_.release_buffers();
   }
   co_return true;
 }
@@ -167,8 +177,9 @@ Task<> ServerSession::close_gracefully() {
   connection_->shut_down_sending();
   connection_->set_idle_timeout(std::nullopt);
   connection_->set_deadline(get_boot_time() + (has_request_ ? kLingerTimeout : kRefusalTimeout));
-  std::vector<char> buffer(kDiscardBufferSize);
-  while ((co_await connection_->read_some(buffer)).value_or(0) > 0) {
+  while (co_await connection_->wait_for_input()) {
+    const MutableBuffer buffer(kDiscardBufferSize);
+    if ((co_await connection_->read_some({buffer.data(), buffer.size()})).value_or(0) == 0) break;
   }
 }
 

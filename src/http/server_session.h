@@ -3,6 +3,7 @@
 #include "http/connection.h"
 #include "http/message_reader.h"
 #include "http/server.h"
+#include "http/slow_clients/reply_writer.h"
 
 namespace blobpool::http {
 
@@ -10,14 +11,13 @@ namespace blobpool::http {
 struct ServerContext {
   ServerOptions options;
   Handler handler;
-  TlsContext tls_context;
 };
 
 /// The server's side of one connection. Use it on the connection's executor.
-class ServerSession final : private ByteSource {
+class ServerSession {
  public:
   /// `context` must outlive serve_requests() and refuse_request().
-  ServerSession(const ServerContext& context, Tcp::socket socket);
+  ServerSession(const ServerContext& context, TlsContext tls_context, Tcp::socket socket);
 
   [[nodiscard]] const Executor& get_executor() const { return connection_->get_executor(); }
 
@@ -31,19 +31,19 @@ class ServerSession final : private ByteSource {
   void close_connection() { connection_->abort_operations("the server is stopping"); }
 
  private:
-  Task<Result<Bytes>> read_next() override;
-
   /// Returns true if the connection can carry another request.
   Task<bool> serve_request(MessageHeader header);
-  Task<ServerResponse> call_handler(MessageHeader header);
+  Task<ServerResponse> call_handler(MessageHeader header, ReplyWriter& writer);
   /// Returns false if the connection must be closed.
-  Task<bool> write_response(ServerResponse response, bool is_head_request, bool is_last);
+  static Task<bool> write_response(ReplyWriter& writer, ServerResponse response,
+                                   bool is_head_request, bool is_last);
   Task<> reply_with_error(int status, Error error);
   Task<bool> discard_body();
   Task<> close_gracefully();
   [[nodiscard]] ServerResponse make_error_response(int status, const Error& error) const;
 
   const ServerContext& context_;
+  TlsContext tls_context_;
   bool is_from_loopback_;
   std::shared_ptr<Connection> connection_;
   MessageReader reader_;

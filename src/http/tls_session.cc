@@ -105,6 +105,7 @@ Result<TlsContext> create_server_tls_context(const std::string& certificate_file
       ssl::context::tls_server,
       fmt::format("tls_certificate_file={:?} with tls_key_file={:?}", certificate_file, key_file),
       [&](ssl::context& context) {
+        SSL_CTX_set_mode(context.native_handle(), SSL_MODE_RELEASE_BUFFERS);
         context.use_certificate_chain_file(certificate_file);
         context.use_private_key_file(key_file, ssl::context::pem);
       });
@@ -171,19 +172,34 @@ Task<TlsSession::IoResult> TlsSession::read_some(std::span<char> buffer) {
   co_return IoResult{size > 0 ? error_code() : read_error_, size};
 }
 
-Task<TlsSession::IoResult> TlsSession::write_some(std::span<const asio::const_buffer> buffers) {
-  output_.reserve(std::min(asio::buffer_size(buffers), kMaxWriteSize) + kRecordOverheadSize);
+bool TlsSession::has_input() {
+  if (read_error_) return true;
+  ERR_clear_error();
+  char byte = 0;
+  const int result = SSL_peek(session_.get(), &byte, 1);
+  if (result == 1) return true;
+  const error_code error = get_last_error(result);
+  if (error == asio::error::would_block) return false;
+  read_error_ = error;
+  return true;
+}
+
+error_code TlsSession::encrypt_prefix(ByteChain& content, ByteChain& output) {
+  output_.reserve(std::min(content.size(), kMaxWriteSize) + kRecordOverheadSize);
   std::size_t size = 0;
   ERR_clear_error();
-  for (const asio::const_buffer& buffer : buffers) {
+  for (const Bytes& buffer : content.get_segments()) {
     std::size_t written_size = 0;
     const int result = SSL_write_ex(session_.get(), buffer.data(),
                                     std::min(buffer.size(), kMaxWriteSize - size), &written_size);
-    if (result != 1) co_return IoResult{get_last_error(result), 0};
+    if (result != 1) return get_last_error(result);
     size += written_size;
     if (size == kMaxWriteSize) break;
   }
-  co_return IoResult{co_await flush_output(), size};
+  content = content.get_slice(size, content.size() - size);
+  const auto records = std::make_shared<const std::vector<char>>(std::exchange(output_, {}));
+  output.append(Bytes(records, std::string_view(*records)));
+  return {};
 }
 
 error_code TlsSession::get_last_error(int result) const {

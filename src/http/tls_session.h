@@ -38,7 +38,10 @@ class TlsSession {
   [[nodiscard]] std::optional<std::string_view> get_verification_error() const;
 
   Task<IoResult> read_some(std::span<char> buffer);
-  Task<IoResult> write_some(std::span<const asio::const_buffer> buffers);
+  /// True if read_some() would not wait. The socket must be open.
+  bool has_input();
+  /// Removes a prefix of `content`, and appends its records to `output`, which the caller sends.
+  boost::system::error_code encrypt_prefix(ByteChain& content, ByteChain& output);
 
  private:
   /// Classifies the failure of the last call of OpenSSL; `would_block` if it needs more input.

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "base/disk_queue.h"
 #include "base/runtime.h"
 #include "blobpool/member.h"
 #include "gc/tuning.h"
@@ -35,6 +36,8 @@ struct MemberEnvironment {
   /// the same value. Empty if there is none.
   std::string lock_identity;
   MemberTuning tuning;
+  /// For the caches in the state directory.
+  std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
 };
 
 /// Starts a member on the environment's runtime. Member::open() and the simulator both use this.

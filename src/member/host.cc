@@ -11,7 +11,7 @@ namespace {
 // An I/O thread moves about 3 GB/s and a worker hashes 1.4 GB/s, so more would only idle.
 constexpr unsigned kMaxIoThreadCount = 4;
 constexpr unsigned kMaxWorkerCount = 8;
-// Workers also wait for the disk cache, which must not hold up a commit's hashing.
+// The hashing of a large part must not hold up that of a small one.
 constexpr unsigned kMinWorkerCount = 4;
 // A full round of the collector keeps about this many busy.
 constexpr unsigned kMaxBackgroundWorkerCount = 4;

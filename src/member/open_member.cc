@@ -1,5 +1,6 @@
 // Member::open(): a MemberCore with its own threads, S3 client and peer connections.
 
+#include "base/log.h"
 #include "blobpool/names.h"
 #include "member/host.h"
 #include "member/http_peer_transport.h"
@@ -9,8 +10,14 @@
 namespace blobpool {
 namespace {
 
+// The threads also verify what they read, at about 2 GB/s each.
+constexpr std::size_t kDiskThreadCount = 8;
+// Includes the wait for the lock of a killed process.
+constexpr Duration kStateDirectoryTimeout = 10s;
+
 /// A base class, so that it is constructed before the core and destroyed after it.
 struct MemberResources {
+  std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>(kDiskThreadCount);
   StateLock lock;
   std::unique_ptr<Host> host;
   std::unique_ptr<HttpPeerTransport> peer_transport;
@@ -20,18 +27,40 @@ class HostedMember final : private MemberResources, public MemberCore {
  public:
   HostedMember(MemberResources resources, const MemberOptions& options)
       : MemberResources(std::move(resources)),
-        MemberCore({host->get_runtime(), host->get_store(), *peer_transport,
-                    host->get_store().get_location(), lock.identity},
+        MemberCore({host->get_runtime(),
+                    host->get_store(),
+                    *peer_transport,
+                    host->get_store().get_location(),
+                    lock.identity,
+                    {},
+                    disk},
                    options) {}
 
   ~HostedMember() override {
     asio::post(host->get_runtime().get_executor(), [this] {
       host->get_runtime().stop();
       peer_transport->close();
+      disk->close();
     });
     host->stop();
   }
 };
+
+/// Clears `directory` if its disk does not answer.
+Task<Status> lock_state_directory(MemberResources& resources, std::filesystem::path& directory) {
+  if (directory.empty()) co_return Status();
+  auto lock = co_await resources.disk->run_call(std::bind_front(StateLock::acquire, directory),
+                                                kStateDirectoryTimeout);
+  if (lock) {
+    CO_ASSIGN_OR_RETURN(resources.lock, *std::move(lock));
+  } else {
+    log_event(LogLevel::warning, "state_directory_unused",
+              "state_directory={} does not answer, so this process has no disk cache",
+              directory.native());
+    directory.clear();
+  }
+  co_return Status();
+}
 
 }  // namespace
 
@@ -45,14 +74,13 @@ Result<std::unique_ptr<Member>> Member::open(const StoreOptions& store_options,
   }
   MemberResources resources;
   ASSIGN_OR_RETURN(resources.host, Host::create(store_options));
-  if (!options.state_directory.empty()) {
-    ASSIGN_OR_RETURN(resources.lock, StateLock::acquire(options.state_directory));
-  }
   Host& host = *resources.host;
   resources.peer_transport =
       std::make_unique<HttpPeerTransport>(host.get_io_threads(), options.peer_ca_file);
   return host.run([&]() -> Task<Result<std::unique_ptr<Member>>> {
-    co_return std::make_unique<HostedMember>(std::move(resources), options);
+    MemberOptions usable_options = options;
+    CO_RETURN_IF_ERROR(co_await lock_state_directory(resources, usable_options.state_directory));
+    co_return std::make_unique<HostedMember>(std::move(resources), usable_options);
   });
 }
 

@@ -19,9 +19,10 @@ LogLimits make_log_limits(const MemberTuning& tuning, const MemberOptions& optio
   return limits;
 }
 
-NodeFiles make_node_files(const MemberOptions& options) {
+NodeFiles make_node_files(const MemberOptions& options, std::shared_ptr<DiskQueue> disk) {
   if (options.state_directory.empty()) return {};
-  return {options.state_directory / "nodes", options.cache_size / kCacheToNodeFilesRatio};
+  return {options.state_directory / "nodes", options.cache_size / kCacheToNodeFilesRatio,
+          std::move(disk)};
 }
 
 }  // namespace
@@ -34,7 +35,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       own_namespace(
           *pool, options.name,
           {runtime.get_random().generate_bits(), options.advertised_url, environment.lock_identity},
-          make_log_limits(environment.tuning, options), make_node_files(options)),
+          make_log_limits(environment.tuning, options), make_node_files(options, environment.disk)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
       rollback_recovery(*pool, own_namespace, follower),
@@ -61,7 +62,8 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .chunk_size = environment.tuning.chunk_size,
        .pack_size = environment.tuning.pack_size,
        .find_carried_blob = find_carried_blob,
-       .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()}});
+       .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()},
+       .disk = environment.disk});
   request_services = std::make_unique<const CommitServices>(
       PartServices{{runtime, *pool, own_namespace, follower, position_tracker}, *blobs}, prover,
       replication_statistics);

@@ -53,7 +53,8 @@ void attach_ticket(std::shared_ptr<ByteSource>& stream, DrainGate::Ticket ticket
 }  // namespace
 
 ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_policy)
-    : member_(member), access_policy_(std::move(access_policy)) {
+    : member_(member) {
+  set_access_policy(std::move(access_policy));
   add_file_routes(router_);
   add_write_routes(router_);
   add_maintenance_routes(router_);
@@ -83,7 +84,7 @@ Task<http::ServerResponse> ApiService::handle_request(http::ServerRequest& messa
 Task<ApiResult> ApiService::run_route(const Route& route, const ApiRequest& request) {
   const bool is_write = route.method != "GET";
   if (!route.is_public) {
-    CO_RETURN_IF_ERROR(access_policy_.check_request(request.message.headers, is_write));
+    CO_RETURN_IF_ERROR(access_policy_.load()->check_request(request.message.headers, is_write));
   }
   if (is_write) CO_RETURN_IF_ERROR(check_parameter_names(route, request.target));
   if (!route.is_drained) co_return co_await route.handler(request);

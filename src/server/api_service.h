@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "server/access_policy.h"
 #include "server/drain_gate.h"
 #include "server/monitoring/history.h"
@@ -17,6 +19,11 @@ class ApiService {
 
   Task<http::ServerResponse> handle_request(http::ServerRequest& message);
 
+  /// Applies to the requests that arrive afterwards.
+  void set_access_policy(AccessPolicy policy) {
+    access_policy_ = std::make_shared<const AccessPolicy>(std::move(policy));
+  }
+
   /// Add routes only before the first request.
   Router& get_router() { return router_; }
   History& get_history() { return history_; }
@@ -27,7 +34,7 @@ class ApiService {
   Task<ApiResult> run_route(const Route& route, const ApiRequest& request);
 
   Member& member_;
-  AccessPolicy access_policy_;
+  std::atomic<std::shared_ptr<const AccessPolicy>> access_policy_;
   DrainGate drain_gate_;
   ListenerMetrics metrics_;
   History history_;

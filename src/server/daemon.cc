@@ -10,6 +10,7 @@
 #include "clickhouse/agent_thread.h"
 #include "fuse/mount.h"
 #include "gateway/gateway.h"
+#include "http/slow_clients/client_budget.h"
 #include "s3/client/bucket_address.h"
 #include "server/api_service.h"
 #include "server/routes/clickhouse_routes.h"
@@ -69,6 +70,10 @@ Status DaemonOptions::validate() const {
                       "BLOBPOOL_TOKEN",
                       listener.listen_address);
   }
+  if (std::ranges::contains(access_policy.tokens, "") ||
+      std::ranges::contains(access_policy.read_only_tokens, "")) {
+    return make_error(ErrorCode::invalid_argument, "a token is blank");
+  }
   if (std::ranges::find_first_of(access_policy.tokens, access_policy.read_only_tokens) !=
       access_policy.tokens.end()) {
     return make_error(ErrorCode::invalid_argument, "a read-only token is also a full-access token");
@@ -99,9 +104,15 @@ Result<std::unique_ptr<Daemon>> Daemon::start(DaemonOptions options) {
 }
 
 Daemon::Daemon(DaemonOptions options)
-    : options_(std::move(options)), threads_(select_thread_count(options_), "api") {}
+    : options_(std::move(options)),
+      heap_trimmer_(options_.member.memory_limit),
+      threads_(select_thread_count(options_), "api") {
+  options_.listener.client_budget = std::make_shared<http::ClientBudget>(
+      options_.member.memory_limit, options_.member.state_directory);
+}
 
 Daemon::~Daemon() {
+  options_.listener.client_budget->disk.close();
   if (gateway_server_) gateway_server_->stop(0s);
   if (server_) server_->stop(kFinalReplyTimeout);
   threads_.stop();
@@ -178,7 +189,41 @@ Task<http::ServerResponse> Daemon::handle_request(http::ServerRequest& request) 
   co_return make_error_response({ErrorCode::not_mounted, "the member has failed to start"});
 }
 
+Status Daemon::reload_options(const DaemonOptions& options) {
+  const http::ServerOptions& listener = options.listener;
+  if (listener.tls_key_file.empty() != options_.listener.tls_key_file.empty()) {
+    return make_error(ErrorCode::invalid_argument, "enabling or disabling TLS needs a restart");
+  }
+  // A file that is being rewritten is empty for a moment.
+  if (options_.access_policy.has_tokens() && !options.access_policy.has_tokens()) {
+    return make_error(ErrorCode::invalid_argument, "removing every token needs a restart");
+  }
+  DaemonOptions next = options_;
+  next.access_policy = options.access_policy;
+  next.gateway_keys = options.gateway_keys;
+  next.member.follow_rules = options.member.follow_rules;
+  RETURN_IF_ERROR(next.validate());
+  for (http::Server* server : {server_.get(), gateway_server_.get()}) {
+    if (server == nullptr || listener.tls_key_file.empty()) continue;
+    RETURN_IF_ERROR(server->load_certificate(listener.tls_certificate_file, listener.tls_key_file));
+  }
+  service_->set_access_policy(next.access_policy);
+  if (gateway_) gateway_->set_keys(next.gateway_keys);
+  if (next.member.follow_rules != options_.member.follow_rules) are_follow_rules_applied_ = false;
+  options_.member.follow_rules = next.member.follow_rules;
+  options_.access_policy = next.access_policy;
+  return {};
+}
+
+Task<> Daemon::apply_follow_rules() {
+  const Status status = co_await member_->configure_follow_rules(options_.member.follow_rules);
+  are_follow_rules_applied_ = status.has_value();
+  if (!status) log_event(LogLevel::debug, "follow_rules_deferred", "{}", status.error());
+}
+
 Task<Status> Daemon::check_member() {
+  heap_trimmer_.trim_near_limit();
+  if (!are_follow_rules_applied_) co_await apply_follow_rules();
   const MemberObservation observation = co_await observe_member(*member_);
   service_->get_history().record_observation(observation, get_system_wall_time());
   if (mount_) CO_RETURN_IF_ERROR((co_await mount_->get_status()).failure);
@@ -189,9 +234,12 @@ Task<Status> Daemon::check_member() {
 Task<Status> Daemon::shut_down() {
   const TimePoint drain_deadline = get_boot_time() + options_.drain_timeout;
   DrainGate& gate = service_->get_drain_gate();
+  if (gateway_) gateway_->start_draining();
   gate.close();
-  if (gateway_server_) std::exchange(gateway_server_, nullptr)->stop(options_.drain_timeout);
-  if (!gate.wait_until_drained(drain_deadline - get_boot_time())) {
+  const bool are_uploads_drained = !gateway_ || gateway_->wait_for_uploads(drain_deadline);
+  if (gateway_server_)
+    std::exchange(gateway_server_, nullptr)->stop(drain_deadline - get_boot_time());
+  if (!gate.wait_until_drained(drain_deadline - get_boot_time()) || !are_uploads_drained) {
     log_event(LogLevel::warning, "drain_timed_out", "drain_timeout={}s",
               to_seconds(options_.drain_timeout));
   }

@@ -12,6 +12,7 @@
 #include "http/server.h"
 #include "http/url.h"
 #include "server/access_policy.h"
+#include "server/heap_trimmer.h"
 
 namespace blobpool::clickhouse {
 class AgentThread;
@@ -73,6 +74,10 @@ class Daemon {
   /// times a second.
   Task<Status> check_member();
 
+  /// Applies the tokens, gateway keys, certificate and follow rules of `options`. After an error,
+  /// the previous ones stay. check_member() repeats the change of the rules until it is durable.
+  Status reload_options(const DaemonOptions& options);
+
   /// Refuses new requests, lets the pending ones finish, and releases the lease.
   Task<Status> shut_down();
 
@@ -80,11 +85,13 @@ class Daemon {
   Status start_services();
   Status start_member();
   Status start_gateway();
+  Task<> apply_follow_rules();
   [[nodiscard]] Result<http::Origin> get_origin(const std::string& listen_address,
                                                 const http::Server& server) const;
   Task<http::ServerResponse> handle_request(http::ServerRequest& request);
 
   DaemonOptions options_;
+  HeapTrimmer heap_trimmer_;
   IoThreads threads_;
   /// The member needs the listener's port, so the first requests can arrive before it exists.
   std::latch startup_ended_{1};
@@ -97,6 +104,7 @@ class Daemon {
   std::unique_ptr<http::Server> gateway_server_;
   std::string url_;
   std::string gateway_url_;
+  bool are_follow_rules_applied_ = true;
 };
 
 }  // namespace blobpool::server

@@ -72,6 +72,12 @@ def test_flags_override_the_file(check_configuration):
 @pytest.mark.parametrize(
     ("old", "new", "cause"),
     [
+        ('"writer-0", "writer-1', '"writer-0, writer-1', "is not one rule"),
+        ("1:events", "1: events", "is not one rule"),
+        ('"state directory"', '"~/state"', "member.toml:4: state-directory="),
+        ('"1.5GiB"', "1.5GiB", 'such as cache-size = "10GiB"'),
+        ("no-gc", "check", 'unknown key "check"'),
+        ('"dashboard-token"', '" "', "a token is blank"),
         ("cache-size", "cach-size", 'member.toml:6: unknown key "cach-size"'),
         ('"1.5GiB"', '"much"', "member.toml:6: --cache-size: expected a size"),
         ('"1.5GiB"', "1.5GiB", "member.toml:6"),

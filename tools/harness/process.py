@@ -157,3 +157,8 @@ class ServerProcess:
     def close(self) -> None:
         self.kill()
         self.port.close()
+
+
+def get_peak_memory_mib(process: ServerProcess) -> float:
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) / 1024 for line in lines if line.startswith("VmHWM"))

@@ -9,18 +9,40 @@ namespace {
 
 // Bounds the index of a 10 GiB cache at 160,000 entries, however small the chunks are.
 constexpr std::uint64_t kMinFileCost = 64 * kKiB;
-// A slow disk must leave most worker threads to hashing and verification.
+// A slow disk must leave most of its threads to reads.
 constexpr std::uint64_t kMaxConcurrentWriteCount = 2;
 // A pending write also holds a coroutine frame and a copy of the chunk's description.
 constexpr std::uint64_t kPendingWriteOverhead = 2 * kKiB;
 // The fraction of the cache that is evicted when the disk is full.
 constexpr std::uint64_t kFullDiskEvictionDivisor = 16;
 
+/// Each run with a copy of its chunk, because a call can outlive the manifest.
+using OwnedRuns = std::vector<std::pair<Chunk, BlockRun>>;
+
+/// Fails with the index of a run that the disk lacks.
+std::expected<Bytes, std::size_t> read_runs(const std::shared_ptr<const CacheFiles>& files,
+                                            const OwnedRuns& owned_runs) {
+  std::vector<BlockRun> runs;
+  std::size_t size = 0;
+  for (const auto& [chunk, run] : owned_runs) {
+    size += runs.emplace_back(&chunk, run.first_block, run.block_count).get_range().length;
+  }
+  const MutableBuffer buffer(size);
+  std::span<char> remainder(buffer.data(), size);
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    const std::size_t length = runs[index].get_range().length;
+    if (!files->read_blocks(runs[index], remainder.first(length))) return std::unexpected(index);
+    remainder = remainder.subspan(length);
+  }
+  return buffer.share_range(0, size);
+}
+
 }  // namespace
 
 DiskCache::DiskCache(BlobContext& context)
     : context_(context),
-      files_(context.options.cache_directory),
+      disk_(*context.options.disk),
+      files_(std::make_shared<const CacheFiles>(context.options.cache_directory)),
       is_enabled_(!context.options.cache_directory.empty() && context.options.cache_size > 0),
       index_(context.options.cache_size),
       is_index_loaded_(context.runtime),
@@ -35,7 +57,9 @@ DiskCache::BlockMask DiskCache::get_mask(const BlockRun& run) {
 
 Task<> DiskCache::load_index() {
   std::vector<Hash> evicted;
-  for (const auto& usage : co_await context_.runtime.offload([&] { return files_.list_files(); })) {
+  const auto usages = co_await disk_.run_call([files = files_] { return files->list_files(); });
+  if (!usages) co_return;
+  for (const auto& usage : *usages) {
     index_file(usage, ~BlockMask{0}, evicted);  // A read clears the bits of absent blocks.
   }
   co_await remove_files(std::move(evicted));
@@ -51,43 +75,36 @@ void DiskCache::index_file(const CacheFiles::FileUsage& usage, BlockMask mask,
 
 Task<> DiskCache::remove_files(std::vector<Hash> hashes) {
   if (hashes.empty()) co_return;
-  co_await context_.runtime.offload([&] {
-    for (const Hash& hash : hashes) files_.remove_file(hash);
+  co_await disk_.run_call([files = files_, hashes = std::move(hashes)] {
+    for (const Hash& hash : hashes) files->remove_file(hash);
+    return std::monostate();
   });
 }
 
 bool DiskCache::may_have_blocks(std::span<const BlockRun> runs) {
-  if (!is_index_loaded_.is_ready()) return is_enabled_;
+  if (!is_enabled_ || disk_.is_stalled()) return false;
+  if (!is_index_loaded_.is_ready()) return true;
   return std::ranges::all_of(runs, [this](const BlockRun& run) {
     const Entry* entry = index_.find_value(run.chunk->hash);
     return entry != nullptr && (entry->mask & get_mask(run)) == get_mask(run);
   });
 }
 
-Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, CacheTag tag) {
+Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, CacheTag tag,
+                                                  Duration timeout) {
   if (!may_have_blocks(runs)) co_return std::nullopt;
-  const BlockRun* failed_run = nullptr;
-  std::optional<Bytes> content = co_await context_.runtime.offload([&]() -> std::optional<Bytes> {
-    std::size_t size = 0;
-    for (const BlockRun& run : runs) size += run.get_range().length;
-    const MutableBuffer buffer(size);
-    std::span<char> remainder(buffer.data(), size);
-    for (const BlockRun& run : runs) {
-      if (!files_.read_blocks(run, remainder.first(run.get_range().length))) {
-        failed_run = &run;
-        return std::nullopt;
-      }
-      remainder = remainder.subspan(run.get_range().length);
-    }
-    return buffer.share_range(0, size);
-  });
-  for (const BlockRun& run : runs) {
-    Entry* const entry = index_.find_value(run.chunk->hash);
+  OwnedRuns owned_runs;
+  for (const BlockRun& run : runs) owned_runs.emplace_back(*run.chunk, run);
+  const auto content =
+      co_await disk_.run_call(std::bind_front(read_runs, files_, std::move(owned_runs)), timeout);
+  if (!content) co_return std::nullopt;
+  for (std::size_t index = 0; index < runs.size(); ++index) {
+    Entry* const entry = index_.find_value(runs[index].chunk->hash);
     if (entry == nullptr) continue;
     entry->tag = tag;
-    if (&run == failed_run) entry->mask &= ~get_mask(run);
+    if (!*content && content->error() == index) entry->mask &= ~get_mask(runs[index]);
   }
-  co_return content;
+  co_return *content ? std::optional(**content) : std::nullopt;
 }
 
 void DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag) {
@@ -100,11 +117,13 @@ void DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag) {
 
 Task<> DiskCache::write_blocks(Chunk chunk, BlockRun run, Bytes content, CacheTag tag,
                                [[maybe_unused]] Semaphore::Permit memory) {
-  run.chunk = &chunk;  // The manifest may be gone by now.
   co_await is_index_loaded_.wait();
   const auto slot = co_await write_slots_.acquire(1);
-  const auto allocated_bytes = co_await context_.runtime.offload(
-      [&] { return files_.write_blocks(run, content.get_view(), tag); });
+  const auto result = co_await disk_.run_call([files = files_, chunk, run, content, tag] {
+    return files->write_blocks({&chunk, run.first_block, run.block_count}, content.get_view(), tag);
+  });
+  if (!result) co_return;
+  const auto& allocated_bytes = *result;
   std::vector<Hash> evicted;
   if (allocated_bytes) {
     index_file({chunk.hash, *allocated_bytes, tag}, get_mask(run), evicted);

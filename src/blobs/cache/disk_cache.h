@@ -8,8 +8,8 @@
 
 namespace blobpool {
 
-/// Verified blocks on the local disk, evicted by chunk. It survives restarts, and a failure of the
-/// disk only causes misses.
+/// Verified blocks on the local disk, evicted by chunk. It survives restarts, and a failure or
+/// stall of the disk only causes misses.
 class DiskCache {
  public:
   /// Indexes the existing files in the background.
@@ -18,7 +18,8 @@ class DiskCache {
   /// Consults only the index. False means that read_blocks() would miss.
   bool may_have_blocks(std::span<const BlockRun> runs);
   /// Returns the concatenated content of `runs`.
-  Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs, CacheTag tag);
+  Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs, CacheTag tag,
+                                         Duration timeout = kCacheReadTimeout);
   /// Writes verified content in the background, or drops it if the disk is not keeping up.
   void add_blocks(const BlockRun& run, Bytes content, CacheTag tag);
 
@@ -41,7 +42,9 @@ class DiskCache {
   Task<> remove_files(std::vector<Hash> hashes);
 
   BlobContext& context_;
-  CacheFiles files_;
+  DiskQueue& disk_;
+  /// Shared with the pending calls.
+  std::shared_ptr<const CacheFiles> files_;
   bool is_enabled_;
   LruCache<Hash, Entry> index_;
   Future<std::monostate> is_index_loaded_;

@@ -7,6 +7,8 @@ namespace {
 constexpr std::uint64_t kMaxMemoryCachedExtentSize = kMiB;
 // A checksum is this many times faster than the hashing for which run_computation() is tuned.
 constexpr std::uint64_t kChecksumSpeedFactor = 16;
+// For a repair, the disk may have the only copy.
+constexpr Duration kRepairReadTimeout = 10s;
 
 /// Pairs each run of `extent` with its part of `content`.
 std::vector<std::pair<BlockRun, Bytes>> split_content(const Extent& extent, Bytes content) {
@@ -59,7 +61,7 @@ Task<std::optional<ByteChain>> ExtentLoader::find_cached_chunk(Chunk chunk, Cach
   for (std::uint32_t index = 0; index < get_block_count(chunk.size); ++index) {
     const BlockRun block{&chunk, index, 1};
     std::optional<ByteChain> bytes = blocks_.find_blocks(block, tag);
-    if (!bytes) bytes = co_await disk_.read_blocks({block}, tag);
+    if (!bytes) bytes = co_await disk_.read_blocks({block}, tag, kRepairReadTimeout);
     if (!bytes) co_return std::nullopt;
     content.append(*bytes);
   }

@@ -43,12 +43,7 @@ Task<Result<Bytes>> NodeCache::fetch_payload(ContentKey key, RequestOptions opti
   const auto open_pack = [](const Bytes& object) {
     return open_envelope(ObjectType::node_pack, object);
   };
-  if (files_.capacity > 0) {
-    auto payload =
-        co_await runtime.offload([&] { return files_.read_object(key.hash).transform(open_pack); },
-                                 get_worker_pool(options));
-    if (payload) co_return *std::move(payload);
-  }
+  if (auto payload = co_await files_.read_payload(key.hash)) co_return *std::move(payload);
   runtime.record_probe("node_pack_loaded");
   CO_ASSIGN_OR_RETURN(
       const Bytes object,

@@ -3,11 +3,15 @@
 #include <fstream>
 
 #include "base/hashing.h"
+#include "format/envelope.h"
 
 namespace blobpool {
+namespace {
 
-std::optional<Bytes> NodeFiles::read_object(const Hash& hash) const {
-  const std::filesystem::path path = directory / hash.to_hex();
+// Bounds the delay of a prefetch, which also fills the memory cache.
+constexpr Duration kWriteTimeout = 5s;
+
+std::optional<Bytes> read_object(const std::filesystem::path& path, const Hash& hash) {
   std::error_code error;
   const std::uintmax_t size = std::filesystem::file_size(path, error);
   if (error) return std::nullopt;
@@ -18,13 +22,13 @@ std::optional<Bytes> NodeFiles::read_object(const Hash& hash) const {
   return std::nullopt;
 }
 
-void NodeFiles::write_object(const Hash& hash, const Bytes& object) const {
+bool write_object(const std::filesystem::path& path, const Bytes& object) {
   std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  std::ofstream(directory / hash.to_hex(), std::ios::binary) << object.get_view();
+  std::filesystem::create_directories(path.parent_path(), error);
+  return (std::ofstream(path, std::ios::binary) << object.get_view()).good();
 }
 
-std::set<Hash> NodeFiles::retain_objects(const std::set<Hash>& hashes) const {
+std::set<Hash> retain_files(const std::filesystem::path& directory, const std::set<Hash>& hashes) {
   std::set<Hash> retained;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error);
@@ -37,6 +41,32 @@ std::set<Hash> NodeFiles::retain_objects(const std::set<Hash>& hashes) const {
     }
   }
   return retained;
+}
+
+}  // namespace
+
+Task<std::optional<Bytes>> NodeFiles::read_payload(Hash hash) const {
+  if (capacity == 0) co_return std::nullopt;
+  const auto read = [path = directory / hash.to_hex(), hash] {
+    return read_object(path, hash).and_then([](const Bytes& object) {
+      const Result<Bytes> payload = open_envelope(ObjectType::node_pack, object);
+      return payload ? std::optional(*payload) : std::nullopt;
+    });
+  };
+  co_return (co_await disk->try_call(read, kCacheReadTimeout)).value_or(std::nullopt);
+}
+
+Task<> NodeFiles::write_payload(Hash hash, Bytes payload) const {
+  const auto write = [path = directory / hash.to_hex(), payload] {
+    return write_object(path, seal_envelope(ObjectType::node_pack, payload.get_view()));
+  };
+  co_await disk->try_call(write, kWriteTimeout);
+}
+
+Task<std::set<Hash>> NodeFiles::retain_objects(std::set<Hash> hashes) const {
+  if (capacity == 0) co_return std::set<Hash>();
+  auto retain = std::bind_front(retain_files, directory, std::move(hashes));
+  co_return (co_await disk->try_call(std::move(retain), kWriteTimeout)).value_or(std::set<Hash>());
 }
 
 }  // namespace blobpool

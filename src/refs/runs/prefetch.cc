@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "base/errors.h"
-#include "format/envelope.h"
 
 namespace blobpool {
 namespace {
@@ -27,13 +26,7 @@ Task<Status> prefetch_pack(NodeCache& cache, NodeRange range, bool needs_file) {
                         co_await cache.fetch_payload(range.pack, {RequestClass::background}));
     if (has_room()) cache.add_pack(range.pack, payload);
   }
-  if (!needs_file) co_return Status();
-  co_await cache.get_pool().get_runtime().offload(
-      [&] {
-        cache.get_files().write_object(range.pack.hash,
-                                       seal_envelope(ObjectType::node_pack, payload.get_view()));
-      },
-      WorkerPool::background);
+  if (needs_file) co_await cache.get_files().write_payload(range.pack.hash, payload);
   co_return Status();
 }
 
@@ -51,13 +44,7 @@ Task<> run_prefetch(std::shared_ptr<NodeCache> cache, PrefetchPlan plan) {
     size += range.pack_size;
     if (size <= files.capacity) absent_files.insert(range.pack.hash);
   }
-  if (files.capacity > 0) {
-    co_await runtime.offload(
-        [&] {
-          for (const Hash& hash : files.retain_objects(absent_files)) absent_files.erase(hash);
-        },
-        WorkerPool::background);
-  }
+  for (const Hash& hash : co_await files.retain_objects(absent_files)) absent_files.erase(hash);
   std::ignore = co_await run_in_parallel(
       runtime, plan.packs.size(), kPrefetchConcurrency, [&](std::size_t index) -> Task<Status> {
         const NodeRange& range = plan.packs[index];

@@ -39,6 +39,7 @@ Task<Reply<Bytes>> ChunkedDecoder::read_next() {
 
 Task<Reply<bool>> ChunkedDecoder::fill_input() {
   if (input_.empty()) {
+    input_ = {};  // An empty slice would keep its buffer allocated while the sender stalls.
     CO_ASSIGN_OR_RETURN(input_, co_await source_.read_next());
   }
   co_return !input_.empty();

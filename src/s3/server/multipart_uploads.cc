@@ -76,6 +76,12 @@ std::vector<MultipartUpload> MultipartUploads::list_uploads(const ObjectName& pr
   return uploads;
 }
 
+bool MultipartUploads::has_upload_used_since(TimePoint time) {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(uploads_,
+                             [&](const auto& entry) { return entry.second.last_use_time >= time; });
+}
+
 void MultipartUploads::record_key_change(const ObjectName& name) {
   const std::scoped_lock lock(mutex_);
   if (uploads_.empty()) return;

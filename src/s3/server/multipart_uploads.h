@@ -53,6 +53,8 @@ class MultipartUploads {
 
   /// Sorted by key and id, and without their parts.
   std::vector<MultipartUpload> list_uploads(const ObjectName& prefix);
+  /// True if an unfinished upload has had a request since `time`.
+  bool has_upload_used_since(TimePoint time);
   void record_key_change(const ObjectName& name);
 
  private:

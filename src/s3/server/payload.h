@@ -32,6 +32,7 @@ class Payload final : public ByteSource {
   /// Makes get_checksum_headers() include the algorithm, even if the client has sent no value.
   void enable_checksum(std::string_view algorithm);
   Task<Result<Bytes>> read_next() override;
+  void set_consumer(ByteConsumer* consumer) override { source_.set_consumer(consumer); }
 
   /// Why a read failed, with the S3 error code that an Error cannot hold.
   [[nodiscard]] const std::optional<ServiceError>& get_failure() const { return failure_; }

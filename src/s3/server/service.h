@@ -18,6 +18,7 @@ class Service {
   explicit Service(EtagMode etag_mode) : etag_mode_(etag_mode) {}
 
   Task<Reply<http::ServerResponse>> execute_request(Request& request, Backend& backend);
+  MultipartUploads& get_uploads() { return uploads_; }
 
  private:
   EtagMode etag_mode_;

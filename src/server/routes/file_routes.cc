@@ -63,7 +63,8 @@ Task<ApiResult> read_file(const ApiRequest& request) {
   // The first bytes are read before the header is sent, so that an outage is still a 503.
   CO_ASSIGN_OR_RETURN(auto stream, reader->read_file(file.path, range));
   CO_ASSIGN_OR_RETURN(response.body.bytes, co_await stream->read_next());
-  if (response.body.bytes.size() < range.length) response.body.stream = std::move(stream);
+  // Also at its end, the stream accounts for the memory of its last bytes.
+  response.body.stream = std::move(stream);
   co_return response;
 }
 

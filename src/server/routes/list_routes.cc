@@ -13,6 +13,10 @@ namespace {
 constexpr double kDefaultPollSeconds = 25;
 constexpr double kMaxPollSeconds = 300;
 constexpr std::uint64_t kMaxBufferedListSize = 256 * kKiB;
+// A shorter listing never waits for memory.
+constexpr std::uint64_t kMaxUnreservedListSize = 8 * kKiB;
+// The records, the entries and the text of one page.
+constexpr std::uint64_t kListMemorySize = 3 * kMiB;
 
 Result<ListOptions> parse_list_options(const ApiRequest& request) {
   ListOptions options{.min_position = request.get_parameter("min_position"),
@@ -99,6 +103,9 @@ Task<ApiResult> list_parts(const ApiRequest& request) {
     CO_ASSIGN_OR_RETURN(Bytes text, co_await stream->read_next());
     if (text.empty()) co_return response;
     response.body.bytes.append(std::move(text));
+    if (response.body.bytes.size() > kMaxUnreservedListSize) {
+      CO_RETURN_IF_ERROR(co_await request.message.reserve_reply_memory(kListMemorySize));
+    }
   }
   response.body.stream = stream;
   co_return response;

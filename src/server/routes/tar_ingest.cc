@@ -1,5 +1,7 @@
 #include "server/routes/tar_ingest.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "api/tar_parser.h"
 #include "base/errors.h"
 
@@ -35,6 +37,8 @@ struct EventWriter {
 }  // namespace
 
 Task<Status> write_tar_to_part(ByteSource& body, PartWriter& writer) {
+  body.set_consumer(&writer);
+  const absl::Cleanup remove_consumer = [&] { body.set_consumer(nullptr); };
   api::TarParser parser;
   const EventWriter event_writer{writer};
   while (true) {

@@ -1,0 +1,33 @@
+#include "http/slow_clients/client_budget.h"
+
+#include "base/errors.h"
+
+namespace blobpool::http {
+namespace {
+
+// An upload holds up to 60 MiB with its unfilled packs.
+constexpr std::uint64_t kMemoryPerSlowUpload = 512 * kMiB;
+constexpr std::size_t kDiskThreadCount = 4;
+constexpr std::uint64_t kMaxTransferCount = 4 * kDiskThreadCount;
+// Three times the timeout of a request to the store, after which a holder has given up.
+constexpr Duration kMemoryTimeout = 30s;
+
+}  // namespace
+
+ClientBudget::ClientBudget(std::uint64_t memory_limit, std::filesystem::path directory)
+    : small_bodies(memory_limit / 16),
+      large_bodies(memory_limit / 8),
+      replies(memory_limit / 16),
+      slow_uploads(memory_limit / kMemoryPerSlowUpload),
+      spool_transfers(kMaxTransferCount),
+      spool_directory(std::move(directory)),
+      disk(kDiskThreadCount) {}
+
+Task<Result<SharedSemaphore::Permit>> ClientBudget::acquire_memory(SharedSemaphore& budget,
+                                                                   std::uint64_t size) {
+  if (auto permit = co_await budget.acquire(size, kMemoryTimeout)) co_return permit;
+  co_return make_error(ErrorCode::overloaded, "no memory for the request within timeout={}s",
+                       to_seconds(kMemoryTimeout));
+}
+
+}  // namespace blobpool::http

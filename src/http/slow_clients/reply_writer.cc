@@ -1,0 +1,72 @@
+#include "http/slow_clients/reply_writer.h"
+
+#include "base/errors.h"
+
+namespace blobpool::http {
+namespace {
+
+// The allowance of a reply that finds the budget used up by others that wait for their clients.
+constexpr Duration kUnbudgetedWaitTime = 20ms;
+
+}  // namespace
+
+Task<Status> ReplyWriter::reserve_memory(std::uint64_t size) {
+  if (budget_ == nullptr) co_return Status();
+  reserved_size_ = size;
+  if (size == 0) memory_ = nullptr;
+  if (size == 0 || memory_) co_return Status();
+  CO_ASSIGN_OR_RETURN(memory_, co_await ClientBudget::acquire_memory(budget_->replies, size));
+  co_return Status();
+}
+
+Task<Status> ReplyWriter::write_all(ByteChain content, ByteSource* stream) {
+  if (budget_ == nullptr) co_return co_await connection_.write_all(std::move(content));
+  const std::uint64_t size = content.size();
+  const auto wait = [this](Duration timeout) { return connection_.wait_until_writable(timeout); };
+  ByteChain output;
+  while (!content.empty() || !output.empty()) {
+    if (output.empty()) CO_RETURN_IF_ERROR(co_await connection_.encode_output(content, output));
+    CO_RETURN_IF_ERROR(connection_.send_output(output));
+    if (output.empty()) continue;
+    if (!memory_) memory_ = budget_->replies.try_acquire(size);
+    const Duration limit = memory_ ? WaitAllowance::kMaxDuration : kUnbudgetedWaitTime;
+    if (co_await allowance_.spend_time(wait, limit)) continue;
+    while (!content.empty())
+      CO_RETURN_IF_ERROR(co_await connection_.encode_output(content, output));
+    CO_RETURN_IF_ERROR(co_await write_to_slow_client(std::exchange(output, {}), stream));
+  }
+  allowance_.record_transfer(size);
+  if (stream == nullptr) co_return Status();
+  co_return co_await reserve_memory(reserved_size_);
+}
+
+Task<Status> ReplyWriter::write_to_slow_client(ByteChain output, ByteSource* stream) {
+  BodySpool spool(*budget_);
+  // The stream's budget accounts for `output` until it is on the disk.
+  const bool is_spooled = co_await spool.append_bytes(output);
+  if (stream != nullptr) stream->release_memory();
+  memory_ = nullptr;
+  if (is_spooled) {
+    output = {};
+    co_return co_await send_spool(spool);
+  }
+  while (!output.empty()) {
+    co_await connection_.wait_until_writable();
+    CO_RETURN_IF_ERROR(connection_.send_output(output));
+  }
+  co_return Status();
+}
+
+Task<Status> ReplyWriter::send_spool(BodySpool& spool) {
+  while (spool.get_size() > 0) {
+    co_await connection_.wait_until_writable();
+    const SharedSemaphore::Permit transfer = co_await budget_->spool_transfers.acquire(1);
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await spool.read_prefix(ClientBudget::kTransferSize));
+    ByteChain output(bytes);
+    CO_RETURN_IF_ERROR(connection_.send_output(output));
+    spool.remove_prefix(bytes.size() - output.size());
+  }
+  co_return Status();
+}
+
+}  // namespace blobpool::http

@@ -1,0 +1,123 @@
+#include "http/slow_clients/request_body.h"
+
+#include <absl/strings/match.h>
+
+#include "base/errors.h"
+
+namespace blobpool::http {
+namespace {
+
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
+
+// No more than a connection costs anyway. Peer messages are this small, and never wait for uploads.
+constexpr std::uint64_t kMaxUnbudgetedSize = 16 * kKiB;
+// One buffer is being received while the consumer holds the previous one.
+constexpr std::uint64_t kMaxMemorySize = 2 * kBodyBufferSize;
+// One large pack, so that a slow upload costs few more PUTs than a fast one.
+constexpr std::uint64_t kSegmentSize = 36 * kMiB;
+
+std::unexpected<Error> make_truncation_error(const Error& cause) {
+  return make_error(ErrorCode::invalid_argument, "the request body is truncated: {}",
+                    cause.message);
+}
+
+}  // namespace
+
+RequestBody::RequestBody(Connection& connection, MessageReader& reader, ClientBudget* budget,
+                         const MessageHeader& header)
+    : connection_(connection),
+      reader_(reader),
+      memory_size_(std::min(reader.get_remaining_size().value_or(UINT64_MAX), kMaxMemorySize)),
+      budget_(memory_size_ > kMaxUnbudgetedSize ? budget : nullptr),
+      is_continue_expected_(
+          absl::EqualsIgnoreCase(header.headers.find("Expect").value_or(""), "100-continue")) {}
+
+Task<Result<Bytes>> RequestBody::read_next() {
+  if (std::exchange(is_continue_expected_, false)) {
+    const Status status = co_await connection_.write_all(Bytes(nullptr, kContinueResponse));
+    if (!status) co_return make_truncation_error(status.error());
+  }
+  while (budget_ != nullptr) {
+    if (spool_ && spool_->get_size() > 0) {
+      CO_ASSIGN_OR_RETURN(Bytes bytes, co_await spool_->read_prefix(kBodyBufferSize));
+      spool_->remove_prefix(bytes.size());
+      co_return bytes;
+    }
+    spool_.reset();
+    if (!unspooled_bytes_.empty()) co_return std::exchange(unspooled_bytes_, {});
+    if (reader_.is_body_complete() || co_await wait_for_streaming()) break;
+    CO_RETURN_IF_ERROR(co_await spool_segment());
+  }
+  co_return co_await receive_bytes(kBodyBufferSize);
+}
+
+Task<bool> RequestBody::wait_for_streaming() {
+  if (!memory_) memory_ = get_memory_budget().try_acquire(memory_size_);
+  if (!memory_) co_return false;
+  const auto wait = [this](Duration timeout) { return reader_.wait_for_body(timeout); };
+  if (slow_upload_slot_ || has_spool_failed_ || co_await allowance_.spend_time(wait))
+    co_return true;
+  slow_upload_slot_ = budget_->slow_uploads.try_acquire(1);
+  co_return slow_upload_slot_ != nullptr;
+}
+
+Task<Status> RequestBody::spool_segment() {
+  ByteChain returned_bytes;
+  if (consumer_ != nullptr && memory_) {
+    CO_ASSIGN_OR_RETURN(returned_bytes, co_await consumer_->release_memory());
+  }
+  BodySpool& spool = spool_.emplace(*budget_);
+  has_spool_failed_ = !co_await spool.append_bytes(returned_bytes);
+  std::uint64_t returned_size = spool.get_size();
+  if (!has_spool_failed_) {
+    returned_bytes = {};
+    memory_ = nullptr;
+    CO_RETURN_IF_ERROR(co_await fill_spool(spool));
+  }
+  if (!memory_) {
+    CO_ASSIGN_OR_RETURN(memory_,
+                        co_await ClientBudget::acquire_memory(get_memory_budget(), memory_size_));
+  }
+  for (const Bytes& bytes : returned_bytes.get_segments()) {
+    CO_RETURN_IF_ERROR(co_await consumer_->append_bytes(bytes));
+  }
+  while (returned_size > 0) {
+    CO_ASSIGN_OR_RETURN(const Bytes bytes,
+                        co_await spool.read_prefix(std::min(returned_size, kBodyBufferSize)));
+    spool.remove_prefix(bytes.size());
+    returned_size -= bytes.size();
+    CO_RETURN_IF_ERROR(co_await consumer_->append_bytes(bytes));
+  }
+  co_return Status();
+}
+
+Task<Status> RequestBody::fill_spool(BodySpool& spool) {
+  reader_.release_buffers();
+  while (!has_spool_failed_ && !reader_.is_body_complete() && spool.get_size() < kSegmentSize) {
+    SharedSemaphore::Permit transfer = co_await budget_->spool_transfers.acquire(1);
+    if (!co_await reader_.wait_for_body(0s)) {
+      reader_.release_buffers();
+      transfer = nullptr;
+      co_await connection_.wait_for_input();
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await receive_bytes(ClientBudget::kTransferSize));
+    reader_.release_buffers();
+    has_spool_failed_ = !co_await spool.append_bytes(bytes);
+    if (has_spool_failed_) unspooled_bytes_ = bytes;
+  }
+  co_return Status();
+}
+
+Task<Result<Bytes>> RequestBody::receive_bytes(std::uint64_t buffer_size) {
+  Result<Bytes> bytes = co_await reader_.read_body_bytes(buffer_size);
+  if (!bytes) co_return make_truncation_error(bytes.error());
+  allowance_.record_transfer(bytes->size());
+  co_return bytes;
+}
+
+SharedSemaphore& RequestBody::get_memory_budget() const {
+  return memory_size_ <= kBodyBufferSize ? budget_->small_bodies : budget_->large_bodies;
+}
+
+}  // namespace blobpool::http

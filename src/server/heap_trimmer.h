@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+namespace blobpool::server {
+
+/// Keeps freed memory from taking the process past its memory limit. A burst of connections leaves
+/// free pages between long-lived objects, which malloc never returns by itself.
+class HeapTrimmer {
+ public:
+  /// Also bounds the process's idle buffers.
+  explicit HeapTrimmer(std::uint64_t memory_limit);
+
+  /// Call it several times a second.
+  void trim_near_limit();
+
+ private:
+  std::uint64_t min_trimmed_size_;
+  /// The least resident size since the last trim.
+  std::uint64_t trimmed_size_ = 0;
+};
+
+}  // namespace blobpool::server

@@ -1,0 +1,80 @@
+"""A blocked cache disk costs only cache hits. A FIFO blocks the call that opens it."""
+
+import os
+import random
+
+import pytest
+
+from harness import POOL_PREFIX, map_in_parallel, wait_until
+
+PARTS = {f"p{index}": {"a": random.Random(index).randbytes(2 << 20)} for index in range(24)}
+
+
+def list_files(directory):
+    return [path for path in directory.rglob("*") if path.is_file()]
+
+
+def block_files(paths):
+    assert paths
+    for path in paths:
+        path.unlink(missing_ok=True)
+        os.mkfifo(path)
+
+
+def check_service_and_shutdown(member):
+    client = member.make_client(retry_timeout=0)
+    contents = map_in_parallel(lambda name: client.read_part("events", name), PARTS)
+    assert contents == list(PARTS.values())
+    files = {"a": random.Random("new").randbytes(20 << 20)}
+    client.insert_part("events", "new", files)
+    assert client.read_part("events", "new") == files
+    assert "disk_stalled" in member.read_log()
+    assert member.terminate() == 0
+
+
+@pytest.fixture
+def filled_member(member):
+    for name, files in PARTS.items():
+        member.client.insert_part("events", name, files)
+        member.client.read_part("events", name)
+    cache_directory = member.state_directory / "cache"
+    wait_until(lambda: len(list_files(cache_directory)) == len(PARTS), "every part is cached")
+    return member
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_blocked_block_cache(filled_member, is_restarted):
+    block_files(list_files(filled_member.state_directory / "cache"))
+    if is_restarted:
+        filled_member.restart()
+    check_service_and_shutdown(filled_member)
+
+
+def test_blocked_node_cache(cluster, filled_member):
+    node_directory = filled_member.state_directory / "nodes"
+    names = (f"{index:01000}" for index in range(10**6))
+
+    def insert_refs_and_list_nodes():
+        map_in_parallel(
+            lambda name: filled_member.client.insert_part("refs", name, {"a": b"1"}),
+            [next(names) for _ in range(512)],
+            thread_count=128,
+        )
+        return list_files(node_directory)
+
+    wait_until(insert_refs_and_list_nodes, "a checkpoint is cached")
+    parts = filled_member.client.list_parts("refs")
+    filled_member.terminate()
+    keys = cluster.store.list_objects(f"{POOL_PREFIX}/logs/shared/")
+    block_files({node_directory / key[-64:] for key in keys})
+    filled_member.restart()
+    assert filled_member.client.list_parts("refs") == parts
+    check_service_and_shutdown(filled_member)
+
+
+def test_blocked_lock_file(filled_member):
+    filled_member.terminate()
+    block_files([filled_member.state_directory / "lock"])
+    filled_member.restart()
+    assert "state_directory_unused" in filled_member.read_log()
+    check_service_and_shutdown(filled_member)
