@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <aws/common/file.h>
@@ -85,6 +86,14 @@ std::pair<std::string, std::string> parse_config_header(std::string_view header)
   return {words.first, std::string(name)};
 }
 
+/// The library neither ends the command nor returns its process id.
+std::string add_command_timeout(std::string_view command) {
+  // After white space, the library would take "#" and ";" for the start of a comment.
+  return fmt::format(
+      "exec timeout -s KILL {} sh -c '{}'", kCredentialQueryTimeout.count(),
+      absl::StrReplaceAll(command, {{"'", R"('\'')"}, {" #", " ''#"}, {" ;", " '';"}}));
+}
+
 }  // namespace
 
 std::string get_first_variable(std::initializer_list<const char*> names) {
@@ -156,6 +165,9 @@ std::string AwsProfiles::format_canonical_file(const std::string& region) const 
     text += fmt::format("[{} {}]\n", id.first,
                         id.first == "profile" ? encode_name(id.second) : id.second);
     properties["region"] = region;
+    if (std::string& command = properties["credential_process"]; !command.empty()) {
+      command = add_command_timeout(command);
+    }
     for (const auto& [key, value] : properties) {
       if (value.empty()) continue;
       text += fmt::format("{} = {}\n", key, key == "source_profile" ? encode_name(value) : value);

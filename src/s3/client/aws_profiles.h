@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <initializer_list>
 #include <map>
 #include <string>
@@ -8,6 +9,9 @@
 #include "blobpool/result.h"
 
 namespace blobpool::s3 {
+
+/// The library has no timeout, so one stalled request or command would end all refreshes.
+inline constexpr std::chrono::seconds kCredentialQueryTimeout{10};
 
 /// Returns the first of the environment variables `names` that is not empty, or an empty string.
 std::string get_first_variable(std::initializer_list<const char*> names);

@@ -8,6 +8,7 @@
 
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "base/clock.h"
 #include "base/errors.h"
@@ -20,8 +21,6 @@ namespace {
 namespace crt = Aws::Crt;
 
 constexpr Duration kStopPollInterval = 20ms;
-// The library has no timeout for a reply, so one stalled request would end all refreshes.
-constexpr Duration kQueryTimeout = 10s;
 
 // The library's state is never destroyed: a fetch may be pending when the process exits.
 aws_allocator* get_allocator() {
@@ -65,7 +64,7 @@ struct Query {
 
   std::shared_ptr<aws_credentials_provider> provider;
   std::promise<Result<ExpiringCredentials>> promise;
-  /// Keeps the query alive until its reply, which can arrive after kQueryTimeout.
+  /// Keeps the query alive until its reply, which can arrive after the timeout.
   std::shared_ptr<Query> self;
 };
 
@@ -75,12 +74,15 @@ Result<ExpiringCredentials> query_provider(
   query->provider = provider;
   query->self = query;
   auto future = query->promise.get_future();
-  if (aws_credentials_provider_get_credentials(provider.get(), Query::receive_reply, query.get()) !=
-          0 &&
-      query->self) {
-    Query::receive_reply(nullptr, aws_last_error(), query.get());
-  }
-  const TimePoint deadline = get_boot_time() + kQueryTimeout;
+  // The library runs a credential_process inside this call.
+  std::thread([query] {
+    if (aws_credentials_provider_get_credentials(query->provider.get(), Query::receive_reply,
+                                                 query.get()) != 0 &&
+        query->self) {
+      Query::receive_reply(nullptr, aws_last_error(), query.get());
+    }
+  }).detach();
+  const TimePoint deadline = get_boot_time() + kCredentialQueryTimeout;
   while (future.wait_for(kStopPollInterval) != std::future_status::ready) {
     if (get_boot_time() >= deadline) return make_error(ErrorCode::storage_unavailable, "timeout");
     if (stop_token.stop_requested()) return make_error(ErrorCode::storage_unavailable, "stopped");
