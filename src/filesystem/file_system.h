@@ -18,6 +18,8 @@ struct FileSystemOptions {
   std::filesystem::path spool_directory;
   /// For those bytes, read-ahead, and the nodes inside parts.
   std::uint64_t memory_limit = 512 * kMiB;
+  /// For the spool. Close it when the runtime stops.
+  std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
 };
 
 struct NodeStatus {

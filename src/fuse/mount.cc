@@ -36,6 +36,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
     };
     stop_runtime(runtime_, [this] {
       if (session_) session_->stop_receiving();
+      disk_->close();
     });
     asio::co_spawn(runtime_.get_executor(), remove_listener, asio::use_future).get();
     workers_.join();
@@ -95,7 +96,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
-        runtime_, member_, {options_.spool_directory, options_.memory_limit}, file_system_));
+        runtime_, member_, {options_.spool_directory, options_.memory_limit, disk_}, file_system_));
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
     session_ = std::make_unique<Session>(runtime_, *file_system_, options_);
     CO_RETURN_IF_ERROR(session_->mount_directory());
@@ -126,6 +127,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
   MountOptions options_;
   IoThreads thread_{1, "mount"};
   asio::thread_pool workers_{kWorkerCount};
+  std::shared_ptr<DiskQueue> disk_ = std::make_shared<DiskQueue>(kWorkerCount);
   std::unique_ptr<Clock> clock_;
   SystemRandomGenerator random_;
   Runtime runtime_;

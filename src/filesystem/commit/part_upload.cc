@@ -66,12 +66,22 @@ Task<bool> PartUpload::wait_for_work() {
   co_return co_await progress_.wait_until(has_work, context_.runtime.get_time() + kIdleTimeout);
 }
 
+Task<Result<Semaphore::Permit>> PartUpload::reserve_buffer(PartWriter& writer) {
+  const std::uint64_t size = std::min(spool_account_.disk_bytes, kPieceSize);
+  if (size == 0) co_return Semaphore::Permit();
+  if (auto memory = context_.buffer_memory.try_acquire(size)) co_return *std::move(memory);
+  // The holders may be waiting for the memory of this writer's unfilled packs.
+  CO_RETURN_IF_ERROR(co_await writer.flush_chunks());
+  co_return (co_await context_.buffer_memory.acquire(size)).value();
+}
+
 Task<Status> PartUpload::send_pieces() {
   if (!writer_) {
     CO_ASSIGN_OR_RETURN(writer_, co_await context_.member.begin_part());
   }
   while (co_await wait_for_work()) {
     if (pieces_.empty()) co_return Status();
+    CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await reserve_buffer(*writer_));
     Piece piece = std::move(pieces_.front());
     pieces_.pop_front();
     CO_ASSIGN_OR_RETURN(const ByteChain bytes,
@@ -102,6 +112,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::write_part(
   if (!writer) {
     CO_ASSIGN_OR_RETURN(writer, co_await context_.member.begin_part());
   }
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await reserve_buffer(*writer));
   // The GET of the manifest then brings the smallest files with it.
   std::ranges::stable_sort(files, std::greater(),
                            [](const PartFile& file) { return file.content->get_size(); });

@@ -22,6 +22,8 @@ struct UploadContext {
   Semaphore idle_slots;
   /// Keeps the parts that are being staged below the member's limit of uploads.
   Semaphore staging_slots;
+  /// For the bytes that have been read from the spool, until the member's budget counts them.
+  Semaphore buffer_memory;
   std::uint64_t upload_count = 0;
 };
 
@@ -61,6 +63,7 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
   /// Returns false if the stream must give up its memory first.
   Task<bool> wait_for_work();
   Task<Status> send_pieces();
+  Task<Result<Semaphore::Permit>> reserve_buffer(PartWriter& writer);
   Task<Result<std::shared_ptr<const StagedPart>>> write_part(std::vector<PartFile> files);
   Task<Status> write_file(PartWriter& writer, const PartFile& file, bool is_streamed);
 

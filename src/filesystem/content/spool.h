@@ -3,27 +3,26 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/scratch_file.h"
 #include "filesystem/content/file_content.h"
 #include "filesystem/types.h"
 
 namespace blobpool::filesystem {
 
 /// An unlinked, append-only file. Its space is freed with the last extent that names it.
-class SpoolFile {
+class SpoolFile : public ScratchFile {
  public:
   /// `total_size` counts the bytes of all spool files.
-  SpoolFile(int descriptor, std::uint64_t& total_size)
-      : descriptor_(descriptor), total_size_(total_size) {}
+  SpoolFile(DiskQueue& disk, std::filesystem::path directory, std::uint64_t& total_size)
+      : ScratchFile(disk, std::move(directory)), total_size_(total_size) {}
   SpoolFile(const SpoolFile&) = delete;
   SpoolFile& operator=(const SpoolFile&) = delete;
   ~SpoolFile();
 
-  [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   ByteRange allocate_range(std::uint64_t length);
 
  private:
-  int descriptor_;
   std::uint64_t& total_size_;
   std::uint64_t size_ = 0;
 };
@@ -31,6 +30,8 @@ class SpoolFile {
 /// The share of the spool that one part or file uses.
 struct SpoolAccount {
   std::uint64_t written_bytes = 0;
+  /// Those of `written_bytes` that went to the disk.
+  std::uint64_t disk_bytes = 0;
   std::weak_ptr<SpoolFile> file;
 };
 
@@ -38,8 +39,9 @@ struct SpoolAccount {
 /// writer never waits for memory, so a stalled one delays no other.
 class Spool {
  public:
-  Spool(Runtime& runtime, std::filesystem::path directory, std::uint64_t memory_limit)
-      : runtime_(runtime),
+  Spool(Runtime& runtime, std::shared_ptr<DiskQueue> disk, std::filesystem::path directory,
+        std::uint64_t memory_limit)
+      : disk_(std::move(disk)),
         directory_(std::move(directory)),
         memory_limit_(memory_limit),
         memory_(runtime, memory_limit) {}
@@ -51,9 +53,7 @@ class Spool {
   [[nodiscard]] std::uint64_t get_disk_size() const { return disk_size_; }
 
  private:
-  Task<FileResult<std::shared_ptr<SpoolFile>>> create_file();
-
-  Runtime& runtime_;
+  std::shared_ptr<DiskQueue> disk_;
   std::filesystem::path directory_;
   std::uint64_t memory_limit_;
   Semaphore memory_;
