@@ -52,6 +52,8 @@ def test_every_kind_of_value_is_read(check_configuration, text):
         "member": "réplica 1",
         "listen": "127.0.0.1:7070",
         "gateway_listen": "127.0.0.1:0",
+        "mount": "",
+        "clickhouse_url": "",
         "state_directory": "state directory",
         "follow": ["writer-0", "writer-1:events_*"],
         "cache_size": 3 * 2**29,

@@ -115,9 +115,9 @@ def test_connections_above_the_limit_are_refused_and_the_others_are_served(clust
     with ExitStack() as stack:
         upload, remaining_bytes = begin_upload(member, PART_PATH, tar)
         assert send_request(member, "GET", "/healthz").status == 200
-        for _ in range(128):
+        for _ in range(85):
             stack.enter_context(closing(open_connection(member))).connect()
-        assert_error(send_request(member, "GET", "/v1/tables"), 503, "overloaded", "=128")
+        assert_error(send_request(member, "GET", "/v1/tables"), 503, "overloaded", "=85")
         upload.send(remaining_bytes)
         assert read_reply(upload).status == 201
 
