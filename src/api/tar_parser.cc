@@ -5,24 +5,39 @@
 
 #include <algorithm>
 #include <boost/context/fiber.hpp>
-#include <boost/context/fixedsize_stack.hpp>
 #include <cerrno>
 #include <optional>
 #include <utility>
 
 #include "api/libarchive.h"
+#include "base/buffer_pool.h"
 #include "base/errors.h"
 #include "blobpool/part.h"
 
 namespace blobpool::api {
 namespace {
 
-// libarchive's tar reader is not recursive and uses a few KiB. This size also stays below the
-// allocator's mmap threshold, so a request makes no system call for its stack.
-constexpr std::size_t kStackSize = 96 * kKiB;
 constexpr std::int64_t kEndMarkerSize = 1024;
 // Leaves room for a directory entry beside each file.
 constexpr std::size_t kMaxEntryCount = 2 * kMaxFilesPerPart + 1;
+
+/// libarchive's tar reader is not recursive and uses a few KiB. The other pages of a pooled buffer
+/// never become resident, while those from malloc usually are already.
+struct PooledStack {
+  /// A size that few other buffers have.
+  static constexpr std::size_t kSize = 176 * kKiB;
+
+  boost::context::stack_context allocate() {
+    memory = allocate_buffer(kSize);
+    boost::context::stack_context stack;
+    stack.size = kSize;
+    stack.sp = memory.get() + kSize;
+    return stack;
+  }
+  void deallocate(boost::context::stack_context& /*stack*/) { memory.reset(); }
+
+  std::shared_ptr<char> memory;
+};
 
 /// Removes empty and "." components. The result is empty for the archive's root.
 Result<std::string> normalize_path(const char* raw_path) {
@@ -48,7 +63,7 @@ Result<std::string> normalize_path(const char* raw_path) {
 class TarParser::Fiber {
  public:
   Fiber()
-      : parser_(std::allocator_arg, boost::context::fixedsize_stack(kStackSize),
+      : parser_(std::allocator_arg, PooledStack(),
                 [this](boost::context::fiber&& caller) {
                   caller_ = std::move(caller);
                   status_ = parse_archive();

@@ -12,11 +12,12 @@ namespace {
 constexpr Duration kWriteTimeout = 5s;
 
 std::optional<Bytes> read_object(const std::filesystem::path& path, const Hash& hash) {
+  std::ifstream file(path, std::ios::binary);
   std::error_code error;
   const std::uintmax_t size = std::filesystem::file_size(path, error);
-  if (error) return std::nullopt;
+  if (!file || error) return std::nullopt;
   std::string object(size, '\0');
-  std::ifstream(path, std::ios::binary).read(object.data(), std::ssize(object));
+  file.read(object.data(), std::ssize(object));
   if (compute_hash(object) == hash) return Bytes(std::move(object));
   std::filesystem::remove(path, error);
   return std::nullopt;
