@@ -63,12 +63,11 @@ Result<std::string> normalize_path(const char* raw_path) {
 class TarParser::Fiber {
  public:
   Fiber()
-      : parser_(std::allocator_arg, PooledStack(),
-                [this](boost::context::fiber&& caller) {
-                  caller_ = std::move(caller);
-                  status_ = parse_archive();
-                  return std::move(caller_);
-                }) {}
+      : parser_(std::allocator_arg, PooledStack(), [this](boost::context::fiber&& caller) {
+          caller_ = std::move(caller);
+          status_ = parse_archive();
+          return std::move(caller_);
+        }) {}
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
 

@@ -60,7 +60,9 @@ class AcceptingServer final : public Server {
 
   Status load_certificate(const std::string& certificate_file,
                           const std::string& key_file) override {
-    ASSIGN_OR_RETURN(TlsContext loaded, create_server_tls_context(certificate_file, key_file));
+    ASSIGN_OR_RETURN(TlsContext loaded,
+                     create_server_tls_context(certificate_file, key_file,
+                                               context_.options.client_budget != nullptr));
     const std::scoped_lock lock(mutex_);
     tls_context_ = std::move(loaded);
     return {};
@@ -158,7 +160,8 @@ Result<std::unique_ptr<Server>> Server::start(IoThreads& threads, const ServerOp
   TlsContext tls_context;
   if (!options.tls_certificate_file.empty() || !options.tls_key_file.empty()) {
     ASSIGN_OR_RETURN(tls_context,
-                     create_server_tls_context(options.tls_certificate_file, options.tls_key_file));
+                     create_server_tls_context(options.tls_certificate_file, options.tls_key_file,
+                                               options.client_budget != nullptr));
   }
   auto accept_thread = std::make_unique<IoThreads>(1, "accept");
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor,

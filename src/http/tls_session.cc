@@ -100,12 +100,15 @@ Result<TlsContext> create_client_tls_context(const std::string& ca_file) {
 }
 
 Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
-                                             const std::string& key_file) {
+                                             const std::string& key_file, bool saves_memory) {
   return create_tls_context(
       ssl::context::tls_server,
       fmt::format("tls_certificate_file={:?} with tls_key_file={:?}", certificate_file, key_file),
       [&](ssl::context& context) {
-        SSL_CTX_set_mode(context.native_handle(), SSL_MODE_RELEASE_BUFFERS);
+        if (saves_memory) {
+          SSL_CTX_set_mode(context.native_handle(), SSL_MODE_RELEASE_BUFFERS);
+          SSL_CTX_set_default_read_buffer_len(context.native_handle(), 0);
+        }
         context.use_certificate_chain_file(certificate_file);
         context.use_private_key_file(key_file, ssl::context::pem);
       });
@@ -133,6 +136,7 @@ Task<error_code> TlsSession::perform_handshake() {
     ERR_clear_error();
     const int result = SSL_do_handshake(session_.get());
     const error_code handshake_error = result == 1 ? error_code() : get_last_error(result);
+    if (result == 1) SSL_free_buffers(session_.get());
     error = co_await flush_output();
     if (handshake_error != asio::error::would_block)
       co_return handshake_error ? handshake_error : error;

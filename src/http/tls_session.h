@@ -20,8 +20,9 @@ using TlsContext = std::shared_ptr<asio::ssl::context>;
 
 /// Trusts the certificates in `ca_file`, or the system's if it is empty.
 Result<TlsContext> create_client_tls_context(const std::string& ca_file);
+/// With `saves_memory`, a session buffers one record at most, and nothing while it is idle.
 Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
-                                             const std::string& key_file);
+                                             const std::string& key_file, bool saves_memory);
 
 /// TLS on a socket. Unlike asio::ssl::stream, it moves several records per system call and per turn
 /// of the event loop (journal/tls-cpu.md). One read and one write may be pending.

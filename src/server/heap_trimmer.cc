@@ -14,9 +14,13 @@ namespace {
 
 // Above what the heap can grow between two calls.
 constexpr std::uint64_t kHeadroom = 192 * kMiB;
-constexpr std::uint64_t kMinGrowth = 8 * kMiB;
 // Of the memory limit less the headroom.
 constexpr std::uint64_t kIdleBufferDivisor = 4;
+constexpr std::uint64_t kMinIdleBufferBytes = 8 * kMiB;
+
+std::uint64_t subtract_headroom(std::uint64_t memory_limit) {
+  return memory_limit - std::min(memory_limit, kHeadroom);
+}
 
 std::uint64_t read_resident_size() {
   std::uint64_t mapped_page_count = 0;
@@ -28,17 +32,13 @@ std::uint64_t read_resident_size() {
 }  // namespace
 
 HeapTrimmer::HeapTrimmer(std::uint64_t memory_limit)
-    : min_trimmed_size_(
-          std::max(memory_limit / 4, memory_limit - std::min(memory_limit, kHeadroom))) {
-  set_max_idle_buffer_bytes(min_trimmed_size_ / kIdleBufferDivisor);
+    : min_trimmed_size_(std::max(memory_limit / 2, subtract_headroom(memory_limit))) {
+  set_max_idle_buffer_bytes(
+      std::max(kMinIdleBufferBytes, subtract_headroom(memory_limit) / kIdleBufferDivisor));
 }
 
-void HeapTrimmer::trim_near_limit() {
-  const std::uint64_t size = read_resident_size();
-  trimmed_size_ = std::min(trimmed_size_, size);
-  if (size < std::max(min_trimmed_size_, trimmed_size_ + kMinGrowth)) return;
-  ::malloc_trim(0);
-  trimmed_size_ = read_resident_size();
+void HeapTrimmer::trim_near_limit() const {
+  if (read_resident_size() >= min_trimmed_size_) ::malloc_trim(0);
 }
 
 }  // namespace blobpool::server

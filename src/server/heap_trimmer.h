@@ -12,12 +12,10 @@ class HeapTrimmer {
   explicit HeapTrimmer(std::uint64_t memory_limit);
 
   /// Call it several times a second.
-  void trim_near_limit();
+  void trim_near_limit() const;
 
  private:
   std::uint64_t min_trimmed_size_;
-  /// The least resident size since the last trim.
-  std::uint64_t trimmed_size_ = 0;
 };
 
 }  // namespace blobpool::server
