@@ -113,6 +113,7 @@ Task<bool> ServerSession::serve_request(MessageHeader header) {
 }
 
 Task<ServerResponse> ServerSession::call_handler(MessageHeader header, ReplyWriter& writer) {
+  if (reader_.is_body_complete()) reader_.release_buffers();
   RequestBody body(*connection_, reader_, context_.options.client_budget.get(), header);
   const absl::Cleanup end_body = [&] {
     is_continue_expected_ = body.is_continue_expected();

@@ -136,7 +136,6 @@ Task<error_code> TlsSession::perform_handshake() {
     ERR_clear_error();
     const int result = SSL_do_handshake(session_.get());
     const error_code handshake_error = result == 1 ? error_code() : get_last_error(result);
-    if (result == 1) SSL_free_buffers(session_.get());
     error = co_await flush_output();
     if (handshake_error != asio::error::would_block)
       co_return handshake_error ? handshake_error : error;

@@ -28,6 +28,16 @@ constexpr Duration kReleaseTimeout = 5s;
 // For the replies to calls that the release has ended.
 constexpr Duration kFinalReplyTimeout = 500ms;
 
+/// Returns the limit from which the budgets take their shares. Those add up to seven eighths, and
+/// the last eighth of a small `memory_limit` would not hold the program and its connections.
+std::uint64_t get_budgeted_memory(std::uint64_t memory_limit) {
+  // 64 MiB of code and thread state, and 2,000 TLS connections.
+  constexpr std::uint64_t kUnbudgetedMemory = 144 * kMiB;
+  constexpr std::uint64_t kMinBudgetedMemory = 128 * kMiB;
+  const std::uint64_t available = memory_limit - std::min(memory_limit, kUnbudgetedMemory);
+  return std::min(memory_limit, std::max(kMinBudgetedMemory, available / 7 * 8));
+}
+
 std::size_t select_thread_count(const DaemonOptions& options) {
   if (options.thread_count > 0) return options.thread_count;
   // The gateway computes the MD5 and the signed hash of every upload on these threads.
@@ -107,6 +117,7 @@ Daemon::Daemon(DaemonOptions options)
     : options_(std::move(options)),
       heap_trimmer_(options_.member.memory_limit),
       threads_(select_thread_count(options_), "api") {
+  options_.member.memory_limit = get_budgeted_memory(options_.member.memory_limit);
   options_.listener.client_budget = std::make_shared<http::ClientBudget>(
       options_.member.memory_limit, options_.member.state_directory);
 }
