@@ -72,7 +72,11 @@ def stage_licenses(directory: Path, bundled_files: set[Path]) -> None:
             files = (prefix / path for path in record["files"])
             if record["name"] in COMPILED_PACKAGES or not bundled_files.isdisjoint(files):
                 summary_lines.append(f"{record['name']} {record['version']}: {record['license']}\n")
-                stage_package_license(Path(record["extracted_package_dir"]), record["license"], directory / record["name"])
+                stage_package_license(
+                    Path(record["extracted_package_dir"]),
+                    record["license"],
+                    directory / record["name"],
+                )
     (directory / "summary.txt").write_text("".join(summary_lines))
 
 

@@ -153,7 +153,7 @@ def s3_endpoint(request, start_cluster):
 
 @pytest.fixture
 def start_fleet(request, start_cluster, require_tool):
-    """A function that takes the options of Cluster, and returns a ClickHouse fleet of no servers."""
+    """A function that takes the options of Cluster, and returns an empty ClickHouse fleet."""
     require_tool(CHDB_LIBRARY)
     require_tool(Path("/dev/fuse"))
     with ExitStack() as stack:

@@ -48,7 +48,8 @@ class SignedPayloadTest : public ::testing::Test {
     const http::ServerRequest request{.headers = {{"x-amz-trailer", "x-amz-checksum-crc32c"},
                                                   {"x-amz-decoded-content-length", "9"}},
                                       .body = &source};
-    const std::unique_ptr<Payload> payload = Payload::open(request, request.headers, authentication, true).value();
+    const std::unique_ptr<Payload> payload =
+        Payload::open(request, request.headers, authentication, true).value();
     const Result<ByteChain> content = time.run(read_all(*payload, kMiB));
     EXPECT_NE(content.has_value(), payload->get_failure().has_value());
     return content ? std::optional<std::string>(content->flatten().get_view()) : std::nullopt;
