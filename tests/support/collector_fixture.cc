@@ -1,6 +1,7 @@
 #include "support/collector_fixture.h"
 
 #include "base/log.h"
+#include "replication/batch_status.h"
 #include "store/scheduler/request_scheduler.h"
 #include "support/collector_tuning.h"
 #include "support/log_limits.h"
@@ -37,6 +38,8 @@ CollectorFixture::CollectorProcess& CollectorFixture::start_collector(const std:
       time.run(Pool::open(own_runtime, *process.scheduler, std::string(kLocation), kNoDeadline))
           .value();
   process.channel = std::make_unique<PeerChannel>(*process.pool, transport);
+  process.pool->set_batch_status_client(
+      make_batch_status_client(own_runtime, *process.channel, nullptr));
   process.members = std::make_unique<MemberClient>(own_runtime, *process.channel, 0);
   process.collector =
       Collector::create(*process.pool, *process.members, {name, is_enabled, tuning.collector});

@@ -6,7 +6,8 @@ from harness import make_part_files
 from pool_checks import assert_members_hold, list_all_parts, wait_for_parts
 from pool_objects import delete_object, flip_bit, get_head_key, insert_and_list_blobs
 
-FILES = make_part_files("cached", size=3_000_000)
+# One large file: small ones are fetched with the manifest, and cached only in memory.
+FILES = {"c0.bin": make_part_files("cached", size=3_000_000)["c0.bin"]}
 
 
 @pytest.fixture

@@ -77,7 +77,12 @@ Task<Result<MemberHead>> read_member_head(Job& job, const Registration& registra
                       co_await job.send_request([&](RequestOptions options) {
                         return has_required_blobs(job.get_pool(), presumed, options);
                       }));
-  co_return MemberHead{registration.name, is_complete ? presumed : current->head, std::nullopt,
+  // A blob that is absent after the holder has confirmed the batch is lost, not still in flight.
+  const bool is_committed =
+      is_complete ||
+      co_await job.get_pool().query_batch_status(
+          presumed.holder, current->unconfirmed.value().get_id()) == BatchStatus::confirmed;
+  co_return MemberHead{registration.name, is_committed ? presumed : current->head, std::nullopt,
                        current->has_live_lease()};
 }
 

@@ -113,6 +113,12 @@ TEST_F(OperatorTest, FsckNamesTheRefsOfAMissingBlob) {
   EXPECT_EQ(report.manifest_count, 2);
 }
 
+TEST_F(OperatorTest, FsckReportsABlobThatIsLostRightAfterItsInsert) {
+  insert(*writer, "p", 1);
+  for (const std::string& key : list_blobs()) bucket.delete_key(key);
+  EXPECT_THAT(check_pool(false).problems, Not(IsEmpty()));
+}
+
 TEST_F(OperatorTest, OnlyDeepFsckFindsAFlippedBit) {
   insert(*writer, "p", 1);
   const std::string key = find_largest_blob();
@@ -128,6 +134,7 @@ TEST_F(OperatorTest, OnlyDeepFsckFindsAFlippedBit) {
 TEST_F(OperatorTest, SlowFsckBesideCollectorAndFaultyListingsReportsNoProblem) {
   insert(*writer, "kept", 1);
   insert(*writer, "dropped", 2);
+  time.run_for(2s);  // Until a head confirms it, reading the head also reads its blobs.
   start_collector("background", true);
   bucket.add_fault({.kind = FaultKind::omit_list_keys, .access_key = "collector"});
   const auto stall = bucket.add_fault(
