@@ -25,8 +25,7 @@ Only the chosen options were built. The others were rejected on these estimates.
 
 A full round is an incremental round from the empty index, so the two share all their code. That
 weakens the full round as an oracle, so the simulator also checks every delete against its own model.
-`verify_incremental_rounds` follows each incremental round with a full build and compares digests.
-It is off in production because it costs a full round each time. In 1,000 seeds it compared 2,051
+The tests also follow each incremental round with a full build, and compare digests. In 1,000 seeds it compared 2,051
 rounds, and all agreed.
 
 With 2% of the drops hitting parts of any age, a round writes about 270 objects at 1 million blobs,
@@ -51,19 +50,50 @@ with 8, so part of that gain may be the machine's.
 The rest of the profile is flat. Of the leader's CPU time, the HTTP client takes 47%, the workers 36%
 (zstd 8%, SHA-256 2%), and the member's thread 13%.
 
+## Keeping up with small parts
+
+At 6,000 small parts a second, rounds took 169 s and then 466 s, and a leader reached 4 GB. Every
+manifest cost a GET, at 8,000 a second at most, and twelve logs were decoded a whole segment at a time.
+
+| Change | Effect |
+|---|---|
+| A ref records the size of a part that lies within one blob. One GET per pack was rejected: manifests alternate with data, so it would download every byte. | No manifest read for such parts |
+| Decode one batch at a time, for all members under one budget of 64 MiB, in the order of time | Not measured by itself. Before it, 2,000 parts/s already took 468 MiB; after it, 10,000 take 826 MiB. |
+| Count each run of the shared checkpoints once, times its users | A full round decodes 2.7 million refs instead of 57 million. Not timed by itself. |
+
+What remains is the 24 copies of each log entry: about 460,000 changes a second at 10,000 parts a second,
+at 1.7 us each for hashing, decompression, decoding and sorting. That is 0.8 cores, and a round takes
+0.38 of the time that it covers. Rounds would grow above about 26,000 parts a second.
+
+## A faster full round
+
+The store allows 88,000 GETs a second on 16 prefixes, which is 31 s for 2.7 million manifests. The
+leader's own 11.5 core-seconds per million blobs, on the nine threads that a round uses, make 130 s at
+100 million. The round took 672 s because each phase waited for latency. It now has 768 GETs in flight,
+lists three windows at a time, and reads the next merge window during a write. These were timed only
+together. Reading manifests is now bound by the member's thread, at about 50 us for each request.
+
+## The rate of deletes
+
+A delete list was sorted by generation and hash, so all 1,000 keys of a batch, and the next batches, were
+charged to one prefix: 15,000 keys a second against its 3,500. Sorting by the end of the hash makes that
+940 for each prefix. The adaptive rate is for a bucket that the store has not partitioned yet.
+
 ## Left alone
 
 - **Expiring blobs in the pass that applies the changes.** It would save one of the two rewrites of the
   young shards. The incremental round at 100 million takes 1.8 times as long as at 1 million on 9 busy
   cores, and 1.3 times on 32 idle ones, against a target of 1.5. This is the next thing to try.
-- **More than 256 GETs in flight, or two windows of the listing at a time.** Each would shorten its
-  phase by up to half. The round takes two cores now, and raises the insert p99 of its leader by 13%
-  and of the other writers by 4%. More would spend the latency target to gain on a daily job.
-- **Prefetching in the merge.** The workers are busy for a third of "writing the index", which is an
-  eighth of the round.
+- **A daily round that recounts refs but trusts the blob table.** It would read almost no manifest, but
+  would no longer correct that table or notice an unreadable manifest.
+- **Listing while the chunk table is merged.** One uses the I/O threads and the other the workers, so it
+  would save about an eighth of a full round.
 
 ## Wrong guesses
 
+- *A run's index node identifies it.* It holds names and sizes, but not the keys of the leaves' packs, so
+  two members with the same part names had equal ones, and a full round counted one run twice. The
+  comparison with an incremental round disagreed in one simulator seed of 500.
 - *A refused delete is a key in the reply's error list.* Amazon S3 reports a locked key as
   `AccessDenied`, which the client turns into an error of the whole call. That list stayed at the head
   of the queue, and no later garbage was deleted. A list that was refused in the other way still
