@@ -5,9 +5,13 @@
 #include "base/errors.h"
 #include "base/when_all.h"
 #include "refs/log/log_reader.h"
+#include "store/verified_read.h"
 
 namespace blobpool {
 namespace {
+
+// Fewer take less time than two thread switches.
+constexpr std::size_t kMinOffloadedTransactionCount = 32;
 
 Task<Status> load_checkpoint_refs(Pool& pool, const Head& head, RequestOptions options,
                                   LayeredRefs& refs) {
@@ -76,7 +80,12 @@ Task<Result<NamespaceState>> load_state(std::shared_ptr<NodeCache> cache, const 
   const auto apply_batch = [&](Batch batch, Bytes encoded) -> Task<Status> {
     co_await checkpoint_status.wait();
     CO_RETURN_IF_ERROR(Status(checkpoint_status.get_value()));
-    state.apply_batch(batch, encoded);
+    const auto consume_batch = [&] { state.apply_batch(std::exchange(batch, {}), encoded); };
+    if (batch.transactions.size() < kMinOffloadedTransactionCount) {
+      consume_batch();
+    } else {
+      co_await pool.get_runtime().offload(consume_batch, get_worker_pool(options));
+    }
     co_return Status();
   };
   CO_RETURN_IF_ERROR(
