@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -49,7 +50,7 @@ class PartRegistry {
 
  private:
   std::vector<PartHandle> all_parts_;
-  std::map<std::string, std::deque<PartHandle>> acknowledged_by_table_;
+  absl::flat_hash_map<std::string, std::deque<PartHandle>> acknowledged_by_table_;
   std::vector<PartHandle> readable_parts_;
 };
 

@@ -24,6 +24,7 @@ BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime t
   batch_.gap_length =
       std::max({head.reserved_sequence, memory.get_reserved_sequence(), head.get_sequence()}) -
       head.get_sequence();
+  batch_.transactions.reserve(memory.get_relinks().get_relinks().size());
   for (const PendingRelink& relink : memory.get_relinks().get_relinks()) {
     if (!relink.is_uploaded()) break;
     append_transaction(relink.transaction);

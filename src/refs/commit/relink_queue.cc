@@ -3,11 +3,20 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/hashing.h"
+
 namespace blobpool {
+namespace {
+
+std::uint64_t compute_name_checksum(std::string_view table, std::string_view part) {
+  return compute_checksum(part, compute_checksum(table));
+}
+
+}  // namespace
 
 void RelinkQueue::push_relink(PendingRelink relink) {
   relink.transaction.visit_refs([&](const NamedRef& ref) {
-    newest_indexes_[ref.get_name()] = popped_count_ + relinks_.size();
+    newest_indexes_[compute_name_checksum(ref.table, ref.part)] = popped_count_ + relinks_.size();
   });
   change_count_ += relink.transaction.get_change_count();
   relinks_.push_back(std::move(relink));
@@ -25,7 +34,7 @@ void RelinkQueue::pop_relinks(std::size_t count) {
   for (; count > 0; --count, ++popped_count_) {
     const Transaction& transaction = relinks_.front().transaction;
     transaction.visit_refs([&](const NamedRef& ref) {
-      const auto entry = newest_indexes_.find(ref.get_name());
+      const auto entry = newest_indexes_.find(compute_name_checksum(ref.table, ref.part));
       if (entry != newest_indexes_.end() && entry->second == popped_count_) {
         newest_indexes_.erase(entry);
       }
@@ -37,7 +46,7 @@ void RelinkQueue::pop_relinks(std::size_t count) {
 }
 
 bool RelinkQueue::changes_name(const RefName& name, std::size_t first_index) const {
-  const auto entry = newest_indexes_.find(name);
+  const auto entry = newest_indexes_.find(compute_name_checksum(name.first, name.second));
   return entry != newest_indexes_.end() && entry->second >= popped_count_ + first_index;
 }
 

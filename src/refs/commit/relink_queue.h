@@ -37,7 +37,7 @@ class RelinkQueue {
   [[nodiscard]] bool is_empty() const { return relinks_.empty(); }
   [[nodiscard]] std::size_t get_change_count() const { return change_count_; }
 
-  /// True if a relink at `first_index` or later changes the name.
+  /// True if a relink at `first_index` or later changes the name, or another with its checksum.
   [[nodiscard]] bool changes_name(const RefName& name, std::size_t first_index = 0) const;
   /// True if a head at `generation` can commit the relinks from `first_index` on.
   [[nodiscard]] bool has_evidence_for(Generation generation, std::size_t first_index = 0) const;
@@ -46,8 +46,9 @@ class RelinkQueue {
   std::deque<PendingRelink> relinks_;
   std::uint64_t popped_count_ = 0;
   std::size_t change_count_ = 0;
-  /// Maps a name to the index of the newest relink that changes it, plus `popped_count_`.
-  absl::flat_hash_map<RefName, std::uint64_t> newest_indexes_;
+  /// Maps a name's checksum to the index of the newest relink that changes it, plus
+  /// `popped_count_`.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> newest_indexes_;
 };
 
 }  // namespace blobpool
