@@ -21,6 +21,45 @@ one.
 | Readers' schemas | The agent sets the content of views. | Pausing the follower at each `.sql` change: ClickHouse activates parts one by one, so a pause gives no exact states. |
 | An unmounted directory | Mode 555, and self-referring symlinks for ClickHouse's disks, which stop root too. | The immutable flag, or a read-only tmpfs under the mount: both outlive the member, and make `rm -r` of the parent fail. |
 
+## Rooflines
+
+On the emulator's `s3` profile a PUT takes 70 ms at the median and a GET 25 ms, plus 11 ms per MB.
+
+| Figure | Bound |
+|---|---|
+| INSERT of 44 KB | One head write, which carries the part. |
+| INSERT of 2 MB | The slower of the head and the pack, which takes 92 ms at the median. |
+| INSERT of 39 MB | ClickHouse writes each column once, in the last quarter of its own time, so little overlaps. Seven PUTs leave four packs of 10 MB, and the slowest of four takes about 220 ms. |
+| 16 clients on one table | 16 per cycle of the slower of one head and one pack, plus the clients' own time: about 135 a second. 150 needs a head that carries all 700 KB, which would lengthen renewals in a storm. |
+| Start with 1,000 tables of 4 parts | 150,000 calls on one thread. A call took 20 µs of it on a busy machine, two thirds of that in the kernel. |
+| Warm scan | No read reaches the mount. But FUSE refuses `preadv2(RWF_NOWAIT)`, so ClickHouse passes each read to a thread pool, unless `local_filesystem_read_method` is `pread`. |
+
+## Group commit
+
+Inserts of 42 KB into one table, in virtual time, 20 s each. Each cell is inserts a second, median
+milliseconds, and blobs a second. *Window* waits up to 40% of a commit's duration for the callers that
+the last commit released. *Late staging* uploads small parts only when their commit begins.
+
+| Clients, and their own time | Neither | Window | Late staging | Both (chosen) |
+|---|---|---|---|---|
+| 1, 8 ms | 13, 74, 13 | 13, 74, 13 | 13, 74, 13 | 13, 74, 13 |
+| 4, 8 ms | 28, 138, 20 | 32, 109, 13 | 28, 139, 14 | 45, 88, 11 |
+| 16, 11 ms | 98, 155, 15 | 114, 129, 11 | 90, 170, 11 | 132, 114, 8 |
+| 16, 60 ms | 83, 192, 26 | 84, 187, 28 | 78, 203, 10 | 78, 195, 10 |
+| Open loop, 100 a second | 96, 146, 38 | 100, 142, 37 | 99, 156, 10 | 97, 153, 10 |
+
+## Reads and uploads
+
+Real ClickHouse. The machine was busy, so these are counts and CPU times.
+
+| Change | Before | After |
+|---|---|---|
+| A part's smallest files precede its manifest, whose GET takes 32 KiB more | 5,800 to 6,250 GETs at a start with 4,000 parts | 4,210 |
+| A small file enters the page cache at its open | 34,000 reads and 23,000 `getattr` calls in that start | 2,100 and 11,400 |
+| Misses in a quarter of a part's columns prefetch the others | 12 of 12 columns wait for a GET (in virtual time) | 3 |
+| Read-ahead stops at a full cache, instead of evicting unread blocks | 625 to 867 MB fetched for a scan of 520 MB | 531 to 548 MB; no measurable change in time |
+| A small duplicate, such as equal marks, no longer makes the uploader copy its neighbours | 38 ms of the member's thread for 39 MB | 6 ms |
+
 ## Wrong guesses
 
 - A staging pattern of `tmp*` would have left a copied directory named `tmp` uncommitted for good. The
@@ -28,3 +67,7 @@ one.
 - Committing the deduplication log "with the next commit" is not enough. Another thread's commit can
   take the record without its part, and after a crash ClickHouse discards the retry. The record is held
   until the part's rename.
+- Deferring every rename of a mutation lost an acknowledged DELETE until ClickHouse repeated it. The
+  last part's rename now waits. The first rule for "last" counted empty parts, which are never mutated.
+- ClickHouse does not always remove a covering part after the parts that it covers. The mount orders
+  those drops itself.

@@ -20,6 +20,9 @@ constexpr std::uint64_t kMinSequentialRunLength = 3;
 // 1 GiB of recent reads.
 constexpr std::uint64_t kMaxRunLengthCount = 4096;
 constexpr std::uint64_t kBlockOverhead = 512;
+constexpr std::uint64_t kDemandMemoryDivisor = 4;
+constexpr Duration kMinBlockLifetime = 1s;
+constexpr Duration kEvictionInterval = 100ms;
 // An unread block is evicted within twice this time, and with it the bytes of a dropped part.
 constexpr Duration kBlockLifetime = 15s;
 
@@ -41,8 +44,7 @@ Task<> ReadCache::evict_old_blocks() {
   while (true) {
     const TimePoint time = runtime_.get_time();
     co_await runtime_.sleep_for(kBlockLifetime);
-    blocks_.erase_matching(
-        [&](const BlockKey& /*key*/, const auto& block) { return block->created_at <= time; });
+    evict_blocks_before(time);
   }
 }
 
@@ -98,11 +100,29 @@ std::optional<ByteChain> ReadCache::take_small_file(const StoredFile& file) {
 void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
   for (const auto& [column, column_offset] :
        file.part->columns.record_miss(file, offset, runtime_.get_time())) {
-    if (fetching_bytes_ >= memory_limit_ / 2) return;
+    if (!has_prefetch_room()) return;
     const std::uint64_t index = column_offset / kBlockSize;
     if (is_absent(make_key(*column, index)))
       start_fetch(column, index, index + kMinFetchBlockCount);
   }
+}
+
+// Prefetching must not evict blocks that are about to be read, but those of a stalled reader.
+bool ReadCache::has_prefetch_room() {
+  const std::uint64_t max_size = memory_limit_ - (memory_limit_ / kDemandMemoryDivisor);
+  const TimePoint now = runtime_.get_time();
+  if (blocks_.get_total_cost() >= max_size && now >= next_eviction_time_) {
+    next_eviction_time_ = now + kEvictionInterval;
+    evict_blocks_before(now - kMinBlockLifetime);
+  }
+  return blocks_.get_total_cost() < max_size;
+}
+
+// A block that an outage delays stays, so that no read fetches it a second time.
+void ReadCache::evict_blocks_before(TimePoint time) {
+  blocks_.erase_matching([&](const BlockKey& /*key*/, const auto& block) {
+    return block->created_at <= time && block->content.is_ready();
+  });
 }
 
 // A recently read block is in the kernel's cache: another stream of the same scan began there.
@@ -145,7 +165,6 @@ ReadCache::BlockList ReadCache::start_fetch(const std::shared_ptr<const StoredFi
        index < end && blocks_.find_value(make_key(*file, index)) == nullptr; ++index) {
     range.length += blocks.emplace_back(add_block(*file, index))->unread_size;
   }
-  fetching_bytes_ += range.length;
   runtime_.spawn(fetch_blocks(file, range, blocks));
   return blocks;
 }
@@ -154,8 +173,7 @@ void ReadCache::start_read_ahead(const std::shared_ptr<const StoredFile>& file, 
                                  std::uint64_t block_count) {
   const std::uint64_t end = std::min(begin + block_count, get_block_count(*file));
   BlockKey key = make_key(*file, begin);
-  for (auto& index = std::get<std::uint64_t>(key);
-       index < end && fetching_bytes_ < memory_limit_ / 2; ++index) {
+  for (auto& index = std::get<std::uint64_t>(key); index < end && has_prefetch_room(); ++index) {
     if (is_absent(key)) start_fetch(file, index, index + kMaxFetchBlockCount);
   }
 }
@@ -165,7 +183,6 @@ Task<> ReadCache::fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange
   const Result<ByteChain> content = co_await retry_while_transient(
       runtime_, "mount_read_failed",
       [&] { return file->part->handle->read_file(file->path, range); });
-  fetching_bytes_ -= range.length;
   std::uint64_t offset = 0;
   for (const std::shared_ptr<Block>& block : blocks) {
     block->content.set_value(content.transform([&](const ByteChain& bytes) {

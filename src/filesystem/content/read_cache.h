@@ -45,6 +45,8 @@ class ReadCache {
                         std::uint64_t block_count);
   void prefetch_columns(const StoredFile& file, std::uint64_t offset);
   bool is_absent(const BlockKey& key);
+  bool has_prefetch_room();
+  void evict_blocks_before(TimePoint time);
   Task<> evict_old_blocks();
   Task<> fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange range, BlockList blocks);
 
@@ -53,7 +55,7 @@ class ReadCache {
   LruCache<BlockKey, std::shared_ptr<Block>> blocks_;
   /// For each recently read block, how many consecutive blocks were read up to it.
   LruCache<BlockKey, std::uint64_t> run_lengths_;
-  std::uint64_t fetching_bytes_ = 0;
+  TimePoint next_eviction_time_;
 };
 
 }  // namespace blobpool::filesystem
