@@ -27,7 +27,8 @@ ifdef SANITIZER
   export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 else
   BUILD_DIRECTORY ?= build
-  CMAKE_OPTIONS ?= -DCMAKE_CXX_FLAGS_RELEASE=-O2
+  # NDEBUG removes the assertions of libraries, which the sanitizer builds keep, not BLOBPOOL_ASSERT.
+  CMAKE_OPTIONS ?= "-DCMAKE_CXX_FLAGS_RELEASE=-O2 -DNDEBUG"
   TEST_SUITES := test-unit test-models test-system
 endif
 
