@@ -24,6 +24,25 @@ void update_counts(StoredTable& table, std::string_view part, const NameChange& 
   table.ref_count += change.refs.size() - change.previous_refs.size();
 }
 
+// A table without runs is counted from its refs, because a log of format version 1 does not list
+// the retained refs of a name.
+void add_record(LayeredTable& table, const NamedRef& named, int weight) {
+  if (table.changes.use_count() != 1) {
+    table.changes = std::make_shared<TableChanges>(table.changes ? *table.changes : TableChanges());
+  }
+  auto& [puts, drops, record_count] = *table.changes;
+  RefList previous_refs = table.runs.empty() ? get_part_refs(puts, named.part) : RefList();
+  if (remove_part_ref(weight > 0 ? drops : puts, named.part, named.ref)) {
+    --record_count;
+  } else {
+    add_part_ref(weight > 0 ? puts : drops, named.part, named.ref);
+    ++record_count;
+  }
+  if (table.runs.empty()) {
+    update_counts(table, named.part, {std::move(previous_refs), get_part_refs(puts, named.part)});
+  }
+}
+
 }  // namespace
 
 const LayeredTable& LayeredRefs::get_table(std::string_view name) const {
@@ -49,42 +68,28 @@ void LayeredRefs::apply_transaction(const Transaction& transaction) {
       tables_.erase(name);
     }
   }
-  for (const NamedRef& drop : transaction.drops) add_record(drop, -1);
-  for (const NamedRef& put : transaction.puts) add_record(put, 1);
+  // Most transactions change one table, which is then looked up once.
+  auto entry = tables_.end();
+  bool has_runs = false;
+  const auto access_table = [&](std::string_view name) -> LayeredTable& {
+    if (entry == tables_.end() || entry->first != name) entry = tables_.try_emplace(name).first;
+    has_runs = has_runs || !entry->second.runs.empty();
+    return entry->second;
+  };
+  for (const NamedRef& drop : transaction.drops) add_record(access_table(drop.table), drop, -1);
+  for (const NamedRef& put : transaction.puts) add_record(access_table(put.table), put, 1);
   for (const Relocation& relocation : transaction.relocations) {
-    add_record(relocation.previous, -1);
-    add_record(relocation.get_result(), 1);
+    LayeredTable& table = access_table(relocation.previous.table);
+    add_record(table, relocation.previous, -1);
+    add_record(table, relocation.get_result(), 1);
   }
-  const auto has_runs = [&](const NamedRef& named) { return !get_table(named.table).runs.empty(); };
-  if (std::ranges::any_of(transaction.drops, has_runs) ||
-      std::ranges::any_of(transaction.puts, has_runs)) {
-    for (const auto& [name, change] : list_name_changes(transaction)) {
-      LayeredTable& table = tables_.find(name.first)->second;
-      if (!table.runs.empty()) update_counts(table, name.second, change);
-    }
+  for (const auto& [name, change] : has_runs ? list_name_changes(transaction) : NameChanges()) {
+    LayeredTable& table = access_table(name.first);
+    if (!table.runs.empty()) update_counts(table, name.second, change);
   }
   for (const NamedRef& drop : transaction.drops) {
+    if (!transaction.puts.empty() && transaction.puts.back().table == drop.table) continue;
     if (get_table(drop.table).ref_count == 0) tables_.erase(drop.table);
-  }
-}
-
-// A table without runs is counted from its refs, because a log of format version 1 does not list
-// the retained refs of a name.
-void LayeredRefs::add_record(const NamedRef& named, int weight) {
-  LayeredTable& table = tables_[named.table];
-  if (table.changes.use_count() != 1) {
-    table.changes = std::make_shared<TableChanges>(table.changes ? *table.changes : TableChanges());
-  }
-  auto& [puts, drops, record_count] = *table.changes;
-  RefList previous_refs = table.runs.empty() ? get_part_refs(puts, named.part) : RefList();
-  if (remove_part_ref(weight > 0 ? drops : puts, named.part, named.ref)) {
-    --record_count;
-  } else {
-    add_part_ref(weight > 0 ? puts : drops, named.part, named.ref);
-    ++record_count;
-  }
-  if (table.runs.empty()) {
-    update_counts(table, named.part, {std::move(previous_refs), get_part_refs(puts, named.part)});
   }
 }
 

@@ -51,8 +51,6 @@ class LayeredRefs {
   void apply_transaction(const Transaction& transaction);
 
  private:
-  void add_record(const NamedRef& named, int weight);
-
   std::shared_ptr<NodeCache> cache_;
   Tables tables_;
 };
