@@ -46,6 +46,10 @@ struct LogLimits {
   /// A larger difference from a source is relinked in steps of whole tables, because a transaction
   /// takes about 1 KB of memory per change until it is durable.
   std::size_t max_atomic_change_count = 100'000;
+
+  /// Replaces `max_inline_size` for a batch that clients wait for, while head writes are fast and
+  /// carry no blob. At 100 KB/s, two such heads still fit in the default lease.
+  [[nodiscard]] std::uint64_t get_max_burst_size() const { return 4 * max_inline_size; }
 };
 
 }  // namespace blobpool

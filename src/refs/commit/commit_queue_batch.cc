@@ -53,10 +53,15 @@ void CommitQueue::open_batch() {
   for (const Transaction& transaction : open.batch.transactions) {
     estimated_size += kTypicalChangeSize * transaction.get_change_count();
   }
-  if (inline_size + estimated_size <= limits_.max_inline_size) {
+  std::uint64_t max_inline_size = limits_.max_inline_size;
+  if (!open.commits.empty() && lease_->has_fast_writes() &&
+      memory_.get_deferred_uploads().get_size() == 0) {
+    max_inline_size = limits_.get_max_burst_size();
+  }
+  if (inline_size + estimated_size <= max_inline_size) {
     open.encoded = encode_batch(open.batch);
     const Bytes segment = encode_segment({&open.encoded, 1});
-    if (inline_size + segment.size() <= limits_.max_inline_size) {
+    if (inline_size + segment.size() <= max_inline_size) {
       open.entry = make_log_entry({.inline_content = segment, .size = segment.size()});
       return;
     }
@@ -109,6 +114,8 @@ Task<Status> CommitQueue::write_head() {
   compactor_->edit_head(next);
   if (has_batch) {
     next.log.push_back(*open_batch_->entry);
+    if (next.log.back().segment.inline_content.size() > limits_.spill_size)
+      compactor_->start_spill(next);
     for (const auto& upload : open_batch_->uploads) next.required_blobs.push_back(upload->key);
     memory_.mark_batch_sent(open_batch_->encoded, open_batch_->relink_count);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "refs/log/log_compactor.h"
+
 namespace blobpool {
 
 Status Pin::check_lease() const { return pin_set_->lease_->check_validity(); }
@@ -22,8 +24,9 @@ bool Pin::defer_upload(const BlobKey& key, const ByteChain& content) {
   DeferredUploads& uploads = pin_set_->deferred_uploads_;
   const Lease& lease = *pin_set_->lease_;
   if (uploads.find_blob(key)) return true;
-  if (!lease.has_fast_writes() ||
-      uploads.get_size() + content.size() > pin_set_->max_carried_size_) {
+  const LogLimits& limits = pin_set_->limits_;
+  if (!lease.has_fast_writes() || get_inline_log_size(lease.get_head()) > limits.max_inline_size ||
+      uploads.get_size() + content.size() > limits.max_carried_size) {
     return false;
   }
   uploads.add_blob(key, content.flatten());
@@ -53,7 +56,7 @@ PinSet::PinSet(Runtime& runtime, std::shared_ptr<const Lease> lease,
     : runtime_(runtime),
       lease_(std::move(lease)),
       deferred_uploads_(deferred_uploads),
-      max_carried_size_(limits.max_carried_size),
+      limits_(limits),
       generation_(lease_->get_head().generation) {}
 
 std::shared_ptr<Pin> PinSet::create_pin() {

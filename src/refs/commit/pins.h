@@ -87,7 +87,7 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
   Runtime& runtime_;
   std::shared_ptr<const Lease> lease_;
   DeferredUploads& deferred_uploads_;
-  std::uint64_t max_carried_size_;
+  LogLimits limits_;
   Generation generation_;
   /// Every write that pins one of these blobs depends on its upload.
   absl::btree_multimap<BlobKey, std::weak_ptr<const PackUpload>> pending_uploads_;

@@ -20,6 +20,8 @@ constexpr std::uint64_t kLongLogMergeFactor = 4;
 // After a burst, a checkpoint shortens the next start. Relinks are committed more often than this.
 constexpr Duration kIdleInterval = 2s;
 constexpr Duration kRetryDelay = 1s;
+// A burst starts one with each head write, and a slow PUT outlasts two of those.
+constexpr std::size_t kMaxSpillJobCount = 3;
 
 bool is_inline(const LogEntry& entry) { return !entry.segment.key; }
 
@@ -44,7 +46,10 @@ bool can_name(const Head& head, const LogObject& object) {
 void replace_entries(Head& head, const LogEntry& merged) {
   const auto first = std::ranges::find(head.log, merged.first_sequence, &LogEntry::first_sequence);
   const auto last = std::ranges::find(head.log, merged.last_sequence, &LogEntry::last_sequence);
-  if (first == head.log.end() || last == head.log.end() || !can_name(head, merged.segment)) return;
+  if (first == head.log.end() || last == head.log.end() || !can_name(head, merged.segment) ||
+      last->chain_checksum != merged.chain_checksum) {
+    return;
+  }
   *head.log.erase(first, last) = merged;
 }
 
@@ -78,7 +83,11 @@ std::uint64_t get_inline_log_size(const Head& head) {
 }
 
 void LogCompactor::edit_head(Head& next) {
-  for (Job* job : {&spill_job_, &merge_job_, &checkpoint_job_}) {
+  for (Job& job : spill_jobs_) {
+    if (job.result) std::exchange(job.result, {})(next);
+  }
+  spill_jobs_.remove_if(std::mem_fn(&Job::is_idle));
+  for (Job* job : {&merge_job_, &checkpoint_job_}) {
     if (job->result) std::exchange(job->result, {})(next);
   }
   if (const auto checkpoint = std::exchange(replacement_, std::nullopt);
@@ -97,11 +106,7 @@ void LogCompactor::start_jobs() {
       lease_->get_head().get_sequence()) {
     growth_time_ = pool_.get_runtime().get_time();
   }
-  if (spill_job_.is_idle()) {
-    if (std::vector<LogEntry> entries = select_entries_to_spill(); !entries.empty()) {
-      start_job(spill_job_, merge_entries(std::move(entries), RequestClass::metadata));
-    }
-  }
+  start_spill(lease_->get_head());
   if (merge_job_.is_idle()) {
     if (std::vector<LogEntry> entries = select_entries_to_merge(); !entries.empty()) {
       pool_.get_runtime().record_probe("segments_merged");
@@ -113,6 +118,15 @@ void LogCompactor::start_jobs() {
   }
   if (checkpoint_job_.is_idle() && needs_checkpoint())
     start_job(checkpoint_job_, make_checkpoint());
+}
+
+void LogCompactor::start_spill(const Head& head) {
+  if (spill_jobs_.size() == kMaxSpillJobCount) return;
+  std::vector<LogEntry> entries = select_entries_to_spill(head);
+  if (entries.empty()) return;
+  Job& job =
+      spill_jobs_.emplace_back(Job(), entries.front().first_sequence, entries.back().last_sequence);
+  start_job(job, merge_entries(std::move(entries), RequestClass::metadata));
 }
 
 void LogCompactor::start_job(Job& job, Task<Result<HeadEdit>> work) {
@@ -165,13 +179,19 @@ Task<Result<LogCompactor::HeadEdit>> LogCompactor::adopt_checkpoint() {
   co_return HeadEdit();
 }
 
-// Starts at the first inline entry, and merges end before it, so the two never overlap.
-std::vector<LogEntry> LogCompactor::select_entries_to_spill() const {
-  const Head& head = lease_->get_head();
-  if (get_inline_log_size(head) <= limits_.spill_size) return {};
-  const auto first = std::ranges::find_if(head.log, is_inline);
+std::vector<LogEntry> LogCompactor::select_entries_to_spill(const Head& head) const {
+  const auto is_being_spilled = [&](const LogEntry& entry) {
+    return std::ranges::any_of(spill_jobs_, [&](const SpillJob& job) {
+      return job.first_sequence <= entry.last_sequence && entry.last_sequence <= job.last_sequence;
+    });
+  };
+  const auto needs_spill = [&](const LogEntry& entry) {
+    return is_inline(entry) && !is_being_spilled(entry);
+  };
+  if (get_total_size(head.log | std::views::filter(needs_spill)) <= limits_.spill_size) return {};
+  const auto first = std::ranges::find_if(head.log, needs_spill);
   auto end = first;
-  for (std::uint64_t size = 0; end != head.log.end(); ++end) {
+  for (std::uint64_t size = 0; end != head.log.end() && !is_being_spilled(*end); ++end) {
     size += end->segment.size;
     if (end != first && !is_inline(*end) && size > limits_.max_inline_size) break;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <vector>
 
@@ -25,6 +26,9 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   void add_own_size(std::uint64_t size) { own_size_ += size; }
   /// Starts the jobs that the lease's head needs. Call it after each confirmed write.
   void start_jobs();
+  /// Spills the inline batches of `head`, if they are large enough. Its last batch may be
+  /// unconfirmed, and then leaves the head one write sooner.
+  void start_spill(const Head& head);
   /// Makes the next head start from `checkpoint`, without the damaged log that it covers.
   void replace_checkpoint(Checkpoint checkpoint) { replacement_ = std::move(checkpoint); }
 
@@ -38,12 +42,17 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
     [[nodiscard]] bool is_idle() const { return !is_running && !result; }
   };
 
+  struct SpillJob : Job {
+    Sequence first_sequence = 0;
+    Sequence last_sequence = 0;
+  };
+
   void start_job(Job& job, Task<Result<HeadEdit>> work);
   Task<Result<HeadEdit>> merge_entries(std::vector<LogEntry> entries, RequestClass request_class);
   Task<Result<HeadEdit>> make_checkpoint();
   Task<Result<HeadEdit>> adopt_checkpoint();
 
-  [[nodiscard]] std::vector<LogEntry> select_entries_to_spill() const;
+  [[nodiscard]] std::vector<LogEntry> select_entries_to_spill(const Head& head) const;
   [[nodiscard]] std::vector<LogEntry> select_entries_to_merge() const;
   [[nodiscard]] bool needs_checkpoint() const;
   void trim_log(Head& head) const;
@@ -52,7 +61,7 @@ class LogCompactor : public std::enable_shared_from_this<LogCompactor> {
   NamespaceMemory& memory_;
   std::shared_ptr<const Lease> lease_;
   LogLimits limits_;
-  Job spill_job_;
+  std::list<SpillJob> spill_jobs_;
   Job merge_job_;
   Job checkpoint_job_;
   Job adoption_job_;

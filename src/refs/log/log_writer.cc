@@ -29,6 +29,12 @@ Task<Result<LogEntry>> merge_log_entries(Pool& pool, const Lease& lease,
                                          std::vector<LogEntry> entries,
                                          RequestClass request_class) {
   LogEntry merged = entries.back();
+  if (entries.size() == 1 && !merged.segment.key) {
+    CO_ASSIGN_OR_RETURN(
+        merged.segment,
+        co_await store_log_object(pool, lease, merged.segment.inline_content, request_class));
+    co_return merged;
+  }
   merged.first_sequence = entries.front().first_sequence;
   merged.directories.assign_range(entries | std::views::transform(&LogEntry::directories) |
                                   std::views::join);
