@@ -32,9 +32,10 @@ struct RestoreDocument {
   /// Empty after a dry run.
   std::string position;
   std::vector<RestoredTable> tables;
-  /// What ClickHouse must run, unless it is restarted, to load the restored tables.
-  std::vector<std::string> pending_statements;
+  /// ClickHouse loads the restored tables only at its next start.
+  bool needs_clickhouse_start = false;
 };
-BOOST_DESCRIBE_STRUCT(RestoreDocument, (), (name, is_dry_run, position, tables, pending_statements))
+BOOST_DESCRIBE_STRUCT(RestoreDocument, (),
+                      (name, is_dry_run, position, tables, needs_clickhouse_start))
 
 }  // namespace blobpool::api

@@ -17,7 +17,9 @@ class SystemClock final : public Clock {
     timer_.cancel();
     callback_ = std::make_shared<std::function<void()>>(std::move(callback));
     if (time == kNoDeadline) return;
-    timer_.expires_after(time - get_time());
+    const TimePoint now = get_time();
+    // The difference to a time in the distant past would overflow.
+    timer_.expires_after(std::max(time, now) - now);
     timer_.async_wait([weak_callback = std::weak_ptr(callback_)](const boost::system::error_code&) {
       if (const auto current_callback = weak_callback.lock()) (*current_callback)();
     });

@@ -91,6 +91,10 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
   add_duration_option(command, "--takeover-timeout", member.takeover_timeout,
                       "As a standby, take over this long after the holder stops answering "
                       "(default: after its lease)");
+  add_duration_option(command, "--snapshot-interval", member.snapshot_interval,
+                      "Create a snapshot of all tables this often");
+  add_duration_option(command, "--snapshot-retention", member.snapshot_retention,
+                      "Delete a scheduled snapshot after this long");
   command.add_flag("--no-gc", arguments.is_gc_disabled, "Never become the pool's collector");
   command.add_option("--log-level", arguments.log_level, "The least severe level that is logged")
       ->transform(CLI::IsMember(get_log_levels(), CLI::ignore_case))

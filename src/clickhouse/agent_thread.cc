@@ -13,6 +13,7 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
   ASSIGN_OR_RETURN(self->connection_, open_connection(self->thread_, options));
   self->agent_ =
       std::make_unique<SchemaAgent>(self->runtime_, *self->connection_, view_host, mount_directory);
+  self->restorer_ = std::make_unique<TableRestorer>(self->runtime_, *self->connection_, member);
   asio::post(self->runtime_.get_executor(),
              [agent = self->agent_.get(), &member] { agent->start(member); });
   return self;

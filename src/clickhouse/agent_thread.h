@@ -5,6 +5,7 @@
 
 #include "base/io_threads.h"
 #include "clickhouse/schema_agent.h"
+#include "clickhouse/table_restorer.h"
 
 namespace blobpool::clickhouse {
 
@@ -24,6 +25,7 @@ class AgentThread {
 
   /// Thread-safe.
   Task<Result<api::ClickHouseStatusDocument>> get_status();
+  TableRestorer& get_restorer() { return *restorer_; }
 
  private:
   IoThreads thread_{1, "clickhouse"};
@@ -32,6 +34,7 @@ class AgentThread {
   Runtime runtime_{thread_.get_next_executor(), *clock_, random_};
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<SchemaAgent> agent_;
+  std::unique_ptr<TableRestorer> restorer_;
 };
 
 }  // namespace blobpool::clickhouse

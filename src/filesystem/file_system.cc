@@ -79,6 +79,7 @@ Task<> FileSystem::follow_feed() {
 
 Task<Status> FileSystem::recover_tables() {
   CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
+  co_await feed_.wait_for_recoveries();
   std::ignore = co_await committer_.commit_changes();
   co_return get_status();
 }

@@ -59,7 +59,6 @@ ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_p
   add_write_routes(router_);
   add_maintenance_routes(router_);
   add_list_routes(router_);
-  add_snapshot_routes(router_);
   add_replication_routes(router_);
   add_monitoring_routes(router_, metrics_, drain_gate_, mount);
   add_status_page_routes(router_, history_);

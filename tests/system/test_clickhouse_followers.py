@@ -106,21 +106,6 @@ def test_promotion_of_some_tables_leaves_the_others_with_their_writer(fleet):
         wait_for_summary(server, expected)
 
 
-def test_snapshot_restores_a_dropped_table(fleet):
-    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
-    create_table(writer, "d.t")
-    expected = summarize_server(writer)
-    fleet.cluster.run_cli(
-        "snapshot", "create", "s", "--table", "d.t", "--server", writer.member.url
-    )
-    writer.run_query("DROP TABLE d.t SYNC")
-    wait_for_rows(reader, LIST_TABLES, [])
-    fleet.cluster.run_cli("snapshot", "restore", "s", "--server", writer.member.url)
-    writer.restart()
-    for server in [writer, reader]:
-        wait_for_summary(server, expected)
-
-
 def test_table_that_a_user_drops_on_a_reader_returns(fleet):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     create_table(writer, "d.t")

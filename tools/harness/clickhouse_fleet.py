@@ -21,6 +21,7 @@ class Server(ClickHouse):
         follow: Iterable[str] = (),
         arguments: Sequence[str] = (),
         mount_name: str = "mount",
+        has_agent: bool = True,
     ) -> None:
         super().__init__(cluster.directory / f"{name}-clickhouse")
         self.name = name
@@ -30,7 +31,7 @@ class Server(ClickHouse):
             follow=follow,
             arguments=[
                 *("--mount", str(self.mount_directory)),
-                *("--clickhouse-url", self.url),
+                *(["--clickhouse-url", self.url] if has_agent else []),
                 *arguments,
             ],
         )

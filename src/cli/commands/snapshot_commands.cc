@@ -16,7 +16,7 @@ struct SnapshotArguments {
   std::string table;
   std::string to_table;
   std::string origin;
-  bool is_detached = false;
+  bool is_clickhouse_stopped = false;
   Confirmation confirmation;
 };
 
@@ -61,24 +61,21 @@ std::string format_restore(const api::RestoreDocument& restore) {
                     format_parts(table.dropped_part_count, table.dropped_bytes)});
   }
   text += restore.tables.empty() ? "no table changes\n" : format_table(rows);
-  if (!restore.pending_statements.empty())
-    text += "to load the tables, restart ClickHouse or run:\n";
-  for (const std::string& statement : restore.pending_statements) {
-    text += fmt::format("  {};\n", escape_name(statement));
-  }
+  if (restore.needs_clickhouse_start) text += "start or restart ClickHouse to load the tables\n";
   return text;
 }
 
 Task<Status> restore_snapshot(const CommandContext& context, const api::Client& client,
                               SnapshotArguments arguments) {
   const auto send_request = [&](bool is_dry_run) {
-    api::Request request{.method = "POST",
-                         .segments = {"v1", "snapshots", arguments.name, "restore"},
-                         .query = {{"table", arguments.table},
-                                   {"to_table", arguments.to_table},
-                                   {"origin", arguments.origin},
-                                   {"detached", arguments.is_detached ? "true" : ""},
-                                   {"dry_run", is_dry_run ? "true" : ""}}};
+    api::Request request{
+        .method = "POST",
+        .segments = {"v1", "snapshots", arguments.name, "restore"},
+        .query = {{"table", arguments.table},
+                  {"to_table", arguments.to_table},
+                  {"origin", arguments.origin},
+                  {"clickhouse_stopped", arguments.is_clickhouse_stopped ? "true" : ""},
+                  {"dry_run", is_dry_run ? "true" : ""}}};
     request.headers.add(api::kIdempotencyKeyHeader, api::make_idempotency_key());
     return client.fetch_document<api::RestoreDocument>(std::move(request));
   };
@@ -160,8 +157,8 @@ void add_snapshot_commands(CommandLine& command_line) {
       .add_option("--origin", arguments->origin,
                   "Restore the content that this member gave each conflicted part")
       ->type_name("MEMBER");
-  restore.add_flag("--detached", arguments->is_detached,
-                   "ClickHouse is stopped or has detached the tables, so send it no statement");
+  restore.add_flag("--clickhouse-stopped", arguments->is_clickhouse_stopped,
+                   "State that the ClickHouse on the mount is stopped");
   arguments->confirmation.add_flags(restore);
   arguments->confirmation.add_flags(
       *add_action("delete", "Delete a snapshot", delete_snapshot).alias("drop"));

@@ -132,6 +132,7 @@ Durability ClickHousePolicy::observe_creation(Node& unit, ThreadId thread) {
 
 Durability ClickHousePolicy::observe_removal(Node& unit) {
   if (&unit == layout_.find_uuid_directory(unit.name)) layout_.unbind_directory(unit);
+  layout_.unbind_definition(unit);
   return to_durability(unit.ref && (unit.name.contains(".sql") || unit.is_committed_early));
 }
 
@@ -172,6 +173,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
 Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
   Node& node = rename.node;
   if (node.is_directory()) return observe_part_rename(rename);
+  if (node.parent->name == kScratchDatabaseUuid && node.name.starts_with(kUuidReservationPrefix)) {
+    tree_.remove_node(node);
+    return Durability::deferred;
+  }
   if (node.label == kSchemaMutationLabel) {
     held_files_.hold_file(node, std::nullopt);
     return Durability::deferred;

@@ -156,6 +156,14 @@ void DiskLayout::rebind_definition(Node& definition) {
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
 }
 
+void DiskLayout::unbind_definition(const Node& definition) {
+  const auto binding = bindings_.find(definition.label);
+  if (binding != bindings_.end() && !binding->second &&
+      find_uuid_directory(definition.label) == nullptr) {
+    bindings_.erase(binding);
+  }
+}
+
 // A restored table can have the UUID of a table that has been renamed since, or of a dropped one
 // whose directory ClickHouse is yet to remove.
 std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string uuid) const {

@@ -44,6 +44,8 @@ class DiskLayout {
   /// True for a table's directory too.
   [[nodiscard]] bool is_in_table_directory(const Node& node) const;
   void unbind_directory(const Node& directory) { bindings_.erase(directory.name); }
+  /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
+  void unbind_definition(const Node& definition);
 
  private:
   /// Returns the definition of the database with that UUID, or nullptr.

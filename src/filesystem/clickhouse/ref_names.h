@@ -18,6 +18,10 @@ inline constexpr std::string_view kClickHouseDisk = ".clickhouse";
 inline constexpr std::string_view kLocalUuidPrefix = "b10b9001-";
 /// The schema agent drops tables only in this database, which no durable table can enter.
 inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
+/// A table of that database whose name starts with this only registers a restored table's UUID in
+/// ClickHouse's memory. Its definition is discarded, because the next start would load the UUID
+/// twice.
+inline constexpr std::string_view kUuidReservationPrefix = "uuid_reservation_";
 
 /// The table's `.sql` file, and the flag of DETACH TABLE PERMANENTLY.
 inline constexpr std::string_view kDefinitionRef = "table.sql";

@@ -165,7 +165,9 @@ Task<> FeedApplier::recover_units() {
       context_.runtime.spawn(state_.loader.prefetch_parts(
           units | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
     }
+    ++recovery_count_;
     co_await policy->recover_units(std::move(units));
+    if (--recovery_count_ == 0) recovered_.notify_all();
   }
 }
 

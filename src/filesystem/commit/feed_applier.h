@@ -24,6 +24,10 @@ class FeedApplier {
 
   [[nodiscard]] std::size_t get_hidden_ref_count() const { return hidden_refs_.size(); }
   [[nodiscard]] TimePoint get_own_removal_time() const { return own_removal_time_; }
+  /// Waits for the recoveries that concurrent calls of apply_transactions() have started.
+  Task<bool> wait_for_recoveries() {
+    return recovered_.wait_until([this] { return recovery_count_ == 0; });
+  }
 
  private:
   struct PendingName {
@@ -47,6 +51,8 @@ class FeedApplier {
   std::map<RefName, VisibleChange> hidden_refs_;
   std::vector<NodePointer> unrecovered_units_;
   Semaphore recovery_lock_{context_.runtime, 1};
+  std::size_t recovery_count_ = 0;
+  Condition recovered_{context_.runtime};
   TimePoint own_removal_time_ = TimePoint::min();
 };
 

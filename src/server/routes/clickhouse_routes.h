@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "fuse/mount.h"
 #include "server/router.h"
 
 namespace blobpool::clickhouse {
@@ -14,5 +15,7 @@ namespace blobpool::server {
 /// and otherwise must outlive the router's requests.
 void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
                            clickhouse::AgentThread* agent);
+/// A restore involves the ClickHouse on `mount`. Both pointers may be null.
+void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);
 
 }  // namespace blobpool::server

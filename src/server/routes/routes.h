@@ -14,7 +14,6 @@ void add_write_routes(Router& router);
 void add_maintenance_routes(Router& router);
 void add_list_routes(Router& router);
 void add_file_routes(Router& router);
-void add_snapshot_routes(Router& router);
 void add_replication_routes(Router& router);
 void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, const DrainGate& gate,
                            fuse::Mount* mount);

@@ -1,11 +1,16 @@
 // Named snapshots.
 
+#include <fmt/ranges.h>
+
 #include "api/snapshot_documents.h"
 #include "blobpool/names.h"
-#include "server/routes/routes.h"
+#include "clickhouse/agent_thread.h"
+#include "server/routes/clickhouse_routes.h"
 
 namespace blobpool::server {
 namespace {
+
+constexpr Duration kMountTimeout = 30s;
 
 Task<ApiResult> reply_after_commit(Task<Result<CommitResult>> task, int status) {
   CO_ASSIGN_OR_RETURN(const CommitResult commit, co_await std::move(task));
@@ -29,24 +34,65 @@ Task<ApiResult> create_snapshot(const ApiRequest& request) {
       201);
 }
 
-Task<ApiResult> restore_snapshot(const ApiRequest& request) {
-  const std::string& name = request.variables.at("name");
+Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& request) {
   RestoreOptions options{.table = request.get_parameter("table"),
                          .to_table = request.get_parameter("to_table"),
                          .origin = request.get_parameter("origin")};
-  CO_ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
+  ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
   // An empty value must not widen the restore to all tables.
   for (const char* parameter : {"table", "to_table"}) {
     if (const auto value = request.target.find_parameter(parameter))
-      CO_RETURN_IF_ERROR(check_name(parameter, *value));
+      RETURN_IF_ERROR(check_name(parameter, *value));
   }
-  CO_ASSIGN_OR_RETURN(const RestoreResult result,
-                      co_await request.member.restore_snapshot(
-                          name, request.get_header(api::kIdempotencyKeyHeader), options));
-  const json::value document = json::value_from(
-      api::RestoreDocument{name, options.is_dry_run, result.position, result.tables});
-  co_return options.is_dry_run ? make_json_response(document)
-                               : make_commit_response(result, 200, document.as_object());
+  return clickhouse::RestoreRequest{request.variables.at("name"),
+                                    request.get_header(api::kIdempotencyKeyHeader),
+                                    std::move(options)};
+}
+
+ApiResult make_restore_response(const clickhouse::RestoreRequest& restore,
+                                const Result<RestoreResult>& result,
+                                bool needs_clickhouse_start = false) {
+  RETURN_IF_ERROR(result);
+  const bool is_dry_run = restore.options.is_dry_run;
+  const json::value document = json::value_from(api::RestoreDocument{
+      restore.snapshot, is_dry_run, result->position, result->tables, needs_clickhouse_start});
+  return is_dry_run ? make_json_response(document)
+                    : make_commit_response(*result, 200, document.as_object());
+}
+
+Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
+                                 clickhouse::AgentThread* agent) {
+  Member& member = request.member;
+  CO_ASSIGN_OR_RETURN(const bool is_clickhouse_stopped, request.get_flag("clickhouse_stopped"));
+  clickhouse::RestorePlan plan;
+  const clickhouse::RestoreRequest& restore = plan.request;
+  CO_ASSIGN_OR_RETURN(plan.request, parse_restore_request(request));
+  if (mount != nullptr) {
+    CO_ASSIGN_OR_RETURN(plan, co_await clickhouse::plan_restore(member, restore));
+  }
+  if (!plan.existing_tables.empty() && agent == nullptr && !is_clickhouse_stopped) {
+    co_return make_error(
+        ErrorCode::conflict,
+        "ClickHouse may be using tables={}, and the member has no --clickhouse-url; stop "
+        "ClickHouse, and repeat the restore with --clickhouse-stopped",
+        plan.existing_tables);
+  }
+  if (plan.tables.empty() || restore.options.is_dry_run) {
+    co_return make_restore_response(
+        restore, co_await member.restore_snapshot(restore.snapshot, restore.idempotency_key,
+                                                  restore.options));
+  }
+  const auto synchronize_mount = [mount] { return mount->synchronize(kMountTimeout); };
+  if (agent != nullptr && !is_clickhouse_stopped) {
+    clickhouse::TableRestorer& restorer = agent->get_restorer();
+    CO_ASSIGN_OR_RETURN(const bool is_running, co_await restorer.probe_server());
+    if (is_running)
+      co_return make_restore_response(restore,
+                                      co_await restorer.restore_tables(plan, synchronize_mount));
+  }
+  co_return make_restore_response(
+      restore, co_await clickhouse::restore_detached_tables(member, synchronize_mount, restore),
+      /*needs_clickhouse_start=*/true);
 }
 
 Task<ApiResult> delete_snapshot(const ApiRequest& request) {
@@ -58,13 +104,14 @@ Task<ApiResult> delete_snapshot(const ApiRequest& request) {
 
 }  // namespace
 
-void add_snapshot_routes(Router& router) {
+void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent) {
   router.add_route({"GET", "/v1/snapshots", list_snapshots});
   router.add_route({"PUT", "/v1/snapshots/{name}", create_snapshot, {"table"}});
-  router.add_route({"POST",
-                    "/v1/snapshots/{name}/restore",
-                    restore_snapshot,
-                    {"table", "to_table", "origin", "dry_run"}});
+  router.add_route(
+      {"POST",
+       "/v1/snapshots/{name}/restore",
+       [=](const ApiRequest& request) { return restore_snapshot(request, mount, agent); },
+       {"table", "to_table", "origin", "dry_run", "clickhouse_stopped"}});
   router.add_route({"DELETE", "/v1/snapshots/{name}", delete_snapshot});
 }
 

@@ -22,5 +22,14 @@ TEST(SystemClockTest, ExpiredAlarmDoesNotFireAfterItsClockIsDestroyed) {
   EXPECT_FALSE(has_fired);
 }
 
+TEST(SystemClockTest, AlarmInTheDistantPastFires) {
+  asio::io_context context;
+  const std::unique_ptr<Clock> clock = make_system_clock(context.get_executor());
+  bool has_fired = false;
+  clock->set_alarm(TimePoint::min(), [&] { has_fired = true; });
+  context.run_for(30s);
+  EXPECT_TRUE(has_fired);
+}
+
 }  // namespace
 }  // namespace blobpool

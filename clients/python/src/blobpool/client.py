@@ -89,20 +89,20 @@ class Client(ReadClient):
         to_table: str | None = None,
         origin: str | None = None,
         dry_run: bool = False,
-        detached: bool = False,
+        clickhouse_stopped: bool = False,
         idempotency_key: str | None = None,
     ) -> models.RestoreResult:
         """Makes the snapshot's tables, or only `table`, equal to the snapshot, atomically.
 
-        `to_table` is an unused name that the table gets instead. `detached` states that the
-        ClickHouse on the member's mount is stopped, or has detached the tables.
+        `to_table` is an unused name that the table gets instead. `clickhouse_stopped` states that the
+        ClickHouse on the member's mount is stopped.
         """
         target = make_target(
             f"{_make_snapshot_path(name)}/restore",
             table=table,
             to_table=to_table,
             origin=origin,
-            **_make_flags(dry_run=dry_run, detached=detached),
+            **_make_flags(dry_run=dry_run, clickhouse_stopped=clickhouse_stopped),
         )
         document = self._send_write("POST", target, idempotency_key, {}).json()
         tables = [models.parse_model(models.RestoredTable, entry) for entry in document["tables"]]

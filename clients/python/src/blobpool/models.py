@@ -89,8 +89,8 @@ class RestoreResult:
     """Empty after a dry run."""
     tables: list[RestoredTable]
     """Those that change."""
-    pending_statements: list[str]
-    """What ClickHouse must run, unless it is restarted, to load the restored tables."""
+    needs_clickhouse_start: bool
+    """ClickHouse loads the restored tables only at its next start."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,31 @@
+# Restoring and scheduling snapshots
+
+**Problem.** To get one dropped ClickHouse table back, an operator restored a whole snapshot, which dropped the newer
+rows of every other table, and then restarted ClickHouse. Nothing took snapshots by itself.
+
+## Schedule
+
+| Option | Result |
+|---|---|
+| A schedule record in the log | Not built: a format change for what the snapshots' names already say. |
+| The time in a reserved name | Chosen. A successor needs no other state. The time is the store's, so a member's wrong clock expires nothing. |
+| Retention by count | Rejected: a namespace that becomes empty has no new snapshot, so the old ones would stay for ever. |
+| Retention by age alone | Rejected: a member that is stopped after an accident would delete every snapshot at its next start. So a process keeps the count too, for its first retention period. |
+
+The schedule is off by default, because snapshots retain merge inputs and delay erasure. That cost was not measured.
+
+A transaction puts one ref under a name, so it cannot copy a conflicted part. Skipping the part, or choosing a content, would
+lose data. Attached runs keep every ref, so a scheduled snapshot with a conflict is attached at any size.
+
+## A running ClickHouse
+
+The restore detaches the table, commits the mount's deferred changes, restores, waits for the mount, and attaches.
+
+- Wrong guess: `ATTACH TABLE d.t` loads any definition file. In 26.7 it fails with "Cannot find UUID mapping" unless the
+  table was detached or present at startup, and so does `ATTACH DATABASE`. Rollbacks passed, while 7 tests of dropped, renamed
+  and copied tables failed. The restorer now attaches and detaches a `Null` table with that UUID first, whose definition the
+  mount discards, and uses `CREATE DATABASE`. Without an agent, a restart is the simpler instruction.
+- The mount gave a restored materialized view a new UUID, which no longer matched the name of its inner table. It now frees a
+  view's UUID when ClickHouse finishes the drop, and until then the restore is refused.
+- A table that is unchanged in the dry run can change before the commit. It is excluded from the restore, so that no
+  attached table's files change.

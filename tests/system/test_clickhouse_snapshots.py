@@ -1,0 +1,232 @@
+"""A snapshot restores ClickHouse's tables while ClickHouse runs."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+from blobpool import ConflictError, InvalidArgumentError, TransientError
+from clickhouse_checks import (
+    count_detached_parts,
+    run_statements,
+    summarize_server,
+    wait_for_rows,
+    wait_for_summary,
+)
+from harness import wait_until
+from harness.clickhouse import ClickHouseError
+
+CREATE_MATERIALIZED_VIEW = (
+    "CREATE MATERIALIZED VIEW d.rows ENGINE = MergeTree ORDER BY id POPULATE AS SELECT * FROM d.t"
+)
+
+
+def insert_rows(server, table, start, row_count=10):
+    server.run_query(f"INSERT INTO {table} (id) SELECT number FROM numbers({start}, {row_count})")
+
+
+def create_saved_tables(server):
+    """Creates d.t and d.other with 10 rows each, and then the snapshot "s"."""
+    server.run_query("CREATE DATABASE d")
+    for table in ["d.t", "d.other"]:
+        server.run_query(
+            f"CREATE TABLE {table} (id UInt64, value UInt64 DEFAULT id) ENGINE = MergeTree ORDER BY id"
+        )
+        insert_rows(server, table, 0)
+    server.member.client.create_snapshot("s")
+
+
+@pytest.fixture
+def servers(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    create_saved_tables(writer)
+    return writer, reader
+
+
+def check_tables(servers, **row_counts):
+    """Each table has the ids below its row count: at once on the writer, and then on the readers."""
+    writer, *readers = servers
+    for table, row_count in row_counts.items():
+        query = f"SELECT id, value FROM d.{table} ORDER BY id"
+        expected_rows = [[index, index] for index in range(row_count)]
+        assert writer.run_query(query) == expected_rows
+        for reader in readers:
+            wait_for_rows(reader, query, expected_rows)
+    assert count_detached_parts(writer) == 0
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DROP TABLE d.t",
+        "DROP TABLE d.t SYNC",
+        "TRUNCATE TABLE d.t",
+        "ALTER TABLE d.t DROP COLUMN value",
+        "RENAME TABLE d.t TO d.renamed",
+        "CREATE OR REPLACE TABLE d.t (text String) ENGINE = MergeTree ORDER BY text",
+    ],
+)
+def test_one_command_undoes_a_statement_and_keeps_the_other_tables(fleet, servers, statement):
+    writer, reader = servers
+    for table in ["d.t", "d.other"]:
+        insert_rows(writer, table, 10)
+    writer.run_query(statement)
+    wait_for_summary(reader, summarize_server(writer))
+
+    fleet.cluster.run_cli(
+        "snapshot", "restore", "s", "--table", "d.t", "--server", writer.member.url
+    )
+
+    check_tables(servers, t=10, other=20)
+    insert_rows(writer, "d.t", 10, 5)
+    check_tables(servers, t=15)
+    expected = summarize_server(writer)
+    writer.restart()
+    assert summarize_server(writer) == expected
+    writer.restart_with_member()
+    assert summarize_server(writer) == expected
+
+
+@pytest.mark.parametrize("database", ["d", "new"])
+def test_copy_is_independent_of_the_live_table(servers, database):
+    writer, reader = servers
+    insert_rows(writer, "d.t", 10)
+    copy = f"{database}.copy"
+
+    result = writer.member.client.restore_snapshot("s", table="d.t", to_table=copy)
+
+    assert not result.needs_clickhouse_start
+    insert_rows(writer, copy, 10, 5)
+    wait_for_rows(reader, f"SELECT count() FROM {copy}", [[15]])
+    writer.restart_with_member()
+    assert writer.fetch_value(f"SELECT count() FROM {copy}") == 15
+    writer.run_query(f"DROP TABLE {copy} SYNC")
+    check_tables(servers, t=20, other=10)
+
+
+def test_whole_restore_returns_a_dropped_database_and_keeps_a_newer_one(servers):
+    writer, reader = servers
+    run_statements(
+        writer,
+        "CREATE DICTIONARY d.lookup (id UInt64, value UInt64) PRIMARY KEY id"
+        " SOURCE(CLICKHOUSE(DB 'd' TABLE 'other')) LAYOUT(FLAT()) LIFETIME(0)",
+        "CREATE VIEW d.a_view AS SELECT * FROM d.t",
+        CREATE_MATERIALIZED_VIEW,
+    )
+    writer.member.client.create_snapshot("views")
+    run_statements(writer, "CREATE DATABASE newer", "CREATE TABLE newer.t AS d.t")
+    expected = summarize_server(writer)
+    writer.run_query("DROP DATABASE d SYNC")
+
+    writer.member.client.restore_snapshot("views")
+
+    assert summarize_server(writer) == expected
+    wait_for_summary(reader, expected)
+    insert_rows(writer, "d.t", 10)
+    check_tables(servers, t=20, a_view=20, rows=20)
+
+
+def test_view_with_a_pending_drop_is_restored_after_a_restart(servers):
+    writer, _ = servers
+    writer.run_query(CREATE_MATERIALIZED_VIEW)
+    writer.member.client.create_snapshot("view")
+    writer.run_query("DROP TABLE d.rows")
+    with pytest.raises(ConflictError, match="not finished dropping the materialized view"):
+        writer.member.client.restore_snapshot("view")
+    writer.restart_with_member()
+    writer.member.client.restore_snapshot("view")
+    check_tables(servers, rows=10)
+
+
+def test_reused_part_name_is_not_answered_from_a_cache(servers):
+    writer, _ = servers
+    query = "SELECT count() FROM d.t WHERE value % 1000 = 12"
+    insert_rows(writer, "d.t", 500)
+    assert writer.fetch_value(query) == 0
+    writer.member.client.restore_snapshot("s", table="d.t")
+    insert_rows(writer, "d.t", 10)
+    assert writer.fetch_value(query) == 1
+
+
+def test_rollback_during_inserts_keeps_every_later_insert(servers):
+    writer, reader = servers
+    acknowledged_ids = []
+    stop_event = threading.Event()
+
+    def insert_until_stopped():
+        row_id = 100
+        while not stop_event.is_set():
+            row_id += 1
+            with suppress(ClickHouseError):
+                insert_rows(writer, "d.t", row_id, 1)
+                acknowledged_ids.append(row_id)
+
+    with ThreadPoolExecutor() as executor:
+        inserter = executor.submit(insert_until_stopped)
+        try:
+            wait_until(lambda: len(acknowledged_ids) >= 10, "inserts before the restore")
+            earlier_ids = set(acknowledged_ids)
+            writer.member.client.restore_snapshot("s", table="d.t")
+            later_index = len(acknowledged_ids) + 1
+            wait_until(lambda: len(acknowledged_ids) >= later_index + 10, "inserts after it")
+        finally:
+            stop_event.set()
+        inserter.result()
+
+    ids = {row[0] for row in writer.run_query("SELECT id FROM d.t")}
+    assert ids >= {*range(10), *acknowledged_ids[later_index:]}
+    assert not ids & earlier_ids
+    wait_for_summary(reader, summarize_server(writer))
+
+
+def test_restore_that_clickhouse_cannot_load_is_refused(servers):
+    writer, reader = servers
+    check_tables(servers, t=10, other=10)
+    reader.member.client.create_snapshot("replica")
+    insert_rows(writer, "d.t", 10)
+    check_tables(servers, t=20)
+
+    with pytest.raises(InvalidArgumentError, match=r"must be DATABASE\.TABLE"):
+        writer.member.client.restore_snapshot("s", table="d.t", to_table="copy")
+    with pytest.raises(ConflictError, match="written by member=writer-0"):
+        reader.member.client.restore_snapshot("replica", table="d.t")
+    assert reader.member.client.restore_snapshot("replica").tables == []
+    check_tables(servers, t=20)
+
+
+def test_rollback_that_an_outage_interrupts_leaves_the_table_attached(fleet, servers):
+    writer, _ = servers
+    insert_rows(writer, "d.t", 10)
+    client = writer.member.make_client(retry_timeout=0)
+    with fleet.cluster.emulator.inject_fault("error", status=500), pytest.raises(TransientError):
+        client.restore_snapshot("s", table="d.t")
+    wait_for_rows(writer, "SELECT count() FROM d.t", [[20]])
+    writer.member.client.restore_snapshot("s", table="d.t")
+    check_tables(servers, t=10)
+
+
+def test_rollback_while_clickhouse_is_stopped(servers):
+    writer, _ = servers
+    insert_rows(writer, "d.t", 10)
+    writer.kill()
+    writer.member.client.restore_snapshot("s", table="d.t")
+    writer.restart()
+    check_tables(servers, t=10)
+
+
+def test_member_without_an_agent_requires_a_stopped_clickhouse(fleet):
+    writer = fleet.create_server("writer", has_agent=False)
+    writer.restart_with_member()
+    create_saved_tables(writer)
+    insert_rows(writer, "d.t", 10)
+
+    with pytest.raises(ConflictError, match="stop ClickHouse"):
+        writer.member.client.restore_snapshot("s", table="d.t")
+    check_tables([writer], t=20)
+
+    writer.kill()
+    result = writer.member.client.restore_snapshot("s", table="d.t", clickhouse_stopped=True)
+    assert result.needs_clickhouse_start
+    writer.restart()
+    check_tables([writer], t=10)
