@@ -13,7 +13,7 @@ namespace blobpool::server {
 namespace {
 
 // Above what the heap can grow between two calls.
-constexpr std::uint64_t kHeadroom = 192 * kMiB;
+constexpr std::uint64_t kHeadroom = 224 * kMiB;
 // Of the memory limit less the headroom.
 constexpr std::uint64_t kIdleBufferDivisor = 4;
 constexpr std::uint64_t kMinIdleBufferBytes = 8 * kMiB;

@@ -31,30 +31,31 @@ Task<Status> ReplyWriter::write_all(ByteChain content, ByteSource* stream) {
     if (!memory_) memory_ = budget_->replies.try_acquire(size);
     const Duration limit = memory_ ? WaitAllowance::kMaxDuration : kUnbudgetedWaitTime;
     if (co_await allowance_.spend_time(wait, limit)) continue;
-    while (!content.empty())
-      CO_RETURN_IF_ERROR(co_await connection_.encode_output(content, output));
-    CO_RETURN_IF_ERROR(co_await write_to_slow_client(std::exchange(output, {}), stream));
+    CO_RETURN_IF_ERROR(co_await write_to_slow_client(std::exchange(output, {}),
+                                                     std::exchange(content, {}), stream));
   }
   allowance_.record_transfer(size);
   if (stream == nullptr) co_return Status();
   co_return co_await reserve_memory(reserved_size_);
 }
 
-Task<Status> ReplyWriter::write_to_slow_client(ByteChain output, ByteSource* stream) {
+Task<Status> ReplyWriter::write_to_slow_client(ByteChain output, ByteChain content,
+                                               ByteSource* stream) {
   BodySpool spool(*budget_);
-  // The stream's budget accounts for `output` until it is on the disk.
-  const bool is_spooled = co_await spool.append_bytes(output);
+  while (!output.empty() && co_await spool.append_bytes(output)) {
+    output = {};
+    CO_RETURN_IF_ERROR(co_await connection_.encode_output(content, output));
+  }
+  // Until here, the stream's budget has accounted for the bytes.
   if (stream != nullptr) stream->release_memory();
   memory_ = nullptr;
-  if (is_spooled) {
-    output = {};
-    co_return co_await send_spool(spool);
-  }
+  CO_RETURN_IF_ERROR(co_await send_spool(spool));
+  // What the spool has refused.
   while (!output.empty()) {
     co_await connection_.wait_until_writable();
     CO_RETURN_IF_ERROR(connection_.send_output(output));
   }
-  co_return Status();
+  co_return co_await connection_.write_all(std::move(content));
 }
 
 Task<Status> ReplyWriter::send_spool(BodySpool& spool) {

@@ -20,7 +20,8 @@ class ReplyWriter {
   Task<Status> write_all(ByteChain content, ByteSource* stream);
 
  private:
-  Task<Status> write_to_slow_client(ByteChain output, ByteSource* stream);
+  /// `output` is encoded, and `content` follows it.
+  Task<Status> write_to_slow_client(ByteChain output, ByteChain content, ByteSource* stream);
   Task<Status> send_spool(BodySpool& spool);
 
   Connection& connection_;
