@@ -155,7 +155,7 @@ Task<bool> ServerSession::write_response(ReplyWriter& writer, ServerResponse res
     return writer.write_all(std::move(content), stream);
   };
   const auto written = co_await write_message(write, *std::move(header), std::move(response.body));
-  co_return written.has_value();
+  co_return written&& co_await writer.send_spool();
 }
 
 Task<> ServerSession::reply_with_error(int status, Error error) {

@@ -8,6 +8,10 @@ namespace blobpool::http {
 /// A queue of bytes on the disk.
 class BodySpool {
  public:
+  /// Where its user stops appending: one large pack, so that a slow upload costs few more PUTs than
+  /// a fast one.
+  static constexpr std::uint64_t kTargetSize = 36 * kMiB;
+
   explicit BodySpool(ClientBudget& budget)
       : budget_(budget), file_(budget.disk, budget.spool_directory) {}
 

@@ -17,6 +17,7 @@ constexpr Duration kMemoryTimeout = 30s;
 ClientBudget::ClientBudget(std::uint64_t memory_limit, std::filesystem::path directory)
     : small_bodies(memory_limit / 16),
       large_bodies(memory_limit / 8),
+      listings(memory_limit / 16),
       replies(memory_limit / 16),
       slow_uploads(memory_limit / kMemoryPerSlowUpload),
       spool_transfers(kMaxTransferCount),

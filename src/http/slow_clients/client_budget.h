@@ -24,6 +24,8 @@ struct ClientBudget {
   /// Small request bodies have their own budget, so that they never wait behind large ones.
   SharedSemaphore small_bodies;
   SharedSemaphore large_bodies;
+  /// For replies that are being generated, and for the others while they wait for their clients.
+  SharedSemaphore listings;
   SharedSemaphore replies;
   /// Counts the slow uploads that may keep their memory, so that a few never touch the disk.
   SharedSemaphore slow_uploads;

@@ -15,7 +15,7 @@ Task<Status> ReplyWriter::reserve_memory(std::uint64_t size) {
   reserved_size_ = size;
   if (size == 0) memory_ = nullptr;
   if (size == 0 || memory_) co_return Status();
-  CO_ASSIGN_OR_RETURN(memory_, co_await ClientBudget::acquire_memory(budget_->replies, size));
+  CO_ASSIGN_OR_RETURN(memory_, co_await ClientBudget::acquire_memory(budget_->listings, size));
   co_return Status();
 }
 
@@ -26,11 +26,13 @@ Task<Status> ReplyWriter::write_all(ByteChain content, ByteSource* stream) {
   ByteChain output;
   while (!content.empty() || !output.empty()) {
     if (output.empty()) CO_RETURN_IF_ERROR(co_await connection_.encode_output(content, output));
-    CO_RETURN_IF_ERROR(connection_.send_output(output));
-    if (output.empty()) continue;
-    if (!memory_) memory_ = budget_->replies.try_acquire(size);
-    const Duration limit = memory_ ? WaitAllowance::kMaxDuration : kUnbudgetedWaitTime;
-    if (co_await allowance_.spend_time(wait, limit)) continue;
+    if (!spool_) {
+      CO_RETURN_IF_ERROR(connection_.send_output(output));
+      if (output.empty()) continue;
+      if (!memory_) memory_ = budget_->replies.try_acquire(size);
+      const Duration limit = memory_ ? WaitAllowance::kMaxDuration : kUnbudgetedWaitTime;
+      if (co_await allowance_.spend_time(wait, limit)) continue;
+    }
     CO_RETURN_IF_ERROR(co_await write_to_slow_client(std::exchange(output, {}),
                                                      std::exchange(content, {}), stream));
   }
@@ -41,7 +43,7 @@ Task<Status> ReplyWriter::write_all(ByteChain content, ByteSource* stream) {
 
 Task<Status> ReplyWriter::write_to_slow_client(ByteChain output, ByteChain content,
                                                ByteSource* stream) {
-  BodySpool spool(*budget_);
+  BodySpool& spool = spool_ ? *spool_ : spool_.emplace(*budget_);
   while (!output.empty() && co_await spool.append_bytes(output)) {
     output = {};
     CO_RETURN_IF_ERROR(co_await connection_.encode_output(content, output));
@@ -49,7 +51,11 @@ Task<Status> ReplyWriter::write_to_slow_client(ByteChain output, ByteChain conte
   // Until here, the stream's budget has accounted for the bytes.
   if (stream != nullptr) stream->release_memory();
   memory_ = nullptr;
-  CO_RETURN_IF_ERROR(co_await send_spool(spool));
+  // A listing retains its version of the table until it has been generated.
+  const bool is_generated = reserved_size_ > 0;
+  if (is_generated && output.empty() && spool.get_size() < BodySpool::kTargetSize)
+    co_return Status();
+  CO_RETURN_IF_ERROR(co_await send_spool());
   // What the spool has refused.
   while (!output.empty()) {
     co_await connection_.wait_until_writable();
@@ -58,7 +64,10 @@ Task<Status> ReplyWriter::write_to_slow_client(ByteChain output, ByteChain conte
   co_return co_await connection_.write_all(std::move(content));
 }
 
-Task<Status> ReplyWriter::send_spool(BodySpool& spool) {
+Task<Status> ReplyWriter::send_spool() {
+  if (!spool_) co_return Status();
+  memory_ = nullptr;
+  BodySpool& spool = *spool_;
   while (spool.get_size() > 0) {
     co_await connection_.wait_until_writable();
     const SharedSemaphore::Permit transfer = co_await budget_->spool_transfers.acquire(1);
@@ -67,6 +76,7 @@ Task<Status> ReplyWriter::send_spool(BodySpool& spool) {
     CO_RETURN_IF_ERROR(connection_.send_output(output));
     spool.remove_prefix(bytes.size() - output.size());
   }
+  spool_.reset();
   co_return Status();
 }
 

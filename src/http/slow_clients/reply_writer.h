@@ -18,17 +18,19 @@ class ReplyWriter {
   Task<Status> reserve_memory(std::uint64_t size);
   /// `stream` is null, or the source of the reply's body.
   Task<Status> write_all(ByteChain content, ByteSource* stream);
+  /// Sends what write_all() has left in the spool. Call it last.
+  Task<Status> send_spool();
 
  private:
   /// `output` is encoded, and `content` follows it.
   Task<Status> write_to_slow_client(ByteChain output, ByteChain content, ByteSource* stream);
-  Task<Status> send_spool(BodySpool& spool);
 
   Connection& connection_;
   ClientBudget* budget_;
   WaitAllowance allowance_;
   std::uint64_t reserved_size_ = 0;
   SharedSemaphore::Permit memory_;
+  std::optional<BodySpool> spool_;
 };
 
 }  // namespace blobpool::http

@@ -13,8 +13,6 @@ constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr std::uint64_t kMaxUnbudgetedSize = 16 * kKiB;
 // One buffer is being received while the consumer holds the previous one.
 constexpr std::uint64_t kMaxMemorySize = 2 * kBodyBufferSize;
-// One large pack, so that a slow upload costs few more PUTs than a fast one.
-constexpr std::uint64_t kSegmentSize = 36 * kMiB;
 
 std::unexpected<Error> make_truncation_error(const Error& cause) {
   return make_error(ErrorCode::invalid_argument, "the request body is truncated: {}",
@@ -93,7 +91,8 @@ Task<Status> RequestBody::spool_segment() {
 
 Task<Status> RequestBody::fill_spool(BodySpool& spool) {
   reader_.release_buffers();
-  while (!has_spool_failed_ && !reader_.is_body_complete() && spool.get_size() < kSegmentSize) {
+  while (!has_spool_failed_ && !reader_.is_body_complete() &&
+         spool.get_size() < BodySpool::kTargetSize) {
     SharedSemaphore::Permit transfer = co_await budget_->spool_transfers.acquire(1);
     if (!co_await reader_.wait_for_body(0s)) {
       reader_.release_buffers();
