@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kAbandonedUploadAge = 5min;
 constexpr Duration kDrainPollInterval = 10ms;
 // The entries, the XML tree and the text of 1,000 keys.
-constexpr std::uint64_t kListMemorySize = kMiB;
+constexpr std::uint64_t kListMemorySize = 3 * kMiB;
 
 bool continues_upload(Action action) {
   return action == Action::upload_part || action == Action::copy_part ||
