@@ -57,8 +57,8 @@ PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& ow
     const auto query =
         std::make_shared<Query>(Version{NamespaceId{request.origin()}, request.sequence()},
                                 request.table(), runtime_.get_time() + kRelayTimeout);
-    for (const std::uint64_t id : request.excluded_relays()) {
-      query->excluded_relays.insert(NamespaceId{id});
+    for (const auto& relay : request.excluded_relays()) {
+      query->excluded_relays.insert(NamespaceId{relay.namespace_id()});
     }
     CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
     CO_ASSIGN_OR_RETURN(const bool reaches_origin, co_await run_query(query));
@@ -167,7 +167,9 @@ Task<Result<PositionTracker::RelayAnswer>> PositionTracker::request_answer(const
     }
   }
   excluded_relays.insert(own_namespace_.get_id().value());
-  for (const NamespaceId id : excluded_relays) request.add_excluded_relays(std::to_underlying(id));
+  for (const NamespaceId id : excluded_relays) {
+    request.add_excluded_relays()->set_namespace_id(std::to_underlying(id));
+  }
 
   const SourceFollower* source = follower_.find_source(relay);
   if (source != nullptr && !source->get_address().empty()) {
