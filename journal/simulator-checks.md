@@ -63,12 +63,14 @@ no record of a promotion to violate, and the gateway's refusal of writes after a
 | A repair believed one follower's own drops, or a former follower, or kept two versions of one origin under a name. | 7 in 100,000 |
 | Frequent full rounds listed a backlog again faster than it was deleted. | 2 in 100,000 |
 
-One finding has no free fix. A follower shows a source's first part of a new table, crashes, finds the
-source unreadable, and creates that table itself. The part is then absent. To prevent that, a follower
-must either wait for its own head write before it shows a new table, which adds lag and stops while
-its PUTs fail, or create no table while a source is damaged. The second was built and taken out again,
-because one damaged head then blocks every follower's new tables. The check stays strict, and fails
-about one seed in 100,000.
+One finding had no free fix. A follower shows a source's first part of a new table, crashes, finds the
+source unreadable, and creates that table itself. A listing then lacked the part.
+
+| Option | Result |
+|---|---|
+| Commit the table's name before showing its first part | Not built: it adds a head write to the lag, and stops while the follower's PUTs fail. |
+| Create no table in that state | Built and removed: one damaged head blocks every restarted follower's new tables. |
+| Record the tables that appear in that state, and refuse only their listings and absent parts (chosen) | Writes and reads of existing parts continue. |
 
 ## Faults that last
 

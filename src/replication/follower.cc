@@ -57,6 +57,19 @@ Status Follower::check_table_sources(const std::string& table, bool is_write) co
   return {};
 }
 
+Status Follower::check_table_complete(const std::string& table) const {
+  if (own_namespace_.was_drained() ||
+      !get_summary().depends_on_source(table, NamespaceSummary::kUnknownSource))
+    return {};
+  for (const auto& source : sources_ | std::views::values) {
+    if (source->has_caught_up() || !source->get_filter().matches_table(table)) continue;
+    return make_error(ErrorCode::storage_unavailable,
+                      "table={} may lack parts from source={}, which is unreadable", table,
+                      source->get_statistics().source);
+  }
+  return {};
+}
+
 bool Follower::is_replica(const std::string& table) const {
   const std::set<std::string> writers = get_table_writers().get_writers(table);
   return std::ranges::any_of(sources_, [&](const auto& entry) {
@@ -176,6 +189,11 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
         {.deadline = runtime_.get_time() + pool_.get_config().lease_ttl / 2}));
     co_return Status();
   };
+  const auto list_tables = [this] {
+    return get_summary().get_version_vectors() | std::views::keys |
+           std::ranges::to<std::set<std::string>>();
+  };
+  const std::set<std::string> mounted_tables = list_tables();
   sources_.clear();
   copied_handovers_.clear();
   co_await changed.wait_until([&] { return !rule_store_.is_changing(); });
@@ -210,6 +228,13 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
     } else if (lease.is_valid() && are_sources_current()) {
       can_change_rules = true;
       if (has_recovered()) own_namespace_.mark_relinks_recovered();
+      context_.memory.set_incomplete(!own_namespace_.was_drained());
+      if (!own_namespace_.was_drained() && !own_namespace_.is_live()) {
+        std::set<std::string> tables = list_tables();
+        std::erase_if(tables,
+                      [&](const std::string& table) { return mounted_tables.contains(table); });
+        context_.memory.mark_incomplete_tables(std::move(tables));
+      }
       if (!configured_rules_ || !check_rule_removal(rules.current)) own_namespace_.mark_caught_up();
       changed.notify_all();
     }

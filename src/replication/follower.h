@@ -38,6 +38,9 @@ class Follower {
   /// Fails if the member may have lost shown changes of `table`, because their source is
   /// unreadable. A write may create a table that the member has never had.
   [[nodiscard]] Status check_table_sources(const std::string& table, bool is_write) const;
+  /// Fails if a listing of `table`, or the absence of a part, could omit what a crashed holder has
+  /// shown: the table has appeared while a source that can have it too is unreadable.
+  [[nodiscard]] Status check_table_complete(const std::string& table) const;
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;

@@ -153,6 +153,9 @@ Task<Status> RelinkApplier::merge_state(const Head& head) {
     cursor.lost_sequence = get_cursor().lost_sequence;
   }
   CO_RETURN_IF_ERROR(check_active());
+  Transaction creation;
+  for (const std::string& table : tables) creation.skipped_versions.push_back({table});
+  context_.memory.mark_incomplete_tables(context_.memory.list_incomplete_tables(creation));
   CO_ASSIGN_OR_RETURN(tables, co_await adopt_tables(*commit_queue_, own, head, source,
                                                     std::move(tables), cursor, is_stopped_));
 

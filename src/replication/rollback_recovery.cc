@@ -30,6 +30,7 @@ RollbackRecovery::RollbackRecovery(Pool& pool, Namespace& own_namespace, const F
 }
 
 void RollbackRecovery::report_lost_sequence(Sequence sequence) {
+  if (!runtime_.is_enforced(SafetyRule::reissue_after_rollback)) return;
   lost_sequence_ = std::max(lost_sequence_, sequence);
   if (sequence > 0) has_report_.notify_all();
 }

@@ -28,6 +28,7 @@ Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generat
 }  // namespace
 
 Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, Generation generation) {
+  if (!job.get_runtime().is_enforced(SafetyRule::retain_dropped_sources)) co_return Status();
   std::vector<Head*> retained;
   for (MemberHead& member : heads) {
     // Outside the window, another leader of this round may have freed its blobs.

@@ -7,6 +7,7 @@ namespace blobpool::gc {
 
 Task<Result<NamedPacks>> list_named_packs(Job& job, const HeadSet& heads) {
   NamedPacks packs;
+  if (!job.get_runtime().is_enforced(SafetyRule::retain_named_packs)) co_return packs;
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
       job.get_runtime(), heads.size(), kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
         const Head& head = heads[index].head;

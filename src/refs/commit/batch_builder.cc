@@ -54,6 +54,8 @@ std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedReque
   if (!status) return std::unexpected(status.error());
 
   if (!add_own_tables(transaction)) return std::nullopt;
+  if (!transaction.cursor)
+    transaction.dependent_tables = memory_.list_incomplete_tables(transaction);
   skips_versions_ =
       skips_versions_ || !transaction.skipped_versions.empty() || transaction.reissued_sequence > 0;
   has_own_handover_ = has_own_handover_ || !transaction.handovers.empty();

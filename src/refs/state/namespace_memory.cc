@@ -35,7 +35,27 @@ Status NamespaceMemory::check_table_writer(const std::string& table, NamespaceId
   return make_error(ErrorCode::not_mounted, "namespace_id={} is no longer registered", id);
 }
 
+std::set<std::string> NamespaceMemory::list_incomplete_tables(
+    const Transaction& transaction) const {
+  std::set<std::string> tables;
+  if (!is_incomplete_) return tables;
+  for (const NamedRef& put : transaction.puts) tables.insert(put.table);
+  for (const SkippedVersions& skipped : transaction.skipped_versions) tables.insert(skipped.table);
+  std::erase_if(tables, [&](const std::string& table) {
+    return is_hidden_table(table) || state_.summary.get_version_vectors().contains(table);
+  });
+  return tables;
+}
+
+void NamespaceMemory::mark_incomplete_tables(std::set<std::string> tables) {
+  if (tables.empty()) return;
+  apply_relink({.transaction = {.dependent_tables = std::move(tables)},
+                .is_uploaded = [] { return true; },
+                .applied_at = pool_.get_runtime().get_time()});
+}
+
 void NamespaceMemory::apply_relink(PendingRelink relink) {
+  mark_incomplete_tables(list_incomplete_tables(relink.transaction));
   std::optional<FollowCursor> previous_cursor;
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
     previous_cursor =

@@ -55,6 +55,14 @@ class NamespaceMemory {
 
   /// No further transaction gets a sequence up to `sequence`.
   void reserve_sequences(Sequence sequence);
+
+  /// Set while the member serves without having recovered what a crashed holder may have shown.
+  void set_incomplete(bool is_incomplete) { is_incomplete_ = is_incomplete; }
+  /// The tables that `transaction` creates while the memory is incomplete.
+  [[nodiscard]] std::set<std::string> list_incomplete_tables(const Transaction& transaction) const;
+  /// Makes `tables` depend on NamespaceSummary::kUnknownSource, as a pending relink.
+  void mark_incomplete_tables(std::set<std::string> tables);
+
   [[nodiscard]] Sequence get_reserved_sequence() const { return reserved_sequence_; }
   /// What this process skipped at its first mount, or at the latest that found another history.
   [[nodiscard]] bool has_load_gap() const { return load_gap_.has_value(); }
@@ -107,6 +115,7 @@ class NamespaceMemory {
   std::optional<std::set<NamespaceId>> followed_sources_;
   Sequence reserved_sequence_ = 0;
   std::optional<SequenceGap> load_gap_;
+  bool is_incomplete_ = false;
   std::optional<SentBatch> sent_batch_;
   std::function<void(const Transaction*)> observe_transaction_ = [](const Transaction*) {};
   RecentLog recent_log_;

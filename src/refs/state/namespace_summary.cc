@@ -60,11 +60,11 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
   handovers_.add_handovers(transaction.handovers);
   if (transaction.follow_rules) follow_rules_ = *transaction.follow_rules;
-  if (!transaction.cursor) return;
-  const NamespaceId source = transaction.cursor->source;
+  const NamespaceId source = transaction.cursor ? transaction.cursor->source : kUnknownSource;
   for (const std::string& table : transaction.dependent_tables) {
     dependent_tables_[source].insert(table);
   }
+  if (!transaction.cursor) return;
   for (const NamedRef& put : transaction.puts) {
     if (put.ref.version.origin != source) relayed_tables_[source].insert(put.table);
   }

@@ -22,6 +22,9 @@ bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count
 /// SummaryRecords.
 class NamespaceSummary {
  public:
+  /// The tables that depend on it have appeared while a source could not be read after a crash.
+  static constexpr NamespaceId kUnknownSource{};
+
   /// The newest sequence of each origin.
   using VersionVector = absl::btree_map<NamespaceId, Sequence>;
 

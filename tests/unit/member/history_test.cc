@@ -136,12 +136,18 @@ TEST_F(HistoryTest, RuleOfAnUnreadableSourceStaysUntilItsRelinksAreRecovered) {
   fixture.bucket.put_body(key, Bytes("damage"));
 
   follower = &fixture.start_live_member("follower", {}, "disk");
-  EXPECT_TRUE(fixture.time.run(follower->member->list_parts("t", {})).error().is_transient());
+  insert_part(*follower, "own", "own");
+  follower->kill();
+  follower = &fixture.start_live_member("follower", {}, "disk");
+  EXPECT_TRUE(read_part(*follower, "own", ""));
+  EXPECT_TRUE(has_error(read_part(*follower, "p", ""), ErrorCode::storage_unavailable));
+  EXPECT_TRUE(has_error(fixture.time.run(follower->member->list_parts("t", {})),
+                        ErrorCode::storage_unavailable));
   fixture.bucket.put_body(key, head);
   wait_for_convergence();
   insert_part(fixture.start_live_member("writer"), "later", "later");
   wait_for_convergence();
-  EXPECT_THAT(fixture.list_part_names(*follower, "t"), ElementsAre("p"));
+  EXPECT_THAT(fixture.list_part_names(*follower, "t"), ElementsAre("own", "p"));
 }
 
 TEST_F(HistoryTest, WiderRuleTakesNothingFromADroppedSource) {

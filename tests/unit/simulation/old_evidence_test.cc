@@ -34,7 +34,7 @@ TEST(OldEvidenceTest, RelinkWhoseProofArrivesGenerationsLateIsUnproven) {
     Server& source = *cluster.list_running_servers("a").front();
     Server& replica = *cluster.list_running_servers("b").front();
     EXPECT_TRUE(co_await attempt_write(cluster, source, insert));
-    co_await cluster.get_runtime().sleep_for(1s);
+    co_await cluster.get_runtime().sleep_for(4s);  // A renewal confirms the batch.
     cluster.get_bucket().add_fault(
         {.kind = FaultKind::stall_reply,
          .duration = 9s,
