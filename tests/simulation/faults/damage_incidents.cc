@@ -1,0 +1,182 @@
+// The incidents in which an object of the bucket is damaged, lost or replaced.
+
+#include <algorithm>
+
+#include "simulation/faults/incidents.h"
+#include "simulation/random_choice.h"
+
+namespace blobpool::simulation {
+
+// The other members restart, and must serve a table that does not depend on the damaged head.
+Task<> Incidents::damage_stopped_head() {
+  MemberScenario& source = draw_writer();
+  const auto insert_into_own_table = [&](MemberScenario& member) -> Task<> {
+    Write write = make_insert();
+    const std::string& table = get_insert(write).name.first = "own_" + member.name;
+    if (can_write(member, table)) co_await commit_write(member, write);
+  };
+  const std::string disk = co_await liveness_.kill_member(source);
+  for (MemberScenario& member : cluster_.get_scenario().members) {
+    if (&member != &source) co_await insert_into_own_table(member);
+  }
+  co_await cluster_.get_runtime().sleep_for(2s);
+  const std::string key = make_head_key(history_.find_namespace(source.name)->id);
+  const emulator::StoredObject object = *bucket_.get_objects().find_object(key);
+  std::string damaged(object.body.flatten().get_view());
+  damaged.back() ^= 1;
+  bucket_.put_body(key, Bytes(std::move(damaged)));
+  for (MemberScenario& member : cluster_.get_scenario().members) {
+    if (&member == &source) continue;
+    cluster_.start_server(member, co_await liveness_.kill_member(member));
+    co_await insert_into_own_table(member);
+  }
+  std::ignore = bucket_.get_objects().put_object(key, object);
+  cluster_.start_server(source, disk);
+}
+
+// The writes after the restored version are lost. Those after the restore are as safe as any.
+Task<> Incidents::restore_earlier_head() {
+  MemberScenario& member = draw_writer();
+  Write first = make_insert();
+  co_await commit_write(member, first);
+  const NamespaceHistory saved = *history_.find_namespace(member.name);
+  const std::string key = make_head_key(saved.id);
+  const emulator::StoredObject object = *bucket_.get_objects().find_object(key);
+  const auto insert_parts = [&]() -> Task<> {
+    for (int count = 0; count < 5; ++count) {
+      Write write = make_insert();
+      co_await commit_write(member, write);
+    }
+  };
+  co_await insert_parts();
+  if (draw_boolean(cluster_.get_random())) co_await drop_parts(member, {get_insert(first).name});
+  co_await cluster_.get_runtime().sleep_for(draw_duration(cluster_.get_random(), 100ms, 2s));
+  const std::string disk = co_await liveness_.kill_member(member);
+  // Otherwise the collector may delete objects that the version names, and the pool needs a repair.
+  const std::vector<ContentKey> log_keys = history_.namespaces.at(saved.id).head.get_log_keys();
+  const auto is_retained = [&](const ContentKey& log_key) {
+    return is_in_window(log_key.generation, cluster_.get_generation()) ||
+           std::ranges::contains(log_keys, log_key);
+  };
+  BucketChecker& checker = cluster_.get_bucket_checker();
+  const auto pack_keys = checker.list_pack_keys(history_.namespaces.at(saved.id).head);
+  const auto is_pack_retained = [&](const std::string& pack_key) {
+    return is_retained(parse_content_key(pack_key).value()) || pack_keys.contains(pack_key);
+  };
+  if (is_in_window(saved.head.generation, cluster_.get_generation()) &&
+      std::ranges::all_of(saved.head.get_log_keys(), is_retained) &&
+      std::ranges::all_of(checker.list_pack_keys(saved.head), is_pack_retained)) {
+    recorder_.record_probe("operator", "head_rolled_back");
+    std::ignore = bucket_.get_objects().put_object(key, object);
+    checker.restore_history(saved);
+  }
+  cluster_.start_server(member, disk);
+  co_await insert_parts();
+
+  const NamespaceHistory& own = history_.namespaces.at(saved.id);
+  co_await liveness_.wait_until_clear(
+      "lost_refs_remain", kConvergenceTimeout, [&]() -> Task<std::string> {
+        const RefSet lost =
+            history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()}) &
+            ~own.states.back().live;
+        for (const auto& [id, follower] : history_.namespaces) {
+          if (!follower.is_retired() && (follower.states.back().live & lost).any() &&
+              history_.has_follow_path(follower, own, kTables.front())) {
+            co_return "member=" + follower.member;
+          }
+        }
+        co_return "";
+      });
+}
+
+// The new stamp makes an acknowledged batch look late. A follower can tell that it was not. In a
+// pool of one member the batch may be void, and then a snapshot must restore it.
+Task<> Incidents::restamp_dead_head() {
+  MemberScenario& member = draw_writer();
+  Write write = make_insert();
+  const std::string key = make_head_key((co_await commit_write(member, write)).namespace_id);
+  co_await cluster_.get_runtime().sleep_for(draw_duration(cluster_.get_random(), 1ms, 100ms));
+  const std::string disk = co_await liveness_.kill_member(member);
+  // So that nobody fences or confirms the head first.
+  const Duration outage = 2 * cluster_.get_scenario().lease_ttl;
+  bucket_.add_fault({.kind = emulator::FaultKind::error,
+                     .duration = outage,
+                     .key_prefix = key,
+                     .operations = {emulator::FaultOperation::put}});
+  co_await cluster_.get_runtime().sleep_for(outage);
+  const RefId id = history_.catalog.get_ref_count() - 1;
+  const auto has_ref = [&](const auto& entry) { return entry.second.states.back().live[id]; };
+  const bool is_alone = cluster_.get_scenario().members.size() == 1;
+  if (is_alone || std::ranges::count_if(history_.namespaces, has_ref) > 1) {
+    bucket_.put_body(key, bucket_.find_body(key).value());
+  }
+  cluster_.start_server(member, disk);
+  NamespaceHistory& own = history_.namespaces.at(history_.catalog.get_ref(id).ref.version.origin);
+  if (!is_alone || !own.last_batch) co_return;
+
+  own.published_index = own.confirmed_index = own.last_batch->first_index - 1;
+  co_await liveness_.run_on_member(
+      member, "void_batch_lost", kRecoveryTimeout, [&](Server& server) -> Task<Status> {
+        TrackedWrite& restore = cluster_.get_write_checker().add_write(cluster_.begin_call(server));
+        WriteChecker::begin_attempt(restore, server.history, write.steps);
+        if (!own.states.back().live[id]) {
+          const auto snapshots = (co_await server.member->get_status()).void_snapshots;
+          CO_RETURN_IF_ERROR(co_await server.member->restore_snapshot(
+              snapshots.empty() ? "" : *snapshots.rbegin(), ""));
+          recorder_.record_probe("operator", "void_snapshot_restored");
+        }
+        co_return co_await Client(cluster_, server)
+            .read_part(get_insert(write).name, /*is_whole=*/true);
+      });
+}
+
+// The collector must free a later part, which the lost manifest cannot name.
+Task<> Incidents::lose_manifest() {
+  MemberScenario& member = draw_writer();
+  Write damaged = make_insert();
+  co_await commit_write(member, damaged);
+  const ManifestId manifest = co_await wait_for_upload(member, get_insert(damaged).name);
+  lose_object(make_blob_key(manifest.blob));
+  co_await liveness_.wait_for_generations("collector_stuck", 3 * kEvidenceWindow, [&] {
+    return history_.find_namespace(member.name)->head.generation >
+                   manifest.blob.generation + kEvidenceWindow + 1
+               ? ""
+               : "no later generation";
+  });
+
+  Write garbage = make_insert();
+  co_await commit_write(member, garbage);
+  const std::string key =
+      make_blob_key((co_await wait_for_upload(member, get_insert(garbage).name)).blob);
+  co_await drop_part_everywhere(get_insert(garbage).name);
+  co_await liveness_.wait_for_generations(
+      "damage_stops_collection", liveness_.get_reclamation_bound(),
+      [&] { return bucket_.find_body(key) ? "key=" + key : ""; });
+  if (!co_await try_repair()) co_await drop_part_everywhere(get_insert(damaged).name);
+}
+
+// Once fsck has reported a lost blob, an insert of the same bytes must upload them again.
+Task<> Incidents::lose_blob() {
+  MemberScenario& member = draw_writer();
+  const std::size_t chunk_size = cluster_.get_scenario().tuning.chunk_size;
+  Write write = make_insert(draw_value<std::size_t>(
+      cluster_.get_random(), {100, chunk_size == 0 ? kMinDeduplicatedChunkSize : 10 * chunk_size}));
+  Write repeated{write.steps, write.plan};
+  const RefName name = get_insert(write).name;
+  co_await commit_write(member, write);
+  const Manifest& manifest = history_.manifest_contents.at(co_await wait_for_upload(member, name));
+  const std::string key = make_blob_key(manifest.files.front().chunks.front().location.blob);
+  lose_object(key);
+
+  co_await liveness_.wait_for_collector("damage_not_reported", [&]() -> Task<std::string> {
+    Member& reporter = *cluster_.list_running_servers(member.name).front()->member;
+    const auto report =
+        co_await (co_await reporter.get_maintenance()).value()->check_pool({.is_deep = true});
+    if (!report) co_return format_as(report.error());
+    co_return std::ranges::contains(report->problems, key, &Problem::key) ? "" : "key=" + key;
+  });
+  if (!co_await try_repair()) co_await drop_parts(member, {name});
+  co_await commit_write(member, repeated);
+}
+
+}  // namespace blobpool::simulation
