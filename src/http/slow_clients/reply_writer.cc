@@ -5,7 +5,8 @@
 namespace blobpool::http {
 namespace {
 
-// The allowance of a reply that finds the budget used up by others that wait for their clients.
+// The allowance of a reply that finds the budget used up by others that wait for their clients,
+// and of a listing, for whose memory others may be queued.
 constexpr Duration kUnbudgetedWaitTime = 20ms;
 
 }  // namespace
@@ -30,7 +31,8 @@ Task<Status> ReplyWriter::write_all(ByteChain content, ByteSource* stream) {
       CO_RETURN_IF_ERROR(connection_.send_output(output));
       if (output.empty()) continue;
       if (!memory_) memory_ = budget_->replies.try_acquire(size);
-      const Duration limit = memory_ ? WaitAllowance::kMaxDuration : kUnbudgetedWaitTime;
+      const Duration limit =
+          memory_ && reserved_size_ == 0 ? WaitAllowance::kMaxDuration : kUnbudgetedWaitTime;
       if (co_await allowance_.spend_time(wait, limit)) continue;
     }
     CO_RETURN_IF_ERROR(co_await write_to_slow_client(std::exchange(output, {}),
