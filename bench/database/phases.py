@@ -1,15 +1,26 @@
 """The phases of the fleet benchmark."""
 
 import time
-from contextlib import suppress
 
 from data_path.measurement import Report, summarize_latencies
 
+from database.shapes import Shape
 from database.traffic import LARGE_INSERT, SMALL_INSERT, Table, Traffic
 from harness import EmulatorControl, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 
 SECONDS_PER_MONTH = 30 * 24 * 3600
+
+
+def try_insert(traffic: Traffic, table: Table, shape: Shape) -> bool:
+    """Returns False if the mount refuses the insert, because the store is down or overloaded."""
+    try:
+        traffic.insert_rows(table, shape)
+    except ClickHouseError as error:
+        if "Resource temporarily unavailable" not in str(error):
+            raise
+        return False
+    return True
 
 
 def measure_steady_state(traffic: Traffic, emulator: EmulatorControl, seconds: float) -> Report:
@@ -34,16 +45,11 @@ def measure_steady_state(traffic: Traffic, emulator: EmulatorControl, seconds: f
 def measure_readiness(traffic: Traffic) -> Report:
     """Returns the seconds until every writer has committed a new insert, and until every table on
     every server then counts all acknowledged rows."""
-
-    def try_insert(table: Table) -> bool:
-        with suppress(ClickHouseError):
-            traffic.insert_rows(table, SMALL_INSERT)
-            return True
-        return False
-
     start_time = time.monotonic()
     map_in_parallel(
-        lambda table: wait_until(lambda: try_insert(table), "an insert succeeds"),
+        lambda table: wait_until(
+            lambda: try_insert(traffic, table, SMALL_INSERT), "an insert succeeds"
+        ),
         traffic.tables[: len(traffic.writers)],
     )
     report = {"every_writer_inserts_s": time.monotonic() - start_time}
@@ -69,8 +75,7 @@ def measure_ingest_ceiling(
         insert_count = 0
         while time.monotonic() < start_time + seconds:
             table_index = (client_index + insert_count * client_count) % len(traffic.tables)
-            traffic.insert_rows(traffic.tables[table_index], LARGE_INSERT)
-            insert_count += 1
+            insert_count += try_insert(traffic, traffic.tables[table_index], LARGE_INSERT)
         return insert_count
 
     insert_count = sum(map_in_parallel(run_client, range(client_count), thread_count=client_count))
