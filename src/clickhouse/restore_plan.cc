@@ -14,11 +14,32 @@ struct TargetTable {
   bool exists = false;
 };
 
+/// The copy of a materialized view would write to the original's target table.
+Task<Status> check_copy(Member& member, std::string snapshot, std::string table) {
+  constexpr std::string_view kViewKeywords = "ATTACH MATERIALIZED VIEW";
+  CO_ASSIGN_OR_RETURN(const auto reader,
+                      co_await member.open_part(table, std::string(filesystem::kDefinitionRef),
+                                                {.snapshot = snapshot}));
+  for (const FileInfo& file : reader->list_files()) {
+    CO_ASSIGN_OR_RETURN(
+        const auto stream,
+        reader->read_file(file.path, {0, std::min(file.size, kViewKeywords.size())}));
+    CO_ASSIGN_OR_RETURN(const ByteChain keywords, co_await read_all(*stream, kViewKeywords.size()));
+    if (keywords.flatten().get_view() != kViewKeywords) continue;
+    co_return make_error(ErrorCode::invalid_argument,
+                         "table={} is a materialized view, whose copy would duplicate its inserts; "
+                         "restore its target table under another name instead",
+                         table);
+  }
+  co_return Status();
+}
+
 Task<Result<std::optional<TargetTable>>> find_target(Member& member, std::string snapshot,
                                                      std::string source, std::string target) {
   CO_ASSIGN_OR_RETURN(const auto saved, co_await find_definition(member, source, snapshot));
   CO_ASSIGN_OR_RETURN(const auto current, co_await find_definition(member, target, ""));
   if (!saved && !current) co_return std::nullopt;
+  if (saved && source != target) CO_RETURN_IF_ERROR(co_await check_copy(member, snapshot, source));
   if (const auto ref = filesystem::parse_clickhouse_ref(target, saved ? *saved : *current);
       ref && !ref->table.empty()) {
     co_return TargetTable{{ref->database, ref->table}, current.has_value()};

@@ -31,7 +31,8 @@ def create_saved_tables(server):
     server.run_query("CREATE DATABASE d")
     for table in ["d.t", "d.other"]:
         server.run_query(
-            f"CREATE TABLE {table} (id UInt64, value UInt64 DEFAULT id) ENGINE = MergeTree ORDER BY id"
+            f"CREATE TABLE {table} (id UInt64, value UInt64 DEFAULT id)"
+            " ENGINE = MergeTree ORDER BY id"
         )
         insert_rows(server, table, 0)
     server.member.client.create_snapshot("s")
@@ -45,7 +46,7 @@ def servers(fleet):
 
 
 def check_tables(servers, **row_counts):
-    """Each table has the ids below its row count: at once on the writer, and then on the readers."""
+    """Each table has the ids below its row count: at once on the writer, and then on readers."""
     writer, *readers = servers
     for table, row_count in row_counts.items():
         query = f"SELECT id, value FROM d.{table} ORDER BY id"
@@ -127,10 +128,12 @@ def test_whole_restore_returns_a_dropped_database_and_keeps_a_newer_one(servers)
     check_tables(servers, t=20, a_view=20, rows=20)
 
 
-def test_view_with_a_pending_drop_is_restored_after_a_restart(servers):
+def test_materialized_view_is_restored_only_with_its_name_and_uuid(servers):
     writer, _ = servers
     writer.run_query(CREATE_MATERIALIZED_VIEW)
     writer.member.client.create_snapshot("view")
+    with pytest.raises(InvalidArgumentError, match="is a materialized view"):
+        writer.member.client.restore_snapshot("view", table="d.rows", to_table="d.copy")
     writer.run_query("DROP TABLE d.rows")
     with pytest.raises(ConflictError, match="not finished dropping the materialized view"):
         writer.member.client.restore_snapshot("view")

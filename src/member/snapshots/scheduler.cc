@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "gc/round/head_set.h"
 #include "member/snapshots/snapshots.h"
 
 namespace blobpool {
@@ -91,13 +92,16 @@ Task<Status> SnapshotScheduler::delete_expired_snapshots(WallTime now) {
 }
 
 Result<std::vector<WallTime>> SnapshotScheduler::list_snapshot_times() const {
-  ASSIGN_OR_RETURN(const std::vector<SnapshotInfo> snapshots, list_snapshots(services_));
+  ASSIGN_OR_RETURN(const NamespaceState* state, services_.own_namespace.get_live_state());
+  const LayeredRefs::Tables& tables = state->refs.get_tables();
   std::vector<WallTime> times;
-  for (const SnapshotInfo& snapshot : snapshots) {
-    absl::Time time;
-    if (absl::ParseTime(make_name_format(), snapshot.name, &time, nullptr)) {
+  // Visits only the first table of each snapshot.
+  for (auto table = tables.begin(); table != tables.end() && is_hidden_table(table->first);) {
+    const std::string name = gc::TableName::parse(table->first).snapshot;
+    if (absl::Time time; absl::ParseTime(make_name_format(), name, &time, nullptr)) {
       times.emplace_back(std::chrono::milliseconds(absl::ToUnixMillis(time)));
     }
+    table = tables.lower_bound(kHiddenTablePrefix + name + char{kHiddenTablePrefix + 1});
   }
   return times;
 }

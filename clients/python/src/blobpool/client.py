@@ -94,8 +94,8 @@ class Client(ReadClient):
     ) -> models.RestoreResult:
         """Makes the snapshot's tables, or only `table`, equal to the snapshot, atomically.
 
-        `to_table` is an unused name that the table gets instead. `clickhouse_stopped` states that the
-        ClickHouse on the member's mount is stopped.
+        `to_table` is an unused name that the table gets instead. `clickhouse_stopped` states
+        that the ClickHouse on the member's mount is stopped.
         """
         target = make_target(
             f"{_make_snapshot_path(name)}/restore",
