@@ -48,6 +48,11 @@ the last commit released. *Late staging* uploads small parts only when their com
 | 16, 60 ms | 83, 192, 26 | 84, 187, 28 | 78, 203, 10 | 78, 195, 10 |
 | Open loop, 100 a second | 96, 146, 38 | 100, 142, 37 | 99, 156, 10 | 97, 153, 10 |
 
+That window opened only if 60% of the released callers returned in it. Real ClickHouse clients on a busy
+machine took 30 to 60 ms, so it stayed closed: 70 inserts a second with merges, and 78 without. It is now
+65% of a commit, and open while calls arrive three times as often inside it as outside: 72 to 84, and 93.
+Not waiting for the slowest eighth of the callers split them into two groups again.
+
 ## Reads and uploads
 
 Real ClickHouse. The machine was busy, so these are counts and CPU times.

@@ -6,34 +6,39 @@
 namespace blobpool::filesystem {
 namespace {
 
-// Of a commit's duration. At most this share of independent callers arrives in the window.
-constexpr double kWindowShare = 0.4;
-constexpr double kMinReturnedShare = 0.6;
-constexpr Duration kMaxWindow = 50ms;
-constexpr double kSmoothingFactor = 0.125;
+// Of a commit's duration. Waiting for a whole one would gain nothing.
+constexpr double kWindowShare = 0.65;
+constexpr Duration kMaxWindow = 80ms;
+// Independent callers arrive as often outside the window as inside it.
+constexpr double kMinRateRatio = 3;
+constexpr double kSmoothingFactor = 0.0625;
 
 }  // namespace
 
 void CommitWindow::record_arrival(TimePoint now) {
-  if (now <= end_time_ && returned_count_ < released_count_) ++returned_count_;
+  ++(now <= end_time_ ? inside_ : outside_).arrival_count;
+  if (missing_count_ > 0) --missing_count_;
 }
 
 void CommitWindow::record_commit(TimePoint start_time, TimePoint now, std::size_t released_count) {
-  const auto add_sample = [](double& average, auto sample) {
-    average = std::lerp(average, static_cast<double>(sample), kSmoothingFactor);
-  };
   const double seconds = to_seconds(now - start_time);
-  commit_seconds_ = commit_seconds_ == 0 ? seconds : commit_seconds_;
-  add_sample(commit_seconds_, seconds);
-  add_sample(released_average_, std::exchange(released_count_, released_count));
-  add_sample(returned_average_, std::exchange(returned_count_, 0));
+  if (commit_seconds_ == 0) {
+    commit_seconds_ = seconds;
+    outside_ = {};  // No window has preceded these arrivals.
+  } else {
+    // Only the commit counts, so that an idle period does not lower the rate outside the window.
+    outside_.seconds += to_seconds(now - std::clamp(end_time_, start_time, now));
+  }
+  commit_seconds_ = std::lerp(commit_seconds_, seconds, kSmoothingFactor);
+  for (Interval* interval : {&inside_, &outside_}) {
+    interval->arrival_count *= 1 - kSmoothingFactor;
+    interval->seconds *= 1 - kSmoothingFactor;
+  }
+  const bool is_open = inside_.arrival_count * outside_.seconds >
+                       kMinRateRatio * outside_.arrival_count * inside_.seconds;
+  missing_count_ = is_open ? released_count : 0;
   end_time_ = now + std::min(from_seconds(commit_seconds_ * kWindowShare), kMaxWindow);
-}
-
-TimePoint CommitWindow::get_end() const {
-  const bool is_open = returned_count_ < released_count_ &&
-                       returned_average_ > kMinReturnedShare * released_average_;
-  return is_open ? end_time_ : TimePoint::min();
+  inside_.seconds += to_seconds(end_time_ - now);
 }
 
 }  // namespace blobpool::filesystem

@@ -10,24 +10,30 @@ namespace blobpool::filesystem {
 ///
 /// Clients that write in a loop otherwise form two groups which take turns, so that each waits for
 /// two commits. Independent clients gain nothing from waiting, so the window is open only while
-/// most released callers do return within it. journal/mount.md has the figures.
+/// calls arrive much more often within it. journal/mount.md has the figures.
 class CommitWindow {
  public:
   void record_arrival(TimePoint now);
   void record_commit(TimePoint start_time, TimePoint now, std::size_t released_count);
 
   /// The next commit should not begin earlier.
-  [[nodiscard]] TimePoint get_end() const;
+  [[nodiscard]] TimePoint get_end() const {
+    return missing_count_ > 0 ? end_time_ : TimePoint::min();
+  }
 
  private:
-  /// Moving averages.
-  double commit_seconds_ = 0;
-  double released_average_ = 0;
-  double returned_average_ = 0;
+  /// Sums that decay with each commit.
+  struct Interval {
+    double arrival_count = 0;
+    double seconds = 0;
+  };
 
+  Interval inside_;
+  Interval outside_;
+  /// A moving average.
+  double commit_seconds_ = 0;
   TimePoint end_time_ = TimePoint::min();
-  std::size_t released_count_ = 0;
-  std::size_t returned_count_ = 0;
+  std::size_t missing_count_ = 0;
 };
 
 }  // namespace blobpool::filesystem
