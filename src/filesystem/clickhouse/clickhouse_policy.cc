@@ -140,7 +140,7 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
 void ClickHousePolicy::observe_open(Node& node) {
   if (node.name != "format_version.txt") return;
   held_files_.roll_back_files(*node.parent);
-  covering_drops_.release_drops(*node.parent);
+  covering_drops_.complete_drops(*node.parent);
 }
 
 // A record of type 1 adds a block. Without its part, it would make ClickHouse discard the retry.

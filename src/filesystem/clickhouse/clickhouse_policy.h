@@ -76,7 +76,7 @@ class ClickHousePolicy final : public Policy {
   Tree& tree_;
   ContentStore& contents_;
   DiskLayout layout_;
-  CoveringDrops covering_drops_{runtime_};
+  CoveringDrops covering_drops_{runtime_, tree_};
   HeldFiles held_files_{runtime_, tree_};
   std::map<ThreadId, PartGroup> groups_;
 };

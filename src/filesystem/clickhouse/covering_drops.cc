@@ -38,7 +38,14 @@ void CoveringDrops::observe_rename(Node& part, std::string_view old_name) {
   });
 }
 
-void CoveringDrops::release_drops(const Node& directory) {
+void CoveringDrops::complete_drops(const Node& directory) {
+  for (const Drop& drop : drops_) {
+    if (drop.directory != directory.inode || runtime_.get_time() >= drop.deadline) continue;
+    for (const auto& [name, child] : auto(directory.children)) {
+      const std::optional<PartName> part = PartName::parse(name);
+      if (part && drop.name.covers(*part)) tree_.remove_node(*child);
+    }
+  }
   release_matching(directory, [](const Drop& /*drop*/) { return true; });
 }
 

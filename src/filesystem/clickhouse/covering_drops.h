@@ -11,12 +11,12 @@ namespace blobpool::filesystem {
 /// on readers and after a crash.
 class CoveringDrops {
  public:
-  explicit CoveringDrops(Runtime& runtime) : runtime_(runtime) {}
+  CoveringDrops(Runtime& runtime, Tree& tree) : runtime_(runtime), tree_(tree) {}
 
   /// Call it after each rename of a part, which may be its removal.
   void observe_rename(Node& part, std::string_view old_name);
-  /// ClickHouse loads the table, and so uses whatever parts are left.
-  void release_drops(const Node& directory);
+  /// Removes the covered parts that a killed ClickHouse has left, before it loads the table again.
+  void complete_drops(const Node& directory);
 
  private:
   struct Drop {
@@ -29,6 +29,7 @@ class CoveringDrops {
   void release_matching(const Node& directory, const std::function<bool(const Drop&)>& predicate);
 
   Runtime& runtime_;
+  Tree& tree_;
   std::vector<Drop> drops_;
 };
 

@@ -3,6 +3,7 @@
 import functools
 import time
 
+from clickhouse_checks import wait_for_rows
 from harness import wait_until
 
 # Longer than the lease, so that the collector passes the member.
@@ -32,13 +33,12 @@ def pause_reader(run, is_member):
 
 
 def throttle_store(run):
-    with (
-        run.disrupt_servers(run.writer),
-        run.fleet.cluster.emulator.inject_fault(
-            "throttle", probability=run.generator.choice([0.8, 1])
-        ),
-    ):
-        time.sleep(run.storm_seconds)
+    probability = run.generator.choice([0.8, 1])
+    run.writer.run_query("CREATE TABLE IF NOT EXISTS d.probe (id UInt8) ORDER BY id")
+    with run.disrupt_servers(run.writer):
+        with run.fleet.cluster.emulator.inject_fault("throttle", probability=probability):
+            time.sleep(run.storm_seconds)
+        wait_for_rows(run.writer, "INSERT INTO d.probe VALUES (1)", [])
 
 
 def promote_standby(run, is_writer_killed):

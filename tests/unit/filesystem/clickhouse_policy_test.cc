@@ -105,6 +105,21 @@ TEST_F(ClickHousePolicyTest, CoveringPartIsNotDroppedBeforeThePartsThatItCovers)
   EXPECT_THAT(list_refs(), IsEmpty());
 }
 
+TEST_F(ClickHousePolicyTest, LoadOfTableRemovesThePartsOfRemovedCoveringPart) {
+  for (const std::string name : {"all_1_1_0", "all_2_2_0"}) {
+    stage_part("tmp_insert_" + name);
+    rename_part("tmp_insert_" + name, name);
+  }
+  stage_part("tmp_empty_all_1_1_1", 0);
+  rename_part("tmp_empty_all_1_1_1", "all_1_1_1");
+  rename_part("all_1_1_1", "delete_tmp_all_1_1_1");
+  const Inode version_file =
+      fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
+  ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+  fixture.time.run_for(1s);
+  EXPECT_THAT(list_refs(), ElementsAre("all_2_2_0"));
+}
+
 TEST_F(ClickHousePolicyTest, MutationIsDurableWithItsLastPart) {
   for (const std::string name : {"all_1_1_0", "all_2_2_0", "all_1_2_1", "all_3_3_0"}) {
     stage_part("tmp_merge_" + name);
