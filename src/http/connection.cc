@@ -176,6 +176,11 @@ void Connection::abort_operations(std::string_view reason) {
   std::ignore = socket_.close(error);
 }
 
+std::size_t Connection::get_input_size() const {
+  error_code error;
+  return socket_.available(error);
+}
+
 bool Connection::is_stale() {
   char byte = 0;
   return ::recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) >= 0 || errno != EAGAIN;

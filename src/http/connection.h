@@ -54,6 +54,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// True if the peer has closed the connection or sent unread bytes. Callable from any thread
   /// while there is no pending operation and no deadline.
   [[nodiscard]] bool is_stale();
+  /// The bytes in the socket's receive queue, including those of TLS records.
+  [[nodiscard]] std::size_t get_input_size() const;
 
  private:
   Task<Status> start_tls(TlsContext context, std::optional<std::string> server_name);

@@ -164,6 +164,10 @@ Task<bool> MessageReader::wait_for_body(Duration timeout) {
   co_return has_body.value_or(true);
 }
 
+bool MessageReader::has_received_body() const {
+  return remaining_size_ && input_.size() + connection_.get_input_size() >= *remaining_size_;
+}
+
 void MessageReader::release_buffers() {
   body_buffer_ = {};
   body_buffer_offset_ = 0;

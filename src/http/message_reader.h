@@ -49,6 +49,8 @@ class MessageReader {
   Task<Result<Bytes>> read_whole_body(std::uint64_t max_size);
 
   [[nodiscard]] bool is_body_complete() const;
+  /// True if the rest of a body with a Content-Length is buffered or in the socket.
+  [[nodiscard]] bool has_received_body() const;
   /// Absent unless the message has a Content-Length.
   [[nodiscard]] std::optional<std::uint64_t> get_remaining_size() const { return remaining_size_; }
   [[nodiscard]] bool has_buffered_input() const { return input_.size() > 0; }

@@ -40,6 +40,17 @@ Task<> run_upload(BlobContext& context, BlobKey key, Pack pack,
   first_result.set_value(status);
 }
 
+/// The parts of a shared pack return their small memory when their commits begin, which can be
+/// before the end of its PUT. Returns false if the bulk memory cannot replace it.
+bool reserve_pack_memory(BlobContext& context, Pack& pack) {
+  if (pack.get_size() <= pack.memory.get_units() + kMaxSmallPackSize) return true;
+  auto memory =
+      context.bulk_upload_memory.try_acquire({}, pack.get_size() - pack.memory.get_units());
+  if (!memory) return false;
+  pack.memory.merge(*std::move(memory));
+  return true;
+}
+
 }  // namespace
 
 std::uint32_t Pack::append_pack(Pack other) {
@@ -75,11 +86,12 @@ Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
       key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime));
   for (const auto& pin : pins) pin->add_upload(upload);
   const Future<Status> first_result(runtime);
+  const bool is_budgeted = reserve_pack_memory(context, pack);
   runtime.spawn(run_upload(context, key, std::move(pack), upload, upload->result, first_result));
 
   const WritePin& pin = *pins.front();
   const std::optional<Duration> delay = pin.get_commit_delay(size);
-  if (delay && !co_await first_result.wait(upload->start_time + *delay) &&
+  if (is_budgeted && delay && !co_await first_result.wait(upload->start_time + *delay) &&
       pin.get_commit_delay(size)) {
     co_return Status();
   }

@@ -1,6 +1,7 @@
 #include "http/slow_clients/client_budget.h"
 
 #include "base/errors.h"
+#include "base/hashing.h"
 
 namespace blobpool::http {
 namespace {
@@ -11,6 +12,8 @@ constexpr std::size_t kDiskThreadCount = 4;
 constexpr std::uint64_t kMaxTransferCount = 4 * kDiskThreadCount;
 // Three times the timeout of a request to the store, after which a holder has given up.
 constexpr Duration kMemoryTimeout = 30s;
+// One table in this many shares the queue of a hot one.
+constexpr std::size_t kDirectoryShareCount = 4096;
 
 }  // namespace
 
@@ -22,7 +25,16 @@ ClientBudget::ClientBudget(std::uint64_t memory_limit, std::filesystem::path dir
       slow_uploads(memory_limit / kMemoryPerSlowUpload),
       spool_transfers(kMaxTransferCount),
       spool_directory(std::move(directory)),
-      disk(kDiskThreadCount) {}
+      disk(kDiskThreadCount) {
+  while (directory_shares_.size() < kDirectoryShareCount) {
+    directory_shares_.emplace_back(memory_limit / 16 / 4 * 3);
+  }
+}
+
+SharedSemaphore& ClientBudget::get_directory_share(std::string_view target) {
+  const std::string_view directory = target.substr(0, target.rfind('/', target.find('?')));
+  return directory_shares_[compute_checksum(directory) % kDirectoryShareCount];
+}
 
 Task<Result<SharedSemaphore::Permit>> ClientBudget::acquire_memory(SharedSemaphore& budget,
                                                                    std::uint64_t size) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 
 #include "base/disk_queue.h"
@@ -21,6 +22,10 @@ struct ClientBudget {
   static Task<Result<SharedSemaphore::Permit>> acquire_memory(SharedSemaphore& budget,
                                                               std::uint64_t size);
 
+  /// The part of `small_bodies` that requests for the directory of `target` can hold, so that one
+  /// table's backlog leaves memory for the others. Acquire it first.
+  SharedSemaphore& get_directory_share(std::string_view target);
+
   /// Small request bodies have their own budget, so that they never wait behind large ones.
   SharedSemaphore small_bodies;
   SharedSemaphore large_bodies;
@@ -33,6 +38,10 @@ struct ClientBudget {
   SharedSemaphore spool_transfers;
   const std::filesystem::path spool_directory;
   DiskQueue disk;
+
+ private:
+  /// By the hash of a directory.
+  std::deque<SharedSemaphore> directory_shares_;
 };
 
 }  // namespace blobpool::http

@@ -27,6 +27,9 @@ RequestBody::RequestBody(Connection& connection, MessageReader& reader, ClientBu
       reader_(reader),
       memory_size_(std::min(reader.get_remaining_size().value_or(UINT64_MAX), kMaxMemorySize)),
       budget_(memory_size_ > kMaxUnbudgetedSize ? budget : nullptr),
+      directory_share_(budget_ != nullptr && memory_size_ <= kBodyBufferSize
+                           ? &budget_->get_directory_share(header.target)
+                           : nullptr),
       is_continue_expected_(
           absl::EqualsIgnoreCase(header.headers.find("Expect").value_or(""), "100-continue")) {}
 
@@ -43,14 +46,44 @@ Task<Result<Bytes>> RequestBody::read_next() {
     }
     spool_.reset();
     if (!unspooled_bytes_.empty()) co_return std::exchange(unspooled_bytes_, {});
-    if (reader_.is_body_complete() || co_await wait_for_streaming()) break;
+    if (reader_.is_body_complete()) break;
+    if (!memory_) try_acquire_memory();
+    // A small body that has arrived cannot stall, so it waits in its socket.
+    if (!memory_ && directory_share_ != nullptr && reader_.has_received_body()) {
+      CO_RETURN_IF_ERROR(co_await acquire_memory());
+    }
+    if (co_await wait_for_streaming()) break;
     CO_RETURN_IF_ERROR(co_await spool_segment());
   }
   co_return co_await receive_bytes(kBodyBufferSize);
 }
 
+void RequestBody::release_memory() {
+  if (!reader_.is_body_complete() || spool_) return;
+  memory_ = nullptr;
+  directory_memory_ = nullptr;
+}
+
+void RequestBody::try_acquire_memory() {
+  if (directory_share_ != nullptr) {
+    directory_memory_ = directory_share_->try_acquire(memory_size_);
+    if (!directory_memory_) return;
+  }
+  memory_ = get_memory_budget().try_acquire(memory_size_);
+  if (!memory_) directory_memory_ = nullptr;
+}
+
+Task<Status> RequestBody::acquire_memory() {
+  if (directory_share_ != nullptr) {
+    CO_ASSIGN_OR_RETURN(directory_memory_,
+                        co_await ClientBudget::acquire_memory(*directory_share_, memory_size_));
+  }
+  CO_ASSIGN_OR_RETURN(memory_,
+                      co_await ClientBudget::acquire_memory(get_memory_budget(), memory_size_));
+  co_return Status();
+}
+
 Task<bool> RequestBody::wait_for_streaming() {
-  if (!memory_) memory_ = get_memory_budget().try_acquire(memory_size_);
   if (!memory_) co_return false;
   const auto wait = [this](Duration timeout) { return reader_.wait_for_body(timeout); };
   if (slow_upload_slot_ || has_spool_failed_ || co_await allowance_.spend_time(wait))
@@ -70,12 +103,10 @@ Task<Status> RequestBody::spool_segment() {
   if (!has_spool_failed_) {
     returned_bytes = {};
     memory_ = nullptr;
+    directory_memory_ = nullptr;
     CO_RETURN_IF_ERROR(co_await fill_spool(spool));
   }
-  if (!memory_) {
-    CO_ASSIGN_OR_RETURN(memory_,
-                        co_await ClientBudget::acquire_memory(get_memory_budget(), memory_size_));
-  }
+  if (!memory_) CO_RETURN_IF_ERROR(co_await acquire_memory());
   for (const Bytes& bytes : returned_bytes.get_segments()) {
     CO_RETURN_IF_ERROR(co_await consumer_->append_bytes(bytes));
   }

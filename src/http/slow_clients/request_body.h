@@ -18,6 +18,8 @@ class RequestBody final : public ByteSource {
               const MessageHeader& header);
 
   Task<Result<Bytes>> read_next() override;
+  /// After the end of the body, returns its share of the budget.
+  void release_memory() override;
   void set_consumer(ByteConsumer* consumer) override { consumer_ = consumer; }
 
   /// True if the client sends no body until the first read.
@@ -26,6 +28,8 @@ class RequestBody final : public ByteSource {
  private:
   /// Returns false if the next bytes must go through the spool.
   Task<bool> wait_for_streaming();
+  void try_acquire_memory();
+  Task<Status> acquire_memory();
   Task<Status> spool_segment();
   Task<Status> fill_spool(BodySpool& spool);
   Task<Result<Bytes>> receive_bytes(std::uint64_t buffer_size);
@@ -36,9 +40,12 @@ class RequestBody final : public ByteSource {
   /// What the body and its consumer buffer while it streams.
   const std::uint64_t memory_size_;
   ClientBudget* const budget_;
+  /// Null unless the body is small and has a budget.
+  SharedSemaphore* const directory_share_;
   bool is_continue_expected_;
   ByteConsumer* consumer_ = nullptr;
   WaitAllowance allowance_;
+  SharedSemaphore::Permit directory_memory_;
   SharedSemaphore::Permit memory_;
   SharedSemaphore::Permit slow_upload_slot_;
   std::optional<BodySpool> spool_;

@@ -19,6 +19,7 @@ Task<ApiResult> commit_insert(const ApiRequest& request, PartWriter& writer,
   const std::string& table = request.variables.at("table");
   const std::string& part = request.variables.at("part");
   CO_ASSIGN_OR_RETURN(const auto content, co_await writer.finish());
+  request.message.body->release_memory();
   CommitRequest commit_request{.idempotency_key = std::move(idempotency_key)};
   // The drops come first, so that a part can replace itself.
   for (std::string& replaced_part : request.target.find_parameters("replace")) {

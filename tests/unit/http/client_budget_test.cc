@@ -1,0 +1,59 @@
+#include "http/slow_clients/client_budget.h"
+
+#include "http_fixture.h"
+
+namespace blobpool::http {
+namespace {
+
+/// The budget holds eight bodies, and a directory's share six.
+class ClientBudgetTest : public HttpFixture {
+ protected:
+  static constexpr std::uint64_t kBodySize = 32 * kKiB;
+  static constexpr int kHotCount = 12;
+
+  /// Starts requests for one directory, whose handlers read the body and then wait.
+  void start_hot_requests(bool releases_memory) {
+    start_server(
+        [=, this](ServerRequest& request) -> Task<ServerResponse> {
+          EXPECT_TRUE(co_await read_all(*request.body, kBodySize));
+          if (!request.target.starts_with("/hot/")) co_return ServerResponse();
+          if (releases_memory) request.body->release_memory();
+          ++read_count_;
+          co_await wait_until([this] { return is_released_.load(); });
+          co_return ServerResponse();
+        },
+        {.client_budget = std::make_shared<ClientBudget>(128 * kBodySize, ::testing::TempDir())});
+    for (int index = 0; index < kHotCount; ++index) {
+      hot_responses_.push_back(start_put(fmt::format("/hot/{}?replace={}/", index, index)));
+    }
+  }
+
+  std::future<Result<ClientResponse>> start_put(std::string target) {
+    return start_request({"PUT", std::move(target), {}, {Bytes(std::string(kBodySize, 'x'))}});
+  }
+
+  void TearDown() override {
+    is_released_ = true;
+    for (auto& response : hot_responses_) EXPECT_EQ(response.get().value().status, 200);
+    server_.reset();
+  }
+
+  std::atomic<int> read_count_ = 0;
+  std::atomic<bool> is_released_ = false;
+  std::vector<std::future<Result<ClientResponse>>> hot_responses_;
+};
+
+TEST_F(ClientBudgetTest, BacklogOfOneDirectoryLeavesMemoryForAnother) {
+  start_hot_requests(/*releases_memory=*/false);
+  run_task(wait_until([this] { return read_count_ >= 6; }));
+  EXPECT_EQ(start_put("/other/0").get().value().status, 200);
+  EXPECT_EQ(read_count_, 6);
+}
+
+TEST_F(ClientBudgetTest, HandlerCanReturnTheMemoryOfABodyThatItHasRead) {
+  start_hot_requests(/*releases_memory=*/true);
+  run_task(wait_until([this] { return read_count_ == kHotCount; }));
+}
+
+}  // namespace
+}  // namespace blobpool::http
