@@ -137,7 +137,10 @@ SCENARIOS: dict[str, Scenario] = {
     "many-small": partial(measure_workload, ["small", "--threads", "8"], part_rate=10_000),
     "burst": partial(measure_workload, ["burst", "--threads", "8"], part_rate=10_000),
     "one-writer": partial(
-        measure_workload, ["small", "--threads", "8"], writer_count=1, part_rate=10_000
+        measure_workload,
+        ["small", "--threads", "8", "--connections", "6000"],
+        writer_count=1,
+        part_rate=10_000,
     ),
     # The other tables get 1,000 parts/s, as in `one-writer --rate 1000`.
     "hot-table": partial(

@@ -148,6 +148,11 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
 
 void add_fleet_options(CLI::App& command, BenchFleetOptions& options) {
   add_client_options(command, options.client);
+  command
+      .add_option("--connections", options.max_connection_count,
+                  "The most connections to each member")
+      ->check(CLI::Range(1, 60'000))
+      ->capture_default_str();
   options.client.retry_timeout = kRetryTimeout;
   command.get_option("--retry-timeout")->default_str(format_duration(kRetryTimeout));
   const auto add_option = [&](const std::string& name, auto& target, const std::string& type_name,

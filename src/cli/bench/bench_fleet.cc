@@ -12,8 +12,6 @@ namespace {
 // Covers a takeover at the default lease.
 constexpr Duration kMountTimeout = 60s;
 constexpr Duration kStatisticsTimeout = 10s;
-// To each member. A pending insert occupies one, so this allows 10,000 inserts/s at 400 ms.
-constexpr std::size_t kMaxConnectionCount = 4096;
 
 struct ClusterMember {
   std::string role;
@@ -58,13 +56,12 @@ Task<Status> BenchFleet::connect_members(BenchFleetOptions options) {
   for (const auto& [urls, drivers] : {std::pair(&options.writer_urls, &fleet_.writers),
                                       std::pair(&options.reader_urls, &fleet_.readers)}) {
     for (const std::string& url : *urls) {
-      CO_ASSIGN_OR_RETURN(api::Client client, create_client(options.client, url));
+      CO_ASSIGN_OR_RETURN(api::Client client, create_client(options, url));
       drivers->push_back(std::make_unique<bench::MemberDriver>(std::move(client)));
     }
   }
   if (!options.writer_urls.empty()) {
-    CO_ASSIGN_OR_RETURN(api::Client client,
-                        create_client(options.client, options.writer_urls.front()));
+    CO_ASSIGN_OR_RETURN(api::Client client, create_client(options, options.writer_urls.front()));
     fleet_.hot_table_writer = std::make_unique<bench::MemberDriver>(std::move(client));
     // A wrong address or token fails here, and not in each operation.
     CO_RETURN_IF_ERROR(co_await fleet_.writers.front()->get_client().get_status());
@@ -102,9 +99,11 @@ Task<std::optional<bench::StoreUsage>> BenchFleet::fetch_store_usage() const {
   co_return std::nullopt;
 }
 
-Result<api::Client> BenchFleet::create_client(api::ClientOptions options, std::string url) {
+Result<api::Client> BenchFleet::create_client(const BenchFleetOptions& fleet_options,
+                                              std::string url) {
+  api::ClientOptions options = fleet_options.client;
   options.server_url = std::move(url);
-  options.max_connection_count = kMaxConnectionCount;
+  options.max_connection_count = fleet_options.max_connection_count;
   options.retry_observer = [this](const Error& error) {
     const std::scoped_lock lock(mutex_);
     ++retry_counts_[std::string(get_error_code_name(error.code))];
@@ -119,7 +118,7 @@ Task<Status> BenchFleet::start_embedded_writer(const BenchFleetOptions& options,
                         .member = {.name = name, .state_directory = options.state_directory / name},
                         .listener = {.listen_address = "127.0.0.1:0"}}));
   CO_RETURN_IF_ERROR(co_await daemon->get_member().wait_until_live(kMountTimeout));
-  CO_ASSIGN_OR_RETURN(api::Client client, create_client(options.client, daemon->get_url()));
+  CO_ASSIGN_OR_RETURN(api::Client client, create_client(options, daemon->get_url()));
   fleet_.writers.push_back(
       std::make_unique<bench::EmbeddedMemberDriver>(std::move(client), daemon->get_member()));
   daemons_.push_back(std::move(daemon));

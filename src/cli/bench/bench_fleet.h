@@ -12,6 +12,8 @@ namespace blobpool::cli {
 struct BenchFleetOptions {
   /// Its `server_url` is the writer if no other option names one.
   api::ClientOptions client;
+  /// To each member. A pending insert occupies one, so this allows 10,000 inserts/s at 400 ms.
+  std::size_t max_connection_count = 4096;
   std::vector<std::string> writer_urls;
   std::vector<std::string> reader_urls;
   /// The directory of a running `blobpool cluster`.
@@ -39,7 +41,7 @@ class BenchFleet {
   [[nodiscard]] Task<std::optional<bench::StoreUsage>> fetch_store_usage() const;
 
  private:
-  Result<api::Client> create_client(api::ClientOptions options, std::string url);
+  Result<api::Client> create_client(const BenchFleetOptions& fleet_options, std::string url);
   Task<Status> start_embedded_writer(const BenchFleetOptions& options, std::string name);
 
   IoThreads& threads_;
