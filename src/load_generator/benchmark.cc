@@ -9,7 +9,7 @@ constexpr std::size_t kMergeWidth = 5;
 constexpr PartShape kPrefillShape{.size = 4000, .file_count = 10};
 constexpr std::size_t kPrefillConcurrency = 512;
 constexpr std::size_t kDropBatchSize = 2000;
-// After the replicas have converged. They commit within about a second.
+// After the replicas have converged. They commit within two seconds.
 constexpr Duration kDurabilityTimeout = 10s;
 // Each probe costs a request to a replica, so at high rates only a sample of parts gets one.
 constexpr double kMaxLagProbeRate = 200;

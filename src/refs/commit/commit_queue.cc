@@ -11,8 +11,11 @@ namespace {
 constexpr std::size_t kMaxQueueLength = 16384;
 // Long enough to outlast throttling, and shorter than the timeouts of most clients.
 constexpr Duration kCommitTimeout = 10s;
-// One head write per relink would cost a fleet of 20 readers $9,900 a month; this costs $260.
-constexpr Duration kRelinkCommitDelay = 1s;
+// One head write per relink would cost a fleet of 20 readers $9,900 a month; this costs $170.
+constexpr Duration kRelinkCommitDelay = 1500ms;
+// The commit of this many changes takes two PUTs, so it starts sooner to be durable within 2 s.
+constexpr std::size_t kMinBurstRelinkChangeCount = 1000;
+constexpr Duration kBurstRelinkCommitDelay = 750ms;
 // About 50 MB. Beyond it a follower waits for its own commits.
 constexpr std::size_t kMaxPendingRelinkChangeCount = 100'000;
 // The files of a ClickHouse part arrive, and leave their shared pack, within a few milliseconds.
@@ -150,8 +153,9 @@ bool CommitQueue::can_apply_relink(const Transaction& transaction) const {
 void CommitQueue::apply_relink(PendingRelink relink) {
   BLOBPOOL_ASSERT(!relink.transaction.needs_evidence() || pins_->accepts_evidence(relink.evidence));
   const bool is_first = memory_.get_relinks().is_empty();
+  const TimePoint commit_time = get_relink_commit_time();
   memory_.apply_relink(std::move(relink));
-  if (is_first || is_relink_queue_full()) notify_work();
+  if (is_first || get_relink_commit_time() < commit_time) notify_work();
 }
 
 bool CommitQueue::is_relink_queue_full() const {
@@ -201,7 +205,9 @@ TimePoint CommitQueue::get_relink_commit_time() const {
   const std::deque<PendingRelink>& relinks = memory_.get_relinks().get_relinks();
   if (relinks.empty() || !relinks.front().is_uploaded()) return kNoDeadline;
   const bool is_urgent = drain_deadline_ != kNoDeadline || is_relink_queue_full();
-  return is_urgent ? TimePoint::min() : relinks.front().applied_at + kRelinkCommitDelay;
+  const bool is_burst = memory_.get_relinks().get_change_count() >= kMinBurstRelinkChangeCount;
+  const Duration delay = is_burst ? kBurstRelinkCommitDelay : kRelinkCommitDelay;
+  return is_urgent ? TimePoint::min() : relinks.front().applied_at + delay;
 }
 
 TimePoint CommitQueue::get_queue_commit_time() const {
