@@ -52,7 +52,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   /// False if the relink must wait for a change of the memory: the queue of relinks is full, or an
   /// unconfirmed transaction of this member has used one of its names or skips versions.
   [[nodiscard]] bool can_apply_relink(const Transaction& transaction) const;
-  /// Makes the relink visible at once, and commits it with the next batch, in about a second.
+  /// Makes the relink visible at once, and commits it with the next batch, within 2 s.
   void apply_relink(PendingRelink relink);
 
  private:
@@ -97,6 +97,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   [[nodiscard]] TimePoint get_queue_commit_time() const;
   [[nodiscard]] bool is_drained() const;
   void open_batch();
+  [[nodiscard]] bool can_inline_batch(std::uint64_t size) const;
+  bool try_inline_segment(const Bytes& segment);
   Task<> load_nodes(std::shared_ptr<Commit> commit);
   Task<> store_batch();
   [[nodiscard]] LogEntry make_log_entry(LogObject segment) const;

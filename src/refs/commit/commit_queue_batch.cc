@@ -48,25 +48,28 @@ void CommitQueue::open_batch() {
     return;
   }
 
-  const std::uint64_t inline_size = get_inline_log_size(head);
   std::uint64_t estimated_size = 0;
   for (const Transaction& transaction : open.batch.transactions) {
     estimated_size += kTypicalChangeSize * transaction.get_change_count();
   }
-  std::uint64_t max_inline_size = limits_.max_inline_size;
-  if (!open.commits.empty() && lease_->has_fast_writes() &&
-      memory_.get_deferred_uploads().get_size() == 0) {
-    max_inline_size = limits_.get_max_burst_size();
-  }
-  if (inline_size + estimated_size <= max_inline_size) {
+  if (can_inline_batch(estimated_size)) {
     open.encoded = encode_batch(open.batch);
-    const Bytes segment = encode_segment({&open.encoded, 1});
-    if (inline_size + segment.size() <= max_inline_size) {
-      open.entry = make_log_entry({.inline_content = segment, .size = segment.size()});
-      return;
-    }
+    if (try_inline_segment(encode_segment({&open.encoded, 1}))) return;
   }
   runtime_.spawn([self = shared_from_this()] { return self->store_batch(); });
+}
+
+bool CommitQueue::can_inline_batch(std::uint64_t size) const {
+  const bool is_burst_allowed = !open_batch_.value().commits.empty() && lease_->has_fast_writes() &&
+                                memory_.get_deferred_uploads().get_size() == 0;
+  return get_inline_log_size(lease_->get_head()) + size <=
+         (is_burst_allowed ? limits_.get_max_burst_size() : limits_.max_inline_size);
+}
+
+bool CommitQueue::try_inline_segment(const Bytes& segment) {
+  if (!can_inline_batch(segment.size())) return false;
+  open_batch_.value().entry = make_log_entry({.inline_content = segment, .size = segment.size()});
+  return true;
 }
 
 Task<> CommitQueue::load_nodes(std::shared_ptr<Commit> commit) {
@@ -85,7 +88,7 @@ Task<> CommitQueue::store_batch() {
     return encode_segment({&open.encoded, 1});
   });
   co_await retry_forever(runtime_, "segment_upload_failed", [&]() -> Task<Status> {
-    if (!lease_->is_valid()) co_return Status();
+    if (!lease_->is_valid() || try_inline_segment(segment)) co_return Status();
     CO_ASSIGN_OR_RETURN(LogObject object,
                         co_await store_log_object(pool_, *lease_, segment, RequestClass::metadata));
     open.entry = make_log_entry(std::move(object));
