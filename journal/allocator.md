@@ -1,4 +1,4 @@
-# glibc's malloc or tcmalloc
+# The program's allocator
 
 ## Problem
 
@@ -38,14 +38,27 @@ Two settings were tried against the leader's peak, in one run each:
 | `TCMALLOC_RELEASE_RATE=100` | 1,055 MiB | 5.9 to 6.5 s |
 | `TCMALLOC_AGGRESSIVE_DECOMMIT=1` | 698 MiB | 6.9 to 7.8 s |
 
-## Decision
+## Why not tcmalloc
 
-glibc stays. Any member can lead the collector, and a writer at 2 GB/s takes 700 MiB, so a peak of
+Any member can lead the collector, and a writer at 2 GB/s takes 700 MiB, so a peak of
 1,471 MiB on top of that would pass the default limit of 2 GiB. Recovery time is the first goal after
-the promises, and the gain appears at 300 times the target's part rate. A writer that needs that rate
-can preload tcmalloc and run with `--no-gc`.
+the promises, and the gain appears at 300 times the target's part rate.
 
-What remains to try is fewer allocations per part on the member thread.
+## Decision: mimalloc for small blocks
+
+The guess was that the collector's peak came from its large blocks, and the member thread's time from
+small ones that another thread frees. So `malloc` now selects the allocator by size (0b60545). One run of
+each, on a busy machine, at c4be091:
+
+| Blocks from mimalloc 3.4 | Member thread, µs per part | A reader's peak | The leader's peak at 5 million blobs | After its round |
+|---|---|---|---|---|
+| none | 292 | 83 MiB | 637 MiB | 100 MiB |
+| up to 8 KiB | 210 | 80 MiB | 609 MiB | 106 MiB |
+| up to 96 KiB | 201 | 97 MiB | 615 MiB | 141 MiB |
+| the same, with huge pages | 200 | 126 MiB | | |
+
+The limit is 64 KiB, which includes a small part's receive buffer, and huge pages are off. Recovery times
+were not compared again.
 
 ## Wrong guesses
 

@@ -66,7 +66,8 @@ machine the gain is small, because the allocator dominates.
 | mimalloc, behind a `malloc` that forwards to it | 228, 241; but a reader takes 124-135 MiB instead of 76-83 | |
 | jemalloc 5.3 from conda-forge | crashes at startup when preloaded | |
 
-The programs use glibc's. [allocator.md](allocator.md) has the comparison with tcmalloc linked in.
+[allocator.md](allocator.md) has the decision, and [small-part-throughput.md](small-part-throughput.md)
+the later work.
 
 ## Thread crossings of a large upload
 

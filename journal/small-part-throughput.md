@@ -1,0 +1,69 @@
+# Small parts per second, and a hot table's neighbours
+
+## Problem
+
+A writer took 2,500 parts of 44 KB a second, and the fleet 9,500. The targets are 10,000 and 30,000. On
+an overloaded writer, every table waited as long as the hot one.
+
+## Rooflines
+
+| Resource | Allows per part | Before | After |
+|---|---|---|---|
+| One member thread, at 10,000 parts/s | 100 µs | 290 to 330 µs | 77 to 96 µs |
+| 32 cores, at 30,000 parts/s | 1,070 µs | | 1,500 µs at 15,000 parts/s |
+| 4,096 connections, at 10,000 parts/s | 410 ms | | |
+
+The 1,500 µs are 670 for the 20 readers, 470 for the writer, 280 for the generator and 70 for the emulator.
+SHA-256 needs 40 of the writer's, and the kernel about 110.
+
+## Changes
+
+CPU time is from `/proc`, per thread, with one or four writers and two readers on a busy machine, in one
+run each. It varies by about 10%. Rows marked *idle* are from an otherwise idle machine, with 20 readers.
+
+| Change | Gain by itself |
+|---|---|
+| [mimalloc for small blocks](allocator.md) | Member thread: 292 to 201 µs |
+| The caller's thread hashes and packs a small part, and its manifest is not decoded again (2899554). A shared pack's upload is tracked once (8496078), and a part is published without a task (8d35f90). | Member thread: 174 to 112 µs, together. The last two had 6% and under 1% of the profile. The writer's total hardly changes. |
+| `NDEBUG`, which removes the assertions of Abseil and protobuf | *Idle*, at 5,000 parts/s: member thread 63% to 53% of a core; readers 2.33 to 1.95 cores |
+| A checkpoint replays its log on a worker; pending relinks are indexed by checksum | A reader's member thread: 25 to 23 µs, within the noise. Its total does not fall. |
+| One table lookup per transaction | Not timed alone. Those lookups had 8% of a reader's profile. |
+| A large batch stays inline while its segment is stored (6b38e09) | p50 at 5,000 parts/s on one writer: 502 to 396 ms, together with the two changes before it |
+| A request returns its body's memory before its commit; one table gets three quarters of it | With a hot table: no spooling, which took 160 µs; the others' p99 2,240 to 742 ms |
+
+## Fairness
+
+A hot table's backlog stood in four queues: the generator's connection pool, the budget for request bodies,
+the member's executor, and upload memory. `FairSemaphore` lets 1 MiB per table compete for memory, and
+grants that once per pass through the executor. A longer pass therefore admits fewer parts, and no limit
+depends on the machine's speed. The other tables still share the hot table's packs of 6 MiB and its batches.
+
+## Idempotency keys
+
+A fixed count for 90 s at these rates would cost every writer 100 MB, and its start 50 MB of reads. Records
+now have their commit time, and only a burst keeps more than 250,000.
+
+## The relink commit delay
+
+`small` for 30 s on `s3-strict`, one run each: a delay of 1.5 s instead of 1 s lowers the fleet's bill from
+$1,227 to $1,146 a month, and raises the p99 until a replica's ref is durable from 1.11 to 1.57 s. With 1 s
+that p99 was 2.3 s at 15,000 parts/s, so a burst commits after 0.75 s. Packs of 48 MiB were not tried: they
+hold upload memory a third longer, which by its roofline takes the ingest ceiling below 4 GB/s.
+
+## Not built
+
+- Readers that do not apply and log every transaction of every writer. Their profile is flat, and they are
+  45% of the total, so 30,000 parts/s on one machine needs shared logs.
+- A segment as a required blob of its batch. It would keep heads small, but every reader of an unconfirmed
+  head would have to expect a missing segment.
+- Forming the next batch during a head write. It halves only the wait for the previous batch.
+- Splitting `get_changed()`, and one burst detector: neither reached 1% of a profile.
+- Beginning a part without a thread crossing, for an estimated 10 µs. The early refusal of a lapsed member,
+  and the gateway's bursts, depend on it.
+
+## Wrong guesses
+
+- With the member thread at 70%, one writer stopped at 7,000 parts/s. The limit was the generator's 4,096
+  connections divided by a latency of 0.58 s, in which a segment's PUT preceded each head write.
+- Every part of a shared pack measured the pack's transfer rate, so one PUT moved the estimate by up to
+  140 steps.
