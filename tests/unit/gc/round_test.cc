@@ -1,3 +1,4 @@
+#include "gc/round/round.h"
 #include "base/hashing.h"
 #include "format/keys.h"
 #include "support/collector_fixture.h"
@@ -185,6 +186,18 @@ TEST(GarbageAgeTest, StaysBelowFourGraceWindows) {
     EXPECT_THAT(fixture.list_blobs(), IsEmpty());
     fixture.time.run_for(13s);
   }
+}
+
+TEST(FullRoundScheduleTest, OnlyARequestedFullRoundPrecedesThePendingDeletesOfTheLast) {
+  gc::State state;
+  state.collector.mutable_index()->set_full_round_generation(10);
+  EXPECT_TRUE(gc::is_full_round_due(state, 1000, {}));
+  auto& deletes = *state.collector.add_pending_deletes();
+  deletes.set_generation(10);
+  deletes.set_blob_count(1);
+  EXPECT_FALSE(gc::is_full_round_due(state, 1000, {}));
+  state.collector.set_requested_full_generation(1000);
+  EXPECT_TRUE(gc::is_full_round_due(state, 1000, {}));
 }
 
 }  // namespace

@@ -181,6 +181,15 @@ TEST_F(PromotionTest, ResultOmitsATableThatWentToAThirdMember) {
   EXPECT_THAT(promote(new_writer, "old").value().tables, ElementsAre("other"));
 }
 
+TEST_F(PromotionTest, NewWriterCopiesNoExcludedTable) {
+  ASSERT_TRUE(insert_part(old_writer, "a", "other"));
+  ASSERT_TRUE(promote(reader, "old", "t"));
+  const Process& unrelated = fixture.start_live_member("unrelated");
+  ASSERT_TRUE(promote(unrelated, "old"));
+  expect_parts({&unrelated}, {"a"}, "other");
+  expect_parts({&unrelated}, {}, "t");
+}
+
 TEST_F(PromotionTest, TablesReturnThroughAChainOfHandovers) {
   ASSERT_TRUE(promote(new_writer, "old"));
   ASSERT_TRUE(insert_part(new_writer, "b"));

@@ -166,5 +166,12 @@ TEST_P(RefModelTest, ReplicaBorrowsRunsFromBeforeAndAfterItsOwnState) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RefModelTest, ::testing::Range(1, 9));
 
+TEST(VisibleRefTest, LowestVersionOfEqualAgeIsVisibleInEitherOrder) {
+  const Ref lower{.version = {NamespaceId{1}, 5}};
+  const Ref higher{.version = {NamespaceId{2}, 5}};
+  EXPECT_EQ(get_visible_ref({lower, higher}), lower);
+  EXPECT_EQ(get_visible_ref({higher, lower}), lower);
+}
+
 }  // namespace
 }  // namespace blobpool
