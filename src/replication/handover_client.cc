@@ -38,6 +38,18 @@ Task<HandoverResult> ask_holder(PeerChannel& channel, const EffectiveHead& curre
       reply.error().message);
 }
 
+/// Returns the handovers in `head` if they leave nothing for `request` to do.
+Task<std::optional<std::vector<Handover>>> find_earlier_handovers(Pool& pool, Head head,
+                                                                  const HandoverRequest& request,
+                                                                  RequestOptions options) {
+  const Result<NamespaceSummary> summary = co_await load_summary(pool, head, options);
+  if (!summary) co_return std::nullopt;
+  const HandoverResult appended =
+      plan_handover(request, *summary, pool.get_cached_state(), head.get_next_sequence());
+  if (!appended || !appended->empty()) co_return std::nullopt;
+  co_return summary->get_handover_set().get_handovers();
+}
+
 Task<HandoverResult> fence_with_handover(Pool& pool, EffectiveHead current,
                                          const HandoverRequest& request, RequestOptions options) {
   NamespaceSummary summary;
@@ -91,6 +103,14 @@ Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, Handover
     CO_ASSIGN_OR_RETURN(EffectiveHead current,
                         co_await read_head(pool, request.old_namespace_id, options));
     if (current.has_live_lease()) {
+      // An interrupted promotion has left its tables without a writer, so it must not need the
+      // holder.
+      auto earlier = co_await find_earlier_handovers(pool, current.head, request, options);
+      if (earlier &&
+          (!current.unconfirmed ||
+           co_await find_earlier_handovers(pool, current.get_presumed_head(), request, options))) {
+        co_return *std::move(earlier);
+      }
       co_return co_await ask_holder(channel, current, request, options.deadline);
     }
     if (current.head.state != HeadState::retired) {

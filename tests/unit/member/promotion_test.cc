@@ -181,15 +181,6 @@ TEST_F(PromotionTest, ResultOmitsATableThatWentToAThirdMember) {
   EXPECT_THAT(promote(new_writer, "old").value().tables, ElementsAre("other"));
 }
 
-TEST_F(PromotionTest, NewWriterCopiesNoExcludedTable) {
-  ASSERT_TRUE(insert_part(old_writer, "a", "other"));
-  ASSERT_TRUE(promote(reader, "old", "t"));
-  const Process& unrelated = fixture.start_live_member("unrelated");
-  ASSERT_TRUE(promote(unrelated, "old"));
-  expect_parts({&unrelated}, {"a"}, "other");
-  expect_parts({&unrelated}, {}, "t");
-}
-
 TEST_F(PromotionTest, TablesReturnThroughAChainOfHandovers) {
   ASSERT_TRUE(promote(new_writer, "old"));
   ASSERT_TRUE(insert_part(new_writer, "b"));
@@ -274,6 +265,23 @@ TEST_F(InterruptedPromotionTest, AnotherMemberTakesOverFromTheDeadNewWriter) {
   ASSERT_TRUE(promote(new_writer, "interrupted"));
   ASSERT_TRUE(insert_part(new_writer, "b"));
   expect_parts({&old_writer, &new_writer, &reader}, {"a", "b"});
+}
+
+TEST_F(InterruptedPromotionTest, RepeatedCallNeedsNoReplyOfTheOldWriter) {
+  old_writer.is_unreachable = true;
+  const Process& restarted = fixture.start_live_member("interrupted");
+  ASSERT_TRUE(promote(restarted, "old"));
+  ASSERT_TRUE(insert_part(restarted, "b"));
+  expect_parts({&restarted, &reader}, {"a", "b"});
+}
+
+TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(promote(reader, "interrupted", "t"));
+  const Process& unrelated = fixture.start_live_member("unrelated");
+  ASSERT_TRUE(insert_part(unrelated, "own"));
+  ASSERT_TRUE(promote(unrelated, "interrupted"));
+  expect_parts({&unrelated}, {"own"});
 }
 
 }  // namespace
