@@ -17,6 +17,10 @@ The schedule is off by default, because snapshots retain merge inputs and delay 
 A transaction puts one ref under a name, so it cannot copy a conflicted part. Skipping the part, or choosing a content, would
 lose data. Attached runs keep every ref, so a scheduled snapshot with a conflict is attached at any size.
 
+With 1,000 tables, 17,200 parts and 72 snapshots (a busy machine, no store latency, three runs), the last snapshot took 46 to
+67 ms, and a restart 0.4 to 0.5 s. The idle member used a fifth of a core with a grace window of 1 s. Wrong guess: the status's
+loops over hidden tables. They now skip them, but the profile shows periodic scans of all refs (`scan_tables`).
+
 ## A running ClickHouse
 
 The restore detaches the table, commits the mount's deferred changes, restores, waits for the mount, and attaches.
@@ -27,5 +31,6 @@ The restore detaches the table, commits the mount's deferred changes, restores, 
   mount discards, and uses `CREATE DATABASE`. Without an agent, a restart is the simpler instruction.
 - The mount gave a restored materialized view a new UUID, which no longer matched the name of its inner table. It now frees a
   view's UUID when ClickHouse finishes the drop, and until then the restore is refused.
+- New parts reuse the names of those that a rollback dropped. Without `SYSTEM DROP QUERY CONDITION CACHE`, a query missed a row.
 - A table that is unchanged in the dry run can change before the commit. It is excluded from the restore, so that no
   attached table's files change.

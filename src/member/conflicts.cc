@@ -6,6 +6,7 @@
 
 #include "member/catalog.h"
 #include "member/snapshots/snapshot_tables.h"
+#include "refs/state/table_ranges.h"
 
 namespace blobpool {
 namespace {
@@ -74,8 +75,7 @@ PartInfo describe_part(const TableWriters& writers, const std::string& table, st
 
 void describe_conflicts(const TableWriters& writers, const LayeredRefs& refs,
                         MemberStatus& status) {
-  for (const auto& [name, table] : refs.get_tables()) {
-    if (is_hidden_table(name)) continue;
+  for (const auto& [name, table] : get_visible_tables(refs)) {
     const std::size_t part_count = list_conflicted_parts(writers, name, table).size();
     status.conflicted_part_count += part_count;
     if (part_count > 0) status.conflicted_tables.push_back(name);

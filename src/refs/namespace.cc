@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "refs/head/verdict.h"
 #include "refs/head/void_snapshot.h"
+#include "refs/state/table_ranges.h"
 
 namespace blobpool {
 namespace {
@@ -89,9 +90,12 @@ void Namespace::describe_status(MemberStatus& status) const {
   status.has_failed = has_failed_;
   const Head* head = get_commit_queue() ? &newest_lease_->get_head() : standby_head_.get();
   status.has_successor = head != nullptr && head->successor_instance_id != 0;
-  for (const auto& [name, table] : memory_.get_state().refs.get_tables()) {
+  const LayeredRefs& refs = memory_.get_state().refs;
+  const std::string void_prefix = kHiddenTablePrefix + std::string(kVoidSnapshotPrefix);
+  for (const auto& [name, table] : get_tables_with_prefix(refs, void_prefix)) {
     if (const auto snapshot = find_void_snapshot(name)) status.void_snapshots.insert(*snapshot);
-    if (is_hidden_table(name)) continue;
+  }
+  for (const auto& [name, table] : get_visible_tables(refs)) {
     ++status.table_count;
     status.part_count += table.part_count;
     status.byte_count += table.byte_count;
