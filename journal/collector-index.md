@@ -72,6 +72,7 @@ leader's own 11.5 core-seconds per million blobs, on the nine threads that a rou
 100 million. The round took 672 s because each phase waited for latency. It now has 768 GETs in flight,
 lists three windows at a time, and reads the next merge window during a write. These were timed only
 together. Reading manifests is now bound by the member's thread, at about 50 us for each request.
+With the sort buffers filled on the workers and progress saved every 60 s, one run took 263 s.
 
 ## The rate of deletes
 
