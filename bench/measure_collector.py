@@ -7,7 +7,6 @@ one JSON line. 100 million blobs need 40 GB of memory, and 1 GB for each running
 
 import argparse
 import json
-import tempfile
 import time
 from dataclasses import asdict
 from pathlib import Path
@@ -15,19 +14,10 @@ from pathlib import Path
 from collector import phases
 from collector.fleet import Fleet
 from collector.timeline import Timeline
+from common.compact_pool import TARGET_GRACE_SECONDS, TARGET_MERGE_RATE, start_compact_pool
 
-from harness import (
-    BIN_DIRECTORY,
-    BUCKET,
-    POOL_PREFIX,
-    SECRET_KEY,
-    Cluster,
-    restart_members,
-    wait_until,
-)
+from harness import Cluster, restart_members
 
-TARGET_MERGE_RATE = 120_000 / 3600
-TARGET_GRACE_SECONDS = 300
 # The time for all members to reach a new generation.
 BARRIER_SECONDS = 5
 
@@ -76,27 +66,16 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 def main() -> None:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = Cluster(Path(directory), initialize=False)
-        generation_seconds = arguments.grace_seconds + BARRIER_SECONDS
-        acceleration = max(1, TARGET_GRACE_SECONDS / generation_seconds)
-        options = {
-            "listen": cluster.store.port.address,
-            "secret-key": SECRET_KEY,
-            "bucket": BUCKET,
-            "prefix": POOL_PREFIX,
-            "blob-count": int(arguments.blobs),
-            "orphan-count": int(arguments.blobs * arguments.orphan_share),
-            "reader-count": arguments.readers,
-            "grace-seconds": arguments.grace_seconds,
-            "merge-rate": TARGET_MERGE_RATE,
-            "accelerated-merge-rate": TARGET_MERGE_RATE * acceleration,
-        }
-        flags = [f"--{name}={value}" for name, value in options.items()]
-        cluster.store.command = [BIN_DIRECTORY / "compact-pool", *flags]
-        with cluster:
-            wait_until(lambda: "garbage_age" in cluster.store.read_log(), "generation", timeout=600)
-            run_phases(cluster, arguments)
+    acceleration = max(1, TARGET_GRACE_SECONDS / (arguments.grace_seconds + BARRIER_SECONDS))
+    options = {
+        "blob-count": int(arguments.blobs),
+        "orphan-count": int(arguments.blobs * arguments.orphan_share),
+        "reader-count": arguments.readers,
+        "grace-seconds": arguments.grace_seconds,
+        "accelerated-merge-rate": TARGET_MERGE_RATE * acceleration,
+    }
+    with start_compact_pool(options) as cluster:
+        run_phases(cluster, arguments)
 
 
 if __name__ == "__main__":

@@ -1,15 +1,14 @@
 """The members of a generated pool, and their load."""
 
 import json
-import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
-from pathlib import Path
 from typing import Any
 
 import psutil
+from common.load_generator import run_load_generator
 
-from harness import BIN_DIRECTORY, Cluster, Member, bind_to_parent, wait_until
+from harness import Cluster, Member, wait_until
 
 WRITER_COUNT = 3
 TIMEOUT = 3600
@@ -92,16 +91,9 @@ class Fleet:
     @contextmanager
     def run_inserts(self, phase: str) -> Iterator[None]:
         """Inserts, merges and reads real 44 KB parts during the block."""
-        command: list[str | Path] = [BIN_DIRECTORY / "blobpool", "bench", "small", "--json"]
-        command += ["--duration", "2h", "--rate", str(self.insert_rate), "--keep-parts"]
-        command += [word for member in self.writers for word in ("--writer", member.url)]
-        command += [word for member in self.readers for word in ("--reader", member.url)]
-        with subprocess.Popen(bind_to_parent(command), stdout=subprocess.PIPE) as process:
-            try:
-                yield
-            finally:
-                process.terminate()
-            report = json.loads(process.communicate()[0])
+        arguments = ["small", "--rate", str(self.insert_rate)]
+        with run_load_generator(arguments, self.writers, self.readers) as report:
+            yield
         print_report(
             f"inserts {phase}",
             **report["acknowledgement"]["all"],

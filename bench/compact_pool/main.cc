@@ -1,5 +1,5 @@
 // An s3-emulator that holds a generated pool in compact form, and keeps merging its parts.
-// bench/measure_collector.py runs it.
+// bench/common/compact_pool.py runs it.
 
 #include <CLI/CLI.hpp>
 #include <atomic>
@@ -18,9 +18,7 @@ constexpr Duration kCommitInterval = 2s;
 std::atomic<int> last_signal = 0;  // NOLINT(*-avoid-non-const-global-variables)
 
 struct Arguments {
-  emulator::EmulatorOptions emulator{.latency = emulator::LatencyProfile::make_s3(),
-                                     .etag_mode = s3::EtagMode::random,
-                                     .thread_count = 12};
+  emulator::EmulatorOptions emulator{.etag_mode = s3::EtagMode::random, .thread_count = 12};
   std::string prefix;
   std::uint64_t blob_count = 0;
   PoolShape shape;
@@ -49,6 +47,12 @@ struct Arguments {
 int run_program(int argument_count, char** argument_values) {
   Arguments arguments;
   CLI::App app("An s3-emulator with a generated pool, whose parts are merged continuously");
+  std::string latency = "s3";
+  const auto profiles = emulator::LatencyProfile::make_named_profiles();
+  app.add_option("--latency", latency)->check(CLI::IsMember(profiles));
+  app.add_option("--threads", arguments.emulator.thread_count);
+  app.add_option("--sample-prefix", arguments.emulator.sampling.key_prefix,
+                 "Keep only the last 2 MiB of each upload under this key prefix");
   app.option_defaults()->required();
   app.add_option("--listen", arguments.emulator.server.listen_address);
   app.add_option("--secret-key", arguments.emulator.secret_key);
@@ -61,6 +65,10 @@ int run_program(int argument_count, char** argument_values) {
   app.add_option("--merge-rate", arguments.merge_rate, "Parts per second");
   app.add_option("--accelerated-merge-rate", arguments.accelerated_merge_rate, "After SIGUSR1");
   CLI11_PARSE(app, argument_count, argument_values);
+  arguments.emulator.latency = profiles.at(latency);
+  arguments.emulator.bucket.has_arrival_stamps = arguments.emulator.latency.is_strict;
+  arguments.emulator.sampling.fraction = 0;
+  arguments.emulator.sampling.tail_size = 2 * kMiB;
   arguments.shape.part_count = arguments.blob_count / kBlobsPerPart;
 
   const auto server = emulator::EmulatorServer::start(arguments.emulator);

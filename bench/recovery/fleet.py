@@ -119,6 +119,17 @@ class Fleet:
     def members(self) -> list[Member]:
         return self.writers + self.readers
 
+    def start_members(self) -> None:
+        """Also inserts the tables that measure_recovery() reads."""
+
+        def insert_table(index: int) -> None:
+            table, writer = f"static-{index}", self.writers[index % len(self.writers)]
+            writer.client.insert_part(table, "part", make_part_files(table))
+
+        restart_members(self.members)
+        map_in_parallel(insert_table, range(TABLE_COUNT), thread_count=96)
+        map_in_parallel(wait_until_loaded, self.members)
+
     def sum_metric(self, name: str) -> float:
         return sum(map_in_parallel(lambda member: sum_metric(member, name), self.members))
 
@@ -171,13 +182,7 @@ def start_fleet(
         readers = [create_follower(cluster, f"reader-{index}") for index in range(READER_COUNT)]
         for writer in writers:
             prepare_writer(writer)
-        restart_members(writers + readers)
-
-        def insert_table(index: int) -> None:
-            table = f"static-{index}"
-            writers[index % len(writers)].client.insert_part(table, "part", make_part_files(table))
-
-        map_in_parallel(insert_table, range(TABLE_COUNT), thread_count=96)
-        map_in_parallel(wait_until_loaded, writers + readers)
-        yield Fleet(cluster, writers, readers)
+        fleet = Fleet(cluster, writers, readers)
+        fleet.start_members()
+        yield fleet
         cluster.store.require_running()  # It is the first to be killed for lack of memory.
