@@ -33,10 +33,6 @@ struct BlockRun {
 
   /// From the start of the chunk.
   [[nodiscard]] ByteRange get_range() const;
-  /// Returns the run's `index`-th block.
-  [[nodiscard]] BlockRun get_block(std::uint32_t index) const {
-    return {chunk, first_block + index, 1};
-  }
   /// Fails with `corrupt` unless `content` has the blocks' checksums.
   [[nodiscard]] Status verify_content(std::string_view content) const;
 };

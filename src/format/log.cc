@@ -159,13 +159,6 @@ Result<std::vector<Bytes>> decode_segment(const Bytes& segment) {
   return batches;
 }
 
-Bytes encode_ref_shard(std::span<const NamedRef> refs) {
-  Arena arena;
-  auto& message = *Arena::Create<proto::RefShard>(&arena);
-  write_refs(refs, *message.mutable_refs());
-  return seal_envelope(ObjectType::ref_shard, message, Compression::zstd);
-}
-
 Result<std::vector<NamedRef>> decode_ref_shard(const Bytes& shard) {
   Arena arena;
   auto& message = *Arena::Create<proto::RefShard>(&arena);

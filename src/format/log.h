@@ -214,7 +214,6 @@ Result<std::vector<Bytes>> decode_segment(const Bytes& segment);
 
 /// A checkpoint shard of format version 1: refs sorted by table and part, and within one name in
 /// the order of their puts.
-Bytes encode_ref_shard(std::span<const NamedRef> refs);
 Result<std::vector<NamedRef>> decode_ref_shard(const Bytes& shard);
 
 /// The state of a namespace other than its refs.

@@ -185,8 +185,7 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   Condition& changed = context_.memory.get_changed();
   const auto read_registrations = [&]() -> Task<Status> {
     if (!lease.is_valid()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await pool_.read_state(
-        {.deadline = runtime_.get_time() + pool_.get_config().lease_ttl / 2}));
+    CO_RETURN_IF_ERROR(co_await pool_.read_state(pool_.make_request_options()));
     co_return Status();
   };
   const auto list_tables = [this] {

@@ -9,7 +9,7 @@
 
 namespace blobpool {
 
-/// Both sides of a promotion (docs/architecture.md), and the resulting access to tables.
+/// Both sides of a promotion (docs/replication.md), and the resulting access to tables.
 ///
 /// The old writer drains its listener, and commits a handover. Whenever the new writer learns of
 /// it, also after a restart, it makes the old writer's state durable, commits its acceptance, and

@@ -73,7 +73,12 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
   const bool is_uploaded = co_await memory.get_changed().wait_until(
       [&] { return memory.get_uploaded_sequence() >= sequence; }, runtime.get_time() + kMaxWait);
   CO_RETURN_IF_ERROR(commit_queue->get_lease().check_validity());
-  if (!is_uploaded) co_return make_error(ErrorCode::unproven, "uploads are still in progress");
+  if (!is_uploaded) {
+    co_return make_error(
+        ErrorCode::unproven,
+        "the source's uploads are still in progress: uploaded_sequence={} is below sequence={}",
+        memory.get_uploaded_sequence(), sequence);
+  }
   co_return reply;
 }
 

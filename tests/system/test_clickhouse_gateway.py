@@ -160,8 +160,8 @@ def test_acknowledged_rows_survive_a_storm_and_a_killed_member(
                 time.sleep(STORM_SECONDS)
             wait_for_inserts()
             assert member.client.get_status().lease_lapse_count > 0
-            for victim in [member, follower]:
-                victim.restart(empty_disk=victim is member)
+            for killed_member in [member, follower]:
+                killed_member.restart(empty_disk=killed_member is member)
                 wait_for_inserts()
         finally:
             is_stopped.set()

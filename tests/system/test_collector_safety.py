@@ -205,7 +205,7 @@ def test_incremental_round_agrees_with_a_full_one_in_every_generation(cluster):
 def test_relinks_that_race_drops_never_name_a_missing_blob(cluster):
     source, replica = (cluster.start_member(name) for name in ("source", "replica"))
 
-    def race(seed):
+    def run_race(seed):
         relink = {"op": "relink", "source": "source", "table": "t", "part": str(seed)}
         source.client.insert_part("t", str(seed), make_files(seed))
         with ThreadPoolExecutor(1) as executor:
@@ -218,7 +218,7 @@ def test_relinks_that_race_drops_never_name_a_missing_blob(cluster):
                 return {}
         return {("t", str(seed)): make_files(seed)}
 
-    files_by_part = {part: files for seed in range(40) for part, files in race(seed).items()}
+    files_by_part = {part: files for seed in range(40) for part, files in run_race(seed).items()}
     assert files_by_part
     wait_for_generations(source, 5)
     assert_pool_is_intact(cluster)

@@ -33,7 +33,7 @@ void DeleteRate::record_success(double batch_cost, double max_rate) {
 
 void DeleteRate::record_throttling(TimePoint time) {
   if (lowered_at_ && time < *lowered_at_ + kMinLoweringInterval) return;
-  // A storm that the deletes did not cause sets the safe rate only once, or it would leave them
+  // Throttling that the deletes did not cause sets the safe rate only once, or it would leave them
   // slow for many minutes.
   if (rate_ >= kMinRecoveryFactor * lowered_rate_) safe_rate_ = kSafeFraction * rate_;
   lowered_at_ = time;

@@ -20,7 +20,7 @@ constexpr std::size_t kMaxErrorSize = 1024;
 constexpr Generation kSettlingGenerationCount = kEvidenceWindow + 2;
 // An upload that is abandoned changes no head, so even an idle pool is listed: hourly by default.
 constexpr Generation kMaxUnlistedGenerationCount = 12;
-// At 100 million blobs, a full round checks three times a day whether damage has been cured, and
+// At 100 million blobs, a full round checks three times a day whether damage has been repaired, and
 // the stopped members are measured hourly.
 constexpr std::uint64_t kRecheckedRecordsPerGeneration = 1'000'000;
 constexpr std::uint64_t kMeasuredRecordsPerGeneration = 8'000'000;
@@ -278,7 +278,7 @@ bool is_full_round_due(const State& state, Generation generation, const Collecto
   }
   const bool has_last_round_failed =
       !collector.rounds().empty() && collector.rounds().rbegin()->generation() > index.generation();
-  // A caller must not be told of damage that has been cured.
+  // A caller must not be told of damage that has been repaired.
   const bool is_recheck_requested =
       !index.damage().messages().empty() && generation <= collector.requested_generation();
   // A full round lists the blobs of a backlog again, so at a short interval that would never end.

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/errors.h"
+#include "refs/head/stamps.h"
 
 namespace blobpool {
 namespace {
@@ -153,8 +154,7 @@ class HeadSwap : public std::enable_shared_from_this<HeadSwap> {
 }  // namespace
 
 WallTime get_max_timestamp(WallTime date, Duration lease_ttl) {
-  // Both times are truncated to seconds, so they can differ by the skew, rounded up.
-  return date + std::chrono::ceil<std::chrono::seconds>(lease_ttl / 4);
+  return date + get_max_store_skew(lease_ttl);
 }
 
 Task<Result<SwapResult>> swap_head(Pool& pool, Head& head, std::string etag, SwapOptions options) {

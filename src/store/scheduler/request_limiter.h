@@ -16,8 +16,8 @@ namespace blobpool {
 /// transfers also take byte credits, which fall when transfers are overdue.
 ///
 /// The queue is FIFO, but LIFO while its oldest call has waited for half of its timeout: credits
-/// then go to calls that have time to complete, and after a storm a new call does not wait for the
-/// backlog.
+/// then go to calls that have time to complete, and after an outage a new call does not wait for
+/// the backlog.
 class RequestLimiter {
  public:
   /// What an attempt has taken.
@@ -69,7 +69,7 @@ class RequestLimiter {
   void reduce_limits(bool is_overdue);
   /// Successes earn no credits until `time`.
   void suspend_growth(TimePoint time) { growth_resumes_at_ = time; }
-  /// Grants enough credits for a remount and the first operations after a storm, unless the
+  /// Grants enough credits for a remount and the first operations after an outage, unless the
   /// last transfer found the link congested.
   void restore_credits();
   /// Stops counting the attempts in flight, which a stall has lost, and calls restore_credits().

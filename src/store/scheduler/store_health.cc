@@ -61,9 +61,10 @@ void StoreHealth::record_success() {
   } else if (state_ == StoreState::unavailable) {
     set_state(StoreState::recovering);
   }
-  const bool has_storm_ended = successes_.count == tuning.healthy_success_count &&
-                               runtime_.get_time() >= recovered_at_ + tuning.min_recovery_interval;
-  if (!has_outage_ended && !has_storm_ended) return;
+  const bool has_throttling_ended =
+      successes_.count == tuning.healthy_success_count &&
+      runtime_.get_time() >= recovered_at_ + tuning.min_recovery_interval;
+  if (!has_outage_ended && !has_throttling_ended) return;
   recovered_at_ = runtime_.get_time();
   observer_.on_recovery();
 }
