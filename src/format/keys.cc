@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -21,6 +22,13 @@ constexpr auto kHexDigitValues = [] {
   }
   return values;
 }();
+
+/// False for the directories of another pool whose prefix is under this pool's `logs/`.
+bool is_content_directory(std::string_view directory) {
+  if (directory.empty() || directory == kNodePackPrefix) return true;
+  return absl::ConsumeSuffix(&directory, "/") &&
+         (!absl::ConsumePrefix(&directory, "logs/") || parse_namespace_id(directory));
+}
 
 }  // namespace
 
@@ -67,7 +75,7 @@ std::optional<ContentKey> parse_content_key(std::string_view object_key) {
   const std::string_view generation = object_key.substr(directory.size(), kGenerationDigitCount);
   const std::string_view hash = object_key.substr(object_key.size() - kHashSize);
   ContentKey key;
-  bool is_valid = (directory.empty() || directory.ends_with('/')) &&
+  bool is_valid = is_content_directory(directory) &&
                   object_key[directory.size() + kGenerationDigitCount] == '/' &&
                   std::ranges::all_of(generation, absl::ascii_isdigit) &&
                   absl::SimpleAtoi(generation, &key.generation);
