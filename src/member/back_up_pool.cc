@@ -1,7 +1,6 @@
 #include "blobpool/backup.h"
 #include "maintenance/backup/backup.h"
-#include "maintenance/backup/backup_state.h"
-#include "member/host.h"
+#include "member/command_store.h"
 #include "s3/client/aws_environment.h"
 #include "s3/client/bucket_address.h"
 #include "store/scheduler/request_scheduler.h"
@@ -26,17 +25,14 @@ Result<BackupReport> back_up_pool(const StoreOptions& source, const StoreOptions
   ASSIGN_OR_RETURN(const std::string copy_source_prefix, find_copy_source_prefix(source, target));
   ASSIGN_OR_RETURN(const std::unique_ptr<Host> host, Host::create(source));
   ASSIGN_OR_RETURN(const auto target_store, S3Store::create(host->get_io_threads(), target));
-  std::unique_ptr<RequestScheduler> source_scheduler;
+  std::unique_ptr<CommandStore> source_store;
   std::unique_ptr<RequestScheduler> target_scheduler;
   Result<BackupReport> report = host->run([&]() -> Task<Result<BackupReport>> {
     Runtime& runtime = host->get_runtime();
-    source_scheduler = RequestScheduler::create(runtime, host->get_store());
+    source_store = std::make_unique<CommandStore>(*host);
     target_scheduler = RequestScheduler::create(runtime, *target_store);
     const TimePoint deadline = runtime.get_time() + kCommandOpenTimeout;
-    CO_ASSIGN_OR_RETURN(const auto pool,
-                        co_await Pool::open(runtime, *source_scheduler,
-                                            host->get_store().get_location(), deadline));
-    CO_RETURN_IF_ERROR(co_await gc::install_backup_heads(*pool, {.deadline = deadline}));
+    CO_ASSIGN_OR_RETURN(const auto pool, co_await source_store->open_pool(deadline));
     CO_RETURN_IF_ERROR(co_await retry_until(
         runtime, deadline, [&] { return target_store->check_bucket_settings(deadline); }));
     co_return co_await gc::back_up_pool(

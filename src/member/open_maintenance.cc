@@ -1,11 +1,9 @@
 #include "blobpool/maintenance.h"
-#include "maintenance/backup/backup_state.h"
 #include "maintenance/collector.h"
 #include "maintenance/member_client.h"
-#include "member/host.h"
+#include "member/command_store.h"
 #include "member/http_peer_transport.h"
 #include "replication/batch_status.h"
-#include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
 namespace {
@@ -17,7 +15,7 @@ struct HostedCollector {
   }
 
   std::unique_ptr<Host> host;
-  std::unique_ptr<RequestScheduler> scheduler;
+  std::unique_ptr<CommandStore> store;
   std::unique_ptr<Pool> pool;
   std::unique_ptr<HttpPeerTransport> peer_transport;
   std::unique_ptr<PeerChannel> channel;
@@ -32,13 +30,9 @@ Result<std::shared_ptr<Maintenance>> Maintenance::open(const StoreOptions& store
   ASSIGN_OR_RETURN(hosted->host, Host::create(store_options));
   RETURN_IF_ERROR(hosted->host->run([&]() -> Task<Status> {
     Runtime& runtime = hosted->host->get_runtime();
-    S3Store& store = hosted->host->get_store();
-    hosted->scheduler = RequestScheduler::create(runtime, store);
-    CO_ASSIGN_OR_RETURN(hosted->pool,
-                        co_await Pool::open(runtime, *hosted->scheduler, store.get_location(),
-                                            runtime.get_time() + kCommandOpenTimeout));
-    const RequestOptions options = gc::make_request_options(*hosted->pool);
-    CO_RETURN_IF_ERROR(co_await gc::install_backup_heads(*hosted->pool, options));
+    hosted->store = std::make_unique<CommandStore>(*hosted->host);
+    CO_ASSIGN_OR_RETURN(
+        hosted->pool, co_await hosted->store->open_pool(runtime.get_time() + kCommandOpenTimeout));
     hosted->peer_transport =
         std::make_unique<HttpPeerTransport>(hosted->host->get_io_threads(), "");
     hosted->channel = std::make_unique<PeerChannel>(*hosted->pool, *hosted->peer_transport);

@@ -115,7 +115,7 @@ struct DeleteReply {
 /// - `outcome_unknown`: a write timed out, lost its reply, or got 409 or a 5xx other than SlowDown.
 ///   It may have been applied, or may be applied at any later time. Reads report such failures, and
 ///   a truncated body, as `storage_unavailable`.
-/// - `not_found` (get_object only), `precondition_failed`, `invalid_range`, `access_denied`.
+/// - `not_found` (a GET or a copy), `precondition_failed`, `invalid_range`, `access_denied`.
 ///
 /// A store that talks to a bucket makes one attempt per call. RequestScheduler adds the retries.
 /// A body can arrive corrupted, so every reader verifies it.

@@ -76,6 +76,28 @@ def test_missing_blob_fails_the_backup(cluster, member):
     assert "has not been completed" in result.stderr
 
 
+def test_run_replaces_a_blob_that_fsck_has_found_damaged_in_the_copy(cluster, member):
+    member.client.insert_part("events", "a", make_part_files("a", size=1_000_000))
+    back_up(cluster, COPY_URL)
+    for key, size in cluster.store.list_objects("copy/blobs/").items():
+        cluster.store.make_s3_client().put_object(Bucket=BUCKET, Key=key, Body=bytes(size))
+    fsck_arguments = ["fsck", "--deep", "--pool", COPY_URL, "--endpoint", cluster.store.url]
+    assert "corrupt" in cluster.run_cli(*fsck_arguments, check=False).stderr
+    back_up(cluster, COPY_URL)
+    cluster.run_cli(*fsck_arguments)
+
+
+def test_collector_keeps_a_copy_that_is_under_the_pools_prefix(cluster, member):
+    member.client.insert_part("events", "a", make_part_files("a", size=1_000_000))
+    urls = [f"{POOL_URL}/{directory}" for directory in ("blobs", "index", "logs")]
+    for url in urls:
+        back_up(cluster, url)
+    for _ in range(4):
+        cluster.run_cli("gc", "--full", "--server", member.url)
+    for url in urls:
+        cluster.run_cli("fsck", "--pool", url, "--endpoint", cluster.store.url)
+
+
 @pytest.mark.parametrize("etag", ["md5", "random"])
 def test_backup_to_another_store_is_consistent_beside_merges(start_cluster, etag):
     cluster, other = (

@@ -33,6 +33,21 @@ def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, f
     cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
 
 
+@pytest.mark.parametrize("fixture_name", ["format_v1", "format_v1_killed"])
+def test_commands_do_not_write_a_pool_of_an_earlier_version(start_cluster, fixture_name):
+    cluster, expected = restore_fixture(start_cluster, fixture_name)
+    client = cluster.store.make_s3_client()
+    objects = client.list_objects_v2(Bucket=BUCKET, Prefix="restored/")["Contents"]
+    for command in (["gc"], ["gc", "pause"], ["member", "drop", "follower"]):
+        result = cluster.run_cli(*command, *cluster.pool_arguments, check=False)
+        assert "format_version=1" in result.stderr
+    cluster.run_cli("backup", *cluster.pool_arguments, "--to", f"s3://{BUCKET}/copy")
+
+    assert client.list_objects_v2(Bucket=BUCKET, Prefix="restored/")["Contents"] == objects
+    cluster.pool_arguments[1] = f"s3://{BUCKET}/copy"
+    assert hash_tables(cluster.start_member("writer").client).items() >= expected["tables"].items()
+
+
 @pytest.mark.parametrize("fixture_name", ["format_v1"])
 def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
     cluster, expected = restore_fixture(start_cluster, fixture_name)

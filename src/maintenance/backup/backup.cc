@@ -8,6 +8,7 @@
 #include "maintenance/backup/consistent_heads.h"
 #include "maintenance/backup/delete_hold.h"
 #include "maintenance/backup/object_copier.h"
+#include "maintenance/damaged_blobs.h"
 
 namespace blobpool::gc {
 namespace {
@@ -55,7 +56,8 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
                       co_await open_backup(pool, target.store, target.location));
   Job target_job(*copy, tuning, {.request_timeout = kRequestTimeout});
   CO_ASSIGN_OR_RETURN(const PoolState started, co_await start_backup_run(target_job));
-  ObjectCopier copier(source, target_job, target.copy_source_prefix);
+  CO_ASSIGN_OR_RETURN(const State copy_state, State::decode(started));
+  ObjectCopier copier(source, target_job, target.copy_source_prefix, get_damaged_blobs(copy_state));
 
   CO_RETURN_IF_ERROR(co_await hold_deletes(source, [&](const State& state) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_consistent_heads(source, state.pool));

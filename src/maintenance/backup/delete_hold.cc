@@ -1,6 +1,7 @@
 #include "maintenance/backup/delete_hold.h"
 
 #include "base/when_all.h"
+#include "format/envelope.h"
 
 namespace blobpool::gc {
 namespace {
@@ -8,8 +9,8 @@ namespace {
 // In lease TTLs. At the default TTL, a hold outlasts an outage of 50 s.
 constexpr int kHoldDuration = 3;
 
-/// Creates or renews the hold, or removes it.
-Task<Result<State>> write_hold(Job& job, std::uint64_t id, bool is_held) {
+/// Creates or renews the hold, or removes it. Sets `*was_absent` if the state did not have it.
+Task<Result<State>> write_hold(Job& job, std::uint64_t id, bool is_held, bool* was_absent) {
   Pool& pool = job.get_pool();
   co_return co_await job.send_request([&](RequestOptions options) -> Task<Result<State>> {
     CO_ASSIGN_OR_RETURN(
@@ -27,6 +28,8 @@ Task<Result<State>> write_hold(Job& job, std::uint64_t id, bool is_held) {
           existing != holds.end()) {
         hold = *existing;
         holds.erase(existing);
+      } else if (was_absent != nullptr) {
+        *was_absent = true;
       }
       hold.set_expires_at_ms(to_milliseconds(expires_at.time_since_epoch()));
       if (is_held) *holds.Add() = hold;
@@ -37,12 +40,29 @@ Task<Result<State>> write_hold(Job& job, std::uint64_t id, bool is_held) {
   });
 }
 
+/// Without a hold, a missing object is no evidence of damage.
+Status report_missing_hold(Status status, std::string_view cause) {
+  if (!has_error(status, ErrorCode::corrupt) && !has_error(status, ErrorCode::not_found))
+    return status;
+  return make_error(ErrorCode::storage_unavailable,
+                    "{}, so the collector may have deleted what this run needed: {}", cause,
+                    status.error().message);
+}
+
 }  // namespace
 
 Task<Status> hold_deletes(Job& job, std::function<Task<Status>(const State& state)> work) {
+  if (Pool& pool = job.get_pool(); pool.get_format_version() < kFormatVersion) {
+    const Result<PoolState> pool_state =
+        co_await job.send_request([&](RequestOptions options) { return pool.read_state(options); });
+    CO_ASSIGN_OR_RETURN(const State state, pool_state.and_then(State::decode));
+    co_return report_missing_hold(co_await work(state),
+                                  "only `gc pause` holds the deletes of format_version=1");
+  }
   Runtime& runtime = job.get_runtime();
   const std::uint64_t id = runtime.get_random().generate_bits();
-  CO_ASSIGN_OR_RETURN(const State state, co_await write_hold(job, id, true));
+  CO_ASSIGN_OR_RETURN(const State state, co_await write_hold(job, id, true, nullptr));
+  bool has_expired = false;
   const Future<Status> result(runtime);
   const auto run_work = [&]() -> Task<Status> {
     result.set_value(co_await work(state));
@@ -52,8 +72,9 @@ Task<Status> hold_deletes(Job& job, std::function<Task<Status>(const State& stat
     for (bool is_held = true; is_held;) {
       is_held =
           !co_await result.wait(runtime.get_time() + job.get_pool().get_config().lease_ttl / 2);
-      std::ignore = co_await write_hold(job, id, is_held);
+      std::ignore = co_await write_hold(job, id, is_held, &has_expired);
     }
+    if (has_expired) co_return report_missing_hold(result.get_value(), "the delete hold expired");
     co_return result.get_value();
   };
   co_return co_await when_all(runtime, run_work(), renew_hold());

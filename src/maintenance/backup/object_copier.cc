@@ -63,7 +63,8 @@ Task<Status> ObjectCopier::copy_blobs(IndexStore& store, const IndexRun& blobs,
             if (!blob.known_index) {
               if (!is_in_window(blob.key.generation, generation))
                 obsolete_keys_.push_back(make_blob_key(blob.key));
-            } else if (blob.size == records[*blob.known_index].size) {
+            } else if (blob.size == records[*blob.known_index].size &&
+                       !damaged_blobs_.contains(blob.key)) {
               is_present[*blob.known_index] = true;
             }
           }

@@ -9,12 +9,16 @@
 namespace blobpool::gc {
 
 /// Copies the immutable objects that a listing of the target lacks. A key that the listing omits
-/// is only copied again.
+/// is only copied again, as is a blob that `fsck` has found damaged in the target.
 class ObjectCopier {
  public:
   /// See BackupTarget for `copy_source_prefix`.
-  ObjectCopier(Job& source, Job& target, std::string copy_source_prefix)
-      : source_(source), target_(target), copy_source_prefix_(std::move(copy_source_prefix)) {}
+  ObjectCopier(Job& source, Job& target, std::string copy_source_prefix,
+               std::set<BlobKey> damaged_blobs)
+      : source_(source),
+        target_(target),
+        copy_source_prefix_(std::move(copy_source_prefix)),
+        damaged_blobs_(std::move(damaged_blobs)) {}
 
   /// Both record the target's other objects as obsolete, unless their keys are in the window of
   /// `generation`: a later run may need those.
@@ -39,6 +43,7 @@ class ObjectCopier {
   Job& target_;
   Runtime& runtime_ = source_.get_runtime();
   std::string copy_source_prefix_;
+  std::set<BlobKey> damaged_blobs_;
   Semaphore buffered_bytes_{runtime_, kMaxBufferedSize};
   std::vector<std::string> obsolete_keys_;
   BackupReport report_;

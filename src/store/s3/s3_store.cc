@@ -194,8 +194,8 @@ class HttpS3Store final : public S3Store {
     auto response = co_await client_->send_request(std::move(request));
     if (response && put.copy_source) co_return decode_copy_reply(*std::move(response), sent_at);
     if (response) co_return decode_put_reply(*response, sent_at);
-    // Amazon S3 answers If-Match on an absent key with 404.
-    if (has_error(response, ErrorCode::not_found)) {
+    // Amazon S3 answers If-Match on an absent key with 404. A copy's 404 is about its source.
+    if (has_error(response, ErrorCode::not_found) && !put.copy_source) {
       response.error().code =
           put.if_match ? ErrorCode::precondition_failed : ErrorCode::storage_unavailable;
     }

@@ -128,6 +128,26 @@ TEST(BackupTest, SlowRunKeepsWhatTheCollectorWouldDelete) {
   EXPECT_THAT(fixture.read_copy(), ElementsAre("1", "2"));
 }
 
+TEST(BackupTest, RunThatOutlastsItsHoldFailsWithATransientError) {
+  BackupFixture fixture;
+  fixture.insert(*fixture.writer, "1", 1);
+  fixture.collect_repeatedly(1);
+  const auto blob_fault =
+      fixture.bucket.add_fault({.access_key = "backup", .key_prefix = "blobs/"});
+  const auto report = fixture.start_backup();
+  fixture.time.run_for(3s);
+  const auto hold_fault = fixture.bucket.add_fault({.access_key = "backup"});
+  fixture.drop(*fixture.writer, "1");
+  fixture.collect_repeatedly(4);
+  ASSERT_THAT(fixture.list_blobs(), IsEmpty());
+  fixture.bucket.remove_fault(blob_fault);
+  fixture.bucket.remove_fault(hold_fault);
+
+  fixture.time.run(report.wait());
+  ASSERT_TRUE(has_error(report.get_value(), ErrorCode::storage_unavailable));
+  EXPECT_THAT(report.get_value().error().message, ::testing::HasSubstr("hold expired"));
+}
+
 TEST(BackupTest, KilledRunStopsHoldingDeletes) {
   BackupFixture fixture;
   fixture.insert(*fixture.writer, "1", 1);
