@@ -21,6 +21,13 @@ With 1,000 tables, 17,200 parts and 72 snapshots (a busy machine, no store laten
 67 ms, and a restart 0.4 to 0.5 s. The idle member used a fifth of a core with a grace window of 1 s. Wrong guess: the status's
 loops over hidden tables. They now skip them, but the profile shows periodic scans of all refs (`scan_tables`).
 
+## Large restores
+
+One transaction is built without a pause on the member's thread, so above 100,000 differing parts a restore takes steps of
+10,000. Restoring 1,000,000 dropped parts in 1,000 tables took 22 s without a lapse (one run, a busy machine). The slowest status
+request took 1.1 s, presumably during the discarded atomic attempt, and the next slowest 0.17 s. A single table is never split.
+Attaching its runs was not built: followers would not relink versions that they have seen dropped.
+
 ## A running ClickHouse
 
 The restore detaches the table, commits the mount's deferred changes, restores, waits for the mount, and attaches.

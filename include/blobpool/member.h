@@ -151,8 +151,8 @@ class Member {
   virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() = 0;
 
   /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
-  /// bytes. Restoring it makes its tables equal to it, atomically. `idempotency_key` may be empty;
-  /// see CommitRequest.
+  /// bytes. Restoring it makes its tables equal to it: atomically, or above 100,000 differing parts
+  /// table by table. `idempotency_key` may be empty; see CommitRequest.
   virtual Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
                                                      std::string idempotency_key) = 0;
   virtual Task<Result<RestoreResult>> restore_snapshot(std::string name,

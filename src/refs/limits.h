@@ -46,6 +46,8 @@ struct LogLimits {
   /// A larger difference from a source is relinked in steps of whole tables, because a transaction
   /// takes about 1 KB of memory per change until it is durable.
   std::size_t max_atomic_change_count = 100'000;
+  /// Likewise for the parts that a restore compares. Its steps have a tenth of this size.
+  std::size_t max_atomic_restore_part_count = 100'000;
 
   /// Replaces `max_inline_size` for a batch that clients wait for, while head writes are fast and
   /// carry no blob. At 100 KB/s, two such heads still fit in the default lease.

@@ -11,6 +11,10 @@
 namespace blobpool {
 namespace {
 
+constexpr std::size_t kStepSizeDivisor = 10;
+// Lets renewals and other requests run.
+constexpr Duration kStepPause = 1ms;
+
 using RestoredTables = std::vector<RestoredTable>;
 
 /// Returns the hidden tables to restore.
@@ -68,20 +72,6 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
   return changes;
 }
 
-Result<RestoredTables> build_restore(TransactionBuilder& builder, const TableWriters& writers,
-                                     const std::string& name, const RestoreOptions& options) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> tables, select_tables(builder, name, options));
-  const std::size_t prefix_size = make_snapshot_prefix(name).size();
-  for (const std::string& table : tables) {
-    if (!options.to_table.empty()) return build_renamed_table(builder, writers, table, options);
-    const std::string target = table.substr(prefix_size);
-    RETURN_IF_ERROR(name.starts_with(kVoidSnapshotPrefix)
-                        ? restore_void_changes(builder, table, target)
-                        : copy_table(builder, writers, table, target, options.origin));
-  }
-  return count_changes(builder.make_transaction());
-}
-
 Status check_restore_options(const std::string& name, const RestoreOptions& options) {
   RETURN_IF_ERROR(check_name("snapshot", name));
   if (!options.table.empty()) RETURN_IF_ERROR(check_name("table", options.table));
@@ -94,25 +84,109 @@ Status check_restore_options(const std::string& name, const RestoreOptions& opti
   return check_name("table", options.to_table);
 }
 
-/// Builds the restore's transaction against the current refs, and discards it.
-Task<Result<RestoreResult>> preview_restore(const CatalogServices& services, std::string name,
-                                            RestoreOptions options) {
+/// One transaction of a restore: whole tables, in the order of their names.
+struct RestoreStep {
+  std::string snapshot;
+  RestoreOptions options;
+  /// No further table is added after this many parts.
+  std::size_t max_part_count = 0;
+  /// The first hidden table. Empty for the first step.
+  std::string first_table;
+
+  /// Both are set by build(). `next_table` is empty after the last step.
+  RestoredTables changes;
+  std::string next_table;
+
+  Status build(TransactionBuilder& builder, const TableWriters& writers) {
+    next_table.clear();
+    ASSIGN_OR_RETURN(const std::vector<std::string> tables,
+                     select_tables(builder, snapshot, options));
+    const bool is_void = snapshot.starts_with(kVoidSnapshotPrefix);
+    for (auto table = std::ranges::lower_bound(tables, first_table); table != tables.end();
+         ++table) {
+      if (!options.to_table.empty()) {
+        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, *table, options));
+        return {};
+      }
+      // Each part has a name in the snapshot, and one in its table.
+      if (!is_void && builder.get_accessed_names().size() / 2 > max_part_count) {
+        next_table = *table;
+        break;
+      }
+      const std::string target = table->substr(make_snapshot_prefix(snapshot).size());
+      RETURN_IF_ERROR(is_void ? restore_void_changes(builder, *table, target)
+                              : copy_table(builder, writers, *table, target, options.origin));
+    }
+    changes = count_changes(builder.make_transaction());
+    return {};
+  }
+};
+
+using StepFunction = Task<Status> (*)(const CatalogServices&, std::shared_ptr<RestoreStep>);
+
+/// Builds the step's transaction against the current refs, and discards it.
+Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<RestoreStep> step) {
   const NamespaceMemory& memory = services.own_namespace.get_memory();
-  const auto build = [&](RefReader& reader) -> Result<RestoreResult> {
+  const auto build = [&](RefReader& reader) -> Status {
     ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
     const Head& head = commit_queue->get_lease().get_head();
     const RefOverlay empty_batch;
     TransactionBuilder builder(reader, empty_batch, {head.namespace_id, head.get_next_sequence()},
                                head.generation, services.runtime.get_wall_time());
-    ASSIGN_OR_RETURN(RestoredTables tables,
-                     build_restore(builder, services.follower.get_table_writers(), name, options));
+    RETURN_IF_ERROR(step->build(builder, services.follower.get_table_writers()));
     for (const std::string& table : builder.get_written_tables()) {
       RETURN_IF_ERROR(memory.check_table_writer(table, head.namespace_id));
     }
-    return RestoreResult{{}, std::move(tables)};
+    return {};
   };
   co_return co_await read_with_nodes(memory.get_state().refs, make_lookup_options(services.runtime),
                                      build);
+}
+
+Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<RestoreStep> step) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
+  const auto build = [step, &services](TransactionBuilder& builder) {
+    return step->build(builder, services.follower.get_table_writers());
+  };
+  CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+  co_return Status();
+}
+
+Task<Result<RestoredTables>> run_steps(const CatalogServices& services, RestoreStep whole_restore,
+                                       StepFunction run_step) {
+  const auto step = std::make_shared<RestoreStep>(std::move(whole_restore));
+  step->max_part_count /= kStepSizeDivisor;
+  RestoredTables changes;
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await run_step(services, step));
+    changes.append_range(step->changes);
+    if (step->next_table.empty()) co_return changes;
+    step->first_table = step->next_table;
+    co_await services.runtime.sleep_for(kStepPause);
+  }
+}
+
+/// A dry run comes first, so that a foreseeable error has no effect. The key is recorded last, so
+/// that a retry completes an interrupted restore.
+Task<Result<RestoreResult>> restore_in_steps(const CatalogServices& services,
+                                             RestoreStep whole_restore,
+                                             std::optional<IdempotencyRecord> idempotency) {
+  CO_RETURN_IF_ERROR(co_await run_steps(services, whole_restore, preview_step));
+  const auto commit_steps = [&]() -> Task<Result<RestoreResult>> {
+    CO_ASSIGN_OR_RETURN(RestoredTables changes,
+                        co_await run_steps(services, whole_restore, commit_step));
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
+    const auto build_nothing = [](TransactionBuilder&) { return Status(); };
+    CO_ASSIGN_OR_RETURN(
+        const CommitOutcome outcome,
+        co_await commit_queue->commit({.build = build_nothing, .idempotency = idempotency}));
+    co_return RestoreResult{{format_position(services, outcome.sequence)}, std::move(changes)};
+  };
+  Result<RestoreResult> result = co_await commit_steps();
+  if (result) co_return result;
+  co_return make_error(ErrorCode::outcome_unknown,
+                       "snapshot={} may be restored for only some tables: {}",
+                       whole_restore.snapshot, result.error());
 }
 
 }  // namespace
@@ -120,20 +194,29 @@ Task<Result<RestoreResult>> preview_restore(const CatalogServices& services, std
 Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, std::string name,
                                              std::string idempotency_key, RestoreOptions options) {
   CO_RETURN_IF_ERROR(check_restore_options(name, options));
-  if (options.is_dry_run) co_return co_await preview_restore(services, name, std::move(options));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
-  const auto tables = std::make_shared<RestoredTables>();
-  const auto build = [=, &follower = services.follower](TransactionBuilder& builder) -> Status {
-    ASSIGN_OR_RETURN(*tables, build_restore(builder, follower.get_table_writers(), name, options));
-    return {};
+  const auto step = std::make_shared<RestoreStep>(
+      name, options, commit_queue->get_limits().max_atomic_restore_part_count);
+  if (options.is_dry_run) {
+    CO_ASSIGN_OR_RETURN(RestoredTables changes, co_await run_steps(services, *step, preview_step));
+    co_return RestoreResult{{}, std::move(changes)};
+  }
+  const auto build = [step, &services](TransactionBuilder& builder) -> Status {
+    RETURN_IF_ERROR(step->build(builder, services.follower.get_table_writers()));
+    if (step->next_table.empty()) return {};
+    return make_error(ErrorCode::too_large, "the restore exceeds max_part_count={}",
+                      step->max_part_count);
   };
   const auto idempotency = make_idempotency_record(
       idempotency_key,
       compute_request_checksum({"restore", name, options.table, options.to_table, options.origin}));
-  CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
-                      co_await commit_queue->commit({.build = build, .idempotency = idempotency}));
-  if (outcome.is_repeated) tables->clear();
-  co_return RestoreResult{{format_position(services, outcome.sequence)}, std::move(*tables)};
+  const Result<CommitOutcome> outcome =
+      co_await commit_queue->commit({.build = build, .idempotency = idempotency});
+  if (has_error(outcome, ErrorCode::too_large))
+    co_return co_await restore_in_steps(services, *step, idempotency);
+  CO_RETURN_IF_ERROR(outcome);
+  if (outcome->is_repeated) step->changes.clear();
+  co_return RestoreResult{{format_position(services, outcome->sequence)}, std::move(step->changes)};
 }
 
 }  // namespace blobpool

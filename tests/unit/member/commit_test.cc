@@ -125,6 +125,34 @@ TEST_F(CommitTest, RepeatedSnapshotRestoreKeepsLaterWrites) {
   EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("new", "old"));
 }
 
+TEST_F(CommitTest, LargeRestoreCommitsWholeTablesInStepsAndOnlyOnce) {
+  fixture.tuning.log_limits.max_atomic_restore_part_count = 3;
+  const auto& process = fixture.start_live_member("limited");
+  Member& member = *process.member;
+  std::vector<Operation> drops;
+  for (const char* table : {"a", "b", "c"}) {
+    for (const char* part : {"p1", "p2"}) {
+      ASSERT_TRUE(fixture.insert_part(process, table, part, make_files(part)));
+      drops.emplace_back(DropOperation{table, part});
+    }
+  }
+  ASSERT_TRUE(fixture.time.run(member.create_snapshot("s", "", "")));
+  const std::string position = fixture.commit(process, drops).value().position;
+
+  EXPECT_EQ(fixture.time.run(member.restore_snapshot("s", "", {.is_dry_run = true}))
+                .value()
+                .tables.size(),
+            3);
+  EXPECT_EQ(fixture.time.run(member.restore_snapshot("s", "key")).value().tables.size(), 3);
+
+  const ChangeList changes = fixture.time.run(member.read_changes(position, 0s)).value();
+  EXPECT_EQ(changes.transactions.size(), 3);
+  for (const CommittedTransaction& step : changes.transactions) EXPECT_EQ(step.inserts.size(), 2);
+  ASSERT_TRUE(fixture.insert_part(process, "c", "p3", make_files("p3")));
+  ASSERT_TRUE(fixture.time.run(member.restore_snapshot("s", "key")));
+  EXPECT_THAT(fixture.list_part_names(process, "c"), ElementsAre("p1", "p2", "p3"));
+}
+
 TEST_F(CommitTest, ChangesContinueFromPositionAfterRestart) {
   const std::string start = fixture.time.run(writer.member->read_changes("", 0s))->position;
   ASSERT_TRUE(fixture.insert_part(writer, "t", "p", make_files("a")));

@@ -92,7 +92,7 @@ class Client(ReadClient):
         clickhouse_stopped: bool = False,
         idempotency_key: str | None = None,
     ) -> models.RestoreResult:
-        """Makes the snapshot's tables, or only `table`, equal to the snapshot, atomically.
+        """Makes the snapshot's tables, or only `table`, equal to the snapshot, each atomically.
 
         `to_table` is an unused name that the table gets instead. `clickhouse_stopped` states
         that the ClickHouse on the member's mount is stopped.
