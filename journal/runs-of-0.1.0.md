@@ -2,7 +2,7 @@
 
 These are the runs up to commit 25f985d. [Performance](../docs/performance.md) has the current figures.
 
-Every figure is measured on real processes against the [emulator](../docs/emulator.md#the-s3-latency-profile)
+Every figure is measured on real processes against the [emulator](../docs/emulator.md#latency-profiles)
 with its `s3` profile, over HTTP without TLS, on virtual machines with AMD EPYC processors. Nothing has
 been measured on Amazon S3. TLS to the store adds roughly 0.35 CPU-seconds per GB written and 0.9 per GB
 read. Dollars are request prices for a month of 30 days. Each section gives its command and its
