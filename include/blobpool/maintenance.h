@@ -272,7 +272,7 @@ class Maintenance {
 
   /// In the order of their registration.
   virtual Task<Result<std::vector<MemberInfo>>> list_members() = 0;
-  /// Drops all refs of a member for good. Replicas keep theirs. Fails with `conflict` while the
+  /// Permanently drops all refs of a member. Replicas keep theirs. Fails with `conflict` while the
   /// member holds its lease, and with `not_found` if it is not registered.
   virtual Task<Result<DroppedMember>> drop_member(std::string name, bool is_dry_run) = 0;
 

@@ -21,7 +21,7 @@ namespace blobpool {
 
 enum class MemberState : std::uint8_t {
   mounting,
-  live,  ///< Holds the lease, has loaded every table and has caught up with its sources.
+  live,  ///< Holds the lease, and has caught up with its sources.
   lapsed,
   standby,  ///< Another process holds the lease.
 };

@@ -8,7 +8,7 @@
 
 namespace blobpool {
 
-/// Returns a size for people, such as "1.5 GiB".
+/// Returns a human-readable size, such as "1.5 GiB".
 std::string format_size(std::uint64_t byte_count);
 
 /// Returns "1 part" or "2 parts" for the noun "part".

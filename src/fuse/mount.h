@@ -29,7 +29,7 @@ struct CallStatistics {
 
 struct MountStatus {
   bool is_mounted = false;
-  /// Why the mount has stopped for good.
+  /// Why the mount has stopped permanently.
   Status failure;
   filesystem::FileSystemStatistics file_system;
   std::map<std::string_view, CallStatistics> calls;

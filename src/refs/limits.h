@@ -13,7 +13,7 @@ struct LogLimits {
   /// every 6 s, so spills add a sixth to its PUTs.
   std::uint64_t spill_size = 64 * kKiB;
   /// A batch that would grow the inline log past this size is uploaded before the head write. A
-  /// head must still be writable within a lease when a storm leaves it 100 KB/s.
+  /// head must still be writable within a lease at a bandwidth of 100 KB/s.
   std::uint64_t max_inline_size = 192 * kKiB;
   /// Bounds the blobs that a head carries, for the same reason.
   std::uint64_t max_carried_size = 256 * kKiB;

@@ -28,7 +28,7 @@ class WritePin {
  public:
   virtual ~WritePin() = default;
 
-  /// `not_mounted` once the lease has lapsed: the write has failed for good.
+  /// `not_mounted` once the lease has lapsed: the write has failed permanently.
   [[nodiscard]] virtual Status check_lease() const = 0;
 
   /// The generation for the key of a new blob. It is the evidence for that key, so pin the key

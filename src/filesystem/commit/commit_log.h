@@ -46,7 +46,7 @@ class CommitLog {
   /// Returns once every appended transaction is durable, or the log has failed.
   Task<Status> wait_until_durable();
 
-  /// Ends the log for good. Only the first error is kept.
+  /// Ends the log permanently. Only the first error is kept.
   void set_failure(Error error);
   [[nodiscard]] const Status& get_status() const { return status_; }
 

@@ -13,7 +13,7 @@
 namespace blobpool::gc {
 namespace {
 
-// Outlasts a throttling storm of 40 s.
+// Covers 40 s of throttling.
 constexpr Duration kRequestTimeout = 60s;
 
 /// Brings a private copy of the published index up to `heads`, so that only the manifests which

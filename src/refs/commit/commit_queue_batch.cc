@@ -1,4 +1,4 @@
-// The life of a CommitQueue's batch: its formation, its head write, and its outcome.
+// The lifecycle of a CommitQueue's batch: its formation, its head write, and its outcome.
 
 #include <algorithm>
 

@@ -24,7 +24,7 @@ struct UnconfirmedBatch {
   [[nodiscard]] BatchId get_id() const;
 };
 
-/// A version of a head, split into what is committed for good and an unconfirmed last batch.
+/// A version of a head, split into its confirmed content and an unconfirmed last batch.
 struct EffectiveHead {
   /// Without the unconfirmed batch. If that batch moves the head to the next generation, this has
   /// the previous one, so the head passes no barrier before the batch is resolved.

@@ -12,7 +12,7 @@ namespace blobpool::server {
 namespace {
 
 // A follower without a peer connection polls the bucket at least every 2 s, and commits its relinks
-// within about 1 s.
+// within 2 s.
 constexpr double kMaxHealthyLagSeconds = 5;
 
 std::string format_age(double seconds) {

@@ -103,7 +103,7 @@ class DispatchingScheduler final : public RequestScheduler {
   }
 
   /// Deletes as many of `keys` as the credits and recent replies allow: a throttled store would
-  /// refuse a full batch for ever, or spend on it the capacity that renewals need.
+  /// refuse a full batch forever, or spend on it the capacity that renewals need.
   Task<Result<DeletedBatch>> delete_first_keys(std::vector<std::string> keys,
                                                RequestOptions options) {
     const auto batch_size = std::make_shared<std::size_t>();
