@@ -8,11 +8,12 @@
 
 #include "blobpool/hash.h"
 #include "blobpool/time.h"
+#include "format/counter.h"
 
 namespace blobpool {
 
 /// The pool-wide counter that the collector advances.
-using Generation = std::uint64_t;
+using Generation = Counter<struct GenerationTag>;
 
 /// A head at generation g accepts evidence of generation g - kEvidenceWindow or later, and round G
 /// frees only what was last seen before G - kEvidenceWindow.
@@ -23,7 +24,7 @@ constexpr bool is_in_window(Generation evidence, Generation generation) {
 }
 
 /// Orders the transactions of one namespace. Numbers between two batches may be unused.
-using Sequence = std::uint64_t;
+using Sequence = Counter<struct SequenceTag>;
 
 /// The time in microseconds. No namespace commits a million transactions a second, so this exceeds
 /// every sequence that was used earlier, even one that a restored head has forgotten.

@@ -178,13 +178,13 @@ Task<Result<json::object>> describe_blob(Pool& pool, BlobKey key) {
       (co_await pool.read_state(make_request_options(pool))).and_then(State::decode));
   CO_ASSIGN_OR_RETURN(const IndexRoot root,
                       co_await store.read_index_root(state.collector.index()));
-  json::object content{{"generation", key.generation},
+  json::object content{{"generation", std::uint64_t{key.generation}},
                        {"index_generation", state.collector.index().generation()}};
   CO_ASSIGN_OR_RETURN(const auto blobs, co_await find_records<BlobRecord>(store, root.blobs, key));
   content["is_indexed"] = !blobs.empty();
   for (const BlobRecord& blob : blobs) {
     content["referenced_bytes"] = blob.count;
-    if (blob.count == 0) content["last_seen"] = blob.last_seen;
+    if (blob.count == 0) content["last_seen"] = std::uint64_t{blob.last_seen};
   }
   CO_ASSIGN_OR_RETURN(const auto records,
                       co_await find_records<ManifestRecord>(store, root.manifests, key));

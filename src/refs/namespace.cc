@@ -202,7 +202,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
     if (sequence < head.get_next_sequence())
       sequence = head.get_next_sequence() + get_sequence_at(WallTime(1s));
     memory_.reserve_sequences(runtime_.is_enforced(SafetyRule::mount_skips_sequences) ? sequence
-                                                                                      : 0);
+                                                                                      : Sequence());
   }
   auto lease = std::make_shared<Lease>(
       pool_, std::move(head), current.etag, clock,

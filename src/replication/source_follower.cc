@@ -82,7 +82,7 @@ Task<Status> SourceFollower::poll_peer() {
     context_.source_blobs.add_blob(source_.namespace_id, read_message(blob),
                                    context_.pool.get_config().lease_ttl / 4);
   }
-  uploaded_sequence_ = std::max(uploaded_sequence_, reply.uploaded_sequence());
+  uploaded_sequence_ = std::max<Sequence>(uploaded_sequence_, reply.uploaded_sequence());
   context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
   for (std::string& content : *reply.mutable_batches()) {
     const Bytes encoded(std::move(content));

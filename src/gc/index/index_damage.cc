@@ -18,7 +18,7 @@ Generation get_quarantine_bound(const proto::PublishedIndex& index) {
 
 void add_unreadable_object(proto::IndexDamage& damage, Generation bound,
                            const std::string& message) {
-  damage.set_retained_bound(std::max(damage.retained_bound(), bound));
+  damage.set_retained_bound(std::max<Generation>(damage.retained_bound(), bound));
   const std::string text = message.substr(0, kMaxMessageSize);
   if (damage.messages_size() < kMaxDamageMessageCount &&
       !std::ranges::contains(damage.messages(), text)) {
@@ -27,7 +27,7 @@ void add_unreadable_object(proto::IndexDamage& damage, Generation bound,
 }
 
 void add_overcount(proto::IndexDamage& damage, Generation bound) {
-  damage.set_overcounted_bound(std::max(damage.overcounted_bound(), bound));
+  damage.set_overcounted_bound(std::max<Generation>(damage.overcounted_bound(), bound));
 }
 
 bool is_inexact(const proto::IndexDamage& damage) {
@@ -43,13 +43,13 @@ std::string format_damage(const proto::IndexDamage& damage) {
 }
 
 void add_quarantine(proto::PublishedIndex& index, Generation bound) {
-  bound = std::max(bound, get_quarantine_bound(index));
+  bound = std::max<Generation>(bound, get_quarantine_bound(index));
   index.mutable_quarantine()->set_bound(bound);
   index.mutable_quarantine()->set_last_generation(index.generation() + kEvidenceWindow);
 }
 
 Generation get_retained_bound(const proto::PublishedIndex& index) {
-  return std::max(index.damage().retained_bound(), get_quarantine_bound(index));
+  return std::max<Generation>(index.damage().retained_bound(), get_quarantine_bound(index));
 }
 
 }  // namespace blobpool::gc

@@ -113,7 +113,8 @@ Task<Status> LogMarker::mark_table_change(const Segment& segment, Batch& batch) 
 
 Generation LogMarker::get_last_seen(const Batch& batch) const {
   if (batch.generation < min_last_seen_) return 0;
-  return job_.get_runtime().is_enforced(SafetyRule::mark_dropped_refs) ? batch.generation : 1;
+  return job_.get_runtime().is_enforced(SafetyRule::mark_dropped_refs) ? batch.generation
+                                                                       : Generation(1);
 }
 
 }  // namespace blobpool::gc

@@ -83,7 +83,8 @@ class NamespaceMarker {
   Generation window_start_ = get_window_start(request_.generation);
   RunMarker runs_{job_, output_};
   /// The manifests that a full build finds dropped before the window may have been deleted.
-  LogMarker logs_{job_, output_, runs_, request_.base_cursors == nullptr ? window_start_ : 0};
+  LogMarker logs_{job_, output_, runs_,
+                  request_.base_cursors == nullptr ? window_start_ : Generation()};
 };
 
 }  // namespace

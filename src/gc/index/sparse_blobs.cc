@@ -31,7 +31,7 @@ bool is_worth_repacking(std::uint64_t dead_space, std::uint64_t referenced_bytes
 Generation get_erasure_bound(const proto::CollectorState& state, const CollectorTuning& tuning) {
   const Generation generation = state.index().generation();
   if (generation <= state.requested_erasure_generation()) return generation + 1;
-  return generation + 1 - std::min(generation + 1, tuning.erasure_delay);
+  return generation + 1 - std::min<Generation>(generation + 1, tuning.erasure_delay);
 }
 
 std::vector<IndexShard> select_shards(std::vector<IndexShard> shards, Generation generation,

@@ -108,7 +108,7 @@ class ManifestExpander {
       co_return Status();
     }
     if (change.count == 0) {
-      output_.damage.set_dropped_bound(std::max(output_.damage.dropped_bound(), bound));
+      output_.damage.set_dropped_bound(std::max<Generation>(output_.damage.dropped_bound(), bound));
       co_return Status();
     }
     if (change.self_contained_size > 0) {

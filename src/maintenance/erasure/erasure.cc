@@ -34,7 +34,7 @@ class Erasure {
     CO_RETURN_IF_ERROR(co_await run_round(/*is_full=*/true));
     const Generation orphan_generation = result_.generation + kEvidenceWindow;
     CO_ASSIGN_OR_RETURN(SparseBlobs blobs, co_await list_remaining_blobs(nullptr));
-    Generation stalled_count = 0;
+    std::uint64_t stalled_count = 0;
     while (!blobs.keys.empty() || result_.generation < orphan_generation ||
            get_retained_bound(shared_.get_cached()->collector.index()) > 0) {
       CO_RETURN_IF_ERROR(co_await call_running_members([&](const MemberHead& member) {

@@ -27,7 +27,7 @@ class ReplicaMerge {
     CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(job_, *pool_state_));
     std::ranges::stable_sort(heads, std::greater(), [&](const MemberHead& member) {
       const FollowCursor* cursor = member.head.find_cursor(id_);
-      return cursor != nullptr ? cursor->sequence : 0;
+      return cursor != nullptr ? cursor->sequence : Sequence();
     });
     for (const MemberHead& member : heads) {
       if (member.head.namespace_id == id_) continue;

@@ -118,8 +118,8 @@ Task<Result<UploadedPart>> TrackedPart::pin_blobs(Generation evidence) {
 void TrackedPart::renew_pin() {
   if (pin_ && pin_->check_lease()) {
     const Generation generation = pin_->get_generation();
-    mark_dropped(
-        std::max(dropped_evidence_.value(), generation - std::min(generation, kEvidenceWindow)));
+    mark_dropped(std::max<Generation>(dropped_evidence_.value(),
+                                      generation - std::min(generation, kEvidenceWindow)));
   } else if (!std::exchange(is_pinning_, true)) {
     services_.runtime.spawn([self = shared_from_this()]() -> Task<> {
       const Result<UploadedPart> part = co_await self->pin_blobs(self->dropped_evidence_.value());

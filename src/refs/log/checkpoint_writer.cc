@@ -137,7 +137,7 @@ Task<Result<PreparedCheckpoint>> write_checkpoint(std::shared_ptr<NodeCache> cac
   StoredTables source_tables =
       select_source_tables(head.namespace_id, state, std::move(directories));
   const Generation max_generation =
-      head.generation + (source_tables.empty() ? kEvidenceWindow - 1 : 0);
+      head.generation + (source_tables.empty() ? kEvidenceWindow - 1 : Generation());
   CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                       co_await write_state(head, state.refs, state.summary.to_records(), limits,
                                            std::move(source_tables),

@@ -231,7 +231,7 @@ void LogCompactor::trim_log(Head& head) const {
   const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
   const Registration* registration = state->find_registration(head.namespace_id);
   const Sequence collected_sequence =
-      registration != nullptr ? registration->collected_sequence : 0;
+      registration != nullptr ? registration->collected_sequence : Sequence();
   const bool is_enforced = pool_.get_runtime().is_enforced(SafetyRule::retain_recent_log);
   const auto is_retained = [&](const LogEntry& entry) {
     return entry.last_sequence > head.checkpoint.sequence ||

@@ -91,7 +91,7 @@ Sequence NamespaceSummary::get_seen_sequence(std::string_view table, NamespaceId
   const auto vector = version_vectors_.find(table);
   if (vector == version_vectors_.end()) return 0;
   const auto entry = vector->second.find(origin);
-  return entry == vector->second.end() ? 0 : entry->second;
+  return entry == vector->second.end() ? Sequence() : entry->second;
 }
 
 std::vector<SkippedVersions> NamespaceSummary::list_versions(const std::string& table) const {
