@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.29...4.4)
-project(blobpool VERSION 0.1.0 LANGUAGES C CXX)
+project(blobpool VERSION 0.2.0 LANGUAGES C CXX)
 
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 15)
   message(FATAL_ERROR "g++ ${CMAKE_CXX_COMPILER_VERSION} is not supported: g++ 12 miscompiles "

@@ -19,7 +19,7 @@ install(DIRECTORY include/blobpool TYPE INCLUDE)
 install(EXPORT blobpool_targets NAMESPACE blobpool:: FILE blobpoolTargets.cmake
         DESTINATION ${package_directory})
 
-write_basic_package_version_file(blobpoolConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(blobpoolConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/blobpoolConfig.cmake cmake/dependencies.cmake
               ${PROJECT_BINARY_DIR}/blobpoolConfigVersion.cmake
         DESTINATION ${package_directory})
