@@ -54,11 +54,12 @@ Task<Reply<http::ServerResponse>> Gateway::execute_request(const http::ServerReq
   if (action == Action::list_objects || action == Action::list_versions) {
     CO_RETURN_IF_ERROR(co_await http_request.reserve_reply_memory(kListMemorySize));
   }
-  MemberBackend backend(member_, empty_buckets_,
-                        {request.action,
-                         ObjectWriter(member_, epoch, http_request.is_client_gone),
-                         std::move(ordered.tickets),
-                         {.origin = request.get_parameter("origin")}});
+  MemberBackend backend(
+      member_, empty_buckets_,
+      {request.action,
+       ObjectWriter(member_, request.name.bucket, epoch, http_request.is_client_gone),
+       std::move(ordered.tickets),
+       {.origin = request.get_parameter("origin")}});
   Reply<http::ServerResponse> reply = co_await service_.execute_request(request, backend);
   if (!reply && reply.error().status == 409) {
     // The table may have been handed over since the request was admitted.

@@ -69,7 +69,7 @@ Task<Reply<>> ObjectWriter::delete_object(s3::ObjectName name, s3::WriteConditio
 }
 
 Task<Result<std::shared_ptr<PartWriter>>> ObjectWriter::begin_object() {
-  CO_ASSIGN_OR_RETURN(std::shared_ptr<PartWriter> writer, co_await member_.begin_part());
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<PartWriter> writer, co_await member_.begin_part(bucket_));
   CO_RETURN_IF_ERROR(co_await writer->begin_file(std::string(kObjectPath)));
   co_return writer;
 }

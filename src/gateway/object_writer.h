@@ -19,8 +19,12 @@ struct StagedContent final : s3::Content {
 class ObjectWriter {
  public:
   /// `epoch` is the member's at the request's arrival.
-  ObjectWriter(Member& member, std::uint64_t epoch, std::function<bool()> is_client_gone)
-      : member_(member), epoch_(epoch), is_client_gone_(std::move(is_client_gone)) {}
+  ObjectWriter(Member& member, std::string bucket, std::uint64_t epoch,
+               std::function<bool()> is_client_gone)
+      : member_(member),
+        bucket_(std::move(bucket)),
+        epoch_(epoch),
+        is_client_gone_(std::move(is_client_gone)) {}
 
   Task<s3::Reply<s3::ContentPointer>> stage_content(ByteSource& source);
   Task<s3::Reply<WallTime>> put_object(const s3::ObjectWrite& write, WriteOrder::Ticket ticket);
@@ -38,6 +42,7 @@ class ObjectWriter {
                                     WriteOrder::Ticket ticket);
 
   Member& member_;
+  std::string bucket_;
   std::uint64_t epoch_;
   std::function<bool()> is_client_gone_;
 };
