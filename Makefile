@@ -23,6 +23,8 @@ ifdef SANITIZER
   CTEST_OPTIONS ?= --exclude-regex SafetyRuleTest
   TEST_SUITES := test-unit test-system
   export BLOBPOOL_SIMULATION_SEEDS ?= 50
+  # The prebuilt libprotobuf grows a RepeatedField without updating the annotations of its header.
+  export ASAN_OPTIONS ?= detect_container_overflow=0
   export UBSAN_OPTIONS ?= print_stacktrace=1
   export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 else
