@@ -213,7 +213,9 @@ def test_rollback_while_clickhouse_is_stopped(servers):
     writer, _ = servers
     insert_rows(writer, "d.t", 10)
     writer.kill()
-    writer.member.client.restore_snapshot("s", table="d.t")
+    with pytest.raises(ConflictError, match="stop ClickHouse"):
+        writer.member.client.restore_snapshot("s", table="d.t")
+    writer.member.client.restore_snapshot("s", table="d.t", clickhouse_stopped=True)
     writer.restart()
     check_tables(servers, t=10)
 

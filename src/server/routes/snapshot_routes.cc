@@ -70,12 +70,16 @@ Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
   if (mount != nullptr) {
     CO_ASSIGN_OR_RETURN(plan, co_await clickhouse::plan_restore(member, restore));
   }
-  if (!plan.existing_tables.empty() && agent == nullptr && !is_clickhouse_stopped) {
-    co_return make_error(
-        ErrorCode::conflict,
-        "ClickHouse may be using tables={}, and the member has no --clickhouse-url; stop "
-        "ClickHouse, and repeat the restore with --clickhouse-stopped",
-        plan.existing_tables);
+  bool is_connected = false;
+  if (!plan.tables.empty() && agent != nullptr && !is_clickhouse_stopped) {
+    CO_ASSIGN_OR_RETURN(is_connected, co_await agent->get_restorer().probe_server());
+  }
+  if (!plan.existing_tables.empty() && !is_connected && !is_clickhouse_stopped) {
+    co_return make_error(ErrorCode::conflict,
+                         "ClickHouse may be using tables={}, and the member does not reach it by "
+                         "--clickhouse-url; stop "
+                         "ClickHouse, and repeat the restore with --clickhouse-stopped",
+                         plan.existing_tables);
   }
   if (plan.tables.empty() || restore.options.is_dry_run) {
     co_return make_restore_response(
@@ -83,12 +87,9 @@ Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
                                                   restore.options));
   }
   const auto synchronize_mount = [mount] { return mount->synchronize(kMountTimeout); };
-  if (agent != nullptr && !is_clickhouse_stopped) {
-    clickhouse::TableRestorer& restorer = agent->get_restorer();
-    CO_ASSIGN_OR_RETURN(const bool is_running, co_await restorer.probe_server());
-    if (is_running)
-      co_return make_restore_response(restore,
-                                      co_await restorer.restore_tables(plan, synchronize_mount));
+  if (is_connected) {
+    co_return make_restore_response(
+        restore, co_await agent->get_restorer().restore_tables(plan, synchronize_mount));
   }
   co_return make_restore_response(
       restore, co_await clickhouse::restore_detached_tables(member, synchronize_mount, restore),
