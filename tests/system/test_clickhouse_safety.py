@@ -1,11 +1,13 @@
 """ClickHouse acknowledges nothing that the pool lacks, whatever fails and whatever is set."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from clickhouse_checks import count_detached_parts, run_statements, summarize_table, wait_for_result
-from harness import wait_until
+from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from pool_checks import get_blob_bytes
 
@@ -38,6 +40,41 @@ def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     writer.restart_with_member()
     assert writer.run_query("SELECT id FROM d.t WHERE id < 10") == [[2]]
     assert count_detached_parts(writer) == 0
+
+
+@pytest.mark.fleet
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception,
+    strict=True,
+    reason="embedded ClickHouse 26.7.2 returns defaults after a failed read, on a local disk too",
+)
+def test_query_fails_if_its_member_is_killed_during_a_read(fleet):
+    writer = start_writer(fleet)
+    writer.run_query(
+        "CREATE TABLE d.wide ORDER BY id SETTINGS min_bytes_for_wide_part = 0 AS"
+        " SELECT number AS id, rand64() AS value, rand64(1) AS filler FROM numbers(300000)"
+    )
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    run_statements(writer, "SELECT sum(id) FROM d.wide", "SYSTEM PREWARM MARK CACHE d.wide")
+    emulator = fleet.cluster.emulator
+    emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
+
+    def has_opened_column():
+        descriptors = Path(f"/proc/{writer.pid}/fd").iterdir()
+        with contextlib.suppress(FileNotFoundError):
+            return any(path.readlink().name == "value.bin" for path in descriptors)
+
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(
+            writer.run_query, "SELECT sum(id), sum(value) FROM d.wide SETTINGS max_threads = 1"
+        )
+        wait_until(has_opened_column, "the query has opened its column")
+        fault_count = emulator.get_statistics()["fault_count"]
+        wait_until(lambda: emulator.get_statistics()["fault_count"] > fault_count + 3, "a retry")
+        writer.member.kill()
+        with pytest.raises(ClickHouseError):
+            query.result()
 
 
 @pytest.mark.parametrize("stop_method", ["kill", "terminate"])
