@@ -10,7 +10,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import make_part_files, wait_until
+from harness import make_part_files, map_in_parallel, wait_until
 from mount_support import (
     expect_errno,
     get_metric,
@@ -216,6 +216,22 @@ def test_snapshot_is_a_fixed_read_only_directory(cluster, writer):
     wait_for_files(snapshot, {"events/p/f": b"part", "events/a/b.txt": b"new"})
     cluster.run_cli("snapshot", "delete", "daily", "--server", writer.url)
     assert list(snapshot.parent.iterdir()) == []
+
+
+def test_concurrent_processes_get_every_reply_and_leave_no_file_open(writer):
+    files = {f"f{index:03}": f"content-{index}".encode() for index in range(200)}
+    directories = [writer.mount / f"events/p{index}" for index in range(32)]
+    map_in_parallel(lambda path: writer.client.insert_part("events", path.name, files), directories)
+    wait_until(lambda: all(path.exists() for path in directories), "every part is visible")
+
+    outputs = map_in_parallel(
+        lambda path: subprocess.check_output(["cat", *[*files] * 5], cwd=path),
+        directories,
+        thread_count=len(directories),
+    )
+
+    assert set(outputs) == {b"".join(files.values()) * 5}
+    wait_until(lambda: get_metric(writer, "mount_open_nodes") == 0, "every file is closed")
 
 
 def test_open_file_pins_its_part_beyond_the_grace_window(cluster, writer, reader):
