@@ -20,10 +20,18 @@ constexpr std::size_t kMaxMissCount = 256;
 
 void ColumnPredictor::add_file(const std::shared_ptr<const StoredFile>& file) {
   if (file->size < kMinColumnSize) return;
-  if (files_.size() == files_.capacity()) {
-    std::erase_if(files_, [](const auto& other) { return other.expired(); });
-  }
+  if (files_.size() == files_.capacity()) remove_expired_files();
   files_.push_back(file);
+}
+
+void ColumnPredictor::remove_expired_files() {
+  std::erase_if(files_, [](const auto& other) { return other.expired(); });
+}
+
+void ColumnPredictor::release_memory() {
+  remove_expired_files();
+  files_.shrink_to_fit();
+  misses_ = std::vector<Miss>();
 }
 
 std::vector<ColumnPredictor::Prediction> ColumnPredictor::record_miss(const StoredFile& file,
@@ -40,7 +48,7 @@ std::vector<ColumnPredictor::Prediction> ColumnPredictor::record_miss(const Stor
     if (std::abs(miss.position - position) <= kPositionTolerance) missed_files.insert(miss.file);
   }
   if (missed_files.size() < kMinMissedFileCount) return {};
-  std::erase_if(files_, [](const auto& other) { return other.expired(); });
+  remove_expired_files();
   if (missed_files.size() * kMissedFileDivisor < files_.size()) return {};
 
   std::vector<Prediction> predictions;

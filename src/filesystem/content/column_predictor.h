@@ -19,6 +19,8 @@ class ColumnPredictor {
   };
 
   void add_file(const std::shared_ptr<const StoredFile>& file);
+  /// Frees the misses, and the destroyed files, whose allocations the weak pointers retain.
+  void release_memory();
 
   /// Once a quarter of the large files have missed the cache at the same relative position, returns
   /// that position in the others. A wrong guess thus fetches at most three times what was read.
@@ -31,6 +33,8 @@ class ColumnPredictor {
     double position = 0;
     TimePoint time;
   };
+
+  void remove_expired_files();
 
   std::vector<std::weak_ptr<const StoredFile>> files_;
   std::vector<Miss> misses_;
