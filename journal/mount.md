@@ -65,6 +65,28 @@ Real ClickHouse. The machine was busy, so these are counts and CPU times.
 | Read-ahead stops at a full cache, instead of evicting unread blocks | 625 to 867 MB fetched for a scan of 520 MB | 531 to 548 MB; no measurable change in time |
 | A small duplicate, such as equal marks, no longer makes the uploader copy its neighbours | 38 ms of the member's thread for 39 MB | 6 ms |
 
+A cold range query over 10 columns waits for four GETs in turn: three misses, then the prefetch of the
+other columns. A prefetch after two misses would save one, but every query of two columns would then
+fetch all ten. A cold scan of a 4 MB column waited for two: 1 MiB, then the read-ahead. A miss in a file's
+first block now starts four GETs of 1 MiB at once, which costs a reader of only the header three more.
+
+## Start of a server
+
+A start with 250 tables of 4 parts makes 38,000 calls: 17,500 `open` and `release`, 7,600 `lookup`,
+5,500 `opendir` and `releasedir`, 3,500 `readdirplus` and 2,900 `getattr`. In `perf`, 53% of the samples
+are in the `writev` of replies, mostly waking the caller, and 11% in the `read` of requests.
+
+| Option | Result |
+|---|---|
+| Two workers write batches of replies while requests are queued (chosen) | The thread's CPU time in four alternating starts: 832, 707, 775 and 793 ms before; 514, 546, 568 and 592 ms after, plus 300 ms in the workers. The machine was overloaded, and the start took 2.4 to 2.6 s with both. |
+| Caching negative lookups | Not built. ClickHouse repeats one per part, under 3% of the calls. |
+| No `open` or `opendir` calls | Not built. They detect a replaced part, and keep a dropped one readable. |
+
+## Erasure
+
+The read cache polls the part feed for eviction requests, so the member holds no pointer to a mount that
+may be stopping. Evicting a part's blocks with its handle would miss snapshots, whose handles pin nothing.
+
 ## Wrong guesses
 
 - A staging pattern of `tmp*` would have left a copied directory named `tmp` uncommitted for good. The

@@ -58,6 +58,12 @@ class PartFeed {
   /// As Member::commit(), but refused once the feed has failed, because the request may then rest
   /// on an outdated state. Its transaction is in the feed before the call returns.
   virtual Task<Result<CommitResult>> commit(CommitRequest request) = 0;
+
+  /// For a consumer that caches file content. Reports that it has emptied its cache for the first
+  /// `completed_count` eviction requests, waits up to `timeout` for another, and returns their
+  /// total count. From the first call on, an erasure waits for that report.
+  virtual Task<Result<std::uint64_t>> poll_eviction_requests(std::uint64_t completed_count,
+                                                             Duration timeout) = 0;
 };
 
 }  // namespace blobpool

@@ -42,6 +42,7 @@ Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOption
                                                      [&] { return member.open_part_feed(); }));
   const MemberStatus status = co_await member.get_status();
   result = std::make_unique<FileSystem>(runtime, member, status.name, feed, options);
+  runtime.spawn(result->contents_.cache.serve_eviction_requests(feed));
   CO_RETURN_IF_ERROR(co_await result->recover_tables());
   runtime.spawn(result->follow_feed());
   co_return Status();

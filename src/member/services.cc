@@ -1,5 +1,6 @@
 #include "member/services.h"
 
+#include "member/feed/part_tracker.h"
 #include "member/maintenance/member_maintenance.h"
 #include "replication/batch_status.h"
 #include "replication/proof_server.h"
@@ -78,9 +79,13 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     offer_succession(runtime, channel, own_namespace, options.advertised_url,
                      *options.takeover_timeout);
   }
+  const auto evict_consumer_caches = [this]() -> Task<Status> {
+    if (!part_tracker) co_return Status();
+    co_return co_await part_tracker->evict_consumer_caches();
+  };
   maintenance = std::make_shared<MemberMaintenance>(
       MaintenanceContext{*pool, own_namespace, follower, *blobs, *collector, *member_client,
-                         environment.tuning.collector});
+                         environment.tuning.collector, evict_consumer_caches});
 }
 
 }  // namespace blobpool

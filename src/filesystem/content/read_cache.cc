@@ -25,6 +25,8 @@ constexpr Duration kMinBlockLifetime = 1s;
 constexpr Duration kEvictionInterval = 100ms;
 // An unread block is evicted within twice this time, and with it the bytes of a dropped part.
 constexpr Duration kBlockLifetime = 15s;
+// Bounds the wait for the runtime's tasks, if it stops before the member does.
+constexpr Duration kEvictionPollTimeout = 1s;
 
 std::uint64_t get_block_count(const StoredFile& file) {
   return (file.size + kBlockSize - 1) / kBlockSize;
@@ -48,6 +50,18 @@ Task<> ReadCache::evict_old_blocks() {
   }
 }
 
+Task<> ReadCache::serve_eviction_requests(std::shared_ptr<PartFeed> feed) {
+  std::uint64_t completed_count = 0;
+  while (!runtime_.is_stopped()) {
+    const Result<std::uint64_t> request_count =
+        co_await feed->poll_eviction_requests(completed_count, kEvictionPollTimeout);
+    if (!request_count) break;
+    // This includes the blocks that are being fetched. Their readers share their ownership.
+    if (*request_count > completed_count) blocks_.shrink_to(0, [](const BlockKey& /*key*/) {});
+    completed_count = *request_count;
+  }
+}
+
 ReadCache::BlockKey ReadCache::make_key(const StoredFile& file, std::uint64_t block_index) {
   return {file.part->handle->get_info().content_hash, file.path, block_index};
 }
@@ -64,6 +78,8 @@ Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> 
       blocks.push_back(*block);
     } else {
       blocks.append_range(start_fetch(file, index, std::max(end, index + kMinFetchBlockCount)));
+      // Most reads at a file's start begin a scan, which then needs one round trip less.
+      if (index == 0) start_read_ahead(file, 0, kMaxFetchBlockCount, kMinFetchBlockCount);
       prefetch_columns(*file, range.offset);
     }
   }
@@ -71,7 +87,7 @@ Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> 
   for (std::uint64_t index = begin; index < end; ++index) {
     read_ahead_count = record_access(*file, index);
   }
-  start_read_ahead(file, end, read_ahead_count);
+  start_read_ahead(file, end, read_ahead_count, kMaxFetchBlockCount);
 
   ByteChain content;
   for (std::uint64_t index = begin; index < end; ++index) {
@@ -170,11 +186,11 @@ ReadCache::BlockList ReadCache::start_fetch(const std::shared_ptr<const StoredFi
 }
 
 void ReadCache::start_read_ahead(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
-                                 std::uint64_t block_count) {
+                                 std::uint64_t block_count, std::uint64_t blocks_per_fetch) {
   const std::uint64_t end = std::min(begin + block_count, get_block_count(*file));
   BlockKey key = make_key(*file, begin);
   for (auto& index = std::get<std::uint64_t>(key); index < end && has_prefetch_room(); ++index) {
-    if (is_absent(key)) start_fetch(file, index, index + kMaxFetchBlockCount);
+    if (is_absent(key)) start_fetch(file, index, index + blocks_per_fetch);
   }
 }
 

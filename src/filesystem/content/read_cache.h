@@ -23,6 +23,8 @@ class ReadCache {
   void add_file(const StoredFile& file, const ByteChain& content);
   /// Reads a whole file of one block, if that needs no wait.
   std::optional<ByteChain> take_small_file(const StoredFile& file);
+  /// Empties the cache whenever an erasure requests it, until the member or the runtime stops.
+  Task<> serve_eviction_requests(std::shared_ptr<PartFeed> feed);
 
  private:
   /// The part's content hash, the file's path, and the block's index.
@@ -42,7 +44,7 @@ class ReadCache {
   BlockList start_fetch(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
                         std::uint64_t end);
   void start_read_ahead(const std::shared_ptr<const StoredFile>& file, std::uint64_t begin,
-                        std::uint64_t block_count);
+                        std::uint64_t block_count, std::uint64_t blocks_per_fetch);
   void prefetch_columns(const StoredFile& file, std::uint64_t offset);
   bool is_absent(const BlockKey& key);
   bool has_prefetch_room();

@@ -16,6 +16,8 @@ class PartTracker {
   std::shared_ptr<PartFeed> open_feed();
   /// Catches up if the namespace's state has been replaced. The member must be live.
   Task<Status> reconcile_with_state();
+  /// Returns once the feeds' consumers have emptied their caches.
+  Task<Status> evict_consumer_caches();
 
  private:
   class Feed;

@@ -45,6 +45,8 @@ void start_cache_eviction(const MaintenanceContext& context) {
   context.members.serve_method<proto::EmptyRequest>(
       PeerMethod::evict_dropped_parts, [&context](auto) -> Task<Result<proto::EmptyReply>> {
         CO_RETURN_IF_ERROR(co_await evict_dropped_parts(context));
+        // In this order, no consumer can refill its cache from the member's.
+        CO_RETURN_IF_ERROR(co_await context.evict_consumer_caches());
         co_return proto::EmptyReply();
       });
   context.get_runtime().spawn(evict_periodically(context));

@@ -79,6 +79,16 @@ TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {
   }
 }
 
+TEST_F(RequestCountTest, ReadAtOffsetZeroFetchesFourMebibytesInOneRoundTrip) {
+  publish_part(1, 8 * kMiB);
+  MountedMember& reader = start_reader();
+  EXPECT_TRUE(read_range(reader, "c0.bin", 0));
+  fixture.time.run_for(500ms);
+  EXPECT_EQ(fixture.get_status(reader.process).statistics.blobs.read_bytes, 4 * kMiB);
+  for (const std::uint64_t offset : {kMiB, 2 * kMiB, 3 * kMiB})
+    EXPECT_FALSE(read_range(reader, "c0.bin", offset));
+}
+
 TEST_F(RequestCountTest, InterleavedScansOfOneFileAreBothReadAhead) {
   constexpr std::uint64_t kScanSize = 32 * kMiB;
   publish_part(1, 2 * kScanSize);
