@@ -78,7 +78,7 @@ are in the `writev` of replies, mostly waking the caller, and 11% in the `read` 
 
 | Option | Result |
 |---|---|
-| Two workers write batches of replies while requests are queued (chosen) | The thread's CPU time in four alternating starts: 832, 707, 775 and 793 ms before; 514, 546, 568 and 592 ms after, plus 300 ms in the workers. The machine was overloaded, and the start took 2.4 to 2.6 s with both. |
+| Two workers write batches of replies while requests are queued (1bc9468, reverted) | The thread's CPU time in four alternating starts: 832, 707, 775 and 793 ms before; 514, 546, 568 and 592 ms after, plus 300 ms in the workers. The machine was overloaded, and the start took 2.4 to 2.6 s with both. |
 | Caching negative lookups | Not built. ClickHouse repeats one per part, under 3% of the calls. |
 | No `open` or `opendir` calls | Not built. They detect a replaced part, and keep a dropped one readable. |
 

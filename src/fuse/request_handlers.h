@@ -6,7 +6,6 @@
 #include "fuse/libfuse.h"
 #include "fuse/mount.h"
 #include "fuse/pending_calls.h"
-#include "fuse/reply_writer.h"
 
 namespace blobpool::fuse {
 
@@ -29,8 +28,6 @@ struct RequestContext {
   bool is_receive_buffer_shared = true;
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
-  /// Set while the directory is mounted.
-  std::unique_ptr<ReplyWriter> reply_writer;
   /// The listing of each open directory, by its handle.
   absl::flat_hash_map<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings;
   std::uint64_t directory_handle_count = 0;

@@ -13,16 +13,6 @@ namespace {
 constexpr std::size_t kRequestHeaderSize = 4 * kKiB;
 constexpr Duration kKillCheckInterval = 1s;
 
-constexpr fuse_custom_io kDeviceOperations{
-    .writev =
-        [](int /*device*/, iovec* segments, int count, void* context) {
-          return static_cast<RequestContext*>(context)->reply_writer->write_message(
-              {segments, static_cast<std::size_t>(count)});
-        },
-    // libfuse requires it, although only receive_request() reads the device.
-    .read = [](int device, void* buffer, std::size_t size,
-               void* /*context*/) { return ::read(device, buffer, size); }};
-
 }  // namespace
 
 Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options)
@@ -30,7 +20,6 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
 
 Session::~Session() {
   stop_receiving();
-  context_.reply_writer.reset();
   if (session_) fuse_session_unmount(session_.get());
 }
 
@@ -57,13 +46,7 @@ Status Session::mount_directory() {
                       "fusermount3 and access to /dev/fuse",
                       directory.native());
   }
-  const int device = fuse_session_fd(session_.get());
-  context_.reply_writer = std::make_unique<ReplyWriter>(context_.runtime.get_executor(), device,
-                                                        context_.pending_calls);
-  const int result =
-      fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations), device);
-  BLOBPOOL_ASSERT(result == 0);
-  device_.assign(device);
+  device_.assign(fuse_session_fd(session_.get()));
   context_.session = session_.get();
   receive_request();
   context_.runtime.spawn(release_killed_callers());

@@ -8,7 +8,7 @@
 namespace blobpool::fuse {
 
 /// A connection to the kernel, which the runtime's own thread reads. A call that need not wait is
-/// then executed without a thread switch, and one that waits holds no thread.
+/// then answered without a thread switch, and one that waits holds no thread.
 ///
 /// Destroy it only after the runtime's tasks have ended.
 class Session {
