@@ -293,9 +293,15 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
       sources_.insert(previous_sources.extract(previous));
       continue;
     }
-    if (registration.is_dropped &&
-        !needs_retired_source(*commit_queue, get_summary(), registration.namespace_id))
-      continue;
+    if (registration.is_dropped) {
+      const NamespaceId id = registration.namespace_id;
+      if (!needs_retired_source(*commit_queue, get_summary(), id)) continue;
+      // The unaccepted handover is to another member.
+      if (commit_queue->get_lease().get_head().find_cursor(id) == nullptr &&
+          get_summary().get_handover_set().list_unaccepted(own_name_).empty()) {
+        continue;
+      }
+    }
     auto source =
         std::make_shared<SourceFollower>(context_, commit_queue, registration, filter->second);
     sources_.emplace(registration.namespace_id, source);

@@ -151,8 +151,10 @@ Task<Status> Leader::advance_generation() {
                                 to_milliseconds(grace + SharedState::kClockError);
     barrier_ = {generation, shared_.to_local_time(due_ms, grace) - grace};
   }
-  const bool is_requested =
-      options_.is_enabled || state->collector.requested_generation() > generation;
+  // A repair or an unreadable delete list can postpone the full round that a caller waits for.
+  const bool is_requested = options_.is_enabled ||
+                            state->collector.requested_generation() > generation ||
+                            state->collector.requested_full_generation() > generation;
   const TimePoint advance_time =
       std::max(barrier_.passed_at + grace,
                shared_.to_local_time(state->collector.min_advance_time_ms(), grace));

@@ -31,9 +31,10 @@ bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transa
              return std::ranges::any_of(
                  file.chunks, [&](const Chunk& chunk) { return is_lost(chunk.location.blob); });
            };
+           const auto manifest = history.manifest_contents.find(drop.ref.manifest);
            return is_lost(drop.ref.manifest.blob) ||
-                  std::ranges::any_of(history.manifest_contents.at(drop.ref.manifest).files,
-                                      has_lost_chunk);
+                  (manifest != history.manifest_contents.end() &&
+                   std::ranges::any_of(manifest->second.files, has_lost_chunk));
          });
 }
 

@@ -98,5 +98,15 @@ TEST_F(ConflictTest, DroppedOriginNoLongerConflicts) {
   EXPECT_THAT(fixture.list_part_names(second, "t"), IsEmpty());
 }
 
+TEST_F(ConflictTest, FeedReportsTheEndOfAConflictWhoseOriginIsDroppedLater) {
+  const std::string position = fixture.time.run(follower.member->read_changes("", 0s))->position;
+  ASSERT_TRUE(fixture.commit(first, {DropOperation{"t", "p"}}));
+  ASSERT_TRUE(fixture.time.run(first.member->release(5s)));
+  drop_member(fixture, second, "first");
+  const ChangeList changes = fixture.time.run(follower.member->read_changes(position, 0s)).value();
+  ASSERT_EQ(changes.transactions.size(), 1);
+  EXPECT_EQ(changes.transactions.front().inserts.size(), 1);
+}
+
 }  // namespace
 }  // namespace blobpool
