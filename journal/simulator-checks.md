@@ -78,3 +78,13 @@ A lost head or a restored one invalidates what the random workload's clients hav
 that workload nearly every check would need an exemption. These faults therefore run as *incidents*:
 after the random phase has converged, on whatever state it has left, with every checker still active.
 The cost is that they do not overlap other faults.
+
+## Open failures
+
+These seeds fail at commit 943a203.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 2008037, 2044212 | `dead_space_remains` | A table's new writer is dropped and created again, empty. The old writer leaves the repacking of its former parts to the member of that name, which no longer has them, so nobody repacks them. |
+| 2061272 | `repair_lost_refs` | A member with a stale replica loses its head. The repair gives it the origin's newer version of that part, and reports no loss. |
+| 2091492 | `no_convergence` | With the smallest sizes and 200 ms offload delays, a member's backlog takes 18 s, and at the 30 s bound it lags by a relocation that is 2 s old. |
