@@ -31,6 +31,9 @@ run each. It varies by about 10%. Rows marked *idle* are from an otherwise idle 
 | A large batch stays inline while its segment is stored (6b38e09) | p50 at 5,000 parts/s on one writer: 502 to 396 ms, together with the two changes before it |
 | A request returns its body's memory before its commit; one table gets three quarters of it | With a hot table: no spooling, which took 160 µs; the others' p99 2,240 to 742 ms |
 
+All together, on an idle machine, 03d05c3 and 1d5f776 alternating three times with 15,000 parts/s offered:
+8,600 to 9,400 parts/s at a p50 of 3.1 to 3.7 s before, and 11,900 to 13,600 at 0.30 to 0.31 s after.
+
 ## Fairness
 
 A hot table's backlog stood in four queues: the generator's connection pool, the budget for request bodies,
