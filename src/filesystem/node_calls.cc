@@ -9,6 +9,7 @@ namespace {
 // A quarter of the member's limit for a whole part.
 constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
 constexpr Duration kOutageCheckInterval = 2s;
+constexpr Duration kDamagedReadRetryInterval = 5s;
 
 }  // namespace
 
@@ -91,6 +92,10 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range) 
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (node->is_directory()) co_return make_errno(EISDIR);
   Result<ByteChain> bytes = co_await contents_.read_extents(node->content->get_extents(range));
+  while (!bytes && node->retries_failed_reads) {
+    co_await runtime_.sleep_for(kDamagedReadRetryInterval);
+    bytes = co_await contents_.read_extents(node->content->get_extents(range));
+  }
   co_return std::move(bytes).transform_error([](const Error& /*error*/) { return EIO; });
 }
 

@@ -10,6 +10,9 @@ from clickhouse_checks import count_detached_parts, run_statements, summarize_ta
 from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from pool_checks import get_blob_bytes
+from pool_objects import delete_object, read_object, write_object
+
+WIDE_QUERY = "SELECT sum(id), sum(value) FROM d.wide"
 
 
 def start_writer(fleet, settings="index_granularity = 8192"):
@@ -40,6 +43,35 @@ def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     writer.restart_with_member()
     assert writer.run_query("SELECT id FROM d.t WHERE id < 10") == [[2]]
     assert count_detached_parts(writer) == 0
+
+
+@pytest.mark.parametrize("statement", [WIDE_QUERY, "OPTIMIZE TABLE d.wide FINAL"])
+def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
+    writer = start_writer(fleet)
+    cluster = fleet.cluster
+    writer.run_query(
+        "CREATE TABLE d.wide ORDER BY id SETTINGS min_bytes_for_wide_part = 0 AS"
+        " SELECT 1 AS id, rand64() AS value FROM numbers(900000)"
+    )
+    expected = writer.run_query(WIDE_QUERY)
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    run_statements(writer, "SELECT sum(id) FROM d.wide", "SYSTEM PREWARM MARK CACHE d.wide")
+    sizes = cluster.store.list_objects(BLOB_PREFIX)
+    key = max(sizes, key=sizes.get)
+    content = read_object(cluster, key)
+    delete_object(cluster, key)
+
+    with ThreadPoolExecutor() as executor:
+        blocked_statement = executor.submit(writer.run_query, statement)
+        try:
+            wait_until(lambda: "mount_read_failed" in writer.member.read_log(), "a failed read")
+            with pytest.raises(TimeoutError):
+                blocked_statement.result(timeout=2)
+        finally:
+            write_object(cluster, key, content)
+        assert blocked_statement.result() == (expected if statement == WIDE_QUERY else [])
+    wait_for_result(lambda: writer.run_query(WIDE_QUERY), expected)
 
 
 @pytest.mark.fleet

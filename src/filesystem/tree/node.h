@@ -71,6 +71,8 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_unflushed_writes = false;
   /// Its bytes were written, or found readable, by this process.
   bool is_verified = false;
+  /// Its engine ignores a read error, so a read of damaged bytes waits until they are restored.
+  bool retries_failed_reads = false;
 
   // The rest applies only to units.
   DirectoryRole role = DirectoryRole::plain;
