@@ -48,7 +48,7 @@ def test_commands_do_not_write_a_pool_of_an_earlier_version(start_cluster, fixtu
     assert hash_tables(cluster.start_member("writer").client).items() >= expected["tables"].items()
 
 
-@pytest.mark.parametrize("fixture_name", ["format_v1"])
+@pytest.mark.parametrize("fixture_name", ["format_v1", "format_v2"])
 def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
     cluster, expected = restore_fixture(start_cluster, fixture_name)
 
