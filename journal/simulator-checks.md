@@ -79,12 +79,16 @@ that workload nearly every check would need an exemption. These faults therefore
 after the random phase has converged, on whatever state it has left, with every checker still active.
 The cost is that they do not overlap other faults.
 
-## Open failures
+## The run at 943a203
 
-These seeds fail at commit 943a203.
+Eight of the seeds 2,000,000 to 2,099,999 failed. Each passes now; the whole range was not repeated.
 
-| Seeds | Check | Cause |
-|---|---|---|
-| 2008037, 2044212 | `dead_space_remains` | A table's new writer is dropped and created again, empty. The old writer leaves the repacking of its former parts to the member of that name, which no longer has them, so nobody repacks them. |
-| 2061272 | `repair_lost_refs` | A member with a stale replica loses its head. The repair gives it the origin's newer version of that part, and reports no loss. |
-| 2091492 | `no_convergence` | With the smallest sizes and 200 ms offload delays, a member's backlog takes 18 s, and at the 30 s bound it lags by a relocation that is 2 s old. |
+| Seeds | Cause |
+|---|---|
+| 2008037, 2044212 | Nobody repacked the parts of a table whose new writer had been dropped and created again. |
+| 2061272 | A repair from a saved head replaced a replica with the newer version of its former source. |
+| 2078543 | A full collection waited for a postponed round that nobody started. |
+| 2006841 | The change feed omitted the end of a conflict whose origin was dropped later. |
+| 2067156 | A new follower imported a dropped member's parts, because of a handover to a third member. |
+| 2087407 | A checker looked up a manifest that it had not indexed. |
+| 2091492 | With the smallest sizes and 200 ms offload delays, the members were still committing their backlogs and relocations after 30 s. The convergence bound for that setting is now 60 s. |

@@ -98,9 +98,12 @@ class ReplicaMerge {
     // The follower may have other origins' refs from sources that the damaged member did not
     // follow.
     const TableWriters writers(follower.summary, pool_state_, member.name);
+    const bool is_ahead =
+        follower.summary.find_cursor(id_).value_or({}).sequence > log_.intact_sequence;
     Transaction versions;
     std::set<NamespaceId> origins;
     for (const auto& [origin, sequence] : follower.summary.get_version_vectors().at(table)) {
+      if (origin != id_ && !is_ahead && log_.losses.empty()) continue;
       if (origin == id_ || log_.state.summary.has_seen(table, {origin}) ||
           writers.get_writer(table, origin) == report_.member ||
           !follower.summary.find_cursor(origin)) {
@@ -108,8 +111,7 @@ class ReplicaMerge {
         versions.skipped_versions.push_back({table, {origin, sequence}});
       }
     }
-    if (!replicated_tables_.contains(table) &&
-        follower.summary.find_cursor(id_).value_or({}).sequence > log_.intact_sequence) {
+    if (!replicated_tables_.contains(table) && is_ahead) {
       for (const NamedRef& named : list_refs(log_.state.refs, table)) {
         if (follower.summary.has_seen(table, named.ref.version) &&
             !follower.refs.find_version(named)) {

@@ -164,6 +164,21 @@ TEST_F(RepairTest, RunningMemberSavesItsDamagedHeadAndMountsAgain) {
   expect_part(*other, "unreplicated", 1);
 }
 
+TEST_F(RepairTest, SavedHeadKeepsAReplicaThatItsFormerSourceHasReplaced) {
+  insert(follower, "p", 1);
+  ASSERT_TRUE(time.run(writer->member->set_follow_rules({{"follower"}})));
+  time.run_for(6s);
+  ASSERT_TRUE(time.run(writer->member->set_follow_rules({})));
+  insert(*writer, "own", 3);
+  drop(follower, "p");
+  insert(follower, "p", 2);
+  time.run_for(6s);
+  replace_object("heads/" + get_namespace_id("writer"));
+  repair();
+  expect_pool_is_exact();
+  expect_part(*writer, "p", 1);
+}
+
 TEST_F(RepairTest, LostHeadOfAStoppedMemberIsRebuiltFromItsLogAndAFollower) {
   const std::set<std::string> parts = fill_writer();
   stop(*writer);

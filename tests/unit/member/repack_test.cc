@@ -181,6 +181,21 @@ TEST_F(RepackTest, PromotedMemberCopiesThePartsOfTheOldWriter) {
   EXPECT_EQ(get_repacked_bytes(old_writer) + get_repacked_bytes(reader), 0);
 }
 
+TEST_F(RepackTest, OldWriterCopiesThePartsThatItsRecreatedSuccessorLacks) {
+  auto& writer = fixture.start_live_member("writer");
+  mutate_part(writer);
+  const auto& successor = fixture.start_live_member("successor");
+  ASSERT_TRUE(fixture.time.run(successor.member->promote("writer", "*")));
+  ASSERT_TRUE(fixture.time.run(successor.member->release(5s)));
+  drop_member(fixture, writer, "successor");
+  fixture.start_live_member("successor");
+  fixture.time.run_for(6s);
+
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  EXPECT_LT(get_stored_bytes(), kFileSize * 11 / 10);
+}
+
 TEST_F(RepackTest, MemberThatRegainsATableFromAThirdCopiesItsNewParts) {
   auto& writer = fixture.start_live_member("writer");
   fixture.start_live_member("third");
