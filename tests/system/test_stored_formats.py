@@ -20,7 +20,7 @@ def restore_fixture(start_cluster, fixture_name):
     return cluster, json.loads((FIXTURES_DIRECTORY / fixture_name / "expected.json").read_text())
 
 
-@pytest.mark.parametrize("fixture_name", ["format_v1_killed"])
+@pytest.mark.parametrize("fixture_name", ["format_v1_killed", "format_v2_killed"])
 def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, fixture_name):
     cluster, expected = restore_fixture(start_cluster, fixture_name)
     writer = cluster.start_member("writer")
