@@ -58,6 +58,13 @@ std::optional<Sequence> SourceFollower::get_cursor() const {
   return applier_.is_cursor_valid() ? std::optional(applier_.get_cursor().sequence) : std::nullopt;
 }
 
+bool SourceFollower::has_caught_up() const {
+  if (!has_read_head_ || !awaited_write_id_) return has_read_head_;
+  // What the source has written since its first head was read can be another long backlog.
+  const FollowCursor cursor = applier_.get_cursor();
+  return get_cursor() >= awaited_sequence_ && !cursor.is_partial && cursor.lost_sequence == 0;
+}
+
 bool SourceFollower::is_unreadable() const {
   return !has_caught_up() && failure_count_ >= kMaxFailureCount;
 }
@@ -153,6 +160,7 @@ Task<Status> SourceFollower::follow_head() {
   const bool is_awaited = !has_read_head_ || awaited_write_id_ == current.head.write_id;
   awaited_write_id_ =
       current.unconfirmed && is_awaited ? std::optional(current.head.write_id) : std::nullopt;
+  if (current.unconfirmed) awaited_sequence_ = current.unconfirmed->head.get_sequence();
   if (is_current) synchronized_at_ = start_time;
   if (head.state == HeadState::retired) stop();
   co_return Status();

@@ -22,7 +22,7 @@ class SourceFollower {
 
   [[nodiscard]] const TableFilter& get_filter() const { return applier_.get_filter(); }
   [[nodiscard]] bool is_stopped() const { return applier_.is_stopped(); }
-  [[nodiscard]] bool has_caught_up() const { return has_read_head_ && !awaited_write_id_; }
+  [[nodiscard]] bool has_caught_up() const;
   /// True if it keeps failing to catch up. The member then refuses only this source's tables.
   [[nodiscard]] bool is_unreadable() const;
   /// Empty if the source has no live holder that can be reached.
@@ -54,6 +54,8 @@ class SourceFollower {
   bool has_read_head_ = false;
   /// The first head that was read has an unconfirmed batch, which an earlier epoch may have shown.
   std::optional<std::uint64_t> awaited_write_id_;
+  /// The last sequence of that batch.
+  Sequence awaited_sequence_ = 0;
   /// The head has an unconfirmed batch, or may soon need a fence.
   bool is_head_unresolved_ = false;
   bool is_peer_connected_ = false;
