@@ -27,11 +27,6 @@ TimePoint get_scaled_time(SimulatedCluster& cluster) {
          from_seconds(excess_fraction * to_seconds(cluster.get_background_busy_duration()));
 }
 
-/// With the smallest sizes, a load or a comparison of states has hundreds of dependent offloads.
-Duration scale_load_timeout(const Scenario& scenario, Duration timeout) {
-  return (scenario.max_offload_delay > kReferenceOffloadDelay ? 2 : 1) * timeout;
-}
-
 }  // namespace
 
 Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
@@ -141,8 +136,7 @@ Task<> LivenessChecker::complete_promotions() {
 
 Task<> LivenessChecker::wait_until_converged() {
   const PoolHistory& history = cluster_.get_history();
-  const Duration timeout = scale_load_timeout(cluster_.get_scenario(), kConvergenceTimeout);
-  co_await wait_until_clear("no_convergence", timeout, [&]() -> Task<std::string> {
+  co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
     std::vector<std::pair<const Server*, std::vector<FollowRule>>> followers;
     for (MemberScenario& member : cluster_.get_scenario().members) {
       const Server* server = co_await find_live_server(member);
@@ -218,8 +212,11 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
     const std::string disk = co_await kill_member(member);
     cluster_.start_server(member, has_empty_disks ? "" : disk);
   }
-  co_await run_on_members("no_recovery",
-                          scale_load_timeout(cluster_.get_scenario(), kRecoveryTimeout),
+  // With the smallest sizes, a load has hundreds of dependent offloads.
+  const Scenario& scenario = cluster_.get_scenario();
+  const Duration timeout =
+      (scenario.max_offload_delay > kReferenceOffloadDelay ? 2 : 1) * kRecoveryTimeout;
+  co_await run_on_members("no_recovery", timeout,
                           [](Server&) -> Task<Status> { co_return Status(); });
   co_await check_convergence();
   Server& server = *cluster_.list_running_servers().front();
