@@ -106,11 +106,13 @@ bool BatchBuilder::add_own_tables(const Transaction& transaction) {
 
 bool BatchBuilder::must_wait(const TransactionBuilder& builder, bool lacks_nodes) {
   const auto names = builder.get_accessed_names() | std::views::keys;
+  // A table must not become durable before the relink that makes it depend on its source.
   const bool is_blocked = lacks_nodes || (builder.has_listed() && !own_tables_.empty()) ||
                           std::ranges::any_of(names, [&](const RefName& name) {
                             return waiting_names_.contains(name) ||
                                    own_tables_.contains(name.first) ||
-                                   memory_.get_relinks().changes_name(name, relink_count_);
+                                   memory_.get_relinks().changes_name(name, relink_count_) ||
+                                   memory_.get_relinks().creates_table(name.first, relink_count_);
                           });
   if (is_blocked) waiting_names_.insert(names.begin(), names.end());
   return is_blocked;

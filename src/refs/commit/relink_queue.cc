@@ -18,6 +18,8 @@ void RelinkQueue::push_relink(PendingRelink relink) {
   relink.transaction.visit_refs([&](const NamedRef& ref) {
     newest_indexes_[compute_name_checksum(ref.table, ref.part)] = popped_count_ + relinks_.size();
   });
+  for (const std::string& table : relink.created_tables)
+    creation_indexes_[table] = popped_count_ + relinks_.size();
   change_count_ += relink.transaction.get_change_count();
   relinks_.push_back(std::move(relink));
 }
@@ -39,6 +41,7 @@ void RelinkQueue::pop_relinks(std::size_t count) {
         newest_indexes_.erase(entry);
       }
     });
+    for (const std::string& table : relinks_.front().created_tables) creation_indexes_.erase(table);
     change_count_ -= transaction.get_change_count();
     relinks_.pop_front();
   }
@@ -48,6 +51,11 @@ void RelinkQueue::pop_relinks(std::size_t count) {
 bool RelinkQueue::changes_name(const RefName& name, std::size_t first_index) const {
   const auto entry = newest_indexes_.find(compute_name_checksum(name.first, name.second));
   return entry != newest_indexes_.end() && entry->second >= popped_count_ + first_index;
+}
+
+bool RelinkQueue::creates_table(const std::string& table, std::size_t first_index) const {
+  const auto entry = creation_indexes_.find(table);
+  return entry != creation_indexes_.end() && entry->second >= popped_count_ + first_index;
 }
 
 bool RelinkQueue::has_evidence_for(Generation generation, std::size_t first_index) const {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "blobpool/time.h"
 #include "format/log.h"
@@ -22,6 +23,8 @@ struct PendingRelink {
   /// For each source whose cursor has moved with this relink, or after it without an effect of its
   /// own, the cursor before that. A move may lack an effect only because of this relink.
   std::vector<FollowCursor> previous_cursors;
+  /// The tables that the namespace did not have before.
+  std::set<std::string> created_tables;
 };
 
 /// Pending relinks, in the order in which they were applied and must be committed.
@@ -39,6 +42,8 @@ class RelinkQueue {
 
   /// True if a relink at `first_index` or later changes the name, or another with its checksum.
   [[nodiscard]] bool changes_name(const RefName& name, std::size_t first_index = 0) const;
+  /// True if a relink at `first_index` or later creates the table.
+  [[nodiscard]] bool creates_table(const std::string& table, std::size_t first_index) const;
   /// True if a head at `generation` can commit the relinks from `first_index` on.
   [[nodiscard]] bool has_evidence_for(Generation generation, std::size_t first_index = 0) const;
 
@@ -49,6 +54,8 @@ class RelinkQueue {
   /// Maps a name's checksum to the index of the newest relink that changes it, plus
   /// `popped_count_`.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> newest_indexes_;
+  /// Likewise for the relink that creates a table.
+  absl::flat_hash_map<std::string, std::uint64_t> creation_indexes_;
 };
 
 }  // namespace blobpool

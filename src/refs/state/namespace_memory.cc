@@ -37,8 +37,11 @@ Status NamespaceMemory::check_table_writer(const std::string& table, NamespaceId
 
 std::set<std::string> NamespaceMemory::list_incomplete_tables(
     const Transaction& transaction) const {
+  return is_incomplete_ ? list_created_tables(transaction) : std::set<std::string>();
+}
+
+std::set<std::string> NamespaceMemory::list_created_tables(const Transaction& transaction) const {
   std::set<std::string> tables;
-  if (!is_incomplete_) return tables;
   for (const NamedRef& put : transaction.puts) tables.insert(put.table);
   for (const SkippedVersions& skipped : transaction.skipped_versions) tables.insert(skipped.table);
   std::erase_if(tables, [&](const std::string& table) {
@@ -56,6 +59,7 @@ void NamespaceMemory::mark_incomplete_tables(std::set<std::string> tables) {
 
 void NamespaceMemory::apply_relink(PendingRelink relink) {
   mark_incomplete_tables(list_incomplete_tables(relink.transaction));
+  relink.created_tables = list_created_tables(relink.transaction);
   std::optional<FollowCursor> previous_cursor;
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
     previous_cursor =

@@ -97,6 +97,8 @@ class NamespaceMemory {
   Task<Status> adopt_checkpoint(Head head);
 
  private:
+  [[nodiscard]] std::set<std::string> list_created_tables(const Transaction& transaction) const;
+
   struct SentBatch {
     std::uint64_t chain_checksum = 0;
     std::size_t relink_count = 0;
