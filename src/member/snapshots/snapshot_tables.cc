@@ -48,7 +48,7 @@ Status copy_table(TransactionBuilder& builder, const TableWriters& writers,
     const RefList current = select_live_refs(writers, to_table, builder.get_refs(target));
     if (current.empty() || is_divergent(current) ||
         current.front().content_hash != ref.content_hash ||
-        current.front().attributes != ref.attributes) {
+        get_visible_ref(current).attributes != ref.attributes) {
       builder.overwrite_ref(target, std::move(ref));
     }
   }
