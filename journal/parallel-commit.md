@@ -43,3 +43,7 @@ order would be unknown to a judge, and every reader of the log would need a seco
 - Only `append_staged_part()` passed pending uploads from one write to another. The simulator found a
   dangling ref from the repacker, which also reuses an uncommitted blob. Now every pin of a blob depends
   on its pending upload.
+- It seemed that the suspension after a retraction covers overload. But after a 40 s outage the backlog's
+  uploads wait for each other, and each batch waited for them: a writer's first small insert took 0.1 to
+  3.5 s. In runs side by side on one busy machine, 24 members recovered in 2.4 and 3.8 s, and in 0.7 and
+  0.8 s without parallel commits. They are now suspended for the first 10 s of each lease.

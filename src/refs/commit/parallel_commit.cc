@@ -28,6 +28,9 @@ Task<Status> wait_for_uploads(UploadList uploads, TimePoint deadline) {
   co_return Status();
 }
 
+ParallelCommitPolicy::ParallelCommitPolicy(Runtime& runtime, const Lease& lease)
+    : runtime_(runtime), lease_(lease), resume_time_(runtime.get_time() + kSuspensionDuration) {}
+
 std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size) const {
   if (runtime_.get_time() < resume_time_ || !lease_.has_fast_writes()) return std::nullopt;
   return from_seconds(static_cast<double>(size) / transfer_rate_);

@@ -21,7 +21,8 @@ Task<Status> wait_for_uploads(UploadList uploads, TimePoint deadline);
 /// has ended, so it must be expected to end with the commit's own.
 class ParallelCommitPolicy {
  public:
-  ParallelCommitPolicy(Runtime& runtime, const Lease& lease) : runtime_(runtime), lease_(lease) {}
+  /// Starts suspended: a lease begins with the clients' backlog, whose uploads wait for each other.
+  ParallelCommitPolicy(Runtime& runtime, const Lease& lease);
 
   /// See WritePin::get_commit_delay().
   [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t size) const;
@@ -38,7 +39,7 @@ class ParallelCommitPolicy {
   const Lease& lease_;
   /// A running estimate of the median, in bytes per second. It starts at that of Amazon S3.
   double transfer_rate_ = 90e6;
-  TimePoint resume_time_ = TimePoint::min();
+  TimePoint resume_time_;
 };
 
 }  // namespace blobpool

@@ -4,6 +4,8 @@ namespace blobpool {
 namespace {
 
 struct ParallelCommitTest : ::testing::Test {
+  ParallelCommitTest() { fixture.time.run_for(10s); }
+
   /// Returns when the head has the part's batch, while the PUT of its pack is subject to `fault`.
   Future<Result<CommitResult>> begin_insert(emulator::FaultRule fault) {
     fault.key_prefix = "blobs/";
@@ -32,6 +34,27 @@ struct ParallelCommitTest : ::testing::Test {
   Files files = make_files(std::string(kMiB, 'x'));
   std::shared_ptr<const StagedPart> staged;
 };
+
+TEST_F(ParallelCommitTest, SlowUploadAtTheStartOfALeaseDelaysNoOtherCommit) {
+  MemberFixture::Process& member = fixture.start_live_member("recovering");
+  ASSERT_TRUE(fixture.insert_part(member, "t", "first", make_files("a")));
+  fixture.time.run_for(1s);
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 2s});
+  const Future<Status> result(fixture.runtime);
+  fixture.runtime.spawn([&, result]() -> Task<> {
+    CommitRequest request;
+    request.operations.emplace_back(InsertOperation{
+        "t", "large", (co_await testing::stage_part(*member.member, files)).value()});
+    result.set_value((co_await member.member->commit(std::move(request))).transform([](auto&&) {}));
+  });
+  fixture.time.run_for(100ms);
+
+  const TimePoint start_time = fixture.runtime.get_time();
+  ASSERT_TRUE(fixture.commit(member, {DropOperation{"t", "first"}}));
+  EXPECT_LT(fixture.runtime.get_time() - start_time, 200ms);
+  fixture.time.run(result.wait());
+  EXPECT_TRUE(result.get_value());
+}
 
 TEST_F(ParallelCommitTest, PartIsInvisibleUntilItsPackIsStoredAndNeedsNoSecondHeadWrite) {
   const auto result = begin_insert({.kind = FaultKind::stall, .delay = 300ms});
