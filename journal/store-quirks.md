@@ -23,3 +23,9 @@ On a server that has just started, races take 13 s longer, also with boto3.
 Members that start together probe one key, and `s3-strict` refuses all but one at a time. Retrying would
 serialize their starts. A store can give 409 only if it treats the write as conditional, so that counts as
 a refusal; `check-store` sends the two conditions one after the other, to see the 412s.
+
+## MinIO closes a connection after a 412
+
+It sends no `Connection: close`. On a loaded machine the next request could be sent before the close
+arrived, and `init` logged a reset connection and a throttled store. A raw socket showed the close. The
+client now reuses no connection after a 412.

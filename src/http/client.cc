@@ -11,6 +11,7 @@ namespace {
 
 // The largest object of a single S3 PUT.
 constexpr std::uint64_t kMaxBufferedBodySize = 5 * kGiB;
+constexpr int kPreconditionFailed = 412;
 
 /// Reads a stream on its owner's executor.
 class RequestStream final : public ByteSource {
@@ -64,7 +65,8 @@ class Exchange final : public ByteSource {
       co_return make_host_error(ErrorCode::outcome_unknown, reply.error());
     }
     pooled_->address->record_reply();
-    is_keep_alive_ = is_keep_alive_ && reply->is_keep_alive;
+    // MinIO closes the connection after a failed precondition, without a Connection header.
+    is_keep_alive_ = is_keep_alive_ && reply->is_keep_alive && reply->status != kPreconditionFailed;
     co_return ClientResponse{.status = reply->status, .headers = std::move(reply->headers)};
   }
 

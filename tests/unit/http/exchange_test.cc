@@ -109,6 +109,13 @@ TEST_F(ExchangeTest, ReplacesPooledConnectionThatTheServerClosed) {
   EXPECT_TRUE(send_get());
 }
 
+TEST_F(ExchangeTest, ClosesTheConnectionAfterAFailedPrecondition) {
+  start_server(make_constant_handler({.status = 412}), {.idle_timeout = 1h});
+  EXPECT_EQ(send_get().value().status, 412);
+  run_task(wait_until([&] { return server_->get_connection_count() == 0; }));
+  EXPECT_EQ(server_->get_connection_count(), 0);
+}
+
 TEST_F(ExchangeTest, DeadlineEndsAStalledRequest) {
   start_blocking_server();
   EXPECT_THAT(start_request(make_request_with_timeout()).get().error().message,
