@@ -40,7 +40,7 @@ def plot_latencies(axes: Axes, reports: dict[str, Report]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
-    parser.add_argument("--output", type=Path, default=Path("docs/images/ingest.png"))
+    parser.add_argument("--output", type=Path, default=Path("ingest.png"))
     arguments = parser.parse_args()
     ingest, s5cmd = (
         json.loads((arguments.directory / f"{name}.json").read_text())

@@ -29,7 +29,7 @@ def plot_timeline(timeline: Timeline, requests: Axes, margins: Axes, members: Ax
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", nargs="+", type=Path, help="one for each column")
-    parser.add_argument("--output", type=Path, default=Path("docs/images/storm.png"))
+    parser.add_argument("--output", type=Path, default=Path("storm.png"))
     arguments = parser.parse_args()
     figure = Figure((4 * len(arguments.directory), 6), dpi=90, layout="constrained")
     grid = figure.subplots(

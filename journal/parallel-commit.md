@@ -47,3 +47,17 @@ order would be unknown to a judge, and every reader of the log would need a seco
   uploads wait for each other, and each batch waited for them: a writer's first small insert took 0.1 to
   3.5 s. In runs side by side on one busy machine, 24 members recovered in 2.4 and 3.8 s, and in 0.7 and
   0.8 s without parallel commits. They are now suspended for the first 10 s of each lease.
+  On 8 idle cores, that took the recovery from 40 s of 503s from 2.6, 3.3 and 3.5 s to 1.0, 1.1 and 1.2 s.
+  A storm in which no lease lapses starts no such suspension; that is the next thing to try.
+
+## Against release 0.1.0
+
+`bench/measure_fleet.py`, three alternating runs on 32 cores. The commits differ in much more than
+parallel commits, so the attribution of the losses to them is a guess.
+
+| | 25f985d | 9ccb87a |
+|---|---|---|
+| `ingest`, 60 MB: p50; p99, ms | 400 to 420; 557 to 619 | 339 to 347; 491 to 560 |
+| `ingest`, 44 KB: p50; p99, ms | 90 to 101; 221 to 291 | 105 to 113; 285 to 477 |
+| `ceiling`, GB/s | 3.71, 4.82, 4.83 | 3.97, 4.06, 4.29 |
+| `ceiling`, p99 of 60 MB, s | 1.5 to 2.4 | 5.4 to 6.3 |

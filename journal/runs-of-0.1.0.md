@@ -46,7 +46,7 @@ Rows marked *second host* are from another such machine, whose host was busier.
 | | the same, second host | | **7,090 to 8,570**; p99 3.8 to 6.9 s |
 | | `burst`, 8: half of the parts on one writer | | 7,600 to 8,300 |
 
-![Five minutes of ingest, and its latencies beside those of s5cmd](../docs/images/ingest.png)
+![Five minutes of ingest, and its latencies beside those of s5cmd](ingest.png)
 
 - **The bill** is 154 data PUTs/s ($1,990), 73 other PUTs/s, mostly of heads ($940), and GETs and
   LISTs ($160). With one PUT per file and no metadata (`s5cmd-ingest`, 30 s), the same load costs
@@ -120,7 +120,7 @@ otherwise, each scenario ran three times, on an AMD EPYC virtual machine with 8 
 emulator and the clients together. The emulator has 256 threads and skips MD5, because with
 its default of 2 threads it is the bottleneck of a recovery. No run gave a wrong answer or a permanent error.
 
-![Requests, lease margin and live members through four storms](../docs/images/storm.png)
+![Requests, lease margin and live members through four storms](storm.png)
 
 `bench/plot_storm.py` draws this from the directories that `--keep-directory` leaves.
 
