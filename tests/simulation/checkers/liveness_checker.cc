@@ -197,8 +197,12 @@ Task<std::string> LivenessChecker::kill_member(MemberScenario& member) {
 
 Task<> LivenessChecker::drop_member(MemberScenario& member) {
   co_await kill_member(member);
-  Maintenance& maintenance =
-      *(co_await cluster_.list_running_servers().front()->member->get_maintenance()).value();
+  // A process that has not opened the pool has no maintenance interface.
+  Result<Maintenance*> opened = make_error(ErrorCode::not_mounted, "no process runs");
+  for (Server* server : cluster_.list_running_servers()) {
+    if (!opened) opened = co_await server->member->get_maintenance();
+  }
+  Maintenance& maintenance = *opened.value();
   co_await wait_until_clear("member_drop_refused",
                             cluster_.get_scenario().lease_ttl + kRecoveryTimeout,
                             [&]() -> Task<std::string> {
