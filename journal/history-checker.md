@@ -61,3 +61,35 @@ the named commit before its last rebase.
 
 In these, reclamation took 2 or 3 requested rounds and no forced full one. GETs reached at most 56% of
 their budget, and PUTs 46%.
+
+## Runs of release 0.1.0
+
+At b89e926, with the checker of that time:
+
+| Setup | Writes (acknowledged) | Reads | Faults fired of planned | Repacked | Violations | Worst recovery (bound: 30 s) |
+|---|---|---|---|---|---|---|
+| 24 members and a standby on 25 machines of 1 core, TTL 5 s, seed 207 | 31,202 (28,179) | 277,317 | 31 of 31 | 1.6 MB | 0 | 12.0 s, after a writer's power loss, with an empty disk |
+| 24 members on 8 cores, TTL 5 s, seeds 205 and 206 | 23,728 (20,157) | 230,881 | 59 of 59 | 5.4 MB | 0 | 10.8 s |
+| 6 to 8 members on 4 cores, TTL 5 s, seeds 201 to 203 | 29,822 (24,112) | 130,422 | 88 of 88 | 8.6 MB | 0 | 7.1 s |
+| 8 members on 4 cores, TTL 20 s, seed 204 | 13,623 (11,669) | 77,412 | 29 of 29 | 1.6 MB | 0 | 22.5 s, after the cold restart, which waits one TTL |
+
+The run on separate machines had partitions, two of them one-way; power losses of writers, readers,
+the store and everything at once; packet loss; member clocks 10 minutes ahead and behind;
+and a store clock 3 hours ahead.
+
+## The runs before the last fixes
+
+All on `s3-strict`. [Testing](../docs/testing.md#results) has the later ones.
+
+| Commit | Setup | Faults | Acknowledged writes | Reads | Violations | Worst recovery |
+|---|---|---|---|---|---|---|
+| 9d0de5b | 25 machines, 6 partitions and 7 power losses, seed 401 | 30 | 21,573 | 247,304 | 0 | 7.3 s |
+| 9d0de5b | 24 members, `applied`, seed 402 | 32 | 11,034 | 143,776 | 0 | 10.9 s |
+| 9d0de5b | 24 members, `arrival`, seed 403 | 32 | 9,514 | 129,837 | 0 | 9.4 s |
+| 9d0de5b | 8 members, TLS, takeover timeout, seed 404 | 32 | 6,515 | 60,187 | 0 | 7.4 s |
+| b3c2b78 | The same | 32 | 7,053 | 60,165 | 0 | 7.2 s |
+
+At 9d0de5b, the ClickHouse seeds 412 to 414 passed, and 411 failed at a kill of the writer's member: the
+writer returned zeros for one column of a partition. Nothing has fixed that; the seed passed later by
+chance. Runs with only that fault reproduced it once in 331 kills. Three seconds later all servers
+equalled the model, so the zeros had not been stored.

@@ -81,7 +81,7 @@ The cost is that they do not overlap other faults.
 
 ## The run at 943a203
 
-Eight of the seeds 2,000,000 to 2,099,999 failed. Each passes now; the whole range was not repeated.
+Eight of the seeds 2,000,000 to 2,099,999 failed. The whole range was not repeated.
 
 | Seeds | Cause |
 |---|---|
@@ -91,4 +91,21 @@ Eight of the seeds 2,000,000 to 2,099,999 failed. Each passes now; the whole ran
 | 2006841 | The change feed omitted the end of a conflict whose origin was dropped later. |
 | 2067156 | A new follower imported a dropped member's parts, because of a handover to a third member. |
 | 2087407 | A checker looked up a manifest that it had not indexed. |
-| 2091492 | With the smallest sizes and 200 ms offload delays, the members were still committing their backlogs and relocations after 30 s. The convergence bound for that setting is now 60 s. |
+| 2091492 | With the smallest sizes and 200 ms offload delays, the members were still committing their backlogs and relocations after 30 s. Not fixed; a doubled bound was reverted. |
+
+## The final runs
+
+The seeds 1,000,000 to 1,099,999 ran three times: 6 failed at 9d0de5b, 1 at b3c2b78 and 4 at fc71b06. A change
+of timing gives a seed another trace, so a seed that passes again does not show a fix.
+
+| Commit | Seeds | Cause |
+|---|---|---|
+| 9d0de5b | 1051063 | An own insert made a table durable before the relink that had created it. After a crash, with the source damaged, its listing lacked shown parts. Fixed. |
+| 9d0de5b | 1097883, 1099125 | A repair from a saved head replaced a replica. Fixed. |
+| 9d0de5b | 1063746 | A member waited for a second backlog before it became live. Fixed. |
+| 9d0de5b | 1023942 | A replica lagged under 200 ms offload delays. Not fixed. |
+| 9d0de5b, b3c2b78 | 1036838 | A restore compared the attributes of a ref other than the visible one. Fixed. |
+| fc71b06 | 1028791 | After a crash, a follower whose source was unreadable listed a table without a part that it had shown. |
+| fc71b06 | 1083056 | The simulator itself aborted, on a process without a maintenance interface. Fixed. |
+| fc71b06 | 1094136 | A rule was widened 0.26 s after its source was dropped, and the resynchronization, in steps, imported the retired refs. Not fixed. |
+| fc71b06 | 1064542 | A takeover used 20 s of the 30, and the catch-up under 200 ms offload delays needed over 10. Not fixed. |
