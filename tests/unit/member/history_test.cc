@@ -150,6 +150,22 @@ TEST_F(HistoryTest, RuleOfAnUnreadableSourceStaysUntilItsRelinksAreRecovered) {
   EXPECT_THAT(fixture.list_part_names(*follower, "t"), ElementsAre("own", "p"));
 }
 
+TEST_F(HistoryTest, BaseFromAnUnreadableSourceIsUnavailableAndNotAbsent) {
+  const auto& writer = fixture.start_live_member("writer");
+  auto* follower = &fixture.start_live_member("follower", {{"writer"}}, "disk");
+  fixture.bucket.add_fault({.access_key = "writer", .key_prefix = "blobs/"});
+  const std::string position = insert_part(writer, "p", "p");
+  ASSERT_EQ(fixture.time.run(follower->member->list_parts("t", {position})).value().size(), 1);
+  follower->kill();
+  fixture.bucket.put_body(get_head_key("writer"), Bytes("damage"));
+  wait_for_convergence();
+
+  follower = &fixture.start_live_member("follower", {{"writer"}}, "disk");
+  const auto mutation = fixture.time.run(follower->member->begin_part()).value();
+  EXPECT_TRUE(has_error(fixture.time.run(mutation->keep_files("t", "p", {})),
+                        ErrorCode::storage_unavailable));
+}
+
 TEST_F(HistoryTest, OwnInsertDoesNotHideTheDependencyOfANewTable) {
   const auto& writer = fixture.start_live_member("writer");
   auto* follower = &fixture.start_live_member("follower", {{"writer"}}, "disk");
