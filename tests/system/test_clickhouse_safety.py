@@ -49,6 +49,8 @@ def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
 def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
     writer = start_writer(fleet)
     cluster = fleet.cluster
+    # Repacking would move the column out of the largest blob.
+    cluster.run_cli("gc", "pause", *cluster.pool_arguments)
     writer.run_query(
         "CREATE TABLE d.wide ORDER BY id SETTINGS min_bytes_for_wide_part = 0 AS"
         " SELECT 1 AS id, rand64() AS value FROM numbers(900000)"
