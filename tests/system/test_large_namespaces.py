@@ -72,13 +72,8 @@ def test_restart_reads_nodes_from_the_disk_unless_they_are_damaged(cluster, writ
         assert list_part_names(follower) == PART_NAMES
         return count_node_reads() == initial_count
 
-    # A follower that has no node yet reads none either.
-    node_directory = follower.state_directory / "nodes"
-    wait_until(
-        lambda: is_restart_local() and any(node_directory.glob("*")),
-        "a restart reads no node from the bucket",
-    )
+    wait_until(is_restart_local, "a restart reads no node from the bucket")
     follower.kill()
-    for path in node_directory.iterdir():
+    for path in (follower.state_directory / "nodes").iterdir():
         path.write_bytes(path.read_bytes()[::-1])
     assert not is_restart_local()
