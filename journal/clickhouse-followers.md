@@ -44,5 +44,4 @@ which also warms the cache. A listing of `system.tables` every 5 s (18 ms) catch
   the user's database, where a `Merge` table could count it twice.
 - **A failed read fails the query.** The history check saw zeros from a reader whose member was being
   killed. `pread` had returned `ENOTCONN`; with `EIO` injected on a local disk, the embedded build also
-  answers with defaults for a wide part's column. A dead mount cannot prevent that. A process that keeps
-  the FUSE connection open would only delay the error until the restart. This is unsolved.
+  answers with defaults for a wide part's column. See [failed reads](failed-reads.md).

@@ -163,7 +163,7 @@ Task<bool> FileSystem::is_in_outage() {
 
 NodeStatus FileSystem::describe_node(Node& node) {
   return {node.inode, node.metadata, node.content ? node.content->get_size() : 0,
-          &node.get_unit() != &node};
+          &node.get_unit() != &node, node.retries_failed_reads};
 }
 
 Task<FileStatus> FileSystem::check_writable(std::vector<ChangedEntry> entries) {

@@ -28,6 +28,8 @@ struct NodeStatus {
   std::uint64_t size = 0;
   /// Only calls of this file system change the node and its name, because it is inside a part.
   bool is_stable = false;
+  /// See Node::retries_failed_reads. Valid once the node has been opened.
+  bool retries_failed_reads = false;
 };
 
 struct DirectoryEntry {

@@ -35,7 +35,10 @@ class ThreadedMount final : public Mount, public HandoverListener {
       std::ignore = co_await member_.set_handover_listener(nullptr);
     };
     stop_runtime(runtime_, [this] {
-      if (session_) session_->stop_receiving();
+      if (session_) {
+        session_->stop_receiving();
+        session_->kill_readers();
+      }
       disk_->close();
     });
     asio::co_spawn(runtime_.get_executor(), remove_listener, asio::use_future).get();

@@ -34,18 +34,37 @@ void configure_connection(void* /*context*/, fuse_conn_info* connection) {
   fuse_set_feature_flag(connection, FUSE_CAP_CACHE_SYMLINKS);
 }
 
-/// `mode` is how the node was opened, and goes back to close_node().
-void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info file, OpenMode mode,
-                bool is_created) {
-  FileSystem& file_system = get_file_system(request);
-  file.fh = static_cast<std::uint64_t>(mode);
+/// What the kernel keeps for an open file, and returns when it is closed.
+struct FileHandle {
+  OpenMode mode = OpenMode::read;
+  /// The result of ReaderWatchdog::add_reader(), or 0.
+  pid_t reader = 0;
+};
+
+std::uint64_t encode_handle(FileHandle handle) {
+  return (static_cast<std::uint64_t>(handle.reader) * 2) + static_cast<std::uint64_t>(handle.mode);
+}
+
+FileHandle decode_handle(std::uint64_t value) {
+  return {static_cast<OpenMode>(value % 2), static_cast<pid_t>(value / 2)};
+}
+
+void close_handle(RequestContext& context, fuse_ino_t inode, FileHandle handle) {
+  context.watchdog.remove_reader(handle.reader);
+  context.file_system.close_node(inode, handle.mode);
+}
+
+void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info file,
+                FileHandle handle, bool is_created) {
+  RequestContext& context = get_context(request);
+  file.fh = encode_handle(handle);
   file.keep_cache = file.noflush = 1;
   // A new file then costs no copy in the page cache.
   file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0 ? 1 : 0;
   const fuse_entry_param entry = make_entry(status);
   const int result =
       is_created ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
-  if (result != 0) file_system.close_node(status.inode, mode);
+  if (result != 0) close_handle(context, status.inode, handle);
 }
 
 /// Saves the read call. The kernel locks the pages, so no read of the file may be pending.
@@ -68,13 +87,20 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
     if (!status) file_system.close_node(inode, mode);
   }
   CO_RETURN_IF_ERROR(status);
-  if (mode == OpenMode::read) fill_page_cache(get_context(request), inode);
-  reply_open(request, *status, file, mode, /*is_created=*/false);
+  RequestContext& context = get_context(request);
+  const filesystem::FileResult<pid_t> reader =
+      status->retries_failed_reads ? context.watchdog.add_reader(fuse_session_fd(context.session),
+                                                                 fuse_req_ctx(request)->pid)
+                                   : 0;
+  if (!reader) file_system.close_node(inode, mode);
+  CO_RETURN_IF_ERROR(reader);
+  if (mode == OpenMode::read) fill_page_cache(context, inode);
+  reply_open(request, *status, file, {mode, *reader}, /*is_created=*/false);
   co_return FileStatus();
 }
 
-Task<FileStatus> close_node(fuse_req_t request, fuse_ino_t inode, OpenMode mode) {
-  get_file_system(request).close_node(inode, mode);
+Task<FileStatus> close_node(fuse_req_t request, fuse_ino_t inode, FileHandle handle) {
+  close_handle(get_context(request), inode, handle);
   reply_success(request);
   co_return FileStatus();
 }
@@ -202,7 +228,7 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
                        fuse_file_info* file) {
     start_call(request, "create", create_entry(request, {directory, name}, NodeType::file, mode),
                [info = *file](fuse_req_t pending, const NodeStatus& status) {
-                 reply_open(pending, status, info, OpenMode::write, /*is_created=*/true);
+                 reply_open(pending, status, info, {OpenMode::write}, /*is_created=*/true);
                });
   };
   handlers.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
@@ -229,7 +255,7 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.releasedir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     get_context(request).listings.erase(file->fh);
-    start_call(request, "releasedir", close_node(request, inode, OpenMode::read));
+    start_call(request, "releasedir", close_node(request, inode, {OpenMode::read}));
   };
 }
 
@@ -252,7 +278,7 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
     start_call(request, "open", open_file(request, inode, *file));
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_call(request, "release", close_node(request, inode, static_cast<OpenMode>(file->fh)));
+    start_call(request, "release", close_node(request, inode, decode_handle(file->fh)));
   };
   handlers.read = [](fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
                      fuse_file_info* /*file*/) {

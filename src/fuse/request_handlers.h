@@ -6,6 +6,7 @@
 #include "fuse/libfuse.h"
 #include "fuse/mount.h"
 #include "fuse/pending_calls.h"
+#include "fuse/reader_watchdog.h"
 
 namespace blobpool::fuse {
 
@@ -28,6 +29,7 @@ struct RequestContext {
   bool is_receive_buffer_shared = true;
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
+  ReaderWatchdog watchdog;
   /// The listing of each open directory, by its handle.
   absl::flat_hash_map<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings;
   std::uint64_t directory_handle_count = 0;

@@ -1,9 +1,13 @@
 """ClickHouse acknowledges nothing that the pool lacks, whatever fails and whatever is set."""
 
 import contextlib
+import os
+import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psutil
 import pytest
 
 from clickhouse_checks import count_detached_parts, run_statements, summarize_table, wait_for_result
@@ -45,11 +49,9 @@ def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     assert count_detached_parts(writer) == 0
 
 
-@pytest.mark.parametrize("statement", [WIDE_QUERY, "OPTIMIZE TABLE d.wide FINAL"])
-def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
-    writer = start_writer(fleet)
-    cluster = fleet.cluster
-    # Repacking would move the column out of the largest blob.
+def create_uncached_column(writer, cluster):
+    """Afterwards WIDE_QUERY needs only value.bin from the store. Returns its result."""
+    # Repacking would move the column out of the largest blob, and next to files that are read.
     cluster.run_cli("gc", "pause", *cluster.pool_arguments)
     writer.run_query(
         "CREATE TABLE d.wide ORDER BY id SETTINGS min_bytes_for_wide_part = 0 AS"
@@ -59,6 +61,14 @@ def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
     writer.stop_with_member()
     writer.restart_with_member(empty_disk=True)
     run_statements(writer, "SELECT sum(id) FROM d.wide", "SYSTEM PREWARM MARK CACHE d.wide")
+    return expected
+
+
+@pytest.mark.parametrize("statement", [WIDE_QUERY, "OPTIMIZE TABLE d.wide FINAL"])
+def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
+    writer = start_writer(fleet)
+    cluster = fleet.cluster
+    expected = create_uncached_column(writer, cluster)
     sizes = cluster.store.list_objects(BLOB_PREFIX)
     key = max(sizes, key=sizes.get)
     content = read_object(cluster, key)
@@ -76,23 +86,11 @@ def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
     wait_for_result(lambda: writer.run_query(WIDE_QUERY), expected)
 
 
-@pytest.mark.fleet
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception,
-    strict=True,
-    reason="embedded ClickHouse 26.7.2 returns defaults after a failed read, on a local disk too",
-)
-def test_query_fails_if_its_member_is_killed_during_a_read(fleet):
+@pytest.mark.parametrize("stop_method", ["kill", "terminate"])
+def test_query_fails_if_its_member_stops_during_a_read(fleet, stop_method):
     writer = start_writer(fleet)
-    writer.run_query(
-        "CREATE TABLE d.wide ORDER BY id SETTINGS min_bytes_for_wide_part = 0 AS"
-        " SELECT number AS id, rand64() AS value, rand64(1) AS filler FROM numbers(300000)"
-    )
-    writer.stop_with_member()
-    writer.restart_with_member(empty_disk=True)
-    run_statements(writer, "SELECT sum(id) FROM d.wide", "SYSTEM PREWARM MARK CACHE d.wide")
-    emulator = fleet.cluster.emulator
-    emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
+    create_uncached_column(writer, fleet.cluster)
+    fleet.cluster.emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
 
     def has_opened_column():
         descriptors = Path(f"/proc/{writer.pid}/fd").iterdir()
@@ -100,15 +98,50 @@ def test_query_fails_if_its_member_is_killed_during_a_read(fleet):
             return any(path.readlink().name == "value.bin" for path in descriptors)
 
     with ThreadPoolExecutor() as executor:
-        query = executor.submit(
-            writer.run_query, "SELECT sum(id), sum(value) FROM d.wide SETTINGS max_threads = 1"
-        )
-        wait_until(has_opened_column, "the query has opened its column")
-        fault_count = emulator.get_statistics()["fault_count"]
-        wait_until(lambda: emulator.get_statistics()["fault_count"] > fault_count + 3, "a retry")
-        writer.member.kill()
+        query = executor.submit(writer.run_query, f"{WIDE_QUERY} SETTINGS max_threads = 1")
+        try:
+            wait_until(has_opened_column, "the query has opened its column")
+        finally:
+            getattr(writer.member, stop_method)()
         with pytest.raises(ClickHouseError):
             query.result()
+    assert writer.wait_for_exit() == -signal.SIGKILL
+
+
+@contextlib.contextmanager
+def start_shell(script, path):
+    """Yields a process that has run `script` with $0 = `path`, and exits when its input ends."""
+    command = ["sh", "-ec", f"{script}; echo; read line || true", path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+        assert shell.stdout.readline() == b"\n"
+        yield shell
+
+
+def test_only_readers_of_wide_columns_are_killed_with_the_member(fleet):
+    writer = start_writer(fleet, "min_bytes_for_wide_part = 0")
+    part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
+    member = psutil.Process(writer.member.pid)
+
+    with contextlib.ExitStack() as stack:
+        first_reader = stack.enter_context(start_shell('exec 3<"$0"', part / "id.bin"))
+        [first_watchdog] = member.children()
+        first_watchdog.kill()
+        wait_until(
+            lambda: first_watchdog.num_threads() == 1 and first_watchdog.status() == "zombie",
+            "the watchdog has exited",
+        )
+        former_reader = stack.enter_context(start_shell(': <"$0"', part / "id.bin"))
+        other_reader = stack.enter_context(start_shell('exec 3<"$0"', part / "count.txt"))
+        last_reader = stack.enter_context(start_shell('exec 3<"$0"; : <"$0"', part / "id.bin"))
+        writer.member.kill()
+        # This call ends only when the watchdog closes the connection.
+        with pytest.raises(OSError, match=r"not connected|connection abort"):
+            os.statvfs(writer.mount_directory)
+
+    assert first_reader.returncode == last_reader.returncode == -signal.SIGKILL
+    assert former_reader.returncode == other_reader.returncode == 0
+    assert writer.run_query("SELECT 1") == [[1]]
+    assert writer.member.read_log().count("mount_reader_killed") == 2
 
 
 @pytest.mark.parametrize("stop_method", ["kill", "terminate"])

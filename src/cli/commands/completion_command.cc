@@ -35,7 +35,9 @@ std::string list_candidates(const CLI::App& root, std::string_view words) {
       command = child;
   }
   std::string text;
-  for (const CLI::App* child : command->get_subcommands({})) text += child->get_name() + '\n';
+  for (const CLI::App* child : command->get_subcommands({})) {
+    if (!child->get_group().empty()) text += child->get_name() + '\n';
+  }
   for (const CLI::Option* option : command->get_options()) {
     if (option->get_group().empty()) continue;
     for (const std::string& name : option->get_lnames()) text += fmt::format("--{}\n", name);

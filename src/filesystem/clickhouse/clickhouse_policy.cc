@@ -136,7 +136,6 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
   return to_durability(unit.ref && (unit.name.contains(".sql") || unit.is_committed_early));
 }
 
-// ClickHouse reads this file only when it loads the table, so no statement is in progress.
 void ClickHousePolicy::observe_open(Node& node) {
   // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a
   // query would return default values, and a merge would store them. Only a compact part has the
@@ -144,6 +143,7 @@ void ClickHousePolicy::observe_open(Node& node) {
   if (node.name.ends_with(".bin") && node.parent->find_child("data.cmrk4") == nullptr) {
     node.retries_failed_reads = true;
   }
+  // ClickHouse reads this file only when it loads the table, so no statement is in progress.
   if (node.name != "format_version.txt") return;
   held_files_.roll_back_files(*node.parent);
   covering_drops_.complete_drops(*node.parent);
