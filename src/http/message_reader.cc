@@ -115,8 +115,9 @@ MessageReader::MessageReader(Connection& connection) : connection_(connection) {
 
 MessageReader::~MessageReader() = default;
 
-Task<Result<MessageHeader>> MessageReader::read_request_header() {
-  return read_header(std::make_unique<BeastParser<true>>(false));
+Task<Result<MessageHeader>> MessageReader::read_request_header(
+    std::function<void()> on_large_header) {
+  return read_header(std::make_unique<BeastParser<true>>(false), std::move(on_large_header));
 }
 
 Task<Result<MessageHeader>> MessageReader::read_response_header(bool is_head_request) {
@@ -126,28 +127,31 @@ Task<Result<MessageHeader>> MessageReader::read_response_header(bool is_head_req
   }
 }
 
-Task<Result<MessageHeader>> MessageReader::read_header(std::unique_ptr<MessageParser> parser) {
+Task<Result<MessageHeader>> MessageReader::read_header(std::unique_ptr<MessageParser> parser,
+                                                       std::function<void()> on_large_header) {
   parser_ = std::move(parser);
   body_buffer_ = {};
   body_buffer_offset_ = 0;
   if (input_.capacity() > 2 * kHeaderReadSize) input_.shrink_to_fit();
-  while (true) {
+  for (std::size_t received_size = input_.size();;) {
     CO_RETURN_IF_ERROR(parser_->parse_input(input_));
     if (parser_->is_header_complete()) break;
-    CO_ASSIGN_OR_RETURN(const bool has_input, co_await fill_input(kHeaderReadSize));
-    if (!has_input) co_return make_truncation_error();
+    if (received_size >= kHeaderReadSize && on_large_header) std::exchange(on_large_header, {})();
+    CO_ASSIGN_OR_RETURN(const std::size_t size, co_await fill_input(kHeaderReadSize));
+    if (size == 0) co_return make_truncation_error();
+    received_size += size;
   }
   remaining_size_ = parser_->is_complete() ? 0 : parser_->header.content_length;
   co_return std::move(parser_->header);
 }
 
-Task<Result<bool>> MessageReader::fill_input(std::size_t max_size) {
+Task<Result<std::size_t>> MessageReader::fill_input(std::size_t max_size) {
   const auto buffer = input_.prepare(max_size);
   CO_ASSIGN_OR_RETURN(
       const std::size_t size,
       co_await connection_.read_some({static_cast<char*>(buffer.data()), buffer.size()}));
   input_.commit(size);
-  co_return size > 0;
+  co_return size;
 }
 
 bool MessageReader::is_body_complete() const {
@@ -247,8 +251,8 @@ Task<Result<bool>> MessageReader::parse_delimited_body(Duration timeout) {
     }
     if (!co_await connection_.wait_for_input(timeout - (get_boot_time() - start_time)))
       co_return false;
-    CO_ASSIGN_OR_RETURN(const bool has_input, co_await fill_input(kDelimitedReadSize));
-    if (!has_input) CO_RETURN_IF_ERROR(parser_->parse_end_of_stream());
+    CO_ASSIGN_OR_RETURN(const std::size_t size, co_await fill_input(kDelimitedReadSize));
+    if (size == 0) CO_RETURN_IF_ERROR(parser_->parse_end_of_stream());
   }
   co_return true;
 }

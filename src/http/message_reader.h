@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/beast/core/flat_buffer.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,7 +36,8 @@ class MessageReader {
   explicit MessageReader(Connection& connection);
   ~MessageReader();
 
-  Task<Result<MessageHeader>> read_request_header();
+  /// Calls `on_large_header` once if the header is still incomplete after 8 KiB.
+  Task<Result<MessageHeader>> read_request_header(std::function<void()> on_large_header = {});
   /// Skips interim (1xx) responses.
   Task<Result<MessageHeader>> read_response_header(bool is_head_request);
 
@@ -56,9 +58,10 @@ class MessageReader {
   [[nodiscard]] bool has_buffered_input() const { return input_.size() > 0; }
 
  private:
-  Task<Result<MessageHeader>> read_header(std::unique_ptr<MessageParser> parser);
-  /// Returns false at the end of the stream.
-  Task<Result<bool>> fill_input(std::size_t max_size);
+  Task<Result<MessageHeader>> read_header(std::unique_ptr<MessageParser> parser,
+                                          std::function<void()> on_large_header = {});
+  /// Returns the number of new bytes, which is 0 at the end of the stream.
+  Task<Result<std::size_t>> fill_input(std::size_t max_size);
   Task<Result<std::size_t>> read_sized_body(std::span<char> buffer);
   Task<Result<Bytes>> read_delimited_body();
   /// Returns false after `timeout`.

@@ -58,7 +58,7 @@ Task<> ServerSession::serve_requests() {
     connection_->set_idle_timeout(std::nullopt);
     connection_->set_deadline(get_boot_time() +
                               context_.options.keep_alive_timeout.value_or(idle_timeout));
-    Result<MessageHeader> header = co_await reader_.read_request_header();
+    Result<MessageHeader> header = co_await read_header();
     if (has_error(header, ErrorCode::storage_unavailable)) co_return;
     connection_->set_deadline(kNoDeadline);
     connection_->set_idle_timeout(idle_timeout);
@@ -75,7 +75,7 @@ Task<> ServerSession::serve_requests() {
 Task<> ServerSession::refuse_request() {
   connection_->set_deadline(get_boot_time() + kRefusalTimeout);
   if (!co_await connection_->accept_client(tls_context_)) co_return;
-  Result<MessageHeader> header = co_await reader_.read_request_header();
+  Result<MessageHeader> header = co_await read_header();
   if (!header) co_return;
   if (context_.options.unlimited_targets.contains(header->target)) {
     is_draining_ = true;
@@ -90,6 +90,16 @@ Task<> ServerSession::refuse_request() {
 void ServerSession::start_draining() {
   is_draining_ = true;
   if (!has_request_) close_connection();
+}
+
+Task<Result<MessageHeader>> ServerSession::read_header() {
+  bool is_large = false;
+  Result<MessageHeader> header = co_await reader_.read_request_header([&] {
+    is_large = true;
+    context_.large_headers->add_connection(connection_);
+  });
+  if (is_large) context_.large_headers->remove_connection(connection_);
+  co_return header;
 }
 
 Task<bool> ServerSession::serve_request(MessageHeader header) {

@@ -3,6 +3,7 @@
 #include "http/connection.h"
 #include "http/message_reader.h"
 #include "http/server.h"
+#include "http/slow_clients/large_header_limit.h"
 #include "http/slow_clients/reply_writer.h"
 
 namespace blobpool::http {
@@ -11,6 +12,7 @@ namespace blobpool::http {
 struct ServerContext {
   ServerOptions options;
   Handler handler;
+  std::unique_ptr<LargeHeaderLimit> large_headers = std::make_unique<LargeHeaderLimit>();
 };
 
 /// The server's side of one connection. Use it on the connection's executor.
@@ -31,6 +33,7 @@ class ServerSession {
   void close_connection() { connection_->abort_operations("the server is stopping"); }
 
  private:
+  Task<Result<MessageHeader>> read_header();
   /// Returns true if the connection can carry another request.
   Task<bool> serve_request(MessageHeader header);
   Task<ServerResponse> call_handler(MessageHeader header, ReplyWriter& writer);

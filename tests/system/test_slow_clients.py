@@ -1,6 +1,9 @@
 """Slow, stalled and vanished clients hold nothing that other requests need."""
 
+import contextlib
 import random
+import select
+import socket
 from pathlib import Path
 
 import pytest
@@ -14,6 +17,7 @@ from harness.slow_clients import (
     NETWORK_KINDS,
     TLS_KINDS,
     SlowClientFactory,
+    raise_open_file_limit,
 )
 from mount_support import get_metric
 from raw_api import PART_PATH, begin_upload, make_tar, read_reply
@@ -67,6 +71,31 @@ def test_stalled_clients_leave_the_memory_to_others_and_can_continue(
     check_other_requests(factory, "beside-vanished")
     wait_until(lambda: count_spool_files(member) == 0, "the spool is empty")
     # The sanitizers, which multiply the memory, run only the smaller case.
+    if client_count == 2000:
+        assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
+
+
+@pytest.mark.parametrize("client_count", [200, pytest.param(2000, marks=pytest.mark.fleet)])
+def test_incomplete_large_headers_are_bounded_and_exclude_nobody(cluster, client_count):
+    member = cluster.start_member("writer", arguments=MEMORY_ARGUMENTS)
+    raise_open_file_limit()
+    prefix = b"GET /v1/changes HTTP/1.1\r\nHost: localhost\r\nPadding: " + b"x" * 250_000
+    with contextlib.ExitStack() as stack:
+        connections = []
+        for _ in range(client_count):
+            connection = socket.create_connection(("127.0.0.1", member.port.number), timeout=90)
+            connections.append(stack.enter_context(connection))
+            with contextlib.suppress(ConnectionError):
+                connection.sendall(prefix)
+        poller = select.poll()
+        for connection in connections:
+            poller.register(connection, select.POLLIN)
+        wait_until(lambda: len(poller.poll(0)) == client_count - 64, "all but 64 are closed")
+        connection = stack.enter_context(
+            socket.create_connection(("127.0.0.1", member.port.number))
+        )
+        connection.sendall(prefix + b"\r\n\r\n")
+        assert connection.recv(12, socket.MSG_WAITALL) == b"HTTP/1.1 200"
     if client_count == 2000:
         assert get_peak_memory_mib(member) <= MEMORY_LIMIT_MIB
 

@@ -106,12 +106,16 @@ _TRANSACTION = b'{"operations":[{"op":"drop","table":"absent","part":"p"}]}' + _
 _DELETE_DOCUMENT = b"<Delete><Object><Key>absent</Key></Object></Delete>" + _PADDING
 
 
+def raise_open_file_limit() -> None:
+    file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+
+
 class SlowClientFactory:
     """Fills a member that has a gateway. `client` and `gateway` are ordinary, without retries."""
 
     def __init__(self, member: Member, ca_file: str | None = None) -> None:
-        file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+        raise_open_file_limit()
         scheme = "https" if ca_file else "http"
         self._mount = member.mount
         self._url = member.url.replace("http", scheme)
