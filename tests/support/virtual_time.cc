@@ -40,7 +40,8 @@ void VirtualTime::run_ready_handlers() {
 
 WallTime VirtualTime::Process::get_wall_time() const {
   constexpr std::chrono::sys_days kStartDate = std::chrono::January / 1 / 2030;
-  return std::chrono::floor<WallTime::duration>(kStartDate + owner.now_.time_since_epoch());
+  return std::chrono::floor<WallTime::duration>(kStartDate + owner.now_.time_since_epoch() +
+                                                owner.wall_time_offset_);
 }
 
 void VirtualTime::Process::set_alarm(TimePoint time, std::function<void()> callback) {

@@ -22,6 +22,8 @@ class VirtualTime {
   /// Adds a runtime that can be stopped independently, as a separate process can.
   Runtime& add_runtime();
   [[nodiscard]] TimePoint get_time() const { return now_; }
+  /// Moves every calendar clock, including the store's, but no monotonic clock.
+  void shift_wall_time(Duration offset) { wall_time_offset_ += offset; }
 
   /// Advances time until `task` has finished, and returns its result.
   template <typename T>
@@ -60,6 +62,7 @@ class VirtualTime {
   asio::io_context context_{1};
   SeededRandomGenerator random_;
   TimePoint now_{1h};
+  Duration wall_time_offset_{};
   std::list<Process> processes_;
 };
 

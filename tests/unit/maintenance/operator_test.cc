@@ -1,3 +1,4 @@
+#include "gc/leader/shared_state.h"
 #include "support/collector_fixture.h"
 
 namespace blobpool {
@@ -48,6 +49,24 @@ TEST_F(OperatorTest, CollectionOnFollowerReportsWhatTheLeaderDeleted) {
   EXPECT_TRUE(background.collector->is_leader());
   EXPECT_FALSE(collector->is_leader());
   EXPECT_EQ(get_collector_status().leader, "background");
+}
+
+TEST_F(OperatorTest, FullCollectionRunsARoundThatARepairHasPostponed) {
+  collect_repeatedly(1);
+  Pool& pool = *start_collector("repair").pool;
+  const auto collection = start_task(collector->collect_garbage({.is_full = true}));
+  time.run_for(500ms);
+  Generation postponed_generation = 0;
+  const auto postpone_round = [&](PoolState& current) -> Result<bool> {
+    ASSIGN_OR_RETURN(gc::State state, gc::State::decode(current));
+    postponed_generation = state.collector.requested_generation() + 1;
+    state.collector.set_requested_full_generation(postponed_generation);
+    current.collector_state = Bytes(state.collector.SerializeAsString());
+    return true;
+  };
+  ASSERT_TRUE(time.run(pool.update_state(postpone_round, {})));
+  ASSERT_TRUE(time.run(collection.wait(time.get_time() + 1min)));
+  EXPECT_EQ(collection.get_value().value().generation, postponed_generation);
 }
 
 TEST_F(OperatorTest, ExactlyOneMemberLeadsAndAnotherSucceedsIt) {

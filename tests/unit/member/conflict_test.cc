@@ -108,5 +108,31 @@ TEST_F(ConflictTest, FeedReportsTheEndOfAConflictWhoseOriginIsDroppedLater) {
   EXPECT_EQ(changes.transactions.front().inserts.size(), 1);
 }
 
+TEST(EqualContentTest, RestoreComparesTheAttributesOfTheVisibleRef) {
+  MemberFixture fixture;
+  const std::map<std::string, const Process*> processes{
+      {"first", &fixture.start_live_member("first")},
+      {"second", &fixture.start_live_member("second")}};
+  // In one of the two orders, the older ref, which is the visible one, has the greater version.
+  for (const auto& [name, other] :
+       {std::pair<std::string, std::string>("first", "second"), {"second", "first"}}) {
+    for (const std::string& writer : {other, name}) {
+      const Process& process = *processes.at(writer);
+      ASSERT_TRUE(fixture.commit(
+          process, {InsertOperation{name, "p", stage_content(fixture, process, "a"), writer}}));
+    }
+    Member& member = *processes.at(name)->member;
+    const auto get_attributes = [&] {
+      return fixture.time.run(member.list_parts(name, {})).value().at(0).attributes;
+    };
+    ASSERT_TRUE(fixture.time.run(member.create_snapshot("saved", name, "")));
+    ASSERT_TRUE(fixture.time.run(member.set_follow_rules({{other, name}})));
+    fixture.time.run_for(6s);
+    ASSERT_EQ(get_attributes(), other);
+    ASSERT_TRUE(fixture.time.run(member.restore_snapshot("saved", "")));
+    EXPECT_EQ(get_attributes(), name);
+  }
+}
+
 }  // namespace
 }  // namespace blobpool

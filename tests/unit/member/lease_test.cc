@@ -70,6 +70,22 @@ TEST_F(LeaseTest, LapsesInLongOutageAndFailsWritesOfThatEpoch) {
                         ErrorCode::not_mounted));
 }
 
+TEST_F(LeaseTest, RenewalThatLandsLateAfterASuspendEndsTheEpoch) {
+  fixture.time.run_for(10s);
+  const auto staged = stage_content(fixture, writer, "a");
+  const WallTime lease_end = read_member_head(fixture, "writer").head.lease_expires_at;
+  while (read_member_head(fixture, "writer").head.lease_expires_at == lease_end)
+    fixture.time.run_for(10ms);
+  // The next renewal lands after the end of the current lease, but within the lease that it writes.
+  const PoolConfig config = open_pool(fixture)->get_config();
+  fixture.time.shift_wall_time(config.lease_ttl - config.get_renewal_interval() + 300ms);
+  const auto epoch = read_member_head(fixture, "writer").head.epoch;
+  fixture.time.run_for(10s);
+  EXPECT_GT(read_member_head(fixture, "writer").head.epoch, epoch);
+  EXPECT_TRUE(has_error(fixture.commit(writer, {InsertOperation{"t", "p", staged}}),
+                        ErrorCode::not_mounted));
+}
+
 TEST_F(LeaseTest, LostRepliesFailNoCommit) {
   const std::string start = fixture.time.run(writer.member->read_changes("", 0s))->position;
   fixture.bucket.add_fault({.kind = FaultKind::lost_reply,

@@ -74,6 +74,22 @@ TEST_F(SharedRunsTest, NewFollowerCopiesFewRefsAndOutlivesItsSource) {
   expect_reclamation(writer);
 }
 
+TEST_F(SharedRunsTest, TablesAreNotAttachedAfterTheirRuleHasEnded) {
+  insert_parts(0, kPartCount);
+  const auto& follower = fixture.start_live_member("follower");
+  const auto fault = fixture.bucket.add_fault({.kind = FaultKind::stall,
+                                               .access_key = "follower",
+                                               .key_prefix = "logs/",
+                                               .operations = {FaultOperation::put},
+                                               .delay = 3s});
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({{"writer"}})));
+  fixture.time.run_for(2s);
+  ASSERT_GT(fixture.bucket.get_affected_count(fault), 0);
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({})));
+  fixture.time.run_for(30s);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+}
+
 TEST_F(SharedRunsTest, FollowerOfANewFollowerGetsItsTables) {
   insert_parts(0, kPartCount);
   const auto& relay = fixture.start_live_member("relay");
