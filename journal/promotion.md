@@ -46,3 +46,35 @@ stops the removed rules, commits their relinks, commits the rules, and only then
 Choosing the same winner everywhere converges, but hides an acknowledged write without an error. So
 a read fails, and the member keeps both refs. Dropping a retired origin's ref automatically was
 rejected because it destroys data: reads ignore it instead.
+
+## A member that is created again
+
+It inherits its predecessor's handover of `*`, and so can create no table. Letting it write the tables that
+it does not know was rejected: replication lags, so a client with the old address could silently write a
+table that the new writer has just created. Instead a pattern without tables can be handed back.
+
+## Pruning
+
+A handover carries its exclusions, so weekly failovers and failbacks of four writers would add 10 MB a year to
+every member's summary.
+
+| Option | Result |
+|---|---|
+| Each member removes what it finds redundant | A late handover of a third member changes what is redundant, so the sets diverge. |
+| Keep only the last round trip | It excludes the tables that other writers created after the first, whose replicas would stop changing. |
+| A handover names the terms that it supersedes: all round trips of its two members but the first (chosen) | The result does not depend on the order of arrival. 20 round trips leave 4 handovers. A rotation through three members is not pruned. |
+
+Superseding one handover at a time left 28 of 40: the remaining ones no longer alternated.
+
+## Idempotency keys
+
+A retry at the new writer inserted a part again that the old writer had committed and merged.
+
+| Option | Result |
+|---|---|
+| Followers copy every key | 20 readers would log and hold keys that one of them may need, and the new writer need not be a follower. |
+| The new writer looks keys up in the old writer's log | Its writes would depend on a log that can be damaged or dropped. |
+| The acceptance copies the keys of the old writer's last ten minutes (chosen) | One more read of the old log, beside the commit of the relinks, and one more commit per 100,000 keys. |
+
+A key does not name its table, and clients may use one key on two members. So an inherited key counts only
+for a request with the same operations, and never for a snapshot, which a promotion does not move.

@@ -107,5 +107,5 @@ of timing gives a seed another trace, so a seed that passes again does not show 
 | 9d0de5b, b3c2b78 | 1036838 | A restore compared the attributes of a ref other than the visible one. Fixed. |
 | fc71b06 | 1028791 | After a crash, a follower whose source was unreadable answered `not_found` for a mutation's base that it had shown. Fixed: `load_base()` checks the table's sources. |
 | fc71b06 | 1083056 | The simulator itself aborted, on a process without a maintenance interface. Fixed. |
-| fc71b06 | 1094136 | A rule was widened 0.26 s after its source was dropped, and the resynchronization, in steps, imported the retired refs. Not fixed. |
+| fc71b06 | 1094136 | A rule was widened 0.26 s after its source was dropped, and the resynchronization, in steps, imported the retired refs. Fixed: a cursor records which rules precede the retirement. A guard in memory could not tell, after a crash, whether the wider rule had already shown parts. |
 | fc71b06 | 1064542 | A takeover used 20 s of the 30, and the catch-up under 200 ms offload delays needed over 10. Not fixed. |

@@ -71,6 +71,8 @@ struct CommitRequest {
 inline constexpr std::size_t kMaxIdempotencyKeyCount = 250'000;
 /// Exceeds the default retry timeout of the clients.
 inline constexpr Duration kIdempotencyKeyRetention = 2min;
+/// A promoted member also knows the old writer's keys of this period, up to its last key.
+inline constexpr Duration kInheritedKeyWindow = 10min;
 
 struct CommitResult {
   /// Opaque. See ReadOptions::min_position.

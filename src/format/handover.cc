@@ -33,6 +33,8 @@ void write_message(const Handover& handover, proto::Handover& message) {
   message.set_sequence(handover.sequence);
   message.set_accepted_sequence(handover.accepted_sequence);
   message.set_new_namespace_id(std::to_underlying(handover.new_namespace_id));
+  message.set_first_superseded_term(handover.first_superseded_term);
+  message.set_last_superseded_term(handover.last_superseded_term);
 }
 
 Handover read_message(const proto::Handover& message) {
@@ -44,7 +46,9 @@ Handover read_message(const proto::Handover& message) {
           .old_namespace_id = NamespaceId{message.old_namespace_id()},
           .sequence = message.sequence(),
           .accepted_sequence = message.accepted_sequence(),
-          .new_namespace_id = NamespaceId{message.new_namespace_id()}};
+          .new_namespace_id = NamespaceId{message.new_namespace_id()},
+          .first_superseded_term = message.first_superseded_term(),
+          .last_superseded_term = message.last_superseded_term()};
 }
 
 // Static instead of in an unnamed namespace, which argument-dependent lookup does not search.

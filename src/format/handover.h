@@ -34,12 +34,27 @@ struct Handover {
   Sequence accepted_sequence = 0;
   /// Set together with `accepted_sequence`.
   NamespaceId new_namespace_id{};
+  /// It makes the handovers of these terms redundant, if they have its members and pattern.
+  std::uint64_t first_superseded_term = 0;
+  std::uint64_t last_superseded_term = 0;
 
   /// Identifies the handover, and orders it among others.
   [[nodiscard]] auto get_key() const {
     return std::tie(term, old_writer, new_writer, table_pattern);
   }
   [[nodiscard]] bool covers_table(const std::string& table) const;
+  [[nodiscard]] bool involves_member(const std::string& member) const {
+    return member == old_writer || member == new_writer;
+  }
+  /// True if `other` moves the same pattern between the same two members, in either direction.
+  [[nodiscard]] bool has_same_scope(const Handover& other) const {
+    return table_pattern == other.table_pattern && involves_member(other.old_writer) &&
+           involves_member(other.new_writer);
+  }
+  [[nodiscard]] bool supersedes_handover(const Handover& other) const {
+    return first_superseded_term <= other.term && other.term <= last_superseded_term &&
+           has_same_scope(other);
+  }
 
   friend bool operator==(const Handover&, const Handover&) = default;
 };

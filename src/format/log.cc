@@ -43,11 +43,16 @@ static void write_message(const IdempotencyRecord& record, proto::IdempotencyRec
   message.set_request_checksum(record.request_checksum);
   message.set_committed_at(record.committed_at.time_since_epoch().count());
   message.set_sequence(record.sequence);
+  message.set_is_inherited(record.is_inherited);
 }
 
 static IdempotencyRecord read_message(const proto::IdempotencyRecord& message) {
-  return {message.key_high(), message.key_low(), message.request_checksum(), message.sequence(),
-          WallTime(std::chrono::milliseconds(message.committed_at()))};
+  return {message.key_high(),
+          message.key_low(),
+          message.request_checksum(),
+          message.sequence(),
+          WallTime(std::chrono::milliseconds(message.committed_at())),
+          message.is_inherited()};
 }
 
 static void write_message(const Transaction& transaction, proto::Transaction& message) {
@@ -57,6 +62,7 @@ static void write_message(const Transaction& transaction, proto::Transaction& me
   if (transaction.idempotency) {
     write_message(*transaction.idempotency, *message.mutable_idempotency());
   }
+  write_messages(transaction.inherited_keys, *message.mutable_inherited_keys());
   if (transaction.cursor) write_message(*transaction.cursor, *message.mutable_cursor());
   write_messages(transaction.skipped_versions, *message.mutable_skipped_versions());
   write_refs(transaction.retained_refs, *message.mutable_retained_refs());
@@ -84,6 +90,8 @@ static Transaction read_message(const proto::Transaction& message) {
       .skipped_versions = read_messages(message.skipped_versions(), read_skipped_versions),
       .retained_refs = read_refs(message.retained_refs())};
   if (message.has_idempotency()) transaction.idempotency = read_message(message.idempotency());
+  transaction.inherited_keys =
+      read_messages<IdempotencyRecord>(message.inherited_keys(), read_message);
   if (message.has_cursor()) transaction.cursor = read_message(message.cursor());
   if (message.has_attached_tables()) {
     transaction.attached_tables.emplace(read_message(message.attached_tables()));
@@ -176,6 +184,7 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_message(records.follow_rules, *message.mutable_follow_rules());
   write_messages(records.table_relays, *message.mutable_table_relays());
   write_messages(records.table_dependencies, *message.mutable_table_dependencies());
+  for (const Sequence sequence : records.rule_sequences) message.add_rule_sequences(sequence);
   return seal_envelope(ObjectType::namespace_summary, message, Compression::zstd);
 }
 
@@ -190,7 +199,8 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
       read_messages<Handover>(message.handovers(), read_message),
       read_message(message.follow_rules()),
       read_messages<TableVersion>(message.table_relays(), read_message),
-      read_messages<TableVersion>(message.table_dependencies(), read_message)};
+      read_messages<TableVersion>(message.table_dependencies(), read_message),
+      {message.rule_sequences().begin(), message.rule_sequences().end()}};
 }
 
 }  // namespace blobpool

@@ -115,6 +115,9 @@ struct FollowCursor {
   std::uint64_t chain_checksum = 0;
   /// The newest transaction that the follower has applied and that the source has since lost.
   Sequence lost_sequence = 0;
+  /// Only in a head. The follow rules that the follower's log has added up to this sequence are
+  /// older than the source's retirement.
+  Sequence rule_sequence = 0;
 
   [[nodiscard]] LogCursor get_log_cursor() const { return {sequence, chain_checksum}; }
 };
@@ -126,6 +129,9 @@ struct IdempotencyRecord {
   Sequence sequence = 0;
   /// Zero in a record of format version 1.
   WallTime committed_at;
+  /// The request was committed by a member from which this one has taken tables over. Such a key
+  /// is distinct from an equal key of this namespace.
+  bool is_inherited = false;
 };
 
 /// An atomic change, fully resolved: every drop removes a ref that exists, and every put adds one
@@ -156,6 +162,8 @@ struct Transaction {
   /// Whole tables that it adds, which were absent, and that it removes, with exactly those refs.
   std::optional<DirectoryLink> attached_tables;
   std::optional<DirectoryLink> detached_tables;
+  /// See IdempotencyRecord::is_inherited.
+  std::vector<IdempotencyRecord> inherited_keys;
 
   [[nodiscard]] bool changes_whole_tables() const { return attached_tables || detached_tables; }
   /// Calls `visit` with each DirectoryLink, and with 1 or -1 for attached or detached tables.
@@ -172,7 +180,8 @@ struct Transaction {
   [[nodiscard]] bool has_effect() const {
     return get_change_count() > 0 || !skipped_versions.empty() || !touched_blobs.empty() ||
            idempotency.has_value() || reissued_sequence > 0 || !handovers.empty() ||
-           follow_rules.has_value() || changes_whole_tables() || !dependent_tables.empty();
+           follow_rules.has_value() || changes_whole_tables() || !dependent_tables.empty() ||
+           !inherited_keys.empty();
   }
   /// Calls `visit` with each ref that is dropped, put or relocated.
   void visit_refs(const auto& visit) const {
@@ -228,6 +237,8 @@ struct SummaryRecords {
   std::vector<TableVersion> table_relays;
   /// Likewise for Transaction::dependent_tables.
   std::vector<TableVersion> table_dependencies;
+  /// For each of `follow_rules.current`, the transaction that added it.
+  std::vector<Sequence> rule_sequences;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

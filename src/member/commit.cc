@@ -39,10 +39,20 @@ class PendingCommit {
           operation));
     }
     request.idempotency = make_idempotency_record(idempotency_key, request_checksum_);
+    idempotency_ = request.idempotency;
     return request;
   }
 
+  /// True if an earlier writer of the tables has committed the request.
+  [[nodiscard]] bool is_inherited() const {
+    if (!idempotency_) return false;
+    const NamespaceSummary& summary = services_.own_namespace.get_memory().get_state().summary;
+    const auto inherited = summary.find_inherited_record(*idempotency_);
+    return inherited && inherited->request_checksum == request_checksum_;
+  }
+
   Task<Status> fetch_proofs() {
+    if (is_inherited()) co_return Status();
     for (auto& [source, names] : relinked_names_) {
       CO_ASSIGN_OR_RETURN(proofs_[source],
                           co_await services_.prover.prove_refs(source, std::move(names)));
@@ -53,6 +63,7 @@ class PendingCommit {
   Status build_transaction(TransactionBuilder& builder) {
     has_created_part_ = false;
     committed_parts_.clear();
+    if (is_inherited()) return {};
     // Before any operation, because a mutation usually drops its base.
     for (const Operation& operation : operations_) {
       const auto* insert = std::get_if<InsertOperation>(&operation);
@@ -194,6 +205,7 @@ class PendingCommit {
   const CommitServices& services_;
   std::vector<Operation> operations_;
   std::uint64_t request_checksum_ = 0;
+  std::optional<IdempotencyRecord> idempotency_;
   std::map<std::string, std::vector<RefName>> relinked_names_;
   std::map<std::string, RelinkProof> proofs_;
   bool has_created_part_ = false;
@@ -253,7 +265,8 @@ Task<Result<CommitResult>> commit_request(const CommitServices& services, Commit
 Result<CommitResult> find_commit(const CommitServices& services, std::string_view idempotency_key) {
   ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
   const auto record = make_idempotency_record(idempotency_key, 0).and_then([&](const auto& key) {
-    return state->summary.find_idempotency_record(key);
+    return state->summary.find_idempotency_record(key).or_else(
+        [&] { return state->summary.find_inherited_record(key); });
   });
   if (!record) return make_error(ErrorCode::not_found, "no commit has that idempotency key");
   return CommitResult{format_position(services, record->sequence)};

@@ -223,9 +223,8 @@ class BufferedPartWriter final : public PartWriter {
   Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(
       RefName name, std::vector<std::string> arguments) {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
-    CO_RETURN_IF_ERROR(services_.follower.check_table_sources(name.first, /*is_write=*/false));
     CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await commit_queue_->find_committed_ref(name));
-    if (found.refs.empty()) CO_RETURN_IF_ERROR(services_.follower.check_table_complete(name.first));
+    CO_RETURN_IF_ERROR(services_.follower.check_part_lookup(name.first, found.refs));
     bases_.add_base(name, std::nullopt, arguments);
     CO_ASSIGN_OR_RETURN(const Ref ref,
                         select_ref(services_.follower.get_table_writers(), name, found.refs));

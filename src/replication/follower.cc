@@ -27,8 +27,13 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
       rule_store_(runtime_, own_namespace.get_memory()),
       source_blobs_(pool, own_namespace),
       source_copies_(runtime_, kMaxSourceCopySize),
-      context_{pool,          channel,        own_namespace.get_memory(),
-               source_blobs_, source_copies_, statistics} {
+      context_{pool,
+               channel,
+               own_namespace.get_memory(),
+               source_blobs_,
+               source_copies_,
+               statistics,
+               std::bind_front(&Follower::observe_retirement, this)} {
   runtime_.spawn(run());
 }
 
@@ -68,6 +73,11 @@ Status Follower::check_table_complete(const std::string& table) const {
                       source->get_statistics().source);
   }
   return {};
+}
+
+Status Follower::check_part_lookup(const std::string& table, const RefList& refs) const {
+  RETURN_IF_ERROR(check_table_sources(table, /*is_write=*/false));
+  return refs.empty() ? check_table_complete(table) : Status();
 }
 
 bool Follower::is_replica(const std::string& table) const {
@@ -194,12 +204,13 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   };
   const std::set<std::string> mounted_tables = list_tables();
   sources_.clear();
+  retired_sources_.clear();
   copied_handovers_.clear();
   co_await changed.wait_until([&] { return !rule_store_.is_changing(); });
   const StoredFollowRules stored = rule_store_.get_stored_rules();
   const StoredFollowRules rules =
       configured_rules_ ? apply_configuration(stored, *configured_rules_) : stored;
-  if (!rules.current.empty() || !make_filters().empty()) {
+  if (!rules.current.empty() || !select_sources().make_filters().empty()) {
     co_await retry_forever(runtime_, "follow_failed", read_registrations);
   }
   // After a crash, a rule that the configuration removes must first recover what it had relinked.
@@ -240,26 +251,8 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   }
 }
 
-SourceFilters Follower::make_filters() const {
-  SourceFilters filters;
-  for (const FollowRule& rule : rule_store_.get_active_rules()) {
-    filters[rule.member].add_pattern(rule.table_pattern);
-  }
-  get_table_writers().redirect_filters(filters);
-
-  const HandoverSet& handovers = get_summary().get_handover_set();
-  for (const Handover& handover : handovers.list_unaccepted(own_name_)) {
-    if (std::ranges::contains(copied_handovers_, handover)) continue;
-    TableFilter all_tables;
-    all_tables.add_pattern("*");
-    TableFilter tables;
-    tables.add_intersection(all_tables, handover);
-    for (const Handover& prerequisite : handovers.list_prerequisites(handover)) {
-      filters[prerequisite.old_writer].add_intersection(tables, prerequisite);
-    }
-  }
-  filters.erase(own_name_);
-  return filters;
+void Follower::observe_retirement(NamespaceId source) {
+  if (retired_sources_.insert(source).second) update_sources(own_namespace_.get_commit_queue());
 }
 
 bool Follower::are_sources_current() const {
@@ -280,31 +273,29 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
   applied_handover_revision_ = handovers.get_revision();
   applied_pool_state_ = state;
 
-  const SourceFilters filters = make_filters();
+  const SourceSelection selection = select_sources();
+  const SourceFilters filters = selection.make_filters();
   auto previous_sources = std::exchange(sources_, {});
   for (const Registration& registration : state->registrations) {
     const auto filter = filters.find(registration.name);
     if (filter == filters.end()) continue;
-    const auto previous = previous_sources.find(registration.namespace_id);
-    // A source stops by itself at the end of a retired log, from which no later rule takes
-    // anything.
-    if (previous != previous_sources.end() &&
-        (previous->second->get_filter() == filter->second || previous->second->is_stopped())) {
+    const NamespaceId id = registration.namespace_id;
+    const TableFilter tables =
+        registration.is_dropped || retired_sources_.contains(id)
+            ? selection.make_retired_filter(registration, commit_queue->get_lease().get_head())
+            : filter->second;
+    // A source stops by itself at the end of a retired log, and then loses its cursor.
+    if (const auto previous = previous_sources.find(id);
+        previous != previous_sources.end() &&
+        (previous->second->get_filter() == tables ||
+         (previous->second->is_stopped() && tables.is_empty()))) {
       sources_.insert(previous_sources.extract(previous));
       continue;
     }
-    if (registration.is_dropped) {
-      const NamespaceId id = registration.namespace_id;
-      if (!needs_retired_source(*commit_queue, get_summary(), id)) continue;
-      // The unaccepted handover is to another member.
-      if (commit_queue->get_lease().get_head().find_cursor(id) == nullptr &&
-          get_summary().get_handover_set().list_unaccepted(own_name_).empty()) {
-        continue;
-      }
-    }
-    auto source =
-        std::make_shared<SourceFollower>(context_, commit_queue, registration, filter->second);
-    sources_.emplace(registration.namespace_id, source);
+    if (tables.is_empty()) continue;
+    auto source = std::make_shared<SourceFollower>(context_, commit_queue, registration, tables,
+                                                   selection.get_rule_sequence());
+    sources_.emplace(id, source);
     is_changed = true;
     runtime_.spawn([source] { return source->run(); });
   }

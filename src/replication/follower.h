@@ -7,6 +7,7 @@
 #include "blobpool/member.h"
 #include "replication/follow_rule_store.h"
 #include "replication/source_follower.h"
+#include "replication/source_selection.h"
 #include "replication/table_writers.h"
 
 namespace blobpool {
@@ -41,6 +42,8 @@ class Follower {
   /// Fails if a listing of `table`, or the absence of a part, could omit what a crashed holder has
   /// shown: the table has appeared while a source that can have it too is unreadable.
   [[nodiscard]] Status check_table_complete(const std::string& table) const;
+  /// The checks above for a read that has just found `refs` under one part name of `table`.
+  [[nodiscard]] Status check_part_lookup(const std::string& table, const RefList& refs) const;
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
@@ -76,7 +79,10 @@ class Follower {
   /// After a crash, a rule must first recover the relinks that it may have shown.
   [[nodiscard]] Status check_rule_removal(const std::vector<FollowRule>& next_rules) const;
   Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
-  [[nodiscard]] SourceFilters make_filters() const;
+  [[nodiscard]] SourceSelection select_sources() const {
+    return {get_summary(), own_name_, rule_store_.get_active_rules(), copied_handovers_};
+  }
+  void observe_retirement(NamespaceId source);
   /// Starts and stops source followers.
   void update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
   [[nodiscard]] bool has_caught_up() const;
@@ -92,6 +98,8 @@ class Follower {
   Semaphore source_copies_;
   FollowContext context_;
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
+  /// The sources whose head was read as retired, which precedes Registration::is_dropped.
+  std::set<NamespaceId> retired_sources_;
   /// See MemberStatus::unknown_sources.
   std::vector<std::string> unknown_sources_;
   /// What `sources_` was computed from.

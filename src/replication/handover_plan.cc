@@ -8,6 +8,62 @@
 #include "replication/table_writers.h"
 
 namespace blobpool {
+namespace {
+
+/// Returns the accepted handovers with which the two members of `handover` have last exchanged its
+/// tables in turn, while neither took part in another handover. The newest is first.
+std::vector<const Handover*> list_exchanges(const HandoverSet& handovers,
+                                            const Handover& handover) {
+  std::vector<const Handover*> exchanges;
+  const Handover* later = &handover;
+  for (const Handover& earlier : handovers.get_handovers() | std::views::reverse) {
+    if (!earlier.involves_member(handover.old_writer) &&
+        !earlier.involves_member(handover.new_writer)) {
+      continue;
+    }
+    if (!earlier.has_same_scope(handover) || earlier.accepted_sequence == 0 ||
+        earlier.new_namespace_id != later->old_namespace_id) {
+      break;
+    }
+    later = exchanges.emplace_back(&earlier);
+  }
+  return exchanges;
+}
+
+/// Makes `handover` supersede the exchanges between the first two, which cover the tables that
+/// later ones exclude, and the last one, which gave the tables to its old writer. It supersedes
+/// none if that would change the writers of a table in `summary`.
+void supersede_exchanges(Handover& handover, NamespaceSummary summary,
+                         const std::shared_ptr<const PoolState>& pool_state) {
+  constexpr std::size_t kRetainedCount = 3;
+  const auto exchanges = list_exchanges(summary.get_handover_set(), handover);
+  if (exchanges.size() < kRetainedCount + 2) return;
+  // Only pairs, so that the remaining ones still alternate.
+  const auto superseded =
+      std::span(exchanges).subspan(1, (exchanges.size() - kRetainedCount) / 2 * 2);
+  Handover superseding = handover;
+  superseding.last_superseded_term = superseded.front()->term;
+  superseding.first_superseded_term = superseded.back()->term;
+  for (const Handover* exchange : superseded) {
+    if (exchange->first_superseded_term == 0) continue;
+    superseding.first_superseded_term =
+        std::min(superseding.first_superseded_term, exchange->first_superseded_term);
+  }
+
+  NamespaceSummary pruned = summary;
+  pruned.apply_transaction({.handovers = {superseding}});
+  summary.apply_transaction({.handovers = {handover}});
+  const TableWriters expected(summary, pool_state, handover.old_writer);
+  const TableWriters actual(pruned, pool_state, handover.old_writer);
+  const auto has_same_writers = [&](const std::string& table) {
+    return actual.get_writers(table) == expected.get_writers(table);
+  };
+  if (std::ranges::all_of(summary.get_version_vectors() | std::views::keys, has_same_writers)) {
+    handover = std::move(superseding);
+  }
+}
+
+}  // namespace
 
 SummaryRecords select_handover_records(const NamespaceSummary& summary,
                                        const std::string& table_pattern) {
@@ -23,7 +79,7 @@ SummaryRecords select_handover_records(const NamespaceSummary& summary,
 
 Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
                                             const NamespaceSummary& summary,
-                                            std::shared_ptr<const PoolState> pool_state,
+                                            const std::shared_ptr<const PoolState>& pool_state,
                                             Sequence sequence) {
   const auto& [old_writer, old_namespace_id, new_writer, pattern, known] = request;
   SummaryRecords records = select_handover_records(summary, pattern);
@@ -31,7 +87,7 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
   records.handovers.append_range(known.handovers);
   const NamespaceSummary merged(records);
   const HandoverSet& handovers = merged.get_handover_set();
-  const TableWriters table_writers(merged, std::move(pool_state), old_writer);
+  const TableWriters table_writers(merged, pool_state, old_writer);
 
   Handover handover{.term = handovers.get_max_term() + 1,
                     .old_writer = old_writer,
@@ -73,10 +129,14 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
                       old_writer, pattern, foreign_table_and_writer->first,
                       foreign_table_and_writer->second);
   }
-  if (!writes_table && pattern != "*") {
+  // A member that has handed a pattern over needs a part of it back before it can create a table.
+  const std::string* successor = handovers.find_successor(pattern, new_writer);
+  const bool is_returned = successor != nullptr && *successor == old_writer;
+  if (!writes_table && pattern != "*" && !is_returned) {
     return make_error(ErrorCode::not_found, "member={} has no table that matches {:?}", old_writer,
                       pattern);
   }
+  supersede_exchanges(handover, merged, pool_state);
   std::vector<Handover> appended = summary.get_handover_set().select_unknown(known.handovers);
   appended.push_back(std::move(handover));
   return appended;

@@ -24,7 +24,7 @@ struct HandoverRequest {
 /// if the new writer already has the tables. Errors are those of Member::promote().
 Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
                                             const NamespaceSummary& summary,
-                                            std::shared_ptr<const PoolState> pool_state,
+                                            const std::shared_ptr<const PoolState>& pool_state,
                                             Sequence sequence);
 
 /// Returns what `summary` contributes to the plan of a handover.

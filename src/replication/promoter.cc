@@ -4,9 +4,11 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "base/when_all.h"
 #include "format/proto_conversion.h"
 #include "refs/state/handover_publication.h"
 #include "replication/handover_client.h"
+#include "replication/key_inheritance.h"
 #include "replication/peer_messages.h"
 #include "replication/promotion.pb.h"
 
@@ -15,6 +17,28 @@ namespace {
 
 // The acceptance continues after the call has timed out.
 constexpr Duration kAcceptanceTimeout = 15s;
+// About 5 MB of log.
+constexpr std::ptrdiff_t kMaxKeysPerTransaction = 100'000;
+
+/// Removes from `keys` those that `summary` has, and commits others until one transaction can take
+/// the rest.
+Task<Status> commit_excess_keys(CommitQueue& commit_queue, const NamespaceSummary& summary,
+                                std::vector<IdempotencyRecord>& keys) {
+  std::erase_if(keys, [&](IdempotencyRecord key) {
+    key.is_inherited = false;
+    return summary.find_idempotency_record(key) || summary.find_inherited_record(key);
+  });
+  while (std::ssize(keys) > kMaxKeysPerTransaction) {
+    const auto end = keys.begin() + kMaxKeysPerTransaction;
+    const auto build = [oldest = std::vector(keys.begin(), end)](TransactionBuilder& builder) {
+      builder.inherit_keys(oldest);
+      return Status();
+    };
+    keys.erase(keys.begin(), end);
+    CO_RETURN_IF_ERROR(co_await commit_queue.commit({.build = build}));
+  }
+  co_return Status();
+}
 
 }  // namespace
 
@@ -172,8 +196,17 @@ Task<Status> Promoter::accept_handover(Handover handover) {
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (!follower_.has_handed_over_state(handover)) co_return Status();
   follower_.stop_following_for(handover);
-  CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
-  const auto build = [handover](TransactionBuilder& builder) {
+  std::vector<IdempotencyRecord> keys;
+  const auto load_keys = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(
+        keys, co_await load_inherited_keys(pool_, get_handover_set().list_prerequisites(handover)));
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await when_all(runtime_, load_keys(),
+                                       flush_relinks(memory_, *commit_queue, runtime_.get_time())));
+  CO_RETURN_IF_ERROR(co_await commit_excess_keys(*commit_queue, get_summary(), keys));
+  const auto build = [handover, keys = std::move(keys)](TransactionBuilder& builder) {
+    builder.inherit_keys(keys);
     Handover accepted = handover;
     accepted.accepted_sequence = builder.get_version().sequence;
     accepted.new_namespace_id = builder.get_version().origin;

@@ -10,23 +10,15 @@
 
 namespace blobpool {
 
-bool needs_retired_source(const CommitQueue& commit_queue, const NamespaceSummary& summary,
-                          NamespaceId source) {
-  const auto is_inherited = [&](const Handover& handover) {
-    return handover.old_namespace_id == source && handover.accepted_sequence == 0;
-  };
-  return commit_queue.get_lease().get_head().find_cursor(source) != nullptr ||
-         std::ranges::any_of(summary.get_handover_set().get_handovers(), is_inherited);
-}
-
 RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
-                             NamespaceId source, TableFilter filter)
-    : context_(context),
-      runtime_(context.pool.get_runtime()),
+                             NamespaceId source, TableFilter filter, Sequence rule_sequence)
+    : context_(std::move(context)),
+      runtime_(context_.pool.get_runtime()),
       commit_queue_(std::move(commit_queue)),
       source_(source),
       filter_(std::move(filter)),
-      filter_checksum_(filter_.get_checksum()) {}
+      filter_checksum_(filter_.get_checksum()),
+      rule_sequence_(rule_sequence) {}
 
 Status RelinkApplier::check_active() const {
   if (*is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
@@ -41,11 +33,10 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
   const Head& head = current.head;
   // Without evidence, the collector may have freed all that a retired head names.
   if (head.state == HeadState::retired &&
-      (!commit_queue_->get_pins().accepts_evidence(head.generation) ||
-       !needs_retired_source(*commit_queue_, get_own_state().summary, source_))) {
+      !commit_queue_->get_pins().accepts_evidence(head.generation)) {
     co_return true;
   }
-  CO_RETURN_IF_ERROR(co_await record_source());
+  CO_RETURN_IF_ERROR(co_await record_source(head));
 
   const RequestOptions options{RequestClass::metadata};
   FollowCursor cursor = get_cursor();
@@ -87,11 +78,14 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
   co_return true;
 }
 
-Task<Status> RelinkApplier::record_source() {
+Task<Status> RelinkApplier::record_source(const Head& head) {
   CO_RETURN_IF_ERROR(co_await apply_relink({}, get_cursor(), 0));
+  const Sequence rule_sequence = head.state == HeadState::retired ? Sequence() : rule_sequence_;
+  context_.memory.set_rule_sequence(source_, rule_sequence);
   commit_queue_->notify_work();
   co_await context_.memory.get_changed().wait_until([&] {
-    return !check_active() || commit_queue_->get_lease().get_head().find_cursor(source_) != nullptr;
+    const FollowCursor* recorded = commit_queue_->get_lease().get_head().find_cursor(source_);
+    return !check_active() || (recorded != nullptr && recorded->rule_sequence >= rule_sequence);
   });
   co_return check_active();
 }

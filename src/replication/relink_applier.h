@@ -27,20 +27,19 @@ struct FollowContext {
   /// Limits the sources that are in memory whole, by get_scan_size().
   Semaphore& source_copies;
   ReplicationStatistics& statistics;
+  /// Called before a retired head is applied. It stops the source's follower if that has a rule
+  /// which may be newer than the retirement.
+  std::function<void(NamespaceId)> observe_retirement;
   std::shared_ptr<std::list<PendingComparison>> comparisons =
       std::make_shared<std::list<PendingComparison>>();
 };
 
-/// True if the member's head shows that it has not finished following a namespace that is now
-/// retired, or if it has yet to accept tables from it.
-bool needs_retired_source(const CommitQueue& commit_queue, const NamespaceSummary& summary,
-                          NamespaceId source);
-
 /// Turns one source's batches and states into this member's relinks, during one epoch.
 class RelinkApplier {
  public:
+  /// `filter` is made of the follow rules that were added up to `rule_sequence`.
   RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
-                NamespaceId source, TableFilter filter);
+                NamespaceId source, TableFilter filter, Sequence rule_sequence);
 
   void stop() { *is_stopped_ = true; }
   [[nodiscard]] bool is_stopped() const { return *is_stopped_; }
@@ -65,8 +64,9 @@ class RelinkApplier {
   [[nodiscard]] const NamespaceState& get_own_state() const { return context_.memory.get_state(); }
   [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
 
-  /// Waits until this member's head names the source, which keeps it from being collected.
-  Task<Status> record_source();
+  /// Waits until this member's head names the source, which keeps it from being collected, and the
+  /// rules under which a later holder must recover what this one shows.
+  Task<Status> record_source(const Head& head);
   /// Moves the cursor as far as another source's comparison in progress brings it. False if none
   /// does.
   Task<Result<bool>> inherit_cursor(const Head& head);
@@ -87,6 +87,7 @@ class RelinkApplier {
   NamespaceId source_;
   TableFilter filter_;
   std::uint64_t filter_checksum_;
+  Sequence rule_sequence_;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>();
 };
 

@@ -25,12 +25,14 @@ constexpr std::size_t kMaxFailureCount = 2;
 
 }  // namespace
 
-SourceFollower::SourceFollower(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
-                               Registration source, TableFilter filter)
+SourceFollower::SourceFollower(const FollowContext& context,
+                               std::shared_ptr<CommitQueue> commit_queue, Registration source,
+                               TableFilter filter, Sequence rule_sequence)
     : context_(context),
       runtime_(context.pool.get_runtime()),
       source_(std::move(source)),
-      applier_(context, std::move(commit_queue), source_.namespace_id, std::move(filter)),
+      applier_(context, std::move(commit_queue), source_.namespace_id, std::move(filter),
+               rule_sequence),
       synchronized_at_(runtime_.get_time()) {}
 
 FollowStatistics SourceFollower::get_statistics() const {
@@ -59,10 +61,11 @@ std::optional<Sequence> SourceFollower::get_cursor() const {
 }
 
 bool SourceFollower::has_caught_up() const {
-  if (!has_read_head_ || !awaited_write_id_) return has_read_head_;
+  if (!has_read_head_ || !awaited_batch_) return has_read_head_;
   // What the source has written since its first head was read can be another long backlog.
   const FollowCursor cursor = applier_.get_cursor();
-  return get_cursor() >= awaited_sequence_ && !cursor.is_partial && cursor.lost_sequence == 0;
+  return get_cursor() >= awaited_batch_->last_sequence && !cursor.is_partial &&
+         cursor.lost_sequence == 0;
 }
 
 bool SourceFollower::is_unreadable() const {
@@ -97,7 +100,7 @@ Task<Status> SourceFollower::poll_peer() {
     CO_RETURN_IF_ERROR(co_await applier_.apply_batch(std::move(batch), encoded));
   }
   // A holder has resolved every batch of an earlier write, and sends those that are confirmed.
-  if (std::exchange(awaited_write_id_, std::nullopt)) context_.memory.get_changed().notify_all();
+  if (std::exchange(awaited_batch_, std::nullopt)) context_.memory.get_changed().notify_all();
   synchronized_at_ = received_at;
   bucket_poll_interval_ = {};
   bucket_poll_time_ = received_at + kFirstBucketPollDelay;
@@ -144,6 +147,10 @@ Task<Status> SourceFollower::follow_head() {
       co_await read_head(pool, source_.namespace_id,
                          {.deadline = start_time + pool.get_config().lease_ttl / 2}));
   CO_RETURN_IF_ERROR(applier_.check_active());
+  if (current.head.state == HeadState::retired) {
+    context_.observe_retirement(source_.namespace_id);
+    CO_RETURN_IF_ERROR(applier_.check_active());
+  }
   resolve_head(current);
   const Head& head = current.head;
   // An expired holder will probably remount at the same address.
@@ -157,10 +164,12 @@ Task<Status> SourceFollower::follow_head() {
   context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
 
   CO_ASSIGN_OR_RETURN(const bool is_current, co_await applier_.apply_head(current));
-  const bool is_awaited = !has_read_head_ || awaited_write_id_ == current.head.write_id;
-  awaited_write_id_ =
-      current.unconfirmed && is_awaited ? std::optional(current.head.write_id) : std::nullopt;
-  if (current.unconfirmed) awaited_sequence_ = current.unconfirmed->head.get_sequence();
+  if (current.unconfirmed &&
+      (!has_read_head_ || (awaited_batch_ && awaited_batch_->write_id == head.write_id))) {
+    awaited_batch_ = {head.write_id, current.unconfirmed->head.get_sequence()};
+  } else {
+    awaited_batch_.reset();
+  }
   if (is_current) synchronized_at_ = start_time;
   if (head.state == HeadState::retired) stop();
   co_return Status();

@@ -13,8 +13,8 @@ namespace blobpool {
 /// request for their proofs is pending.
 class SourceFollower {
  public:
-  SourceFollower(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
-                 Registration source, TableFilter filter);
+  SourceFollower(const FollowContext& context, std::shared_ptr<CommitQueue> commit_queue,
+                 Registration source, TableFilter filter, Sequence rule_sequence);
 
   /// Returns after stop(), at the end of the lease, or when the source is retired.
   Task<> run();
@@ -34,6 +34,11 @@ class SourceFollower {
   [[nodiscard]] FollowStatistics get_statistics() const;
 
  private:
+  struct AwaitedBatch {
+    std::uint64_t write_id = 0;
+    Sequence last_sequence = 0;
+  };
+
   Task<Status> poll_peer();
   Task<> poll_bucket();
   /// Accepts an unconfirmed batch that came from its holder, and starts a fence if one is due.
@@ -53,9 +58,7 @@ class SourceFollower {
   std::size_t failure_count_ = 0;
   bool has_read_head_ = false;
   /// The first head that was read has an unconfirmed batch, which an earlier epoch may have shown.
-  std::optional<std::uint64_t> awaited_write_id_;
-  /// The last sequence of that batch.
-  Sequence awaited_sequence_ = 0;
+  std::optional<AwaitedBatch> awaited_batch_;
   /// The head has an unconfirmed batch, or may soon need a fence.
   bool is_head_unresolved_ = false;
   bool is_peer_connected_ = false;

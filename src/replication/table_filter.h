@@ -17,6 +17,7 @@ class TableFilter {
   /// Adds the tables of `other` that `handover` covers.
   void add_intersection(const TableFilter& other, const Handover& handover);
 
+  [[nodiscard]] bool is_empty() const { return clauses_.empty(); }
   [[nodiscard]] bool matches_table(const std::string& table) const;
   [[nodiscard]] std::uint64_t get_checksum() const;
 

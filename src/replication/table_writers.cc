@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "replication/source_selection.h"
+
 namespace blobpool {
 
 std::string TableWriters::get_origin_name(NamespaceId origin) const {
@@ -58,22 +60,8 @@ std::vector<std::string> TableWriters::list_own_tables(const Handover& handover)
 }
 
 SourceFilters TableWriters::make_stored_filters() const {
-  SourceFilters filters;
-  for (const FollowRule& rule : summary_.get_follow_rules().current) {
-    filters[rule.member].add_pattern(rule.table_pattern);
-  }
-  redirect_filters(filters);
-  return filters;
-}
-
-void TableWriters::redirect_filters(SourceFilters& filters) const {
-  filters[own_name_].add_pattern("*");
-  for (const Handover& handover : summary_.get_handover_set().get_handovers()) {
-    const auto followed = filters.find(handover.old_writer);
-    if (followed == filters.end()) continue;
-    filters[handover.new_writer].add_intersection(followed->second, handover);
-  }
-  filters.erase(own_name_);
+  return make_rule_filters(summary_.get_follow_rules().current, summary_.get_handover_set(),
+                           own_name_);
 }
 
 }  // namespace blobpool

@@ -34,9 +34,6 @@ class TableWriters {
   /// The known tables that `handover` covers, and that this member writes.
   [[nodiscard]] std::vector<std::string> list_own_tables(const Handover& handover) const;
 
-  /// Adds to `filters` what the handovers imply: the old writer, and whoever follows it, follow the
-  /// new writer for those tables.
-  void redirect_filters(SourceFilters& filters) const;
   /// What the summary's follow rules and handovers select.
   [[nodiscard]] SourceFilters make_stored_filters() const;
 

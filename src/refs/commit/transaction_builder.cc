@@ -173,12 +173,22 @@ void TransactionBuilder::reissue_refs(const std::string& table,
   skipped_versions_.push_back({table, {version_.origin, lost_sequence}, 0});
 }
 
+void TransactionBuilder::inherit_keys(std::vector<IdempotencyRecord> records) {
+  inherited_keys_ = std::move(records);
+  for (IdempotencyRecord& record : inherited_keys_) {
+    record.sequence = version_.sequence;
+    record.committed_at = time_;
+    record.is_inherited = true;
+  }
+}
+
 Transaction TransactionBuilder::make_transaction() const {
   if (table_change_) return *table_change_;
   Transaction transaction{
       .sequence = version_.sequence, .handovers = handovers_, .follow_rules = follow_rules_};
   transaction.skipped_versions = skipped_versions_;
   transaction.reissued_sequence = reissued_sequence_;
+  transaction.inherited_keys = inherited_keys_;
   for (const auto& [name, refs] : overlay_) {
     const std::size_t previous_count = transaction.drops.size() + transaction.puts.size();
     for (const Ref& previous : get_previous_refs(name)) {

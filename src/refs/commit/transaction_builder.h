@@ -73,6 +73,8 @@ class TransactionBuilder {
   void set_table_change(Transaction change) { table_change_ = std::move(change); }
 
   void add_handover(Handover handover) { handovers_.push_back(std::move(handover)); }
+  /// Records the keys as committed by this transaction.
+  void inherit_keys(std::vector<IdempotencyRecord> records);
   void set_follow_rules(StoredFollowRules rules) { follow_rules_ = std::move(rules); }
 
   /// The tables of its inserts and drops, including those without an effect.
@@ -107,6 +109,7 @@ class TransactionBuilder {
   std::optional<Transaction> table_change_;
   bool has_listed_ = false;
   std::vector<Handover> handovers_;
+  std::vector<IdempotencyRecord> inherited_keys_;
   std::optional<StoredFollowRules> follow_rules_;
 };
 

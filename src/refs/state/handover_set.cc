@@ -8,34 +8,31 @@
 
 namespace blobpool {
 
-std::uint64_t HandoverSet::get_revision() const {
-  std::uint64_t revision = handovers_.size();
-  for (const Handover& handover : handovers_) revision += handover.accepted_sequence;
-  return revision;
+bool HandoverSet::is_known(const Handover& handover) const {
+  const auto known =
+      std::ranges::equal_range(handovers_, handover.get_key(), {}, &Handover::get_key);
+  if (!known.empty()) return known.front().accepted_sequence >= handover.accepted_sequence;
+  return std::ranges::any_of(
+      handovers_, [&](const Handover& later) { return later.supersedes_handover(handover); });
 }
 
 void HandoverSet::add_handovers(std::span<const Handover> handovers) {
   for (const Handover& handover : handovers) {
     BLOBPOOL_ASSERT(handover.old_writer != handover.new_writer);
-    const auto known =
-        std::ranges::lower_bound(handovers_, handover.get_key(), {}, &Handover::get_key);
-    if (known == handovers_.end() || known->get_key() != handover.get_key()) {
-      handovers_.insert(known, handover);
-    } else if (known->accepted_sequence < handover.accepted_sequence) {
-      *known = handover;
-    }
+    if (is_known(handover)) continue;
+    std::erase_if(handovers_, [&](const Handover& known) {
+      return known.get_key() == handover.get_key() || handover.supersedes_handover(known);
+    });
+    handovers_.insert(
+        std::ranges::lower_bound(handovers_, handover.get_key(), {}, &Handover::get_key), handover);
+    ++revision_;
   }
 }
 
 std::vector<Handover> HandoverSet::select_unknown(std::span<const Handover> handovers) const {
   std::vector<Handover> unknown;
-  for (const Handover& handover : handovers) {
-    const auto known =
-        std::ranges::equal_range(handovers_, handover.get_key(), {}, &Handover::get_key);
-    if (known.empty() || known.front().accepted_sequence < handover.accepted_sequence) {
-      unknown.push_back(handover);
-    }
-  }
+  std::ranges::copy_if(handovers, std::back_inserter(unknown),
+                       [&](const Handover& handover) { return !is_known(handover); });
   return unknown;
 }
 

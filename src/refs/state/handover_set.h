@@ -21,9 +21,10 @@ class HandoverSet {
   [[nodiscard]] std::uint64_t get_max_term() const {
     return handovers_.empty() ? 0 : handovers_.back().term;
   }
-  /// Grows with every change of the set.
-  [[nodiscard]] std::uint64_t get_revision() const;
+  /// Grows with every change of this object.
+  [[nodiscard]] std::uint64_t get_revision() const { return revision_; }
 
+  /// Removes the handovers that another supersedes, in whatever order the two arrive.
   void add_handovers(std::span<const Handover> handovers);
   /// Returns those of `handovers` that add_handovers() would not ignore.
   [[nodiscard]] std::vector<Handover> select_unknown(std::span<const Handover> handovers) const;
@@ -43,7 +44,10 @@ class HandoverSet {
   [[nodiscard]] std::vector<Handover> list_prerequisites(const Handover& handover) const;
 
  private:
+  [[nodiscard]] bool is_known(const Handover& handover) const;
+
   std::vector<Handover> handovers_;
+  std::uint64_t revision_ = 0;
 };
 
 }  // namespace blobpool

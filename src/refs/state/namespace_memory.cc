@@ -42,11 +42,13 @@ std::set<std::string> NamespaceMemory::list_incomplete_tables(
 
 std::set<std::string> NamespaceMemory::list_created_tables(const Transaction& transaction) const {
   std::set<std::string> tables;
-  for (const NamedRef& put : transaction.puts) tables.insert(put.table);
-  for (const SkippedVersions& skipped : transaction.skipped_versions) tables.insert(skipped.table);
-  std::erase_if(tables, [&](const std::string& table) {
-    return is_hidden_table(table) || state_.summary.get_version_vectors().contains(table);
-  });
+  const auto add_if_new = [&](const std::string& table) {
+    if (!is_hidden_table(table) && !state_.summary.get_version_vectors().contains(table)) {
+      tables.insert(table);
+    }
+  };
+  for (const NamedRef& put : transaction.puts) add_if_new(put.table);
+  for (const SkippedVersions& skipped : transaction.skipped_versions) add_if_new(skipped.table);
   return tables;
 }
 
@@ -58,8 +60,8 @@ void NamespaceMemory::mark_incomplete_tables(std::set<std::string> tables) {
 }
 
 void NamespaceMemory::apply_relink(PendingRelink relink) {
-  mark_incomplete_tables(list_incomplete_tables(relink.transaction));
   relink.created_tables = list_created_tables(relink.transaction);
+  if (is_incomplete_) mark_incomplete_tables(relink.created_tables);
   std::optional<FollowCursor> previous_cursor;
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
     previous_cursor =
@@ -78,14 +80,22 @@ void NamespaceMemory::reserve_sequences(Sequence sequence) {
   if (!load_gap_) load_gap_ = {state_.sequence, reserved_sequence_};
 }
 
+Sequence NamespaceMemory::get_next_rule_sequence(const Head& head, NamespaceId source) const {
+  const FollowCursor* recorded = head.find_cursor(source);
+  const auto requested = rule_sequences_.find(source);
+  return std::max(recorded == nullptr ? Sequence() : recorded->rule_sequence,
+                  requested == rule_sequences_.end() ? Sequence() : requested->second);
+}
+
 bool NamespaceMemory::has_other_sources(const Head& head) const {
   if (!followed_sources_) return false;
   const auto is_new = [&](NamespaceId source) {
     const FollowCursor* recorded = head.find_cursor(source);
     const std::optional<FollowCursor> cursor = state_.summary.find_cursor(source);
     // A first comparison with the source may have logged nothing, and is expensive to repeat.
-    return cursor && (recorded == nullptr ||
-                      (recorded->sequence == 0 && cursor->sequence > 0 && relinks_.is_empty()));
+    return cursor &&
+           (recorded == nullptr || recorded->rule_sequence < get_next_rule_sequence(head, source) ||
+            (recorded->sequence == 0 && cursor->sequence > 0 && relinks_.is_empty()));
   };
   const auto is_obsolete = [&](const FollowCursor& cursor) {
     return !followed_sources_->contains(cursor.source);
@@ -105,6 +115,8 @@ std::vector<FollowCursor> NamespaceMemory::get_durable_cursors(const Head& head)
   for (const PendingRelink& relink : relinks_.get_relinks() | std::views::reverse) {
     for (const FollowCursor& cursor : relink.previous_cursors) cursors[cursor.source] = cursor;
   }
+  for (auto& [source, cursor] : cursors)
+    cursor.rule_sequence = get_next_rule_sequence(head, source);
   return cursors | std::views::values | std::ranges::to<std::vector>();
 }
 

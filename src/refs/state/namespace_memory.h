@@ -72,7 +72,12 @@ class NamespaceMemory {
   void set_followed_sources(std::set<NamespaceId> sources) {
     followed_sources_ = std::move(sources);
   }
-  /// True if the next version of `head` must add, start or remove a cursor.
+  /// Makes the next heads record at least `sequence` as the source's FollowCursor::rule_sequence.
+  void set_rule_sequence(NamespaceId source, Sequence sequence) {
+    rule_sequences_[source] = sequence;
+  }
+  /// True if the next version of `head` must add, start or remove a cursor, or raise its rule
+  /// sequence.
   [[nodiscard]] bool has_other_sources(const Head& head) const;
   /// The cursors for the next version of `head`. They cover only confirmed batches.
   [[nodiscard]] std::vector<FollowCursor> get_durable_cursors(const Head& head) const;
@@ -98,6 +103,7 @@ class NamespaceMemory {
 
  private:
   [[nodiscard]] std::set<std::string> list_created_tables(const Transaction& transaction) const;
+  [[nodiscard]] Sequence get_next_rule_sequence(const Head& head, NamespaceId source) const;
 
   struct SentBatch {
     std::uint64_t chain_checksum = 0;
@@ -115,6 +121,7 @@ class NamespaceMemory {
   std::uint64_t replacement_count_ = 0;
   RelinkQueue relinks_;
   std::optional<std::set<NamespaceId>> followed_sources_;
+  std::map<NamespaceId, Sequence> rule_sequences_;
   Sequence reserved_sequence_ = 0;
   std::optional<SequenceGap> load_gap_;
   bool is_incomplete_ = false;

@@ -103,10 +103,10 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
   co_return state.summary.to_records();
 }
 
-Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options) {
+Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options,
+                                            bool has_all_keys) {
   NamespaceSummary summary;
-  Status status =
-      co_await load_checkpoint_summary(pool, head, options, /*has_all_keys=*/false, summary);
+  Status status = co_await load_checkpoint_summary(pool, head, options, has_all_keys, summary);
   if (status) {
     status = co_await read_batches(pool, head, head.checkpoint.sequence, options,
                                    [&](Batch batch, Bytes) -> Task<Status> {

@@ -37,8 +37,9 @@ Task<Result<SummaryRecords>> scan_refs(Pool& pool, const Head& head, RequestOpti
                                        RefVisitor visit);
 
 /// Returns the summary at `head`, without reading the refs. An object that a newer head has
-/// replaced gives a transient error.
-Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options);
+/// replaced gives `unproven`. For `has_all_keys`, see load_state().
+Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOptions options,
+                                            bool has_all_keys = false);
 
 /// Applies the next batch to the state and returns true, or returns false to request a full load.
 using BatchApplier = std::function<bool(const Batch& batch, const Bytes& encoded)>;

@@ -6,6 +6,13 @@
 #include "blobpool/transaction.h"
 
 namespace blobpool {
+namespace {
+
+std::pair<std::uint64_t, std::uint64_t> make_index_key(const IdempotencyRecord& record) {
+  return {record.key_high, record.is_inherited ? ~record.key_low : record.key_low};
+}
+
+}  // namespace
 
 bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count,
                                 WallTime last_committed_at) {
@@ -15,7 +22,10 @@ bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count
 }
 
 NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
-    : reissued_sequence_(records.reissued_sequence), follow_rules_(records.follow_rules) {
+    : reissued_sequence_(records.reissued_sequence),
+      follow_rules_(records.follow_rules),
+      rule_sequences_(records.rule_sequences) {
+  rule_sequences_.resize(follow_rules_.current.size());
   handovers_.add_handovers(records.handovers);
   for (const auto& [table, version] : records.table_relays) {
     relayed_tables_[version.origin].insert(table);
@@ -41,6 +51,7 @@ SummaryRecords NamespaceSummary::to_records() const {
   }
   records.handovers = handovers_.get_handovers();
   records.follow_rules = follow_rules_;
+  records.rule_sequences = rule_sequences_;
   for (const auto& [source, tables] : relayed_tables_) {
     for (const std::string& table : tables) records.table_relays.push_back({table, {source}});
   }
@@ -58,8 +69,9 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   if (transaction.cursor && !transaction.cursor->is_partial) set_cursor(*transaction.cursor);
   reissued_sequence_ = std::max(reissued_sequence_, transaction.reissued_sequence);
   if (transaction.idempotency) add_idempotency_record(*transaction.idempotency);
+  for (const IdempotencyRecord& record : transaction.inherited_keys) add_idempotency_record(record);
   handovers_.add_handovers(transaction.handovers);
-  if (transaction.follow_rules) follow_rules_ = *transaction.follow_rules;
+  if (transaction.follow_rules) set_follow_rules(*transaction.follow_rules, transaction.sequence);
   const NamespaceId source = transaction.cursor ? transaction.cursor->source : kUnknownSource;
   for (const std::string& table : transaction.dependent_tables) {
     dependent_tables_[source].insert(table);
@@ -73,6 +85,22 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
       relayed_tables_[source].insert(skipped.table);
     }
   }
+}
+
+void NamespaceSummary::set_follow_rules(const StoredFollowRules& rules, Sequence sequence) {
+  std::vector<Sequence> sequences;
+  for (const FollowRule& rule : rules.current) {
+    const bool is_kept = std::ranges::contains(follow_rules_.current, rule);
+    sequences.push_back(is_kept ? get_rule_sequence(rule) : sequence);
+  }
+  follow_rules_ = rules;
+  rule_sequences_ = std::move(sequences);
+}
+
+Sequence NamespaceSummary::get_rule_sequence(const FollowRule& rule) const {
+  const std::vector<FollowRule>& rules = follow_rules_.current;
+  return rule_sequences_.at(
+      static_cast<std::size_t>(std::ranges::find(rules, rule) - rules.begin()));
 }
 
 bool NamespaceSummary::has_table_from(const std::string& table, NamespaceId source) const {
@@ -111,7 +139,7 @@ std::optional<FollowCursor> NamespaceSummary::find_cursor(NamespaceId source) co
 
 std::optional<IdempotencyRecord> NamespaceSummary::find_idempotency_record(
     const IdempotencyRecord& record) const {
-  const auto entry = record_indexes_.find({record.key_high, record.key_low});
+  const auto entry = record_indexes_.find(make_index_key(record));
   if (entry == record_indexes_.end()) return std::nullopt;
   return idempotency_records_[entry->second - expired_record_count_];
 }
@@ -123,13 +151,12 @@ void NamespaceSummary::add_version(std::string_view table, const Version& versio
 }
 
 void NamespaceSummary::add_idempotency_record(const IdempotencyRecord& record) {
-  record_indexes_[{record.key_high, record.key_low}] =
-      expired_record_count_ + idempotency_records_.size();
+  record_indexes_[make_index_key(record)] = expired_record_count_ + idempotency_records_.size();
   idempotency_records_.push_back(record);
   while (is_idempotency_key_expired(idempotency_records_.front().committed_at,
                                     idempotency_records_.size() - 1, record.committed_at)) {
     const IdempotencyRecord& oldest = idempotency_records_.front();
-    record_indexes_.erase({oldest.key_high, oldest.key_low});
+    record_indexes_.erase(make_index_key(oldest));
     idempotency_records_.pop_front();
     ++expired_record_count_;
   }

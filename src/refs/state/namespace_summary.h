@@ -55,21 +55,31 @@ class NamespaceSummary {
   /// Returns the record with the same key as `record`.
   [[nodiscard]] std::optional<IdempotencyRecord> find_idempotency_record(
       const IdempotencyRecord& record) const;
+  [[nodiscard]] std::optional<IdempotencyRecord> find_inherited_record(
+      IdempotencyRecord record) const {
+    record.is_inherited = true;
+    return find_idempotency_record(record);
+  }
 
   [[nodiscard]] const HandoverSet& get_handover_set() const { return handovers_; }
   [[nodiscard]] const StoredFollowRules& get_follow_rules() const { return follow_rules_; }
+  /// The transaction that added `rule`, which must be a current one.
+  [[nodiscard]] Sequence get_rule_sequence(const FollowRule& rule) const;
   /// True if a ref of `table` has originated in `source`, or has been relinked from it.
   [[nodiscard]] bool has_table_from(const std::string& table, NamespaceId source) const;
 
  private:
   void add_version(std::string_view table, const Version& version);
   void add_idempotency_record(const IdempotencyRecord& record);
+  void set_follow_rules(const StoredFollowRules& rules, Sequence sequence);
 
   absl::btree_map<std::string, VersionVector> version_vectors_;
   std::map<NamespaceId, FollowCursor> cursors_;
   Sequence reissued_sequence_ = 0;
   HandoverSet handovers_;
   StoredFollowRules follow_rules_;
+  /// See SummaryRecords::rule_sequences.
+  std::vector<Sequence> rule_sequences_;
   /// See SummaryRecords::table_relays.
   std::map<NamespaceId, std::set<std::string>> relayed_tables_;
   std::map<NamespaceId, std::set<std::string>> dependent_tables_;

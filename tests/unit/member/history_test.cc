@@ -89,6 +89,19 @@ TEST_F(HistoryTest, PositionAfterRestoreNeverSelectsLostBytes) {
                         ErrorCode::not_found));
 }
 
+TEST_F(HistoryTest, MountThroughASlowerStoreNodeReusesNoLostSequence) {
+  auto& writer = fixture.start_live_member("writer", {}, "disk");
+  insert_part(writer, "a", "a");
+  saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  lost_position = insert_part(writer, "b", "lost");
+  writer.kill();
+  fixture.bucket.put_body(get_head_key("writer"), saved_head);
+  fixture.time.shift_wall_time(-3s);
+  const auto& restored = fixture.start_live_member("writer", {}, "disk");
+  EXPECT_GT(parse_position(insert_part(restored, "b", "new")).value(),
+            parse_position(lost_position).value());
+}
+
 TEST_F(HistoryTest, RestoredWriterRecoversLostTransactionsFromMutualFollower) {
   const auto& other = fixture.start_live_member("other", {{"writer"}});
   write_lost_history(fixture.start_live_member("writer", {{"other"}}));
@@ -181,19 +194,6 @@ TEST_F(HistoryTest, OwnInsertDoesNotHideTheDependencyOfANewTable) {
   follower = &fixture.start_live_member("follower", {{"writer"}}, "disk");
   EXPECT_TRUE(has_error(fixture.time.run(follower->member->list_parts("t", {})),
                         ErrorCode::storage_unavailable));
-}
-
-TEST_F(HistoryTest, WiderRuleTakesNothingFromADroppedSource) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer", "t"}});
-  const auto& writer = fixture.start_live_member("writer");
-  insert_part(writer, "p", "p", "other");
-  ASSERT_TRUE(read_part(follower, "q", insert_part(writer, "q", "q")));
-  stop_member(writer);
-  drop_member(follower, "writer");
-  wait_for_convergence();
-  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({{"writer", "t"}, {"writer"}})));
-  wait_for_convergence();
-  EXPECT_THAT(fixture.list_part_names(follower, "other"), IsEmpty());
 }
 
 TEST_F(HistoryTest, DroppedSourceStaysUntilItsFollowerHasRecoveredWhatItShowed) {

@@ -207,6 +207,42 @@ TEST_F(PromotionTest, HandoverSurvivesTheDropOfTheOldWriter) {
   expect_refusal(insert_part(fixture.start_live_member("old"), "c"), "new");
 }
 
+TEST_F(PromotionTest, RecreatedMemberTakesBackAPatternForNewTables) {
+  ASSERT_TRUE(fixture.time.run(old_writer.member->release(5s)));
+  ASSERT_TRUE(promote(new_writer, "old"));
+  drop_member(fixture, new_writer, "old");
+  const Process& recreated = fixture.start_live_member("old");
+  expect_refusal(insert_part(recreated, "b", "fresh_table"), "new");
+  ASSERT_TRUE(promote(recreated, "new", "fresh_*"));
+  EXPECT_EQ(promote(recreated, "new", "fresh_*").value().term, 2);
+  ASSERT_TRUE(insert_part(recreated, "b", "fresh_table"));
+  expect_refusal(insert_part(recreated, "b"), "new");
+  expect_refusal(insert_part(new_writer, "c", "fresh_table"), "old");
+  expect_parts({&recreated, &new_writer, &reader}, {"b"}, "fresh_table");
+}
+
+TEST_F(PromotionTest, RepeatedFailoverAndFailbackKeepFewHandovers) {
+  const Process& outsider = fixture.start_live_member("outsider");
+  ASSERT_TRUE(fixture.time.run(new_writer.member->set_follow_rules({{"old"}, {"outsider"}})));
+  std::set<std::string> parts{"a"};
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(insert_part(outsider, "a", fmt::format("foreign_{}", index)));
+    ASSERT_TRUE(promote(new_writer, "old"));
+    ASSERT_TRUE(insert_part(new_writer, *parts.insert(fmt::format("new_{}", index)).first));
+    expect_refusal(insert_part(old_writer, "b"), "new");
+    // The reader returns with handovers that have been superseded.
+    if (index == 2) ASSERT_TRUE(fixture.time.run(reader.member->release(5s)));
+    ASSERT_TRUE(promote(old_writer, "new"));
+    ASSERT_TRUE(insert_part(old_writer, *parts.insert(fmt::format("old_{}", index)).first));
+    expect_refusal(insert_part(new_writer, "b"), "old");
+  }
+  EXPECT_EQ(open_pool(fixture)->get_cached_state()->handovers.size(), 4);
+  const Process& returned = fixture.start_live_member("reader", {{"old"}});
+  expect_parts({&old_writer, &new_writer, &returned}, parts);
+  EXPECT_EQ(promote(returned, "old").value().term, 41);
+  EXPECT_EQ(open_pool(fixture)->get_cached_state()->handovers.size(), 5);
+}
+
 TEST_F(PromotionTest, HandoverSurvivesARollbackOfTheOldWritersHead) {
   const std::string key = make_head_key(read_member_head(fixture, "old").head.namespace_id);
   const Bytes earlier_head = fixture.time.run(fixture.store.get_object({key}, {})).value().body;
@@ -273,6 +309,13 @@ TEST_F(InterruptedPromotionTest, RepeatedCallNeedsNoReplyOfTheOldWriter) {
   ASSERT_TRUE(promote(restarted, "old"));
   ASSERT_TRUE(insert_part(restarted, "b"));
   expect_parts({&restarted, &reader}, {"a", "b"});
+}
+
+TEST_F(InterruptedPromotionTest, OnlyTheNewWriterImportsFromTheDroppedOldWriter) {
+  ASSERT_TRUE(fixture.time.run(old_writer.member->release(5s)));
+  drop_member(fixture, reader, "old");
+  expect_parts({&fixture.start_live_member("late", {{"old"}})}, {});
+  expect_parts({&fixture.start_live_member("interrupted")}, {"a"});
 }
 
 TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
