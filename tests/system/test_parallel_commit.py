@@ -1,7 +1,6 @@
 """Each interface writes the head beside a part's pack, and acknowledges only after both."""
 
 import random
-import time
 
 import pytest
 
@@ -10,8 +9,6 @@ from mount_support import publish_part, sync_path
 from pool_checks import get_blob_bytes
 
 CONTENT = random.Random(1).randbytes(2_000_000)
-# A lease begins without parallel commits.
-SUSPENSION_SECONDS = 10
 
 
 @pytest.mark.parametrize("interface", ["api", "gateway", "mount"])
@@ -20,7 +17,6 @@ def test_commit_is_retracted_and_repeated_if_its_pack_stalls(start_cluster, inte
     writer = cluster.start_member("writer", gateway=True, mount=interface == "mount")
     gateway = writer.make_gateway_client()
     gateway.create_bucket(Bucket="objects")
-    time.sleep(SUSPENSION_SECONDS)
 
     with cluster.emulator.inject_fault(
         "stall", delay_seconds=4, key_prefix=BLOB_PREFIX, operations=["put"]

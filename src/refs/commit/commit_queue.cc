@@ -58,14 +58,14 @@ UploadList CommitQueue::get_pending_uploads(const QueuedRequest& request) {
 
 Task<Status> CommitQueue::wait_for_overdue_uploads(const QueuedRequest& request) {
   UploadList uploads = get_pending_uploads(request);
-  bool is_parallel = !is_generation_behind();
-  TimePoint deadline = runtime_.get_time() + kCommitTimeout;
-  for (const auto& upload : uploads) {
-    is_parallel = is_parallel && pins_->get_parallel_commit_policy().can_commit_beside(*upload);
-    deadline = std::max(deadline, upload->deadline);
+  if (uploads.empty()) co_return Status();
+  if (!is_generation_behind() && pins_->get_parallel_commit_policy().can_commit_beside(
+                                     uploads, pins_->get_pending_uploads())) {
+    co_return Status();
   }
-  if (is_parallel) co_return Status();
   CO_RETURN_IF_ERROR(check_admission(request));
+  TimePoint deadline = runtime_.get_time() + kCommitTimeout;
+  for (const auto& upload : uploads) deadline = std::max(deadline, upload->deadline);
   co_return co_await wait_for_uploads(std::move(uploads), deadline);
 }
 

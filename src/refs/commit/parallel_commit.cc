@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kSuspensionDuration = 10s;
 // Beyond the p99 of a PUT.
 constexpr Duration kMaxUploadLatency = 400ms;
+// Sixteen parts of 2 MiB. Beyond it, uploads compete for bandwidth and CPU time, and their writes
+// would queue behind each other's unconfirmed batches.
+constexpr std::uint64_t kMaxOtherUploadSize = 32 * kMiB;
 // The duration of a smaller upload is mostly latency.
 constexpr std::uint64_t kMinMeasuredSize = 4 * kMiB;
 constexpr double kRateEstimateStep = 1.05;
@@ -28,18 +31,23 @@ Task<Status> wait_for_uploads(UploadList uploads, TimePoint deadline) {
   co_return Status();
 }
 
-ParallelCommitPolicy::ParallelCommitPolicy(Runtime& runtime, const Lease& lease)
-    : runtime_(runtime), lease_(lease), resume_time_(runtime.get_time() + kSuspensionDuration) {}
-
 std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size) const {
   if (runtime_.get_time() < resume_time_ || !lease_.has_fast_writes()) return std::nullopt;
   return from_seconds(static_cast<double>(size) / transfer_rate_);
 }
 
-bool ParallelCommitPolicy::can_commit_beside(const PackUpload& upload) const {
-  const std::optional<Duration> delay = get_commit_delay(upload.size);
-  return delay && !upload.result.is_ready() &&
-         runtime_.get_time() < upload.start_time + *delay + kMaxUploadLatency;
+bool ParallelCommitPolicy::can_commit_beside(const UploadList& own_uploads,
+                                             const UploadList& pending_uploads) const {
+  std::uint64_t other_size = 0;
+  for (const auto& upload : pending_uploads) {
+    const std::optional<Duration> delay = get_commit_delay(upload->size);
+    if (!delay || upload->result.is_ready() ||
+        runtime_.get_time() >= upload->start_time + *delay + kMaxUploadLatency) {
+      return false;
+    }
+    if (!std::ranges::contains(own_uploads, upload)) other_size += upload->size;
+  }
+  return other_size <= kMaxOtherUploadSize;
 }
 
 Task<> ParallelCommitPolicy::measure_upload(std::uint64_t size, Future<Status> result) {

@@ -21,13 +21,14 @@ Task<Status> wait_for_uploads(UploadList uploads, TimePoint deadline);
 /// has ended, so it must be expected to end with the commit's own.
 class ParallelCommitPolicy {
  public:
-  /// Starts suspended: a lease begins with the clients' backlog, whose uploads wait for each other.
-  ParallelCommitPolicy(Runtime& runtime, const Lease& lease);
+  ParallelCommitPolicy(Runtime& runtime, const Lease& lease) : runtime_(runtime), lease_(lease) {}
 
   /// See WritePin::get_commit_delay().
   [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t size) const;
-  /// False if the upload is overdue, or parallel commits are suspended.
-  [[nodiscard]] bool can_commit_beside(const PackUpload& upload) const;
+  /// Whether a commit may run beside its `own_uploads`, which are among the member's
+  /// `pending_uploads`. False if any of those is overdue, or if other writes have a backlog.
+  [[nodiscard]] bool can_commit_beside(const UploadList& own_uploads,
+                                       const UploadList& pending_uploads) const;
 
   /// Adapts the estimate of the transfer rate to an upload of `size` bytes that starts now.
   Task<> measure_upload(std::uint64_t size, Future<Status> result);
@@ -39,7 +40,7 @@ class ParallelCommitPolicy {
   const Lease& lease_;
   /// A running estimate of the median, in bytes per second. It starts at that of Amazon S3.
   double transfer_rate_ = 90e6;
-  TimePoint resume_time_;
+  TimePoint resume_time_ = TimePoint::min();
 };
 
 }  // namespace blobpool

@@ -65,6 +65,15 @@ std::shared_ptr<Pin> PinSet::create_pin() {
   return pin;
 }
 
+UploadList PinSet::get_pending_uploads() const {
+  UploadList uploads;
+  for (const auto& [key, weak_upload] : pending_uploads_) {
+    auto upload = weak_upload.lock();
+    if (upload && !upload->is_stored()) uploads.push_back(std::move(upload));
+  }
+  return uploads;
+}
+
 std::shared_ptr<const PackUpload> PinSet::find_upload(const BlobKey& key) const {
   for (auto [entry, end] = pending_uploads_.equal_range(key); entry != end; ++entry) {
     if (auto upload = entry->second.lock()) return upload;

@@ -58,6 +58,8 @@ class PinSet : public std::enable_shared_from_this<PinSet> {
          const LogLimits& limits);
 
   ParallelCommitPolicy& get_parallel_commit_policy() { return parallel_commit_policy_; }
+  /// The uploads of all pins whose blobs are not known to be stored.
+  [[nodiscard]] UploadList get_pending_uploads() const;
 
   std::shared_ptr<Pin> create_pin();
   /// Returns the time at which each write that has just begun is queued or `max_age` old, and no

@@ -4,14 +4,22 @@ namespace blobpool {
 namespace {
 
 struct ParallelCommitTest : ::testing::Test {
-  ParallelCommitTest() { fixture.time.run_for(10s); }
-
   /// Returns when the head has the part's batch, while the PUT of its pack is subject to `fault`.
   Future<Result<CommitResult>> begin_insert(emulator::FaultRule fault) {
     fault.key_prefix = "blobs/";
     fault.operations = {FaultOperation::put};
     fixture.bucket.add_fault(fault);
-    staged = fixture.time.run(testing::stage_part(*writer.member, files)).value();
+    staged = stage_files(files);
+    const auto result = begin_commit();
+    EXPECT_EQ(read_member_head(fixture, "writer").head.required_blobs.size(), 1);
+    return result;
+  }
+
+  std::shared_ptr<const StagedPart> stage_files(const Files& part_files) {
+    return fixture.time.run(testing::stage_part(*writer.member, part_files)).value();
+  }
+
+  Future<Result<CommitResult>> begin_commit() {
     const Future<Result<CommitResult>> result(fixture.runtime);
     fixture.runtime.spawn([this, result]() -> Task<> {
       CommitRequest request;
@@ -19,9 +27,22 @@ struct ParallelCommitTest : ::testing::Test {
       result.set_value(co_await writer.member->commit(std::move(request)));
     });
     fixture.time.run_for(200ms);
-    EXPECT_EQ(read_member_head(fixture, "writer").head.required_blobs.size(), 1);
     EXPECT_FALSE(result.is_ready());
     return result;
+  }
+
+  void stall_uploads() {
+    fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 5s});
+  }
+
+  /// Inserts `files`, and checks that no head names the part before its pack is stored.
+  void expect_commit_after_upload() {
+    staged = stage_files(files);
+    const auto result = begin_commit();
+    EXPECT_THAT(read_member_head(fixture, "writer").head.required_blobs, IsEmpty());
+    fixture.time.run(result.wait());
+    EXPECT_TRUE(result.get_value());
+    EXPECT_FALSE(read_member_head(fixture, "writer").head.verdict.has_value());
   }
 
   VerdictKind read_verdict() {
@@ -35,25 +56,27 @@ struct ParallelCommitTest : ::testing::Test {
   std::shared_ptr<const StagedPart> staged;
 };
 
-TEST_F(ParallelCommitTest, SlowUploadAtTheStartOfALeaseDelaysNoOtherCommit) {
-  MemberFixture::Process& member = fixture.start_live_member("recovering");
-  ASSERT_TRUE(fixture.insert_part(member, "t", "first", make_files("a")));
-  fixture.time.run_for(1s);
-  fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 2s});
-  const Future<Status> result(fixture.runtime);
-  fixture.runtime.spawn([&, result]() -> Task<> {
-    CommitRequest request;
-    request.operations.emplace_back(InsertOperation{
-        "t", "large", (co_await testing::stage_part(*member.member, files)).value()});
-    result.set_value((co_await member.member->commit(std::move(request))).transform([](auto&&) {}));
-  });
-  fixture.time.run_for(100ms);
+TEST_F(ParallelCommitTest, CommitFollowsItsUploadWhileAnotherUploadIsOverdue) {
+  stall_uploads();
+  const auto other_part = stage_files(make_files(std::string(kMiB, 'y')));
+  fixture.time.run_for(500ms);
+  expect_commit_after_upload();
+}
 
-  const TimePoint start_time = fixture.runtime.get_time();
-  ASSERT_TRUE(fixture.commit(member, {DropOperation{"t", "first"}}));
-  EXPECT_LT(fixture.runtime.get_time() - start_time, 200ms);
-  fixture.time.run(result.wait());
-  EXPECT_TRUE(result.get_value());
+TEST_F(ParallelCommitTest, CommitFollowsItsUploadWhileOtherWritesHaveABacklog) {
+  stall_uploads();
+  Files other_files;
+  for (const char name : std::string_view("abcdefghi")) {
+    other_files.emplace(std::string(1, name), std::string(4 * kMiB, name));
+  }
+  const auto other_part = stage_files(other_files);
+  expect_commit_after_upload();
+}
+
+TEST_F(ParallelCommitTest, CommitRunsBesideItsUploadAndASmallOneOfAnotherWrite) {
+  stall_uploads();
+  const auto other_part = stage_files(make_files(std::string(kMiB, 'y')));
+  begin_insert({.kind = FaultKind::stall, .delay = 300ms});
 }
 
 TEST_F(ParallelCommitTest, PartIsInvisibleUntilItsPackIsStoredAndNeedsNoSecondHeadWrite) {
@@ -111,8 +134,8 @@ TEST_F(ParallelCommitTest, BatchThatAReaderHasConfirmedIsNotRetracted) {
 }
 
 TEST_F(ParallelCommitTest, PartThatReusesAStagedPartWaitsForItsUpload) {
-  fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 5s});
-  staged = fixture.time.run(testing::stage_part(*writer.member, files)).value();
+  stall_uploads();
+  staged = stage_files(files);
   const auto part_writer = fixture.time.run(writer.member->begin_part()).value();
   ASSERT_TRUE(fixture.time.run(part_writer->begin_file("joined")));
   ASSERT_TRUE(fixture.time.run(part_writer->append_staged_part(std::exchange(staged, nullptr))));
