@@ -88,6 +88,9 @@ class HttpS3Store final : public S3Store {
 
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
     std::string description = "PUT " + request.key;
+    // Every commit waits for the compare-and-swap in flight, so it must not wait for bulk
+    // transfers, or for a new connection because a backlog has taken the idle ones.
+    if (request.if_match) options.request_class = RequestClass::renewal;
     return run_request(std::move(description), options, send_put(std::move(request), options));
   }
 
