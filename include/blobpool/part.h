@@ -87,6 +87,8 @@ class PartHandle;
 /// dropped.
 class PartWriter : public ByteConsumer {
  public:
+  /// An optional estimate of the part's size. A large part then needs fewer PUTs.
+  virtual void set_expected_size(std::uint64_t /*byte_count*/) {}
   /// Ends the previous file and begins another. A duplicate or invalid path is `invalid_argument`.
   virtual Task<Status> begin_file(std::string path) = 0;
   /// Appends an earlier file of this part to the current file, without copying bytes.

@@ -40,6 +40,8 @@ class PartUploader {
  public:
   virtual ~PartUploader() = default;
 
+  /// See PartWriter::set_expected_size().
+  virtual void set_expected_size(std::uint64_t byte_count) = 0;
   /// Ends the previous file and begins another. A path that repeats another, or is a directory
   /// of another, is `invalid_argument`.
   virtual Status begin_file(std::string path) = 0;

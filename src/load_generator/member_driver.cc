@@ -44,6 +44,7 @@ Task<Result<ByteChain>> MemberDriver::read_range(PartName name, std::string path
 Task<Result<std::string>> EmbeddedMemberDriver::insert_part(
     PartName name, PartContent content, std::vector<std::string> replaced_parts) {
   CO_ASSIGN_OR_RETURN(const auto writer, co_await member_.begin_part(name.table));
+  writer->set_expected_size(content.size);
   for (const GeneratedFile& file : content.list_files()) {
     CO_RETURN_IF_ERROR(co_await writer->begin_file(file.path));
     const ByteChain bytes = file.generate_range({0, file.size});

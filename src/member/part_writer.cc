@@ -39,6 +39,8 @@ class BufferedPartWriter final : public PartWriter {
         commit_queue_(std::move(commit_queue)),
         uploader_(std::move(uploader)) {}
 
+  void set_expected_size(std::uint64_t byte_count) override { expected_size_ = byte_count; }
+
   Task<Status> begin_file(std::string path) override {
     CO_RETURN_IF_ERROR(check_file_path(path));
     current_path_ = path;
@@ -185,6 +187,7 @@ class BufferedPartWriter final : public PartWriter {
 
   Task<Status> flush_calls() {
     buffered_size_ = 0;
+    uploader_->set_expected_size(expected_size_);
     for (auto& call : std::exchange(buffered_calls_, {})) {
       auto* path = std::get_if<std::string>(&call);
       Status status;
@@ -239,6 +242,7 @@ class BufferedPartWriter final : public PartWriter {
   /// A path begins a file.
   std::vector<std::variant<std::string, ByteChain, Step>> buffered_calls_;
   std::size_t buffered_size_ = 0;
+  std::uint64_t expected_size_ = 0;
   std::string current_path_;
   PartBases bases_;
   absl::flat_hash_map<std::shared_ptr<PartHandle>, UploadedPart> linked_parts_;

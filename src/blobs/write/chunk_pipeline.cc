@@ -13,6 +13,12 @@ namespace {
 // packs' worth of bytes, a part gets larger packs (journal/pack-and-chunk-sizes.md).
 constexpr std::uint64_t kSmallPackCount = 5;
 constexpr std::uint64_t kLargePackFactor = 3;
+// A part that is expected to fill this many small packs gets large ones from its first byte. Its
+// latency is that of its last packs, which are large anyway.
+constexpr std::uint64_t kLargePartPackCount = kSmallPackCount + kLargePackFactor;
+// A byte holds its memory for the whole PUT of its pack. While this many writers wait for memory,
+// all packs are small, which doubles the throughput of that memory.
+constexpr std::size_t kMinContendedWaiterCount = 3;
 // Open packs are uploaded early if PUTs in progress hold less than this fraction of the budget.
 constexpr std::uint64_t kMinSendingDivisor = 2;
 // Between duplicates, a smaller chunk is copied: otherwise it would keep receive buffers allocated
@@ -98,7 +104,10 @@ void ChunkPipeline::assign_location(PendingChunk pending,
 
 std::uint64_t ChunkPipeline::get_target_size() const {
   const std::uint64_t small_size = context_.options.pack_size;
-  return sealed_bytes_ < kSmallPackCount * small_size ? small_size : kLargePackFactor * small_size;
+  if (context_.bulk_upload_memory.get_waiter_count() >= kMinContendedWaiterCount) return small_size;
+  const bool is_large = sealed_bytes_ >= kSmallPackCount * small_size ||
+                        expected_size_ >= kLargePartPackCount * small_size;
+  return is_large ? kLargePackFactor * small_size : small_size;
 }
 
 void ChunkPipeline::append_to_stream(PackStream& stream, PendingChunk pending) {

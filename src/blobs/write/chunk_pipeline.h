@@ -13,13 +13,15 @@ namespace blobpool {
 /// Hashes, deduplicates, packs and uploads the chunks of one part.
 ///
 /// Batches of chunks are hashed and looked up concurrently, but enter packs in their original
-/// order. The packs therefore depend only on the content and on the lookups' results, and two
-/// writers of the same part produce the same keys. A file that fills a pack gets packs of its own,
-/// which become garbage as a whole when a mutation replaces it.
+/// order. Unless memory is scarce, the packs therefore depend only on the content, its expected
+/// size and the lookups' results, and two writers of the same part produce the same keys. A file
+/// that fills a pack gets packs of its own, which become garbage as a whole when a mutation
+/// replaces it.
 class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
  public:
   ChunkPipeline(BlobContext& context, Deduplicator& deduplicator, std::shared_ptr<WritePin> pin);
 
+  void set_expected_size(std::uint64_t byte_count) { expected_size_ = byte_count; }
   /// Returns the chunk's description, which drain_chunks() completes except for its location.
   std::shared_ptr<const Chunk> add_chunk(std::size_t file_index, ByteChain content,
                                          Semaphore::Permit memory);
@@ -90,6 +92,8 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   PackStream file_stream_;
   PackStream mixed_stream_;
   std::size_t pending_upload_count_ = 0;
+  /// Of the part, or zero if it is unknown.
+  std::uint64_t expected_size_ = 0;
   /// Of all streams.
   std::uint64_t sealed_bytes_ = 0;
   bool has_lookup_miss_ = false;

@@ -44,6 +44,10 @@ class StreamingPartUploader final : public PartUploader {
     pipeline_->record_status(make_error(ErrorCode::internal, "the part was abandoned"));
   }
 
+  void set_expected_size(std::uint64_t byte_count) override {
+    pipeline_->set_expected_size(byte_count);
+  }
+
   Status begin_file(std::string path) override {
     if (files_.size() == kMaxFilesPerPart) {
       return make_error(ErrorCode::too_large, "the part exceeds max_file_count={}",

@@ -80,6 +80,7 @@ Task<ApiResult> insert_part(const ApiRequest& request) {
                          bases.size());
   }
   CO_ASSIGN_OR_RETURN(const auto writer, co_await request.member.begin_part(table));
+  writer->set_expected_size(request.message.content_length.value_or(0));
   CO_RETURN_IF_ERROR(co_await write_tar_to_part(*request.message.body, *writer));
   if (!bases.empty()) co_return co_await commit_mutation(request, *writer, bases.front());
   co_return co_await commit_insert(request, *writer,

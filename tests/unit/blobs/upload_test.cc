@@ -103,6 +103,22 @@ TEST_F(UploadTest, LargeFileSharesNoPackWithOtherFiles) {
   }
 }
 
+TEST_F(UploadTest, OnlyLargeExpectedSizeSelectsLargePacksFromTheFirstByte) {
+  const auto upload_packs = [&](std::uint32_t small_pack_count, std::uint64_t expected_size) {
+    const Files files{{"a", generate_content(std::size_t{small_pack_count} * kPackSize, 1)}};
+    const auto uploader = begin_upload(add_store());
+    uploader->set_expected_size(expected_size);
+    EXPECT_TRUE(fixture_.time.run(write_files(*uploader, files)));
+    const UploadedPart part = fixture_.time.run(finish_upload(*uploader)).value();
+    expect_stored_files(part, files);
+    return part.manifest->find_file("a")->chunks.front().location.blob_size;
+  };
+  EXPECT_EQ(upload_packs(9, 0), kPackSize);
+  EXPECT_EQ(upload_packs(5, 5UL * kPackSize), kPackSize);
+  EXPECT_EQ(upload_packs(9, 9UL * kPackSize), 3 * kPackSize);
+  EXPECT_EQ(upload_packs(4, UINT64_MAX), 3 * kPackSize);
+}
+
 TEST_F(UploadTest, AppendsWrittenFileByReference) {
   const std::string content = generate_content(kChunkSize + 10, 1);
   const auto uploader = begin_upload(add_store());
@@ -160,6 +176,19 @@ TEST_F(UploadTest, ConcurrentUploadsFinishWithinMemoryLimitThatCannotHoldTheirPa
   EXPECT_EQ(store.get_statistics().buffered_bytes, 0);
   for (std::size_t index = 0; index < parts.size(); ++index) {
     expect_stored_files(uploaded[index], parts[index]);
+  }
+}
+
+TEST_F(UploadTest, PacksStaySmallWhileSeveralWritersWaitForMemory) {
+  BlobStore& store = add_store({.memory_limit = 64 * kMiB});
+  std::vector<Files> parts;
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    parts.push_back({{"a", generate_content(24UL * kPackSize, seed)}});
+  }
+
+  for (const UploadedPart& part : upload_concurrently({&store}, parts)) {
+    const auto& chunks = part.manifest->find_file("a")->chunks;
+    EXPECT_EQ(chunks[chunks.size() / 2].location.blob_size, kPackSize);
   }
 }
 
