@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/computation.h"
 #include "base/fair_semaphore.h"
 #include "base/lru_cache.h"
 #include "blobs/blob_store.h"
@@ -28,14 +29,10 @@ struct BlobContext {
   /// For an operation that begins now and transfers `byte_count` bytes.
   [[nodiscard]] TimePoint get_deadline(std::uint64_t byte_count = 0) const;
 
-  /// Calls `function`, which processes `byte_count` bytes, on a worker thread unless the two
-  /// thread switches would cost more than the call.
   template <typename Function>
   Task<std::invoke_result_t<Function>> run_computation(std::uint64_t byte_count,
                                                        Function function) {
-    constexpr std::uint64_t kMaxInlineSize = 16 * kKiB;
-    if (byte_count <= kMaxInlineSize) co_return function();
-    co_return co_await runtime.offload(std::move(function));
+    return blobpool::run_computation(runtime, byte_count, std::move(function));
   }
 
   /// As get_blob_range(), but also finds a blob that a head carries.

@@ -2,9 +2,9 @@
 
 #include <type_traits>
 
+#include "base/computation.h"
 #include "base/errors.h"
 #include "base/hashing.h"
-#include "base/runtime.h"
 #include "store/object_store.h"
 
 namespace blobpool {
@@ -37,16 +37,30 @@ inline WorkerPool get_worker_pool(const RequestOptions& options) {
                                                            : WorkerPool::foreground;
 }
 
-/// Gets an object whose SHA-256 is `expected_hash`, as get_verified() does.
+/// Gets an object whose SHA-256 is `expected_hash`, as get_verified() does, and returns
+/// `decode(body)`, a Result. The hashing and `decode` are one computation.
+template <typename Decode>
+Task<std::invoke_result_t<Decode, const Bytes&>> get_by_hash(Runtime& runtime, ObjectStore& store,
+                                                             std::string key, Hash expected_hash,
+                                                             RequestOptions options,
+                                                             Decode decode) {
+  const auto verify_body = [&](const Bytes& body) -> std::invoke_result_t<Decode, const Bytes&> {
+    const Hash hash = compute_hash(body.get_view());
+    if (hash == expected_hash) return decode(body);
+    return make_error(ErrorCode::corrupt, "the content has hash={}", hash.to_hex());
+  };
+  co_return co_await get_verified(
+      store, {.key = std::move(key)}, options, [&](const GetReply& reply) {
+        return run_computation(
+            runtime, reply.body.size(), [&] { return verify_body(reply.body); },
+            get_worker_pool(options));
+      });
+}
+
 inline Task<Result<Bytes>> get_by_hash(Runtime& runtime, ObjectStore& store, std::string key,
                                        Hash expected_hash, RequestOptions options) {
-  const auto verify_body = [&](const GetReply& reply) -> Task<Result<Bytes>> {
-    const Hash hash = co_await runtime.offload([&] { return compute_hash(reply.body.get_view()); },
-                                               get_worker_pool(options));
-    if (hash == expected_hash) co_return reply.body;
-    co_return make_error(ErrorCode::corrupt, "the content has hash={}", hash.to_hex());
-  };
-  co_return co_await get_verified(store, {.key = std::move(key)}, options, verify_body);
+  return get_by_hash(runtime, store, std::move(key), expected_hash, options,
+                     [](const Bytes& body) { return Result<Bytes>(body); });
 }
 
 }  // namespace blobpool

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/buffer_pool.h"
+#include "base/computation.h"
 #include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/hashing.h"
@@ -34,8 +35,9 @@ Task<Status> visit_objects(Pool& pool, NamespaceId id, std::vector<LogObject> ob
                         co_await read_log_object(pool, id, objects[index], options));
     co_await turn_changed.wait_until(
         [&] { return has_failed || index < next_index + kMaxDecodedObjectCount; });
-    CO_ASSIGN_OR_RETURN(auto decoded, co_await runtime.offload([&] { return decode(content); },
-                                                               get_worker_pool(options)));
+    CO_ASSIGN_OR_RETURN(auto decoded, co_await run_computation(
+                                          runtime, content.size(), [&] { return decode(content); },
+                                          get_worker_pool(options)));
     co_await turn_changed.wait_until([&] { return has_failed || next_index == index; });
     if (has_failed) co_return Status();
     CO_RETURN_IF_ERROR(co_await visit(std::move(decoded)));
@@ -145,7 +147,8 @@ Task<Result<bool>> is_in_history(Pool& pool, const Head& head, LogCursor cursor,
     ASSIGN_OR_RETURN(const Batch batch, decode_batch(*encoded));
     return continues_cursor(batch, *encoded, cursor);
   };
-  co_return co_await pool.get_runtime().offload(find_cursor, get_worker_pool(options));
+  co_return co_await run_computation(pool.get_runtime(), segment.size(), find_cursor,
+                                     get_worker_pool(options));
 }
 
 std::uint64_t get_scan_size(const Head& head) {
@@ -181,9 +184,8 @@ Task<Status> read_ref_shards(Pool& pool, const Head& head, RequestOptions option
 
 Task<Result<TableDirectory>> read_directory(Pool& pool, NamespaceId id, ContentKey key,
                                             RequestOptions options) {
-  CO_ASSIGN_OR_RETURN(const Bytes content, co_await read_log_object(pool, id, {key}, options));
-  co_return co_await pool.get_runtime().offload([&] { return decode_directory(content); },
-                                                get_worker_pool(options));
+  return get_by_hash(pool.get_runtime(), pool.get_store(), make_log_key(id, key), key.hash, options,
+                     decode_directory);
 }
 
 Task<Status> load_directories(Pool& pool, NamespaceId id, Batch& batch, RequestOptions options) {

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/computation.h"
 #include "base/errors.h"
 #include "base/hashing.h"
 #include "refs/log/log_reader.h"
@@ -16,8 +17,8 @@ Task<Result<LogObject>> store_log_object(Pool& pool, const Lease& lease, Bytes c
 
 Task<Result<LogObject>> store_log_object(Pool& pool, const Head& head, Bytes content,
                                          RequestClass request_class) {
-  const Hash hash =
-      co_await pool.get_runtime().offload([&] { return compute_hash(content.get_view()); });
+  const Hash hash = co_await run_computation(pool.get_runtime(), content.size(),
+                                             [&] { return compute_hash(content.get_view()); });
   const ContentKey key{head.generation, hash};
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
       {.key = make_log_key(head.namespace_id, key), .body = content, .body_hash = hash},

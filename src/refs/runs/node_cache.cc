@@ -12,13 +12,19 @@ constexpr std::size_t kMaxLoadConcurrency = 64;
 }  // namespace
 
 std::shared_ptr<NodePack> NodeCache::find_pack(const ContentKey& key) {
-  const std::shared_ptr<NodePack>* pack = packs_.find_value(key);
-  return pack == nullptr ? nullptr : *pack;
+  if (const std::shared_ptr<NodePack>* pack = packs_.find_value(key)) return *pack;
+  const auto entry = live_packs_.find(key);
+  return entry == live_packs_.end() ? nullptr : entry->second.lock();
 }
 
 std::shared_ptr<NodePack> NodeCache::add_pack(const ContentKey& key, Bytes payload) {
   auto pack = std::make_shared<NodePack>(std::move(payload));
   packs_.insert_value(key, pack, sizeof(NodePack) + pack->payload.size());
+  live_packs_[key] = pack;
+  if (live_packs_.size() > 2 * pruned_pack_count_) {
+    std::erase_if(live_packs_, [](const auto& entry) { return entry.second.expired(); });
+    pruned_pack_count_ = live_packs_.size();
+  }
   return pack;
 }
 
@@ -40,17 +46,14 @@ Task<Result<NodePacks>> NodeCache::load_packs(std::set<ContentKey> keys, Request
 
 Task<Result<Bytes>> NodeCache::fetch_payload(ContentKey key, RequestOptions options) {
   Runtime& runtime = pool_.get_runtime();
-  const auto open_pack = [](const Bytes& object) {
-    return open_envelope(ObjectType::node_pack, object);
-  };
   if (auto payload = co_await files_.read_payload(key.hash)) co_return *std::move(payload);
   runtime.record_probe("node_pack_loaded");
-  CO_ASSIGN_OR_RETURN(
-      const Bytes object,
-      co_await get_by_hash(runtime, pool_.get_store(), make_node_pack_key(key), key.hash, options));
   // The reply's buffer can be much larger than its body.
-  co_return co_await runtime.offload(
-      [&] { return open_pack(Bytes(std::string(object.get_view()))); }, get_worker_pool(options));
+  const auto open_pack = [](const Bytes& object) {
+    return open_envelope(ObjectType::node_pack, Bytes(std::string(object.get_view())));
+  };
+  co_return co_await get_by_hash(runtime, pool_.get_store(), make_node_pack_key(key), key.hash,
+                                 options, open_pack);
 }
 
 Task<NodeCache::PackResult> NodeCache::load_pack(ContentKey key, RequestOptions options) {

@@ -47,7 +47,7 @@ class NodeCache {
     return [this, count = ++prefetch_count_] { return prefetch_count_ == count; };
   }
 
-  /// Returns nullptr after a miss.
+  /// Also finds an evicted pack that is still in use. Returns nullptr after a miss.
   std::shared_ptr<NodePack> find_pack(const ContentKey& key);
   std::shared_ptr<NodePack> add_pack(const ContentKey& key, Bytes payload);
 
@@ -66,6 +66,9 @@ class NodeCache {
   NodeFiles files_;
   std::uint64_t prefetch_count_ = 0;
   LruCache<ContentKey, std::shared_ptr<NodePack>> packs_;
+  std::map<ContentKey, std::weak_ptr<NodePack>> live_packs_;
+  /// The size of `live_packs_` after the last removal of its expired entries.
+  std::size_t pruned_pack_count_ = 0;
   /// A request waits only for one of its own class.
   std::map<std::pair<ContentKey, RequestClass>, Future<PackResult>> pending_loads_;
 };

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/computation.h"
 #include "store/verified_read.h"
 
 namespace blobpool {
@@ -10,8 +11,6 @@ namespace {
 constexpr std::uint64_t kMaxReadAheadSize = 16 * kMiB;
 // About a millisecond of small sums. On a busy thread, each yield waits for all other tasks.
 constexpr std::size_t kSumsPerYield = 16;
-// Merging this much takes about as long as handing it to a worker.
-constexpr std::size_t kMaxInlinePageSize = 16 * kKiB;
 
 /// Returns the packs of the sums from `index` on, up to `max_size`, and advances `index` past them.
 std::set<ContentKey> select_packs(const std::vector<RecordSum>& sums, std::size_t& index,
@@ -36,11 +35,9 @@ Task<Result<std::vector<RefRecord>>> RecordScanner::read_page(RequestOptions opt
     RecordPage page(reader, sum_, next_part_.value(), record_count);
     if (reader.is_complete()) {
       next_part_ = page.get_next_part();
-      if (page.get_size() <= kMaxInlinePageSize) {
-        co_return page.merge_records();
-      }
-      co_return co_await cache_->get_pool().get_runtime().offload(
-          [&] { return page.merge_records(); }, get_worker_pool(options));
+      co_return co_await run_computation(
+          cache_->get_pool().get_runtime(), page.get_size(), [&] { return page.merge_records(); },
+          get_worker_pool(options));
     }
     CO_RETURN_IF_ERROR(co_await reader.load_missing_packs(options));
   }
@@ -55,10 +52,12 @@ Task<Status> visit_sums(std::shared_ptr<NodeCache> cache, std::vector<RecordSum>
                         RequestOptions options,
                         std::function<Task<Status>(std::size_t index, RecordScanner&)> visit) {
   const std::uint64_t max_size = std::min(kMaxReadAheadSize, cache->get_capacity() / 2);
+  // Pinned, because other readers can evict them before their sum is visited.
+  NodePacks loaded_packs;
   for (std::size_t index = 0, loaded_count = 0; index < sums.size(); ++index) {
     if (index == loaded_count) {
-      CO_RETURN_IF_ERROR(
-          co_await cache->load_packs(select_packs(sums, loaded_count, max_size), options));
+      CO_ASSIGN_OR_RETURN(loaded_packs, co_await cache->load_packs(
+                                            select_packs(sums, loaded_count, max_size), options));
     }
     RecordScanner scanner(cache, std::move(sums[index]));
     CO_RETURN_IF_ERROR(co_await visit(index, scanner));

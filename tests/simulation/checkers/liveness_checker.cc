@@ -216,11 +216,7 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
     const std::string disk = co_await kill_member(member);
     cluster_.start_server(member, has_empty_disks ? "" : disk);
   }
-  // With the smallest sizes, a load has hundreds of dependent offloads.
-  const Scenario& scenario = cluster_.get_scenario();
-  const Duration timeout =
-      (scenario.max_offload_delay > kReferenceOffloadDelay ? 2 : 1) * kRecoveryTimeout;
-  co_await run_on_members("no_recovery", timeout,
+  co_await run_on_members("no_recovery", kRecoveryTimeout,
                           [](Server&) -> Task<Status> { co_return Status(); });
   co_await check_convergence();
   Server& server = *cluster_.list_running_servers().front();

@@ -46,9 +46,6 @@ Task<> check_bounded_work(SimulatedCluster& cluster) {
   const WorkCounts last = count_work(cluster);
   const auto check_count = [&](std::string_view name, std::uint64_t WorkCounts::* count,
                                std::uint64_t max_count) {
-    if (std::getenv("SIM_WORK"))
-      fmt::println(stderr, "work {} {} {} {:.2f}", name, last.*count - first.*count, max_count,
-                   double(last.*count - first.*count) / double(max_count + 0.001));
     if (last.*count - first.*count <= max_count) return;
     cluster.get_recorder().report_violation("unbounded_work", "{}={} exceeds {}", name,
                                             last.*count - first.*count, max_count);
