@@ -31,6 +31,14 @@ bool follows_writer(const MaintenanceContext& context, const std::string& table,
          std::ranges::none_of(summary.get_handover_set().get_handovers(), has_recreated_writer);
 }
 
+/// A relocation turns the old manifest into dead space. A part of the same pass that kept chunks in
+/// that blob would be relocated again after the erasure delay, and would retain it until then.
+void add_manifest_blobs(const PartRefs& parts, gc::SparseBlobs& blobs) {
+  std::set<BlobKey> keys(std::from_range, blobs.keys);
+  for (const auto& [id, refs] : parts) keys.insert(id.blob);
+  blobs.keys.assign_range(keys);
+}
+
 }  // namespace
 
 Repacker::Repacker(const MaintenanceContext& context) : context_(context) {
@@ -99,6 +107,8 @@ Task<Result<Repacker::Selection>> Repacker::select_parts() {
       has_only_followed_writers));
   if (selection.blobs && selection.blobs->has_outside_users) {
     reused_blobs_ = std::move(selection.reused_blobs);
+    add_manifest_blobs(selection.own_parts, *selection.blobs);
+    add_manifest_blobs(selection.adopted_parts, *selection.blobs);
   }
   co_return selection;
 }

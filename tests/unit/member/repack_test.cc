@@ -231,6 +231,31 @@ TEST_F(RepackTest, PartWithLargeManifestIsRepackedOnlyOnce) {
   EXPECT_EQ(fixture.read_part(writer, "t", "p"), files);
 }
 
+TEST_F(RepackTest, PartLeavesTheBlobOfAManifestThatMovesInTheSamePass) {
+  auto& writer = fixture.start_live_member("writer");
+  const auto derive_part = [&](const std::string& base, const std::string& part) {
+    const auto part_writer = fixture.time.run(writer.member->begin_part()).value();
+    ASSERT_TRUE(fixture.time.run(part_writer->begin_file(part)));
+    ASSERT_TRUE(
+        fixture.time.run(part_writer->append_bytes(Bytes(std::string(kFileSize, part[0])))));
+    ASSERT_TRUE(fixture.time.run(part_writer->keep_files("t", base, {"removed.bin"})));
+    const auto staged = fixture.time.run(part_writer->finish()).value();
+    ASSERT_TRUE(fixture.commit(writer, {InsertOperation{"t", part, staged}}));
+  };
+  ASSERT_TRUE(fixture.insert_part(
+      writer, "t", "base", {{"kept.bin", "k"}, {"removed.bin", std::string(kFileSize, 'r')}}));
+  derive_part("base", "first");
+  derive_part("first", "second");
+  ASSERT_TRUE(fixture.commit(writer, {DropOperation{"t", "base"}}));
+  const Files files = fixture.read_part(writer, "t", "second").value();
+  const std::vector<std::string> old_keys = fixture.bucket.list_keys("blobs/");
+
+  collect_garbage(fixture, writer, kGenerationCount);
+
+  for (const std::string& key : old_keys) EXPECT_FALSE(fixture.bucket.find_body(key)) << key;
+  EXPECT_EQ(fixture.read_part(writer, "t", "second"), files);
+}
+
 TEST_F(RepackTest, LittleDeadSpaceIsRepackedOnlyAfterTheErasureDelay) {
   auto& writer = fixture.start_live_member("writer");
   mutate_part(writer);
