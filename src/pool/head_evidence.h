@@ -43,6 +43,8 @@ struct BatchId {
   std::uint64_t write_id = 0;
   /// The batch's first sequence, and its chain checksum.
   LogCursor start;
+  /// The end of the lease in which it had to land.
+  WallTime commit_deadline;
 
   /// True if a follower with `cursor` has applied a transaction of the batch.
   [[nodiscard]] bool is_covered_by(const FollowCursor& cursor) const {
@@ -51,12 +53,13 @@ struct BatchId {
   }
 };
 
-/// What one process knows of a batch. Only its holder can report the last two.
+/// What one process knows of a batch. Only its holder can report `pending` or `abandoned`.
 enum class BatchStatus : std::uint8_t {
   unknown,
   confirmed,
   pending,
   abandoned,  ///< The holder has not confirmed it, and never will.
+  absent,     ///< The process has read the head without it, after its deadline.
 };
 
 class BatchStatusClient {

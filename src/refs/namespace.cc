@@ -69,7 +69,8 @@ BatchStatus Namespace::get_batch_status(const BatchId& batch) const {
     return newest_lease_->get_write_status(batch.write_id);
   }
   const auto cursor = memory_.get_state().summary.find_cursor(batch.namespace_id);
-  return cursor && batch.is_covered_by(*cursor) ? BatchStatus::confirmed : BatchStatus::unknown;
+  if (cursor && batch.is_covered_by(*cursor)) return BatchStatus::confirmed;
+  return was_batch_absent(pool_, batch) ? BatchStatus::absent : BatchStatus::unknown;
 }
 
 void Namespace::describe_status(MemberStatus& status) const {

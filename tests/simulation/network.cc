@@ -92,6 +92,8 @@ Task<std::optional<Result<Bytes>>> Network::transmit_message(std::string sender,
   Duration latency = draw_duration(runtime_.get_random(), kMinLatency, kMaxLatency);
   if (const NetworkFault* fault = draw_fault(sender, receiver)) {
     using enum NetworkFault::Kind;
+    if (fault->kind != duplicate)
+      history_.link_fault_times[{sender, receiver}] = runtime_.get_time();
     if (fault->kind == drop) co_return std::nullopt;
     if (fault->kind == reset) message = make_connection_error("reset");
     if (fault->kind == delay) latency += fault->delay;

@@ -7,6 +7,7 @@
 #include "base/concurrency.h"
 #include "blobpool/member.h"
 #include "replication/peer_transport.h"
+#include "simulation/model/pool_history.h"
 #include "simulation/recorder.h"
 
 namespace blobpool::simulation {
@@ -54,7 +55,8 @@ class Network {
     std::string_view pool_location;
   };
 
-  Network(Runtime& runtime, Recorder& recorder) : runtime_(runtime), recorder_(recorder) {}
+  Network(Runtime& runtime, Recorder& recorder, PoolHistory& history)
+      : runtime_(runtime), recorder_(recorder), history_(history) {}
 
   /// Returns an address at which no running process listens. Addresses are reused, also by other
   /// members, as ports are.
@@ -79,6 +81,7 @@ class Network {
 
   Runtime& runtime_;
   Recorder& recorder_;
+  PoolHistory& history_;
   std::map<std::string, Listener> listeners_;
   std::vector<NetworkFault> faults_;
 };

@@ -41,7 +41,7 @@ SimulatedCluster::SimulatedCluster(Scenario scenario)
                   .get_runtime(),
               scenario_.bucket),
       operator_store_(get_runtime(), bucket_, std::string(kOperatorName)),
-      network_(get_runtime(), recorder_),
+      network_(get_runtime(), recorder_, history_),
       write_checker_(recorder_, history_),
       bucket_checker_(loop_, recorder_, history_, bucket_,
                       {std::bind_front(&SimulatedCluster::check_transaction, this),
@@ -98,7 +98,7 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                                   .process = &process,
                                   .has_peer_endpoint = member.has_peer_endpoint,
                                   .configured_rules = member.follow_rules};
-  const std::string address = network_.find_free_address();
+  const std::string address = history.address = network_.find_free_address();
   Server& server = servers_.emplace_back(member, process, history, disk.empty() ? name : disk,
                                          address, emulator::SimulatedStore(runtime, bucket_, name),
                                          Network::Transport(network_, runtime, address, kLocation));
@@ -106,17 +106,18 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                          member.has_peer_endpoint ? address : "",
                          describe_rules(member.follow_rules));
 
-  server.member = create_member({runtime, server.store, server.transport, std::string(kLocation),
-                                 server.disk, scenario_.tuning},
-                                {.name = member.name,
-                                 .advertised_url = member.has_peer_endpoint ? address : "",
-                                 .state_directory =
-                                     disk_directory_.empty() ? "" : disk_directory_ / server.disk,
-                                 .follow_rules = member.follow_rules,
-                                 .cache_size = scenario_.cache_size,
-                                 .is_gc_enabled = member.is_gc_enabled,
-                                 .takeover_timeout = member.takeover_timeout})
-                      .value();
+  ObjectStore& store = server.observed_store.emplace(server.store, history, scenario_.lease_ttl);
+  server.member =
+      create_member(
+          {runtime, store, server.transport, std::string(kLocation), server.disk, scenario_.tuning},
+          {.name = member.name,
+           .advertised_url = member.has_peer_endpoint ? address : "",
+           .state_directory = disk_directory_.empty() ? "" : disk_directory_ / server.disk,
+           .follow_rules = member.follow_rules,
+           .cache_size = scenario_.cache_size,
+           .is_gc_enabled = member.is_gc_enabled,
+           .takeover_timeout = member.takeover_timeout})
+          .value();
   network_.add_listener(address, {&runtime, server.member.get(), kLocation});
   if (start_observer_) start_observer_(server);
   return server;

@@ -9,6 +9,7 @@
 #include "simulation/checkers/write_checker.h"
 #include "simulation/model/part_content.h"
 #include "simulation/network.h"
+#include "simulation/observed_store.h"
 #include "simulation/scenario.h"
 
 namespace blobpool::simulation {
@@ -23,6 +24,7 @@ struct Server {
   std::string address;
   emulator::SimulatedStore store;
   Network::Transport transport;
+  std::optional<ObservedStore> observed_store;
   std::unique_ptr<Member> member;
 
   /// Also its access key.

@@ -35,13 +35,16 @@ void record_read(HeadObservation& observation, const Head& head, const GetReply&
   if (observation.log_end.epoch != head.epoch ||
       observation.log_end.sequence != head.get_sequence()) {
     observation.previous_log_end = observation.log_end;
+  } else {
+    // A reply from a slower store node must not erase the evidence.
+    earlier_date = std::max(earlier_date, observation.log_end.date);
   }
   observation.log_end = {earlier_date, head.epoch, head.get_sequence()};
   observation.date = reply.store_date.date;
 }
 
 /// Moves the last batch out of `head`.
-UnconfirmedBatch extract_batch(const Pool& pool, HeadObservation& observation, Head& head,
+UnconfirmedBatch extract_batch(Pool& pool, HeadObservation& observation, Head& head,
                                const GetReply& reply) {
   const WallTime deadline = head.commit_deadline.value();
   UnconfirmedBatch batch{.head = head, .has_late_stamp = has_late_stamp(pool, head, reply)};
@@ -49,9 +52,7 @@ UnconfirmedBatch extract_batch(const Pool& pool, HeadObservation& observation, H
     observation.write.was_seen_in_time = true;
   }
   batch.was_seen_in_time = observation.write.was_seen_in_time;
-  const HeadObservation::LogEnd& previous = observation.previous_log_end;
-  batch.was_absent = previous.epoch == head.epoch && previous.sequence <= head.confirmed_sequence &&
-                     previous.date >= deadline + get_max_store_skew(pool.get_config().lease_ttl);
+  batch.was_absent = was_batch_absent(pool, batch.get_id());
 
   head.generation = std::min(head.generation, batch.get_entry().generation);
   head.remove_last_batch();
@@ -108,7 +109,17 @@ BatchId UnconfirmedBatch::get_id() const {
           head.holder.instance_id,
           head.epoch,
           head.write_id,
-          {get_entry().first_sequence, get_entry().chain_checksum}};
+          {get_entry().first_sequence, get_entry().chain_checksum},
+          head.commit_deadline.value()};
+}
+
+bool was_batch_absent(Pool& pool, const BatchId& batch) {
+  const HeadObservation& observation = pool.get_head_observation(batch.namespace_id);
+  const auto lacks_batch = [&](const HeadObservation::LogEnd& end) {
+    return end.epoch == batch.epoch && end.sequence < batch.start.sequence &&
+           end.date >= batch.commit_deadline + get_max_store_skew(pool.get_config().lease_ttl);
+  };
+  return lacks_batch(observation.log_end) || lacks_batch(observation.previous_log_end);
 }
 
 void EffectiveHead::accept_batch() {

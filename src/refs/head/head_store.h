@@ -65,4 +65,8 @@ PutRequest make_head_request(Pool& pool, Head& head, std::string etag);
 Task<Status> upload_carried_blobs(Pool& pool, std::vector<CarriedBlob> blobs,
                                   RequestOptions options);
 
+/// True if this process has read the head without `batch`, in a GET that it sent after seeing a
+/// Date a quarter of a TTL past the batch's deadline.
+bool was_batch_absent(Pool& pool, const BatchId& batch);
+
 }  // namespace blobpool

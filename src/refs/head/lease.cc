@@ -128,6 +128,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
   // The reply's Date can reveal a lapse that the local clock has missed, as after a suspend.
   if (next.epoch == head_.epoch) {
     deadline = std::min(deadline, clock_.get_earliest_time(head_.lease_expires_at));
+    if (result && !is_stamp_before(result->store_date.date, head_.lease_expires_at)) deadline = now;
   }
   if (result && !result->is_confirmed && !next.required_blobs.empty() &&
       runtime_.is_enforced(SafetyRule::confirm_needs_required_blobs) &&

@@ -14,6 +14,8 @@ namespace blobpool {
 namespace {
 
 constexpr std::size_t kRequestConcurrency = 32;
+// For two dependent GETs, of which either may need its hedge.
+constexpr Duration kAbsenceQueryTimeout = 1500ms;
 
 Task<Result<bool>> has_logged_cursor(Pool& pool, Head follower, BatchId batch,
                                      RequestOptions options) {
@@ -41,23 +43,34 @@ Task<Result<bool>> has_received_batch(Pool& pool, NamespaceId member, BatchId ba
   co_return co_await has_logged_cursor(pool, std::move(current.head), batch, options);
 }
 
-Task<Result<bool>> has_any_member_received_batch(Pool& pool, BatchId batch,
-                                                 RequestOptions options) {
+Task<Result<bool>> has_found_batch_absent(Pool& pool, NamespaceId member, BatchId batch,
+                                          RequestOptions options) {
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool, member, options));
+  co_return current.head.state !=
+      HeadState::released&& co_await pool.query_batch_status(current.head.holder, batch) ==
+      BatchStatus::absent;
+}
+
+using EvidenceQuery = Task<Result<bool>> (*)(Pool&, NamespaceId, BatchId, RequestOptions);
+
+/// True if `query` is true for any member but the batch's.
+Task<Result<bool>> query_other_members(Pool& pool, EvidenceQuery query, BatchId batch,
+                                       RequestOptions options) {
   CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(options));
-  bool is_received = false;
+  bool has_evidence = false;
   const Status status = co_await run_in_parallel(
       pool.get_runtime(), state.registrations.size(), kRequestConcurrency,
       [&](std::size_t index) -> Task<Status> {
         const NamespaceId member = state.registrations[index].namespace_id;
         if (member == batch.namespace_id) co_return Status();
-        const Result<bool> result = co_await has_received_batch(pool, member, batch, options);
+        const Result<bool> result = co_await query(pool, member, batch, options);
         // A damaged namespace is no evidence, and must not block this one.
         if (!result && result.error().is_transient()) co_return std::unexpected(result.error());
-        is_received = is_received || result.value_or(false);
+        has_evidence = has_evidence || result.value_or(false);
         co_return Status();
       });
-  if (!is_received) CO_RETURN_IF_ERROR(status);
-  co_return is_received;
+  if (!has_evidence) CO_RETURN_IF_ERROR(status);
+  co_return has_evidence;
 }
 
 Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& batch,
@@ -82,16 +95,24 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& bat
                          "the holder of namespace_id={} may still confirm sequence={}",
                          id.namespace_id, batch.get_entry().last_sequence);
   }
-  if (is_complete && (batch.was_seen_in_time || (!batch.was_absent && !batch.has_late_stamp))) {
-    co_return kept;
+  if (is_complete && batch.was_seen_in_time) co_return kept;
+  bool was_absent = batch.was_absent;
+  if (is_complete && !was_absent && !batch.has_late_stamp) {
+    // A member that cannot be asked in time is no evidence, and must not block this namespace.
+    RequestOptions query_options = options;
+    query_options.deadline =
+        std::min(options.deadline, pool.get_runtime().get_time() + kAbsenceQueryTimeout);
+    was_absent = (co_await query_other_members(pool, has_found_batch_absent, id, query_options))
+                     .value_or(false);
+    if (!was_absent) co_return kept;
   }
   CO_ASSIGN_OR_RETURN(const bool is_received,
-                      co_await has_any_member_received_batch(pool, id, options));
+                      co_await query_other_members(pool, has_received_batch, id, options));
   if (is_received && pool.get_runtime().is_enforced(SafetyRule::verdict_asks_followers)) {
     co_return kept;
   }
   if (!is_complete) co_return incomplete;
-  co_return batch.was_absent ? absent : late_stamp;
+  co_return was_absent ? absent : late_stamp;
 }
 
 Task<Result<Transaction>> read_void_snapshot(Pool& pool, const Head& written,

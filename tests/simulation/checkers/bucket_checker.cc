@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "format/collector.pb.h"
 #include "format/manifest.h"
 #include "format/pool.h"
 #include "refs/head/store_clock.h"
@@ -65,8 +66,12 @@ Status BucketChecker::check_pool_state(const Bytes& body) {
   }
   if (state.generation != generation_) recorder_.record_event("generation={}", state.generation);
   generation_ = state.generation;
-  if (previous_state_time_ <= history_.damage_end) overcount_generation_ = generation_;
-  previous_state_time_ = get_time();
+  if (proto::CollectorState collector;
+      history_.damage_end != WallTime() &&
+      collector.ParseFromString(state.collector_state.get_view())) {
+    const proto::PublishedIndex& index = collector.index();
+    overcount_generations_[index.damage().overcounted_bound()] = index.generation();
+  }
   history_.pool_handovers = state.handovers;
   for (const Registration& registration : state.registrations) {
     history_.namespaces.at(registration.namespace_id).member = registration.name;
@@ -112,7 +117,8 @@ Status BucketChecker::check_head(std::string_view writer_name,
                     lease_checker_.is_late(history, writer),
                     {},
                     history.manifests,
-                    history.chain_checksum};
+                    history.chain_checksum,
+                    lease_checker_.list_expiry_readers(history)};
     if (batch.is_late) recorder_.record_probe("store", "late_batch");
     for (const BlobKey& blob : head.required_blobs) {
       if (!bucket_.find_body(make_blob_key(blob))) batch.missing_keys.insert(make_blob_key(blob));

@@ -94,9 +94,9 @@ class BucketChecker {
   LeaseChecker lease_checker_{loop_, recorder_, history_};
   Generation generation_ = 0;
   Generation delete_generation_ = 0;
-  /// The last generation with damage. Its index counts dead blobs, and the collector retains them.
-  Generation overcount_generation_ = 0;
-  WallTime previous_state_time_ = WallTime::max();
+  /// After injected damage, an index may count and offer dead blobs below a key generation. For
+  /// each such bound, the newest generation in which the published index had it.
+  std::map<Generation, Generation> overcount_generations_;
   /// Every immutable object that was ever written or carried.
   std::map<std::string, Bytes> contents_;
   std::map<std::string, DirectoryContent> directories_;

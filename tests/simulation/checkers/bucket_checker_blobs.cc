@@ -65,8 +65,12 @@ Status BucketChecker::index_blobs(const Ref& ref) {
 
 void BucketChecker::check_evidence(const NamespaceHistory& history, const std::string& key,
                                    Generation generation) {
-  Generation evidence = std::max(
-      {evidence_[key], parse_content_key(key).value_or({}).generation, overcount_generation_});
+  const Generation key_generation = parse_content_key(key).value_or({}).generation;
+  Generation evidence = std::max(evidence_[key], key_generation);
+  for (const auto& [bound, index_generation] : overcount_generations_) {
+    if (key_generation < bound && grace_ends_.contains(key))
+      evidence = std::max(evidence, index_generation);
+  }
   for (const auto& [id, other] : history_.namespaces) {
     if (other.head.generation > evidence && find_naming_refs(other, key).any()) {
       evidence = other.head.generation;

@@ -5,6 +5,42 @@
 
 namespace blobpool::simulation {
 
+std::vector<const ProcessHistory*> LeaseChecker::list_expiry_readers(
+    const NamespaceHistory& history) const {
+  // The scheduler discards one reply of a hedged GET, so the first reads may be no evidence.
+  constexpr std::size_t kMinReadCount = 3;
+  std::vector<const ProcessHistory*> readers;
+  for (const ProcessHistory& process : history_.processes | std::views::values) {
+    const auto entry = process.expired_read_counts.find(history.head.write_id);
+    if (entry != process.expired_read_counts.end() && entry->second >= kMinReadCount) {
+      readers.push_back(&process);
+    }
+  }
+  return readers;
+}
+
+bool LeaseChecker::is_reachable(const ProcessHistory& process, const ProcessHistory& judge,
+                                TimePoint time) const {
+  const auto has_failed = [&](const auto& link) {
+    const auto entry = history_.link_fault_times.find(link);
+    return entry != history_.link_fault_times.end() && entry->second >= time;
+  };
+  return &judge == &process || (process.has_peer_endpoint && process.process->has_run_since(time) &&
+                                judge.process->has_run_since(time) &&
+                                !has_failed(std::pair(judge.address, process.address)) &&
+                                !has_failed(std::pair(process.address, judge.address)));
+}
+
+// A judge finds another member's process through that member's head.
+bool LeaseChecker::can_learn_absence(const LastBatch& batch, const ProcessHistory& judge) const {
+  return std::ranges::any_of(batch.absence_readers, [&](const ProcessHistory* reader) {
+    return reader == &judge ||
+           (is_reachable(*reader, judge, batch.landed_at) &&
+            history_.store_fault_end <= batch.landed_at && reader->mounted_namespace != nullptr &&
+            reader->mounted_namespace->holder == reader && reader->mounted_at < batch.landed_at);
+  });
+}
+
 void LeaseChecker::check_kept_batch(const NamespaceHistory& history, const LastBatch& batch,
                                     const ProcessHistory& judge) {
   if (!batch.missing_keys.empty()) {
@@ -13,13 +49,13 @@ void LeaseChecker::check_kept_batch(const NamespaceHistory& history, const LastB
   }
   if (!batch.is_late) return;
   const ProcessHistory& holder = *batch.writer;
-  const bool can_ask_holder =
-      &judge == &holder ||
-      (holder.has_peer_endpoint && holder.process->has_run_since(batch.landed_at) &&
-       history_.network_fault_end <= batch.landed_at);
   recorder_.record_probe(judge.name, "late_batch_kept");
   // check_bounded_work() verifies that a holder comes to trust exact stamps.
-  if (!can_ask_holder && (!history_.has_exact_stamps || history.head.has_unreliable_stamps)) return;
+  const bool has_late_stamp = history_.has_exact_stamps && !history.head.has_unreliable_stamps;
+  if (!has_late_stamp && !is_reachable(holder, judge, batch.landed_at) &&
+      !can_learn_absence(batch, judge)) {
+    return;
+  }
   recorder_.report_violation("late_write_visible",
                              "process={} has kept the batch that process={} wrote without a lease",
                              judge.name, holder.name);
@@ -52,6 +88,7 @@ void LeaseChecker::update_leases(NamespaceHistory& history, const Head& head,
   }
   if (!is_mount && (!is_mounted || is_late(history, writer))) return;
   history.holder = &writer;
+  if (is_mount) writer.mounted_at = loop_.get_time();
   writer.mounted_namespace = &history;
   writer.lease_end = std::chrono::ceil<WallTime::duration>(head.lease_expires_at +
                                                            (history_.store_clock_skew / 2));

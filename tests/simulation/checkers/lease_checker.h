@@ -13,12 +13,13 @@ class LeaseChecker {
 
   /// True if `writer` has no lease on the namespace now.
   [[nodiscard]] bool is_late(const NamespaceHistory& history, const ProcessHistory& writer) const {
-    // A holder whose clock has stood still learns of its lapse only from the store's Date.
-    const Duration clock_error =
-        std::min<Duration>(writer.clock_standstill, 2s + history_.store_clock_skew);
-    return history.holder != &writer || loop_.get_wall_time() >= writer.lease_end + clock_error;
+    return history.holder != &writer || loop_.get_wall_time() >= writer.lease_end;
   }
-  /// A late batch may be kept only if neither its stamp nor its holder could tell `judge`.
+  /// The processes that have read the head of `history` a quarter of a TTL after its lease.
+  [[nodiscard]] std::vector<const ProcessHistory*> list_expiry_readers(
+      const NamespaceHistory& history) const;
+  /// A late batch may be kept only if `judge` could not tell from its stamp, its holder or a
+  /// process that has found it absent after the lease.
   void check_kept_batch(const NamespaceHistory& history, const LastBatch& batch,
                         const ProcessHistory& judge);
   /// A batch may be void only if it was not acknowledged, shown or replicated.
@@ -29,6 +30,11 @@ class LeaseChecker {
   void end_lease(NamespaceHistory& history, const ProcessHistory& writer);
 
  private:
+  /// True if no fault since `time` can have kept `judge` from getting an answer from `process`.
+  [[nodiscard]] bool is_reachable(const ProcessHistory& process, const ProcessHistory& judge,
+                                  TimePoint time) const;
+  [[nodiscard]] bool can_learn_absence(const LastBatch& batch, const ProcessHistory& judge) const;
+
   const EventLoop& loop_;
   Recorder& recorder_;
   PoolHistory& history_;

@@ -85,8 +85,6 @@ void FaultInjector::add_network_fault() {
   recorder_.record_event("network fault: kind={} sender={} receiver={} until {:.3f}",
                          std::to_underlying(fault.kind), fault.sender, fault.receiver,
                          to_seconds(fault.end_time.time_since_epoch()));
-  TimePoint& fault_end = cluster_.get_history().network_fault_end;
-  fault_end = std::max(fault_end, fault.end_time);
   cluster_.get_network().add_fault(fault);
 }
 

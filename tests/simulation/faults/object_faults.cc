@@ -45,8 +45,14 @@ void FaultInjector::copy_head_in_place() {
   const PoolHistory& history = cluster_.get_history();
   if (history.namespaces.empty()) return;
   const NamespaceHistory& target = draw_element(random_, history.namespaces).second;
-  // The stamp may be all that shows that such a batch was timely: see Incidents::restamp_dead_head.
+  const auto has_durable_copy = [&](const auto& entry) {
+    const FollowCursor* cursor = entry.second.head.find_cursor(target.id);
+    return !entry.second.is_retired() && cursor != nullptr &&
+           cursor->sequence >= target.get_sequence();
+  };
+  // Only the stamp may show that such a batch was timely: see Incidents::restamp_dead_head.
   if (target.last_batch && !target.last_batch->is_late &&
+      std::ranges::none_of(history.namespaces, has_durable_copy) &&
       cluster_.get_runtime().get_wall_time() + history.store_clock_skew + 1s >=
           target.head.commit_deadline) {
     return;

@@ -39,6 +39,8 @@ struct LastBatch {
   /// Of the namespace before it.
   std::map<RefId, ManifestId> previous_manifests;
   std::uint64_t previous_checksum = 0;
+  /// They have found it absent a quarter of a TTL after the lease.
+  std::vector<const ProcessHistory*> absence_readers;
 };
 
 /// Everything that one namespace has committed.
@@ -84,12 +86,14 @@ struct ProcessHistory {
   std::string name;
   std::string member;
   const Process* process = nullptr;
+  std::string address;
   bool has_peer_endpoint = true;
   std::vector<FollowRule> configured_rules;
   /// The arguments of the calls of set_follow_rules() that may still take effect.
   std::list<std::vector<FollowRule>> requested_rules;
   /// Null until its first mount has landed.
   NamespaceHistory* mounted_namespace = nullptr;
+  TimePoint mounted_at;
   /// When its newest lease expires on the slowest node of the store, or when another process took
   /// the namespace or changed it, if that is earlier.
   WallTime lease_end;
@@ -99,6 +103,9 @@ struct ProcessHistory {
   /// still.
   Duration clock_jump{};
   Duration clock_standstill{};
+  /// By a head's write id: the GETs that returned it, and were sent after a Date a quarter of a TTL
+  /// past its lease.
+  std::map<std::uint64_t, std::size_t> expired_read_counts;
 
   /// True if a stored rule has the table, and no change in progress removes that rule.
   [[nodiscard]] bool is_surely_following(const StoredFollowRules& stored, std::string_view source,
@@ -143,8 +150,10 @@ struct PoolHistory {
   RefSet refs_before_loss;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
-  /// When the last fault of the peers' network ended, or will end.
-  TimePoint network_fault_end;
+  /// When a fault last affected a message, by the addresses of its sender and receiver.
+  std::map<std::pair<std::string, std::string>, TimePoint> link_fault_times;
+  /// When the last fault that can affect a GET ended, or will end.
+  TimePoint store_fault_end;
   /// What depends on the store's clock is uncertain by this much.
   Duration store_clock_skew{};
   /// Last-Modified is the time at which the store applies a PUT, on the clock of its Date.

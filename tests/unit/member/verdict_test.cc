@@ -119,6 +119,19 @@ TEST_P(LateWriteVerdictTest, BatchThatWasAbsentAfterItsDeadlineIsVoid) {
   EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
 }
 
+TEST_P(LateWriteVerdictTest, BatchThatOnlyAnotherMemberFoundAbsentIsVoid) {
+  const auto& follower = start_follower();
+  refuse_fences();
+  const auto fault = send_late_write(35s);
+  writer->kill();
+  fixture.bucket.remove_fault(fault);
+  fixture.time.run_for(30s);
+  ASSERT_TRUE(read_writer_head().unconfirmed);
+  restart_writer();
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), IsEmpty());
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), IsEmpty());
+}
+
 struct VerdictTest : ::testing::Test, VerdictFixture {};
 
 TEST_F(VerdictTest, RestampedBatchIsKeptIfAStoppedFollowerHasCommittedIt) {

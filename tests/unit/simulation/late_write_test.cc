@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "script_support.h"
+#include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -97,6 +98,44 @@ TEST_P(LateWriteTest, CheckersNoticeIfTheLateWriteCounts) {
   const LateWriteOutcome outcome =
       run_late_write(Scenario().lease_ttl + 500ms, GetParam(), SafetyRule::void_late_write);
   EXPECT_FALSE(has_no_violation(outcome.run));
+}
+
+// Only the reply's Date can reveal the lapse: the stamp is that of the request's arrival.
+TEST(SuspendedHolderTest, DoesNotAcknowledgeAWriteAppliedAfterTheLease) {
+  std::uint64_t late_count = 0;
+  for (Duration delay = 3s; delay < 5s; delay += 20ms) {
+    Scenario scenario = make_pair_scenario(/*is_following=*/false);
+    scenario.seed = delay / 1ms;
+    scenario.bucket.bucket.has_arrival_stamps = true;
+    SimulatedCluster cluster(scenario);
+    LivenessChecker liveness(cluster);
+    RunResult result = cluster.run_script([&]() -> Task<> {
+      constexpr Duration kStandstill = 600ms;
+      co_await start_members(cluster, liveness);
+      Server& holder = cluster.get_servers().front();
+      // Writes at different fractions of a second narrow the holder's bounds on the store's clock.
+      for (int index = 0; index < 20; ++index) {
+        co_await cluster.get_runtime().sleep_for(draw_duration(cluster.get_random(), 50ms, 400ms));
+        Write write = make_insert(std::to_string(index), index);
+        EXPECT_TRUE(co_await attempt_write(cluster, holder, write));
+      }
+      holder.process.pause_for(kStandstill);
+      holder.process.shift_monotonic_clock(-kStandstill);
+      holder.history.clock_standstill = kStandstill;
+      cluster.get_bucket().add_fault({.kind = FaultKind::stall,
+                                      .duration = kStandstill + delay,
+                                      .access_key = holder.get_name(),
+                                      .key_prefix = "heads/",
+                                      .operations = {FaultOperation::put},
+                                      .delay = delay});
+      Write write = make_insert("late", 100);
+      std::ignore = co_await attempt_write(cluster, holder, write);
+      co_await liveness.check_recovery();
+    });
+    EXPECT_TRUE(has_no_violation(result)) << "delay=" << to_seconds(delay);
+    late_count += result.probe_counts["late_batch"];
+  }
+  EXPECT_GT(late_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sequels, LateWriteTest,
