@@ -19,7 +19,8 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
   return self;
 }
 
-AgentThread::~AgentThread() {
+void AgentThread::stop() {
+  if (std::exchange(is_stopped_, true)) return;
   stop_runtime(runtime_, [this] {
     if (connection_) connection_->close();
   });

@@ -9,10 +9,10 @@
 
 namespace blobpool::clickhouse {
 
-/// Runs a SchemaAgent on its own thread, until it is destroyed.
+/// Runs a SchemaAgent on its own thread, until it is stopped.
 class AgentThread {
  public:
-  /// `view_host` and `member` must outlive the result.
+  /// `view_host` must exist until stop(), and `member` must outlive the result.
   static Result<std::unique_ptr<AgentThread>> start(const ConnectionOptions& options,
                                                     const std::filesystem::path& mount_directory,
                                                     filesystem::ViewHost& view_host,
@@ -21,7 +21,11 @@ class AgentThread {
   AgentThread() = default;
   AgentThread(const AgentThread&) = delete;
   AgentThread& operator=(const AgentThread&) = delete;
-  ~AgentThread();
+  ~AgentThread() { stop(); }
+
+  /// Ends the agent and its thread. The threads that it has called can still use its executor, so
+  /// destroy this object only after each of them has ended or has completed a later call.
+  void stop();
 
   /// Thread-safe.
   Task<Result<api::ClickHouseStatusDocument>> get_status();
@@ -35,6 +39,7 @@ class AgentThread {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<SchemaAgent> agent_;
   std::unique_ptr<TableRestorer> restorer_;
+  bool is_stopped_ = false;
 };
 
 }  // namespace blobpool::clickhouse

@@ -1,5 +1,6 @@
 #include "fuse/mount.h"
 
+#include <boost/asio/system_executor.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_future.hpp>
 
@@ -41,7 +42,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
       }
       disk_->close();
     });
-    asio::co_spawn(runtime_.get_executor(), remove_listener, asio::use_future).get();
+    // The member's thread uses its caller's executor until just after a call has completed. This
+    // last call follows all such uses of thread_, and has an executor that is never destroyed.
+    asio::co_spawn(Executor(asio::system_executor()), remove_listener, asio::use_future).get();
     workers_.join();
     thread_.stop();
   }

@@ -127,6 +127,9 @@ Daemon::~Daemon() {
   if (gateway_server_) gateway_server_->stop(0s);
   if (server_) server_->stop(kFinalReplyTimeout);
   threads_.stop();
+  // The agent's executor must outlive the mount's thread, and the mount's last call to the member.
+  if (schema_agent_) schema_agent_->stop();
+  mount_.reset();
 }
 
 Status Daemon::start_services() {
