@@ -1,5 +1,6 @@
 """What the tests of the mount share."""
 
+import errno
 import os
 import stat
 from contextlib import contextmanager
@@ -51,7 +52,9 @@ def wait_for_files(directory, files):
     def has_files():
         try:
             return read_files(directory) == files
-        except FileNotFoundError:
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ESTALE):
+                raise
             return False
 
     wait_until(has_files, f"{directory} has the expected files")

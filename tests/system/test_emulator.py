@@ -1,6 +1,7 @@
 """The emulator's faults, statistics and storage options, over HTTP."""
 
 import hashlib
+import socket
 import struct
 import time
 
@@ -146,8 +147,12 @@ def test_objects_in_memory_survive_refused_connections(start_cluster):
     emulator = start_cluster(initialize=False).emulator
     client = emulator.make_s3_client()
     put_body(client, "key", b"body")
-    with emulator.refuse_connections(), pytest.raises(EndpointConnectionError):
-        client.head_object(Bucket=BUCKET, Key="key")
+    with socket.create_connection(("127.0.0.1", emulator.port.number), timeout=60) as connection:
+        put_body(emulator.make_s3_client(), "accepted after the connection")
+        with emulator.refuse_connections():
+            assert connection.recv(1) == b""
+            with pytest.raises(EndpointConnectionError):
+                emulator.make_s3_client().head_object(Bucket=BUCKET, Key="key")
     assert client.get_object(Bucket=BUCKET, Key="key")["Body"].read() == b"body"
 
 

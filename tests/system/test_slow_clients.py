@@ -27,8 +27,7 @@ MEMORY_ARGUMENTS = ["--memory-limit", f"{MEMORY_LIMIT_MIB}MiB"]
 
 
 def count_spool_files(member):
-    paths = [path.resolve() for path in Path(f"/proc/{member.pid}/fd").iterdir()]
-    return sum(path.name.startswith("spool-") for path in paths)
+    return sum(path.name.startswith("spool-") for path in member.list_open_paths())
 
 
 def check_other_requests(factory, name):

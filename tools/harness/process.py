@@ -7,6 +7,7 @@ import socket
 import subprocess
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from harness.waiting import wait_until
@@ -115,7 +116,14 @@ class ServerProcess:
         return self.wait_for_exit(timeout)
 
     def pause(self) -> None:
+        """Returns when every thread has stopped, which is later than the signal's delivery."""
         self.send_signal(signal.SIGSTOP)
+        options = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+        wait_until(
+            lambda: not self.is_running() or os.waitid(os.P_PID, self.pid, options),
+            f"{self.log_path.stem} has stopped",
+            interval=0.001,
+        )
 
     def resume(self) -> None:
         self.send_signal(signal.SIGCONT)
@@ -137,6 +145,13 @@ class ServerProcess:
         if not self.is_running():
             status = self._runs[-1].returncode
             raise RuntimeError(f"exit status {status}\n{self.format_log_tail()}")
+
+    def list_open_paths(self) -> list[Path]:
+        paths = []
+        for descriptor in Path(f"/proc/{self.pid}/fd").iterdir():
+            with suppress(FileNotFoundError):  # The process has closed it meanwhile.
+                paths.append(descriptor.readlink())
+        return paths
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace") if self._runs else ""
