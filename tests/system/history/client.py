@@ -13,6 +13,7 @@ from history.endpoint import Endpoint
 from history.model import Query, Table
 from history.operations import Operation, TableLog
 from history.records import History, Outcome, Read
+from history.topology import make_table_name
 
 RETRY_DELAY_SECONDS = 0.2
 
@@ -54,7 +55,11 @@ class RecordingClient:
         self, origin: str, source: TableLog | None = None, kind: str = "table"
     ) -> TableLog:
         """Promotions cover only the tables with kind="table"."""
-        name = source.table.name if source else f"{origin}-{kind}-{next(self._table_indexes)}"
+        name = (
+            source.table.name
+            if source
+            else make_table_name(origin, kind, next(self._table_indexes))
+        )
         log = TableLog(Table(origin, name), origin, origin, source=source)
         self.logs.append(log)
         return log

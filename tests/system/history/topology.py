@@ -19,6 +19,15 @@ def has_sequential_client(table: str) -> bool:
     return not (table.startswith(SCENARIO_PREFIX) or table.endswith(RACE_TABLE_SUFFIX))
 
 
+def make_table_name(origin: str, kind: str, index: int) -> str:
+    """A probe's `index` is in letters, so that no pattern with a digit selects its table.
+
+    With such a rule, a probe would overtake its writer's other tables, which come through a relay.
+    """
+    letters = str(index).translate(str.maketrans("0123456789", "abcdefghij"))
+    return f"{origin}-{kind}-{letters if kind == 'probe' else index}"
+
+
 def make_follow_rules(writer_count: int, reader_count: int) -> dict[str, list[str]]:
     """Returns the rules by member. Every writer and reader gets every table of every writer.
 
