@@ -67,8 +67,8 @@ def make_promoted_listing(member: str, time: float, *parts: str, is_final: bool 
     return Read(PROMOTED_TABLE, LIST_PARTS, exchange, answer, is_final=is_final)
 
 
-def make_refused_summary(time: float) -> Read:
-    exchange = make_exchange("reader", time, Outcome.REFUSED)
+def make_refused_summary(time: float, member: str = "indirect", code: str = "unproven") -> Read:
+    exchange = dataclasses.replace(make_exchange(member, time, Outcome.REFUSED), detail=f'"{code}"')
     return Read(TABLE, Query(QueryKind.SUMMARY), exchange, min_version=1)
 
 

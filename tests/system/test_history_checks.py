@@ -207,6 +207,14 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         add_read(make_refused_summary(66)),
         Promise.NO_REMEMBERED_ERROR,
     ),
+    "direct_follower_refuses_a_listing_before_the_repair": (
+        add_read(make_refused_summary(60, member="reader")),
+        Promise.NO_REMEMBERED_ERROR,
+    ),
+    "listing_has_another_error_before_the_repair": (
+        add_read(make_refused_summary(60, code="not_mounted")),
+        Promise.NO_REMEMBERED_ERROR,
+    ),
     "no_mutation_conflicts": (set_field("mutation_races", []), Promise.COVERAGE),
     "restart_reverts_the_follow_rules": (
         set_field("changed_follow_rules", {"reader": ["writer:e*"]}),

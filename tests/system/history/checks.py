@@ -31,9 +31,13 @@ def find_violations(history: History) -> list[Violation]:
     ]
 
 
-def _check_follow_rules(history: History) -> Iterator[Violation]:
+def _get_final_rules(history: History) -> dict[str, tuple[str, ...]]:
     live_samples = (sample for sample in history.status_samples if sample.state == "live")
-    final_rules = {sample.exchange.member: sample.follow_rules for sample in live_samples}
+    return {sample.exchange.member: sample.follow_rules for sample in live_samples}
+
+
+def _check_follow_rules(history: History) -> Iterator[Violation]:
+    final_rules = _get_final_rules(history)
     for member, expected_rules in history.changed_follow_rules.items():
         if (rules := sorted(final_rules[member])) != expected_rules:
             yield Violation(Promise.DURABLE_FOLLOW_RULES, f"{member=}, {rules=}, {expected_rules=}")
@@ -108,18 +112,30 @@ def _check_errors(history: History) -> Iterator[Violation]:
 
 
 def _list_reads_of_damaged_source(history: History) -> set[Exchange]:
-    """Returns the refused listings of all tables with min_position, while a head was corrupt.
+    """Returns the listings of all tables that got `unproven` while a source's head was corrupt.
 
-    They depend on every source, since any can relay the position. No other request may fail.
+    Unless a member follows all tables of min_position's writer, such a listing depends on every
+    source, since any can relay the position. No other request may fail.
     """
     started_at, ended_at = history.damage_interval
+    writers: dict[Table, set[str]] = defaultdict(set)
+    for write in history.writes:
+        if write.is_acknowledged:
+            writers[write.table].add(write.member)
+    final_rules = _get_final_rules(history)
+
+    def needs_relay(read: Read) -> bool:
+        member = read.exchange.member
+        return not writers[read.table] <= {member, *final_rules.get(member, ())}
+
     return {
         read.exchange
         for read in history.reads
         if read.query.kind == QueryKind.SUMMARY
         and read.min_version
         and read.exchange.outcome == Outcome.REFUSED
-        and read.exchange.has_reply
+        and '"unproven"' in read.exchange.detail
+        and needs_relay(read)
         and read.exchange.ended_at > started_at
         and read.exchange.started_at < ended_at
     }
