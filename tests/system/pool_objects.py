@@ -23,10 +23,19 @@ def flip_bit(cluster, key):
     write_object(cluster, key, bytes(content))
 
 
-def get_head_key(cluster, member_name):
+def get_member_info(cluster, member_name):
     listing = json.loads(cluster.run_cli("member", "ls", "--json", *cluster.pool_arguments).stdout)
     (member,) = (member for member in listing["members"] if member["name"] == member_name)
-    return f"{POOL_PREFIX}/heads/{member['namespace_id']}"
+    return member
+
+
+def get_head_key(cluster, member_name):
+    return f"{POOL_PREFIX}/heads/{get_member_info(cluster, member_name)['namespace_id']}"
+
+
+def inspect_object(cluster, key):
+    """Returns the JSON text of the decoded object."""
+    return cluster.run_cli("inspect", key, *cluster.pool_arguments).stdout
 
 
 def insert_and_list_blobs(cluster, member, part, files):

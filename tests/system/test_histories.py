@@ -6,20 +6,8 @@ import pytest
 
 from blobpool import Relink, TransientError
 from harness import make_part_files, wait_until
-from harness.stores import BUCKET
 from pool_checks import assert_members_hold, collect_dead_blobs, list_all_parts, wait_for_parts
-
-
-def get_head_key(position):
-    return f"pool/heads/{position.split('-')[0]}"
-
-
-def read_object(cluster, key):
-    return cluster.store.make_s3_client().get_object(Bucket=BUCKET, Key=key)["Body"].read()
-
-
-def write_object(cluster, key, content):
-    cluster.store.make_s3_client().put_object(Bucket=BUCKET, Key=key, Body=content)
+from pool_objects import get_head_key, read_object, write_object
 
 
 def insert_part(member, table, part, seed=None, **options):
@@ -33,7 +21,8 @@ def get_status(member):
 def test_follower_converges_to_a_restored_head(cluster):
     writer = cluster.start_member("writer")
     follower = cluster.start_member("follower", follow=["writer"])
-    key = get_head_key(insert_part(writer, "t", "a"))
+    insert_part(writer, "t", "a")
+    key = get_head_key(cluster, "writer")
     saved_head = read_object(cluster, key)
     insert_part(writer, "t", "b", "lost", replace=["a"])
     insert_part(writer, "t", "c", "lost")
@@ -110,7 +99,8 @@ def test_follower_recovers_shown_parts_from_a_dropped_source(start_cluster):
 def test_damaged_source_affects_only_its_tables(cluster):
     writer = cluster.start_member("writer")
     follower = cluster.start_member("follower", follow=["writer"])
-    key = get_head_key(insert_part(writer, "followed", "p"))
+    insert_part(writer, "followed", "p")
+    key = get_head_key(cluster, "writer")
     wait_for_parts(follower, {("followed", "p")})
     writer.terminate()
     write_object(cluster, key, read_object(cluster, key)[:-1])

@@ -5,9 +5,9 @@ import subprocess
 
 import pytest
 
-from harness import POOL_PREFIX, make_environment, wait_until
+from harness import make_environment, wait_until
 from harness.process import BIN_DIRECTORY
-from pool_objects import get_head_key
+from pool_objects import get_head_key, inspect_object
 
 REF_COUNT = 20_000
 NODE_PREFIX = "pool/logs/shared/"
@@ -21,13 +21,12 @@ def writer(cluster):
     command += ["--ref-count", str(REF_COUNT), "--table-count", "1", "--content-count", "64"]
     subprocess.run(command, env=make_environment(cluster.store.get_credentials()), check=True)
     member = cluster.start_member("writer", arguments=["--no-gc"])
-    key = get_head_key(cluster, "writer").removeprefix(f"{POOL_PREFIX}/")
+    key = get_head_key(cluster, "writer")
 
     def has_checkpoint():
         # The log becomes a checkpoint when it leaves the retention window.
         member.client.collect_garbage()
-        head = cluster.run_cli("inspect", key, *cluster.pool_arguments).stdout
-        return re.search(r"ref_count\W+[1-9]\d{4}", head)
+        return re.search(r"ref_count\W+[1-9]\d{4}", inspect_object(cluster, key))
 
     # An earlier follower would replay the log, and share no node.
     wait_until(has_checkpoint, "the head names a checkpoint of at least 10,000 refs")

@@ -5,19 +5,17 @@ import json
 import pytest
 
 from blobpool import TransientError
-from harness import BUCKET, POOL_PREFIX, make_part_files, wait_until
+from harness import BUCKET, make_part_files, wait_until
 from pool_checks import assert_members_hold, wait_for_parts
+from pool_objects import get_head_key, get_member_info, inspect_object
 
 FILES_BY_PART = {("events", name): make_part_files(name) for name in ("first", "second")}
 
 
-def get_writer_info(cluster):
-    report = json.loads(cluster.run_cli("member", "ls", "--json", *cluster.pool_arguments).stdout)
-    return next(member for member in report["members"] if member["name"] == "writer")
-
-
-def get_head_key(cluster):
-    return f"{POOL_PREFIX}/heads/{get_writer_info(cluster)['namespace_id']}"
+def wait_for_expiry(cluster):
+    wait_until(
+        lambda: get_member_info(cluster, "writer")["state"] == "expired", "expiry", interval=0.5
+    )
 
 
 def wait_for_renewal(cluster, head_key):
@@ -37,14 +35,14 @@ def test_acknowledged_insert_survives_a_copy_of_the_head_onto_itself(cluster, is
     members = [writer]
     if is_followed:
         members.append(cluster.start_member("follower", follow=["writer"], arguments=["--no-gc"]))
-    head_key = get_head_key(cluster)
+    head_key = get_head_key(cluster, "writer")
     head_writes = {"key_prefix": head_key, "operations": ["conditional_put"]}
     wait_for_renewal(cluster, head_key)
     fault_id = cluster.emulator.add_fault("throttle", skip_count=1, **head_writes)
     writer.client.insert_part("events", "first", FILES_BY_PART["events", "first"])
     wait_for_parts(members[-1], [("events", "first")])
     writer.kill()
-    wait_until(lambda: get_writer_info(cluster)["state"] == "expired", "expiry", interval=0.5)
+    wait_for_expiry(cluster)
     cluster.store.make_s3_client().copy_object(
         Bucket=BUCKET, Key=head_key, CopySource=f"{BUCKET}/{head_key}", MetadataDirective="REPLACE"
     )
@@ -65,9 +63,9 @@ def test_acknowledged_insert_survives_a_copy_of_the_head_onto_itself(cluster, is
 def test_write_that_lands_after_the_lapse_is_void(start_cluster, stamp_kind):
     cluster = start_cluster(emulator_arguments=["--last-modified", stamp_kind])
     writer = cluster.start_member("writer", arguments=["--no-gc"])
-    head_key = get_head_key(cluster)
+    head_key = get_head_key(cluster, "writer")
     head_writes = {"key_prefix": head_key, "operations": ["conditional_put"]}
-    initial_sequence = get_writer_info(cluster)["sequence"]
+    initial_sequence = get_member_info(cluster, "writer")["sequence"]
     wait_for_renewal(cluster, head_key)
     with (
         cluster.emulator.inject_fault("stall", delay_seconds=11, max_count=1, **head_writes),
@@ -75,11 +73,12 @@ def test_write_that_lands_after_the_lapse_is_void(start_cluster, stamp_kind):
     ):
         with pytest.raises(TransientError, match="outcome_unknown"):
             writer.make_client(retry_timeout=0).insert_part("events", "late", {"data": b"late"})
-        wait_until(lambda: get_writer_info(cluster)["state"] == "expired", "expiry", interval=0.5)
-        inspect = ["inspect", head_key.removeprefix(f"{POOL_PREFIX}/"), *cluster.pool_arguments]
-        wait_until(lambda: "commit_deadline" in cluster.run_cli(*inspect).stdout, "the write lands")
+        wait_for_expiry(cluster)
+        wait_until(
+            lambda: "commit_deadline" in inspect_object(cluster, head_key), "the write lands"
+        )
 
     writer.wait_until_live()
-    assert "ABANDONED" in cluster.run_cli(*inspect).stdout
-    assert get_writer_info(cluster)["sequence"] == initial_sequence
+    assert "ABANDONED" in inspect_object(cluster, head_key)
+    assert get_member_info(cluster, "writer")["sequence"] == initial_sequence
     assert_members_hold([writer, cluster.start_member("follower", follow=["writer"])], {})
