@@ -23,8 +23,9 @@ ifdef SANITIZER
   CTEST_OPTIONS ?= --exclude-regex SafetyRuleTest
   TEST_SUITES := test-unit test-system
   export BLOBPOOL_SIMULATION_SEEDS ?= 50
-  # The prebuilt libprotobuf grows a RepeatedField without updating the annotations of its header.
-  export ASAN_OPTIONS ?= detect_container_overflow=0
+  # The prebuilt libprotobuf grows a RepeatedField without updating the annotations of its header,
+  # and the prebuilt Abseil reuses a hash table's slot without undoing its header's poisoning.
+  export ASAN_OPTIONS ?= detect_container_overflow=0:allow_user_poisoning=0
   export UBSAN_OPTIONS ?= print_stacktrace=1
   export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 else
@@ -99,13 +100,14 @@ test: build test-tools
 	@$(MAKE) --no-print-directory --keep-going --output-sync=target -j $(SUITE_JOBS) \
 	  --assume-old=build $(TEST_SUITES)
 
-# The unit tests and the simulator. With MAKEFLAGS, ctest would share the job slots of `make test`.
+# These two suites use every core, so they yield to the system tests, whose leases are in real time.
+# With MAKEFLAGS, ctest would share the job slots of `make test`.
 test-unit: build
-	MAKEFLAGS= ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure \
+	MAKEFLAGS= nice ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOBS) --output-on-failure \
 	  $(CTEST_OPTIONS)
 
 test-models: toolchain
-	@if [ -n "$$CI" ] || command -v spin > /dev/null; then spec/check.sh; \
+	@if [ -n "$$CI" ] || command -v spin > /dev/null; then nice spec/check.sh; \
 	else echo "SKIPPED: the protocol models, because spin is not installed; see CONTRIBUTING.md"; fi
 
 test-system: build test-tools
@@ -147,11 +149,19 @@ lint-python: test-tools
 	@$(if $(TYPED_PYTHON_FILES),mypy $(TYPED_PYTHON_FILES))
 
 # clang-tidy 22 skips system headers, which makes it four times as fast as the compiler's version.
-# It cannot read that version's precompiled header, so it gets a compilation database without it.
+# It cannot read that version's precompiled header, so clang 22 builds another, which halves its time.
+PRECOMPILED_HEADER := src/base/CMakeFiles/blobpool_base.dir/cmake_pch.hxx.pch
+LINT_DIRECTORY := $(abspath $(BUILD_DIRECTORY))/lint
+LINT_COMPILER = $(TEST_TOOLS)/bin/clang++-22 --gcc-toolchain=$(TOOLCHAIN) \
+  --config $(TOOLCHAIN)/bin/*-clang++.cfg
+USE_LINT_HEADER := s|[^ "]*$(PRECOMPILED_HEADER)|$(LINT_DIRECTORY)/header.pch|g
+
 lint-cpp: configure test-tools
 	cmake --build $(BUILD_DIRECTORY) --target generated_sources
-	@mkdir -p $(BUILD_DIRECTORY)/lint
-	@sed -E 's/ -Xclang -include-pch -Xclang [^ ]+//' $(BUILD_DIRECTORY)/compile_commands.json \
-	  > $(BUILD_DIRECTORY)/lint/compile_commands.json
+	@mkdir -p $(LINT_DIRECTORY)
+	@ninja -C $(BUILD_DIRECTORY) -t commands -s $(PRECOMPILED_HEADER) | \
+	  sed 's|^.*/clang++ |$(LINT_COMPILER) |; $(USE_LINT_HEADER)' | sh -e
+	@sed '$(USE_LINT_HEADER)' $(BUILD_DIRECTORY)/compile_commands.json \
+	  > $(LINT_DIRECTORY)/compile_commands.json
 	@printf '%s\n' $(CXX_SOURCES) | xargs -r -n 1 -P $(JOBS) $(TEST_TOOLS)/bin/clang-tidy --quiet \
-	  -p $(BUILD_DIRECTORY)/lint --extra-arg=-fno-caret-diagnostics
+	  -p $(LINT_DIRECTORY) --extra-arg=-fno-caret-diagnostics

@@ -47,7 +47,7 @@ def pytest_configure():
 
 def pytest_collection_modifyitems(items):
     """Starts the long tests first. A worker takes two tests at a time, so they alternate."""
-    long_items = [item for item in items if item.get_closest_marker("fleet")]
+    long_items = [item for item in items if item.get_closest_marker("long")]
     for index, item in enumerate(long_items):
         items.remove(item)
         items.insert(2 * index, item)

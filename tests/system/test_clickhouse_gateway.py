@@ -133,6 +133,7 @@ def find_complete_batches(server):
 
 @pytest.mark.fleet
 @pytest.mark.parametrize("disk_type", ["s3", "s3_plain_rewritable"])
+@pytest.mark.long
 def test_acknowledged_rows_survive_a_storm_and_a_killed_member(
     start_cluster, start_clickhouse, disk_type
 ):

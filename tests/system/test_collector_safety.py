@@ -23,6 +23,8 @@ from pool_checks import assert_members_hold, collect_dead_blobs
 from raw_api import send_request
 
 PART_SIZE = 400_000
+# The cases of one test divide the requests of a round among them.
+SHARD_COUNT = 3
 
 
 def make_files(seed):
@@ -158,17 +160,23 @@ def pause_collection(cluster, request_index, run_successor):
 
 
 @pytest.mark.fleet
-@pytest.mark.timeout(1200)
-def test_leader_that_is_paused_and_deposed_at_each_request_loses_nothing(start_cluster):
+@pytest.mark.long
+@pytest.mark.parametrize("first_index", range(SHARD_COUNT))
+def test_leader_that_is_paused_and_deposed_at_each_request_loses_nothing(
+    start_cluster, first_index
+):
     cluster = start_cluster(lease_ttl="5s")
     writer = cluster.start_member("writer", arguments=["--no-gc"])
     files_by_part = {}
-    for index in itertools.count():
+    for step, index in enumerate(itertools.count(first_index - 2 * SHARD_COUNT, SHARD_COUNT)):
         # Each round has blobs to delete, and their bytes are inserted again while it is stalled.
-        writer.client.insert_part("t", "dropped", make_files(index))
+        writer.client.insert_part("t", "dropped", make_files(step))
         writer.client.drop_part("t", "dropped")
+        if index < 0:  # The first two rounds delete nothing.
+            writer.client.collect_garbage()
+            continue
 
-        def run_successor(seed=index - 2):
+        def run_successor(seed=step - 2):
             writer.client.insert_part("t", str(seed), make_files(seed))
             files_by_part["t", str(seed)] = make_files(seed)
             writer.client.collect_garbage()

@@ -77,6 +77,7 @@ def start_members(cluster):
 
 
 @pytest.mark.fleet
+@pytest.mark.long
 @pytest.mark.parametrize("store", ["emulator", "minio"])
 def test_acknowledged_parts_survive_a_cold_restart_and_are_reclaimed(start_cluster, store):
     cluster = start_cluster(store=store, latency="s3")

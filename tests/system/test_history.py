@@ -27,6 +27,7 @@ COMMON_NAMES = {
 
 
 @pytest.mark.fleet
+@pytest.mark.long
 @pytest.mark.timeout(1200)
 @pytest.mark.parametrize(("stamp", "takeover_timeout"), [("applied", None), ("arrival", "3s")])
 def test_promises_hold_under_every_fault(start_cluster, stamp, takeover_timeout):
@@ -44,4 +45,5 @@ def test_promises_hold_under_every_fault(start_cluster, stamp, takeover_timeout)
     options = RunOptions(LEASE_TTL_SECONDS, mean_delay=0.1, is_selected=is_selected)
     history = LocalRunner(fleet, options).record_history()
     history.save(cluster.directory / "history.jsonl.gz")
-    assert [str(violation) for violation in find_violations(history)[:10]] == []
+    if violations := find_violations(history):
+        pytest.fail("\n".join(map(str, violations[:10])))
