@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=900)
     parser.add_argument("--rate", type=float, default=10_000, help="parts per second")
+    parser.add_argument("--readers", type=int, default=READER_COUNT)
     parser.add_argument("--part-size", default="1KB")
     parser.add_argument("--merge-share", default="0.18", help="below 0.2 the pool grows")
     parser.add_argument("--grace", default="60s")
@@ -60,6 +61,7 @@ def observe_rounds(leader: Member, load: Future[Report]) -> list[Report]:
             rounds[generation] = {key: entry[key] for key in keys} | {
                 "garbage_age_seconds": drop_time and round(now - drop_time),
                 "peak_memory_mib": get_peak_memory_mib(leader),
+                "memory_mib": get_memory_mib(leader),
             }
             if entry["error"]:
                 raise RuntimeError(entry["error"])
@@ -82,7 +84,7 @@ def main() -> None:
         )
         with settings.create_cluster() as cluster, ThreadPoolExecutor(1) as executor:
             writers, readers = cluster.start_fleet(
-                WRITER_COUNT, READER_COUNT, arguments=settings.serve_arguments
+                WRITER_COUNT, arguments.readers, arguments=settings.serve_arguments
             )
             leader = writers[0]
             if arguments.leader == "separate":
