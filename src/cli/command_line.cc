@@ -30,6 +30,24 @@ Status run_to_completion(Task<Status> task) {
   }
 }
 
+/// An unset shell variable must not select the live tables, all tables, or another store. CLI11
+/// would also take the argument after "--name=" for its value.
+Status check_empty_arguments(std::span<char*> arguments) {
+  bool has_options = true;
+  for (std::size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view argument = arguments[index];
+    if (argument.empty()) {
+      return make_usage_error(
+          fmt::format("the argument after {:?} is empty", std::string_view(arguments[index - 1])));
+    }
+    if (has_options && argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      return make_usage_error(fmt::format("the value of {:?} is empty", argument));
+    }
+    has_options = has_options && argument != "--";
+  }
+  return {};
+}
+
 }  // namespace
 
 void CommandContext::print_result(const json::value& document, std::string_view text) const {
@@ -72,13 +90,19 @@ CLI::App& CommandLine::add_group(const std::string& name, const std::string& des
 
 int CommandLine::run(int argument_count, char** arguments) {
   context_.arguments = std::span(arguments, argument_count);
+  const auto report_usage_error = [this](const Error& error) {
+    context_.is_json = std::ranges::contains(context_.arguments, std::string_view("--json"));
+    return report_error(error);
+  };
+  if (const Status status = check_empty_arguments(context_.arguments); !status)
+    return report_usage_error(status.error());
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::Success& request) {
     return root_.exit(request);
   } catch (const CLI::ParseError& error) {
-    context_.is_json = std::ranges::contains(context_.arguments, std::string_view("--json"));
-    return report_error(make_usage_error(fmt::format("{} (see --help)", error.what())).error());
+    return report_usage_error(
+        make_usage_error(fmt::format("{} (see --help)", error.what())).error());
   }
   const CLI::App* command = &root_;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();

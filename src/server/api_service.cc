@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/clock.h"
 #include "base/log.h"
@@ -40,6 +41,26 @@ Status check_parameter_names(const Route& route, const http::Target& target) {
                       route.method, route.pattern, name,
                       absl::StrJoin(route.parameter_names, ", "));
   }
+  return {};
+}
+
+/// A client's unset variable must not select the live tables, all tables, or no position.
+Status check_empty_values(const ApiRequest& request) {
+  static constexpr auto kSelectors =
+      std::to_array<std::string_view>({"after", "base", "min_position", "name", "origin", "remove",
+                                       "replace", "snapshot", "table", "to_table"});
+  const auto make_empty_error = [](std::string_view kind, std::string_view name) {
+    return make_error(ErrorCode::invalid_argument, "the {} {:?} is empty", kind, name);
+  };
+  for (const auto& [name, value] : request.target.parameters) {
+    if (value.empty() && std::ranges::contains(kSelectors, name))
+      return make_empty_error("parameter", name);
+  }
+  for (const auto& [name, value] : request.variables) {
+    if (value.empty()) return make_empty_error("path segment", name);
+  }
+  if (request.message.headers.find(api::kIdempotencyKeyHeader) == "")
+    return make_empty_error("header", api::kIdempotencyKeyHeader);
   return {};
 }
 
@@ -86,6 +107,7 @@ Task<ApiResult> ApiService::run_route(const Route& route, const ApiRequest& requ
     CO_RETURN_IF_ERROR(access_policy_.load()->check_request(request.message.headers, is_write));
   }
   if (is_write) CO_RETURN_IF_ERROR(check_parameter_names(route, request.target));
+  CO_RETURN_IF_ERROR(check_empty_values(request));
   if (!route.is_drained) co_return co_await route.handler(request);
 
   const DrainGate::Ticket ticket = drain_gate_.admit_request();

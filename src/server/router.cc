@@ -46,7 +46,11 @@ std::string ApiRequest::get_header(std::string_view name) const {
 
 Result<bool> ApiRequest::get_flag(std::string_view name) const {
   const std::string_view value = target.find_parameter(name).value_or("false");
-  if (value.empty() || value == "true" || value == "1") return true;
+  // "?name=" is what a client's unset variable gives.
+  const std::vector<std::string_view> pieces =
+      absl::StrSplit(message.target, absl::ByAnyChar("?&"));
+  const bool is_bare = value.empty() && std::ranges::contains(pieces, name);
+  if (is_bare || value == "true" || value == "1") return true;
   if (value == "false" || value == "0") return false;
   return make_error(ErrorCode::invalid_argument, "{}={:?} is not true or false", name, value);
 }

@@ -23,7 +23,7 @@ struct ApiRequest {
   /// Both return "" if the request has no such parameter or header.
   [[nodiscard]] std::string get_parameter(std::string_view name) const;
   [[nodiscard]] std::string get_header(std::string_view name) const;
-  /// False if absent. Accepts "", "true", "1", "false" and "0".
+  /// False if absent. Accepts the bare name, "true", "1", "false" and "0".
   [[nodiscard]] Result<bool> get_flag(std::string_view name) const;
   [[nodiscard]] Result<std::uint64_t> get_number(std::string_view name,
                                                  std::uint64_t default_value) const;

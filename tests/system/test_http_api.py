@@ -102,7 +102,7 @@ def test_bad_requests_name_their_cause(member):
     tar = make_tar(FILES)
     for method, target, cause in [
         ("PUT", f"/v1/tables/{'n' * 1025}/parts/p", "1025 bytes"),
-        ("PUT", "/v1/tables//parts/p", "0 bytes"),
+        ("PUT", "/v1/tables//parts/p", "is empty"),
         ("PUT", "/v1/tables/t/parts/%FF", "UTF-8"),
         ("PUT", "/v1/tables/%00t/parts/p", "NUL"),
         ("PUT", "/v1/tables/t/parts/%zz", "percent-encoding"),

@@ -103,7 +103,7 @@ def test_restore_under_another_name_is_idempotent(cluster, client):
 def test_invalid_restore_and_its_dry_run_fail_without_effect(cluster, client):
     for options, error_type, message in [
         ({"table": "event"}, NotFoundError, "has no table=event"),
-        ({"table": ""}, InvalidArgumentError, "0 bytes"),
+        ({"table": ""}, InvalidArgumentError, "is empty"),
         ({"to_table": "copy"}, InvalidArgumentError, "requires a table"),
         ({"table": "events", "to_table": "other"}, ConflictError, "to_table=other exists"),
     ]:

@@ -119,11 +119,6 @@ Task<Status> delete_snapshot(const CommandContext& context, const api::Client& c
   co_return Status();
 }
 
-/// An unset shell variable must not widen a restore to all tables.
-std::string check_not_empty(const std::string& name) {
-  return name.empty() ? "the name is empty" : "";
-}
-
 }  // namespace
 
 void add_snapshot_commands(CommandLine& command_line) {
@@ -147,12 +142,9 @@ void add_snapshot_commands(CommandLine& command_line) {
 
   CLI::App& restore =
       add_action("restore", "Make the snapshot's tables equal to it", restore_snapshot);
-  restore.add_option("--table", arguments->table, "Only this table")
-      ->type_name("TABLE")
-      ->check(check_not_empty);
+  restore.add_option("--table", arguments->table, "Only this table")->type_name("TABLE");
   restore.add_option("--to-table", arguments->to_table, "Restore the table under this unused name")
-      ->type_name("TABLE")
-      ->check(check_not_empty);
+      ->type_name("TABLE");
   restore
       .add_option("--origin", arguments->origin,
                   "Restore the content that this member gave each conflicted part")

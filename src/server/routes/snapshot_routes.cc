@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include "api/snapshot_documents.h"
-#include "blobpool/names.h"
 #include "clickhouse/agent_thread.h"
 #include "server/routes/clickhouse_routes.h"
 
@@ -39,11 +38,6 @@ Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& reque
                          .to_table = request.get_parameter("to_table"),
                          .origin = request.get_parameter("origin")};
   ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
-  // An empty value must not widen the restore to all tables.
-  for (const char* parameter : {"table", "to_table"}) {
-    if (const auto value = request.target.find_parameter(parameter))
-      RETURN_IF_ERROR(check_name(parameter, *value));
-  }
   return clickhouse::RestoreRequest{request.variables.at("name"),
                                     request.get_header(api::kIdempotencyKeyHeader),
                                     std::move(options)};

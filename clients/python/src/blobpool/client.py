@@ -10,7 +10,7 @@ from urllib.parse import quote
 from urllib3 import BaseHTTPResponse
 
 from blobpool import models
-from blobpool.errors import OutcomeUnknownError
+from blobpool.errors import OutcomeUnknownError, check_not_empty
 from blobpool.read_client import ReadClient, make_part_path, make_target
 from blobpool.tar_stream import PartFiles, TarStream
 
@@ -166,6 +166,7 @@ class Client(ReadClient):
         headers: Mapping[str, str],
         body: bytes | Iterable[bytes] | None = None,
     ) -> BaseHTTPResponse:
+        check_not_empty(idempotency_key=idempotency_key)
         key = idempotency_key or uuid.uuid4().hex
         try:
             return self._send_request(method, target, {**headers, "Idempotency-Key": key}, body)

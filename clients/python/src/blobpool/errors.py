@@ -65,6 +65,13 @@ _CODES_BY_STATUS = {
 }
 
 
+def check_not_empty(**arguments: str | None) -> None:
+    """Keeps an empty string from selecting the default that None selects."""
+    for name, value in arguments.items():
+        if value == "":
+            raise InvalidArgumentError("invalid_argument", f'the argument "{name}" is empty')
+
+
 def parse_error(status: int, body: bytes) -> BlobpoolError:
     """Converts an error reply of a member, or of a proxy in front of it, to an exception."""
     try:

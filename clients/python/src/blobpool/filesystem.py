@@ -11,7 +11,7 @@ from urllib.parse import unquote
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
 from blobpool.client import Client
-from blobpool.errors import NotFoundError
+from blobpool.errors import NotFoundError, check_not_empty
 
 Entry = dict[str, Any]
 
@@ -39,6 +39,7 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
         snapshot: str | None = None,
         **client_options: Any,
     ) -> None:
+        check_not_empty(url=url, server=server, snapshot=snapshot)
         super().__init__()
         self.snapshot = snapshot
         self.client = Client(

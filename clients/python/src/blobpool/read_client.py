@@ -12,7 +12,13 @@ from urllib.parse import quote, urlencode
 from urllib3 import BaseHTTPResponse
 
 from blobpool import models
-from blobpool.errors import BlobpoolError, ConflictError, OutcomeUnknownError, TransientError
+from blobpool.errors import (
+    BlobpoolError,
+    ConflictError,
+    OutcomeUnknownError,
+    TransientError,
+    check_not_empty,
+)
 from blobpool.transport import Backoff, Transport
 
 _STREAM_READ_SIZE = 1 << 20
@@ -32,6 +38,7 @@ class ReadClient:
         retry_timeout: float = 90,
         request_timeout: float = 120,
     ) -> None:
+        check_not_empty(url=url, ca_file=ca_file)
         self.url = url
         self._retry_timeout = retry_timeout
         token = os.environ.get("BLOBPOOL_TOKEN") if token is None else token
@@ -123,6 +130,7 @@ class ReadClient:
         All bytes come from one version of the file. Raises ConflictError if the file is replaced
         meanwhile, or differs from `etag`.
         """
+        check_not_empty(etag=etag)
         if offset < 0 or (length is not None and length < 0):
             raise ValueError(f"the range must not be negative: offset={offset}, length={length}")
         target = make_target(
