@@ -25,3 +25,17 @@ the delete lists leaves the rounds running. Safety does not depend on it: if it 
 object missing and is not published.
 
 The first version used the collector's request timeout of half a TTL, and failed in a 40 s storm.
+
+## Verifying the source
+
+The first version checked only the transfer, so it published a blob with a flipped bit. The key of a pack over 256 KiB
+is a hash of its chunks' hashes, so only manifests can verify it. These options were not timed either.
+
+| Option | Verdict |
+|---|---|
+| `fsck --deep` of the copy before publishing | Rejected: every run would read the whole pool. |
+| Compare the checksum that CopyObject returns | Rejected: the damaged object is then already in the copy, perhaps over a good one, and after a crash the next run takes it for verified. |
+| Verify first: combine the manifests' CRC-32Cs, and compare them with a HEAD or a download | Chosen. Whatever the copy has was verified, so resuming still needs no state. It costs a GET per new part and a HEAD per new blob. |
+
+Nothing maps a blob to its manifests, but the index has the bytes that they use in it. If the manifests that lie in missing
+blobs add up to that, no other manifest needs to be read.

@@ -38,6 +38,8 @@ struct GetRequest {
   /// A range that extends past the object's end is shortened; one that starts there is
   /// `invalid_range`.
   std::optional<ByteRange> range;
+  /// Asks for `stored_crc32c`, with a HEAD. The other fields of the reply are then unspecified.
+  bool is_checksum_only = false;
 };
 
 struct GetReply {
@@ -46,6 +48,8 @@ struct GetReply {
   std::string etag;
   WallTime last_modified;  ///< Truncated to seconds.
   StoreDate store_date;
+  /// The CRC-32C of the whole object, if the store keeps one.
+  std::optional<std::uint32_t> stored_crc32c;
 };
 
 struct CopySource {
@@ -133,6 +137,8 @@ class ObjectStore {
   /// True if the store has recently refused a conditional PUT because it overlapped another. A
   /// hedge of such a PUT then only costs money. Only a RequestScheduler tracks this.
   [[nodiscard]] virtual bool rejects_overlapping_writes() const { return false; }
+  /// When the store last failed or throttled requests. Only a RequestScheduler tracks this.
+  [[nodiscard]] virtual TimePoint get_last_unhealthy_time() const { return TimePoint::min(); }
 };
 
 }  // namespace blobpool

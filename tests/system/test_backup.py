@@ -1,5 +1,6 @@
 """`blobpool backup`, and members on the copy."""
 
+import base64
 import itertools
 import json
 import threading
@@ -8,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from clickhouse_checks import count_detached_parts, run_statements, summarize_table, wait_for_result
-from harness import BLOB_PREFIX, BUCKET, POOL_URL, make_part_files
+from harness import BLOB_PREFIX, BUCKET, POOL_URL, make_part_files, wait_until
 from harness.clickhouse_fleet import Fleet
+from pool_objects import flip_bit, get_head_key, insert_and_list_blobs, read_object, write_object
 
 COPY_URL = f"s3://{BUCKET}/copy"
 
@@ -43,7 +45,11 @@ def test_second_run_copies_only_the_churn_on_the_server(any_store_cluster):
 
     assert 3_000_000 < first["copied_bytes"] < 3_100_000
     assert 1_000_000 < second["copied_bytes"] < 1_100_000
-    assert first["downloaded_bytes"] == second["downloaded_bytes"] == 0
+    has_checksums = "ChecksumCRC32C" in cluster.store.make_s3_client().head_object(
+        Bucket=BUCKET, Key=min(cluster.store.list_objects(BLOB_PREFIX)), ChecksumMode="ENABLED"
+    )
+    for report in (first, second):
+        assert report["downloaded_bytes"] == (0 if has_checksums else report["copied_bytes"])
     copy = start_on_copy(cluster, "writer").client
     assert {name: copy.read_part("events", name) for name in parts} == parts
 
@@ -74,6 +80,68 @@ def test_missing_blob_fails_the_backup(cluster, member):
         "fsck", "--pool", COPY_URL, "--endpoint", cluster.store.url, check=False
     )
     assert "has not been completed" in result.stderr
+
+
+@pytest.mark.parametrize("is_same_store", [True, False])
+@pytest.mark.parametrize("size", [50_000, 1_000_000, 20_000_000])
+def test_damaged_blob_fails_every_run_until_it_is_restored(start_cluster, size, is_same_store):
+    cluster = start_cluster()
+    other = cluster if is_same_store else start_cluster(initialize=False)
+    target, url = (COPY_URL, COPY_URL) if is_same_store else (other, POOL_URL)
+    fsck_arguments = ["fsck", "--deep", "--json", "--pool", url, "--endpoint", other.store.url]
+    member = cluster.start_member("writer", arguments=["--no-gc"])
+    insert_and_list_blobs(cluster, member, "a", make_part_files("a"))
+    back_up(cluster, target)
+    keys = insert_and_list_blobs(cluster, member, "b", make_part_files("b", size=size))
+    head_key = get_head_key(cluster, "writer")
+    wait_until(lambda: len(read_object(cluster, head_key)) < 50_000, "the head carries no blob")
+    member.terminate()
+    key = max(keys, key=cluster.store.list_objects(BLOB_PREFIX).get)
+    content = read_object(cluster, key)
+    flip_bit(cluster, key)
+
+    for _ in range(2):
+        error = back_up(cluster, target, check=False)["error"]
+        assert error["code"] == "corrupt"
+        assert f"{key.removeprefix(BLOB_PREFIX)} is damaged" in error["message"]
+    assert json.loads(other.run_cli(*fsck_arguments).stdout)["ref_count"] == 1
+
+    write_object(cluster, key, content)
+    back_up(cluster, target)
+    assert json.loads(other.run_cli(*fsck_arguments).stdout)["ref_count"] == 2
+
+
+def encode_crc32c(content):
+    checksum = 0xFFFFFFFF
+    for byte in content:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return base64.b64encode((checksum ^ 0xFFFFFFFF).to_bytes(4, "big")).decode()
+
+
+def test_damaged_blob_does_not_replace_a_copy_that_the_listing_omits(cluster, member):
+    (key,) = insert_and_list_blobs(cluster, member, "a", make_part_files("a", size=300_000))
+    assert back_up(cluster, COPY_URL)["downloaded_bytes"] == 0
+    # Unlike flip_bit(), this leaves the object with a stored CRC-32C.
+    content = b"damage" + read_object(cluster, key)[len(b"damage") :]
+    cluster.store.make_s3_client().put_object(
+        Bucket=BUCKET, Key=key, Body=content, ChecksumCRC32C=encode_crc32c(content)
+    )
+    with cluster.emulator.inject_fault("omit_list_keys", key_prefix="copy/blobs/"):
+        assert back_up(cluster, COPY_URL, check=False)["error"]["code"] == "corrupt"
+    cluster.run_cli("fsck", "--deep", "--pool", COPY_URL, "--endpoint", cluster.store.url)
+
+
+def test_damage_in_dead_space_does_not_fail_the_backup(cluster):
+    member = cluster.start_member("writer", arguments=["--no-gc"])
+    (key,) = insert_and_list_blobs(
+        cluster, member, "a", {"dead": bytes(900_000), "live": b"x" * 100_000}
+    )
+    member.client.insert_part("t", "b", {}, base="a", replace=["a"], remove=["dead"])
+    flip_bit(cluster, key)
+    back_up(cluster, COPY_URL)
+    assert start_on_copy(cluster, "writer").client.read_part("t", "b") == {"live": b"x" * 100_000}
 
 
 def test_run_replaces_a_blob_that_fsck_has_found_damaged_in_the_copy(cluster, member):

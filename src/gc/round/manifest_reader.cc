@@ -16,16 +16,6 @@ constexpr std::size_t kMaxNamedRefCount = 3;
 // About 2 ms of decoding, against 50 us for handing it to a worker.
 constexpr std::size_t kDecodedBatchSize = 256 * kKiB;
 
-Task<Result<Bytes>> read_encoded_manifest(Job& job, const HeadSet& heads, ManifestId id) {
-  const CarriedBlob* carried = find_carried_blob(heads, id.blob);
-  if (carried != nullptr && id.offset <= carried->content.size()) {
-    co_return carried->content.get_slice(id.offset, id.length);
-  }
-  co_return co_await job.send_request([&](RequestOptions options) {
-    return fetch_encoded_manifest(job.get_pool().get_store(), id, options);
-  });
-}
-
 /// Returns the names of some refs to a manifest, as far as the namespaces can be read.
 Task<std::set<std::string>> find_ref_names(Job& job, const HeadSet& heads, ManifestId id) {
   std::set<std::string> names;
@@ -136,6 +126,16 @@ class ManifestExpander {
 };
 
 }  // namespace
+
+Task<Result<Bytes>> read_encoded_manifest(Job& job, const HeadSet& heads, ManifestId id) {
+  const CarriedBlob* carried = find_carried_blob(heads, id.blob);
+  if (carried != nullptr && id.offset <= carried->content.size()) {
+    co_return carried->content.get_slice(id.offset, id.length);
+  }
+  co_return co_await job.send_request([&](RequestOptions options) {
+    return fetch_encoded_manifest(job.get_pool().get_store(), id, options);
+  });
+}
 
 Task<Result<Manifest>> read_manifest(Job& job, const HeadSet& heads, ManifestId id) {
   CO_ASSIGN_OR_RETURN(const Bytes encoded, co_await read_encoded_manifest(job, heads, id));

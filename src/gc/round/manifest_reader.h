@@ -11,7 +11,8 @@ namespace blobpool::gc {
 /// 256 GETs in flight make about 8,000 a second.
 inline constexpr std::size_t kManifestConcurrency = 256;
 
-/// Reads a manifest from a head that carries it, or from the bucket.
+/// Both read a manifest from a head that carries it, or from the bucket.
+Task<Result<Bytes>> read_encoded_manifest(Job& job, const HeadSet& heads, ManifestId id);
 Task<Result<Manifest>> read_manifest(Job& job, const HeadSet& heads, ManifestId id);
 
 /// Returns a change for each distinct blob that the manifest names or lies in. `change.count` is 1

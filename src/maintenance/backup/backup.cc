@@ -18,7 +18,7 @@ constexpr Duration kRequestTimeout = 60s;
 
 /// Brings a private copy of the published index up to `heads`, so that only the manifests which
 /// have changed since the last round are read.
-Task<Result<IndexRun>> find_blobs(IndexStore& store, const State& state, const HeadSet& heads) {
+Task<Result<IndexRoot>> update_index(IndexStore& store, const State& state, const HeadSet& heads) {
   const proto::PublishedIndex& published = state.collector.index();
   CO_ASSIGN_OR_RETURN(const HistoryRelation relation,
                       co_await compare_histories(store.get_job(), published.cursors(), heads));
@@ -28,7 +28,7 @@ Task<Result<IndexRun>> find_blobs(IndexStore& store, const State& state, const H
                                                              {.generation = state.pool.generation,
                                                               .is_full = is_full,
                                                               .published = published}));
-  if (built.damage.messages().empty()) co_return std::move(built.root.blobs);
+  if (built.damage.messages().empty()) co_return std::move(built.root);
   co_return make_error(ErrorCode::corrupt, "the pool is damaged: {}", format_damage(built.damage));
 }
 
@@ -68,11 +68,11 @@ Task<Result<BackupReport>> back_up_pool(Pool& pool, const CollectorTuning& tunin
     later_state.registrations = state.pool.registrations;
 
     IndexStore store(source);
-    CO_ASSIGN_OR_RETURN(const IndexRun blobs, co_await find_blobs(store, state, heads));
+    CO_ASSIGN_OR_RETURN(const IndexRoot index, co_await update_index(store, state, heads));
     CO_ASSIGN_OR_RETURN(auto log_keys, co_await find_log_keys(source, heads));
     CO_RETURN_IF_ERROR(
         co_await copier.copy_log_objects(std::move(log_keys), state.pool.generation));
-    CO_RETURN_IF_ERROR(co_await copier.copy_blobs(store, blobs, heads, state.pool.generation));
+    CO_RETURN_IF_ERROR(co_await copier.copy_blobs(store, index, heads, state.pool.generation));
     co_return co_await publish_backup_run(target_job, started, std::move(later_state),
                                           std::move(heads));
   }));

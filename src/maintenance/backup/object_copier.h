@@ -3,13 +3,13 @@
 #include <set>
 
 #include "blobpool/backup.h"
-#include "gc/index/shard_io.h"
-#include "gc/round/head_set.h"
+#include "maintenance/backup/blob_extents.h"
 
 namespace blobpool::gc {
 
 /// Copies the immutable objects that a listing of the target lacks. A key that the listing omits
-/// is only copied again, as is a blob that `fsck` has found damaged in the target.
+/// is only copied again, as is a blob that `fsck` has found damaged in the target. An object is
+/// verified before it is written, so damage in the source never reaches the target.
 class ObjectCopier {
  public:
   /// See BackupTarget for `copy_source_prefix`.
@@ -23,7 +23,7 @@ class ObjectCopier {
   /// Both record the target's other objects as obsolete, unless their keys are in the window of
   /// `generation`: a later run may need those.
   Task<Status> copy_log_objects(std::set<std::string> keys, Generation generation);
-  Task<Status> copy_blobs(IndexStore& store, const IndexRun& blobs, const HeadSet& heads,
+  Task<Status> copy_blobs(IndexStore& store, const IndexRoot& index, const HeadSet& heads,
                           Generation generation);
 
   /// Call it once the run is published. The next run finds the keys that the store fails to delete.
@@ -34,9 +34,15 @@ class ObjectCopier {
  private:
   static constexpr std::uint64_t kMaxBufferedSize = 512 * kMiB;
 
-  Task<Status> copy_blob(const BlobRecord& blob, const HeadSet& heads);
-  Task<Status> copy_on_server(const BlobRecord& blob);
-  Task<Result<Bytes>> download_blob(const BlobKey& key);
+  Task<Result<IndexRun>> list_missing_blobs(IndexStore& store, const IndexRun& blobs,
+                                            Generation generation);
+  /// Returns those of `missing` that need the extents of more manifests.
+  Task<Result<IndexRun>> copy_verifiable_blobs(IndexStore& store, const IndexRun& missing,
+                                               Sorter<BlobExtent>& extents, const HeadSet& heads);
+  Task<Status> copy_blob(BlobExtents expected, const HeadSet& heads);
+  /// Returns false unless the store has confirmed the blob's checksum, and copied it.
+  Task<bool> copy_on_server(BlobExtents expected);
+  Task<Result<Bytes>> download_blob(BlobExtents expected);
   Task<Status> upload_object(PutRequest request);
 
   Job& source_;

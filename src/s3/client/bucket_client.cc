@@ -43,7 +43,9 @@ Executor BucketClient::get_executor(bool is_reserved) {
 }
 
 Task<Result<http::ClientResponse>> BucketClient::send_request(SignedRequest request) {
-  const RequestKind kind = request.request.method == "GET" ? RequestKind::read : RequestKind::write;
+  const bool is_head = request.request.method == "HEAD";
+  const RequestKind kind =
+      is_head || request.request.method == "GET" ? RequestKind::read : RequestKind::write;
   CO_RETURN_IF_ERROR(co_await sign_request(request));
   http::Client& client = request.is_reserved ? *reserved_client_ : *shared_client_;
   Result<http::ClientResponse> response = co_await client.send(std::move(request.request));
@@ -57,6 +59,8 @@ Task<Result<http::ClientResponse>> BucketClient::send_request(SignedRequest requ
   const ErrorReply error = ErrorReply::parse_response(*response);
   correct_signing_inputs(error, *response);
   Error classified = error.to_error(kind);
+  // The reply to a HEAD has no error document.
+  if (is_head && error.status == 404) classified.code = ErrorCode::not_found;
   if (request.reports_conflict && error.status == 409) classified.code = ErrorCode::conflict;
   co_return std::unexpected(std::move(classified));
 }

@@ -1,5 +1,8 @@
 #include "store/s3/s3_replies.h"
 
+#include <absl/strings/escaping.h>
+
+#include <boost/endian/conversion.hpp>
 #include <sstream>
 
 #include "base/errors.h"
@@ -74,6 +77,17 @@ Result<GetReply> decode_get_reply(const http::ClientResponse& response,
       .etag = std::move(version.etag),
       .last_modified = *last_modified,
       .store_date = version.store_date};
+}
+
+std::optional<std::uint32_t> decode_stored_crc32c(const http::ClientResponse& response) {
+  std::string checksum;
+  // The composite checksum of a multipart object ends with "-N", and so is not Base64.
+  if (!absl::Base64Unescape(response.headers.find("x-amz-checksum-crc32c").value_or(""),
+                            &checksum) ||
+      checksum.size() != sizeof(std::uint32_t)) {
+    return std::nullopt;
+  }
+  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(checksum.data()));
 }
 
 Result<PutReply> decode_copy_reply(http::ClientResponse response, TimePoint sent_at) {

@@ -19,6 +19,8 @@ Result<pugi::xml_node> parse_document(pugi::xml_document& document, std::string_
 
 Result<GetReply> decode_get_reply(const http::ClientResponse& response,
                                   std::optional<ByteRange> range, TimePoint sent_at);
+/// Absent unless the reply has a CRC-32C of the whole object.
+std::optional<std::uint32_t> decode_stored_crc32c(const http::ClientResponse& response);
 /// The store can report an error after status 200.
 Result<PutReply> decode_copy_reply(http::ClientResponse response, TimePoint sent_at);
 Result<PutReply> decode_put_reply(const http::ClientResponse& response, TimePoint sent_at);

@@ -142,7 +142,9 @@ class HttpS3Store final : public S3Store {
   }
 
   Task<Result<GetReply>> send_get(GetRequest get, RequestOptions options) {
-    s3::SignedRequest request = make_request("GET", address_.get_object_target(get.key), options);
+    s3::SignedRequest request = make_request(get.is_checksum_only ? "HEAD" : "GET",
+                                             address_.get_object_target(get.key), options);
+    if (get.is_checksum_only) request.request.headers.add("x-amz-checksum-mode", "ENABLED");
     if (get.range) {
       // HTTP has no empty range, and S3 ignores a range whose end it cannot represent.
       const auto length = std::clamp<std::uint64_t>(get.range->length, 1, INT64_MAX / 2);
@@ -150,6 +152,7 @@ class HttpS3Store final : public S3Store {
     }
     const TimePoint sent_at = get_boot_time();
     CO_ASSIGN_OR_RETURN(const auto response, co_await client_->send_request(std::move(request)));
+    if (get.is_checksum_only) co_return GetReply{.stored_crc32c = decode_stored_crc32c(response)};
     co_return decode_get_reply(response, get.range, sent_at);
   }
 
