@@ -25,6 +25,7 @@ enum class PeerMethod : std::uint8_t {
   read_cache = 34,
   replace_manifests = 35,
   rewrite_checkpoint = 36,
+  poll_eviction = 37,
 };
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.

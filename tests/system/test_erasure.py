@@ -66,6 +66,34 @@ def test_erase_names_a_snapshot_and_then_empties_the_bucket_and_the_caches(start
     assert_members_hold([writer, reader], remaining)
 
 
+def test_erase_empties_the_disk_cache_of_a_standby_and_ignores_a_killed_one(start_cluster):
+    # The default eviction comes 12 grace windows after the standby's start.
+    cluster = start_cluster(lease_ttl="5s", gc_grace="2s")
+    first = cluster.start_member("writer")
+    first.client.insert_part("t", "30", FILES_BY_PART["t", "30"])
+    first.client.insert_part("u", "p", {"data": b"live" * 100_000})
+    first.terminate()
+    first.restart(empty_disk=True)
+    first.client.read_part("t", "30")
+    first.client.read_part("u", "p")
+    wait_until(lambda: is_on_disk(first) and is_on_disk(first, b"livelive"), "the cache fills")
+    first.terminate()
+    holder = cluster.start_member("writer")
+    first.restart(wait=False)
+    killed = cluster.start_member("writer", state="standby")
+    wait_until(lambda: first.client.get_status().state == "standby", "it is a standby")
+    for _ in range(2):
+        holder.client.collect_garbage()
+    killed.kill()
+    assert is_on_disk(first)
+
+    holder.client.drop_part("t", "30")
+    holder.client.collect_garbage(erase=True)
+
+    assert not is_on_disk(first)
+    assert is_on_disk(first, b"livelive")
+
+
 def test_dropped_bytes_leave_by_default_and_live_ones_stay_cached(start_cluster):
     cluster, writer, (reader, _) = start_members_with_shared_packs(start_cluster, "--no-gc")
     fill_cache(reader)
@@ -77,6 +105,8 @@ def test_dropped_bytes_leave_by_default_and_live_ones_stay_cached(start_cluster)
         writer.client.collect_garbage()
 
     assert not is_in_bucket(cluster)
+    live_bytes = sum(table.bytes for table in writer.client.list_tables())
+    assert get_blob_bytes(cluster) < 1.01 * live_bytes
     wait_until(lambda: not is_on_disk(reader), "the cache evicts the part")
     assert is_on_disk(reader, b"livelive")
 

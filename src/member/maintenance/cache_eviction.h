@@ -1,11 +1,17 @@
 #pragma once
 
-#include "member/maintenance/maintenance_context.h"
+#include "member/maintenance/standby_eviction.h"
 
 namespace blobpool {
 
 /// Evicts the bytes of dropped parts from the member's caches: once per erasure delay, and on
-/// request.
-void start_cache_eviction(const MaintenanceContext& context);
+/// request. A request also covers the member's standbys.
+class CacheEviction {
+ public:
+  explicit CacheEviction(const MaintenanceContext& context);
+
+ private:
+  StandbyEviction standbys_;
+};
 
 }  // namespace blobpool

@@ -10,13 +10,13 @@ namespace blobpool {
 class MemberMaintenance {
  public:
   explicit MemberMaintenance(MaintenanceContext context) : context_(std::move(context)) {
-    start_cache_eviction(context_);
     start_repair_service(context_);
   }
 
  private:
   MaintenanceContext context_;
   Repacker repacker_{context_};
+  CacheEviction cache_eviction_{context_};
 };
 
 }  // namespace blobpool
