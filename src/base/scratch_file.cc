@@ -3,9 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <boost/scope/unique_fd.hpp>
-#include <mutex>
-
 #include "base/errors.h"
 
 namespace blobpool {
@@ -16,8 +13,8 @@ std::unexpected<std::error_code> make_io_error(int number) {
 }
 
 /// Calls `transfer`, which is pread or pwrite, until `size` bytes are done.
-ScratchFile::IoResult<void> transfer_all(auto transfer, int descriptor, auto* data,
-                                         std::size_t size, std::uint64_t offset) {
+IoResult<void> transfer_all(auto transfer, int descriptor, auto* data, std::size_t size,
+                            std::uint64_t offset) {
   for (std::size_t done_size = 0; done_size < size;) {
     const ssize_t count = transfer(descriptor, data + done_size, size - done_size,
                                    static_cast<off_t>(offset + done_size));
@@ -30,58 +27,54 @@ ScratchFile::IoResult<void> transfer_all(auto transfer, int descriptor, auto* da
 
 }  // namespace
 
-class ScratchFile::Descriptor {
- public:
-  explicit Descriptor(std::filesystem::path directory) : directory_(std::move(directory)) {}
-
-  /// Creates the file at the first call.
-  IoResult<int> open_file() {
-    const std::scoped_lock lock(mutex_);
-    if (!file_) {
-      std::string path = directory_ / "spool-XXXXXX";
-      file_.reset(::mkostemp(path.data(), O_CLOEXEC));
-      if (!file_) return make_io_error(errno);
-      ::unlink(path.c_str());
-    }
-    return file_.get();
+IoResult<int> BlockingScratchFile::open_file() {
+  const std::scoped_lock lock(mutex_);
+  if (!file_) {
+    std::error_code error;
+    if (directory_.empty()) directory_ = std::filesystem::temp_directory_path(error);
+    if (error) return std::unexpected(error);
+    std::string path = directory_ / "spool-XXXXXX";
+    file_.reset(::mkostemp(path.data(), O_CLOEXEC));
+    if (!file_) return make_io_error(errno);
+    ::unlink(path.c_str());
   }
+  return file_.get();
+}
 
- private:
-  std::mutex mutex_;
-  std::filesystem::path directory_;
-  boost::scope::unique_fd file_;
-};
+IoResult<void> BlockingScratchFile::write_bytes(std::uint64_t offset, const ByteChain& content) {
+  ASSIGN_OR_RETURN(const int descriptor, open_file());
+  for (const Bytes& bytes : content.get_segments()) {
+    RETURN_IF_ERROR(transfer_all(::pwrite, descriptor, bytes.data(), bytes.size(), offset));
+    offset += bytes.size();
+  }
+  return {};
+}
+
+IoResult<Bytes> BlockingScratchFile::read_bytes(ByteRange range) {
+  ASSIGN_OR_RETURN(const int descriptor, open_file());
+  const MutableBuffer buffer(range.length);
+  RETURN_IF_ERROR(transfer_all(::pread, descriptor, buffer.data(), range.length, range.offset));
+  return buffer.share_range(0, range.length);
+}
 
 ScratchFile::ScratchFile(DiskQueue& disk, std::filesystem::path directory)
-    : disk_(disk), descriptor_(std::make_shared<Descriptor>(std::move(directory))) {}
+    : disk_(disk), file_(std::make_shared<BlockingScratchFile>(std::move(directory))) {}
 
 // Closing a file of gigabytes frees its pages, which takes seconds.
 ScratchFile::~ScratchFile() {
-  disk_.post_call([descriptor = std::move(descriptor_)] {});
+  disk_.post_call([file = std::move(file_)] {});
 }
 
-Task<ScratchFile::IoResult<void>> ScratchFile::write_bytes(std::uint64_t offset, ByteChain content,
-                                                           Duration timeout) const {
-  auto write = [file = descriptor_, offset,
-                content = std::move(content)]() mutable -> IoResult<void> {
-    ASSIGN_OR_RETURN(const int descriptor, file->open_file());
-    for (const Bytes& bytes : content.get_segments()) {
-      RETURN_IF_ERROR(transfer_all(::pwrite, descriptor, bytes.data(), bytes.size(), offset));
-      offset += bytes.size();
-    }
-    return {};
+Task<IoResult<void>> ScratchFile::write_bytes(std::uint64_t offset, ByteChain content,
+                                              Duration timeout) const {
+  auto write = [file = file_, offset, content = std::move(content)] {
+    return file->write_bytes(offset, content);
   };
   co_return (co_await disk_.run_call(std::move(write), timeout)).value_or(make_io_error(EIO));
 }
 
-Task<ScratchFile::IoResult<Bytes>> ScratchFile::read_bytes(ByteRange range,
-                                                           Duration timeout) const {
-  auto read = [file = descriptor_, range]() -> IoResult<Bytes> {
-    ASSIGN_OR_RETURN(const int descriptor, file->open_file());
-    const MutableBuffer buffer(range.length);
-    RETURN_IF_ERROR(transfer_all(::pread, descriptor, buffer.data(), range.length, range.offset));
-    return buffer.share_range(0, range.length);
-  };
+Task<IoResult<Bytes>> ScratchFile::read_bytes(ByteRange range, Duration timeout) const {
+  auto read = [file = file_, range] { return file->read_bytes(range); };
   co_return (co_await disk_.run_call(std::move(read), timeout)).value_or(make_io_error(EIO));
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <boost/scope/unique_fd.hpp>
 #include <expected>
 #include <filesystem>
+#include <mutex>
 #include <system_error>
 
 #include "base/disk_queue.h"
@@ -9,12 +11,30 @@
 
 namespace blobpool {
 
-/// An unlinked temporary file, which the first write creates. Calls may overlap.
+template <typename T>
+using IoResult = std::expected<T, std::error_code>;
+
+/// An unlinked temporary file, which the first write creates. Thread-safe.
+class BlockingScratchFile {
+ public:
+  /// An empty `directory` selects the system's temporary directory.
+  explicit BlockingScratchFile(std::filesystem::path directory = {})
+      : directory_(std::move(directory)) {}
+
+  IoResult<void> write_bytes(std::uint64_t offset, const ByteChain& content);
+  IoResult<Bytes> read_bytes(ByteRange range);
+
+ private:
+  IoResult<int> open_file();
+
+  std::mutex mutex_;
+  std::filesystem::path directory_;
+  boost::scope::unique_fd file_;
+};
+
+/// A BlockingScratchFile whose calls run on a DiskQueue. Calls may overlap.
 class ScratchFile {
  public:
-  template <typename T>
-  using IoResult = std::expected<T, std::error_code>;
-
   /// `disk` must outlive the file.
   ScratchFile(DiskQueue& disk, std::filesystem::path directory);
   ScratchFile(const ScratchFile&) = delete;
@@ -27,11 +47,9 @@ class ScratchFile {
   Task<IoResult<Bytes>> read_bytes(ByteRange range, Duration timeout = Duration::max()) const;
 
  private:
-  class Descriptor;
-
   DiskQueue& disk_;
   /// Shared with the pending calls.
-  std::shared_ptr<Descriptor> descriptor_;
+  std::shared_ptr<BlockingScratchFile> file_;
 };
 
 }  // namespace blobpool

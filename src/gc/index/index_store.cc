@@ -6,10 +6,18 @@
 #include "store/verified_read.h"
 
 namespace blobpool::gc {
+namespace {
+
+Error make_scratch_error(std::error_code error) {
+  return {ErrorCode::internal, "cannot use a temporary file (see TMPDIR): " + error.message()};
+}
+
+}  // namespace
 
 Task<> IndexStore::release_memory() {
-  constexpr std::uint64_t kMinReadSize = 8 * kMiB;
-  if (std::exchange(read_size_, 0) >= kMinReadSize) co_await job_.offload(release_free_memory);
+  constexpr std::uint64_t kMinProcessedSize = 8 * kMiB;
+  if (std::exchange(processed_size_, 0) >= kMinProcessedSize)
+    co_await job_.offload(release_free_memory);
 }
 
 Task<Result<ContentKey>> IndexStore::write_object(Bytes content) {
@@ -23,13 +31,11 @@ Task<Result<ContentKey>> IndexStore::write_object(Bytes content) {
 }
 
 Task<Result<ContentKey>> IndexStore::write_scratch_object(Hash hash, Bytes content) {
-  if (!scratch_file_) {
-    CO_ASSIGN_OR_RETURN(scratch_file_, ScratchFile::create());
-  }
   const ByteRange range{scratch_size_, content.size()};
   scratch_size_ = range.get_end();
-  CO_RETURN_IF_ERROR(
-      co_await job_.offload([&] { return scratch_file_->write_at(range.offset, content); }));
+  CO_RETURN_IF_ERROR(co_await job_.offload([&] {
+    return scratch_file_.write_bytes(range.offset, content).transform_error(make_scratch_error);
+  }));
   const ContentKey key{0, hash};
   scratch_objects_[key] = range;
   co_return key;
@@ -37,9 +43,10 @@ Task<Result<ContentKey>> IndexStore::write_scratch_object(Hash hash, Bytes conte
 
 Task<Result<Bytes>> IndexStore::read_object(ContentKey key) {
   if (const auto scratch = scratch_objects_.find(key); scratch != scratch_objects_.end()) {
-    read_size_ += scratch->second.length;
-    co_return co_await job_.offload(
-        [this, range = scratch->second] { return scratch_file_->read_range(range); });
+    processed_size_ += scratch->second.length;
+    co_return co_await job_.offload([this, range = scratch->second] {
+      return scratch_file_.read_bytes(range).transform_error(make_scratch_error);
+    });
   }
   const std::string object_key = make_index_key(key);
   Result<Bytes> content = co_await job_.send_request([&](RequestOptions options) {
@@ -49,7 +56,7 @@ Task<Result<Bytes>> IndexStore::read_object(ContentKey key) {
   if (has_error(content, ErrorCode::not_found)) {
     co_return make_error(ErrorCode::not_found, "key={} is missing", object_key);
   }
-  if (content) read_size_ += content->size();
+  if (content) processed_size_ += content->size();
   co_return content;
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <optional>
 
+#include "base/scratch_file.h"
 #include "format/envelope.h"
 #include "format/index.h"
-#include "gc/index/scratch_file.h"
 #include "gc/job.h"
 
 namespace blobpool::gc {
@@ -42,7 +41,8 @@ class IndexStore {
 
   Task<Result<IndexRoot>> read_index_root(const proto::PublishedIndex& index);
 
-  /// Returns the allocator's free memory to the system, if many objects have been read.
+  void add_processed_size(std::uint64_t size) { processed_size_ += size; }
+  /// Returns the allocator's free memory to the system, if many bytes have been read or sorted.
   Task<> release_memory();
 
  private:
@@ -50,8 +50,8 @@ class IndexStore {
 
   Job& job_;
   std::optional<Generation> write_generation_;
-  std::uint64_t read_size_ = 0;
-  std::unique_ptr<ScratchFile> scratch_file_;
+  std::uint64_t processed_size_ = 0;
+  BlockingScratchFile scratch_file_;
   std::uint64_t scratch_size_ = 0;
   std::map<ContentKey, ByteRange> scratch_objects_;
 };

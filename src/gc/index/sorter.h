@@ -51,6 +51,7 @@ class Sorter {
       if (is_full()) CO_RETURN_IF_ERROR(co_await spill_buffer());
     }
     buffered_count_ += records.size();
+    store_.add_processed_size(records.size() * sizeof(Record));
     if (!buffer_.empty() && buffer_.back().size() + records.size() <= kMaxCopiedRecordCount) {
       buffer_.back().append_range(records);
     } else {
