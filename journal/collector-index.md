@@ -74,6 +74,19 @@ lists three windows at a time, and reads the next merge window during a write. T
 together. Reading manifests is now bound by the member's thread, at about 50 us for each request.
 With the sort buffers filled on the workers and progress saved every 60 s, one run took 263 s.
 
+## A round in a storm
+
+A request that failed for 20 s ended the round, so a 40 s storm cost a full round 171,000 manifests. Waiting instead
+was half of the fix: in `RoundStormTest`, one of three other candidates then took the expired lease first. A candidate
+now waits until its own scheduler has seen a healthy store for half a TTL. Saving more often cannot help, since a save needs the
+store too. A scan of a namespace's refs still fails after 60 s, which repeats only the round's first phase.
+
+## The leader's memory between rounds
+
+At 5,000 small parts a second, it rose from 115 to 386 MiB in 14 rounds, and fell to 74 once the index had passed 8 MiB.
+Only reads of the index counted towards releasing the free memory, and these rounds read mostly logs. Sorted bytes now
+count too.
+
 ## The rate of deletes
 
 A delete list was sorted by generation and hash, so all 1,000 keys of a batch, and the next batches, were

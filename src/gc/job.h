@@ -30,6 +30,8 @@ struct JobOptions {
   ProgressObserver observe_progress;
   /// Replaces the timeout of send_request().
   std::optional<Duration> request_timeout;
+  /// If set, send_request() reports each timeout to it, and continues to wait for the store.
+  std::function<void(const Error&)> observe_timeout;
 };
 
 /// The context of one long operation, such as a round or a check: its priority, its cancellation
@@ -66,16 +68,24 @@ class Job {
   template <typename Send>
   auto send_request(Send send) -> std::invoke_result_t<Send, RequestOptions> {
     using Attempt = std::invoke_result_t<Send, RequestOptions>;
-    RequestOptions options = make_request_options(pool_, RequestClass::background);
-    if (options_.request_timeout)
-      options.deadline = get_runtime().get_time() + *options_.request_timeout;
-    return retry_until(get_runtime(), options.deadline, [this, send, options]() -> Attempt {
-      CO_RETURN_IF_ERROR(check_active());
-      co_return co_await send(options);
-    });
+    while (true) {
+      RequestOptions options = make_request_options(pool_, RequestClass::background);
+      if (options_.request_timeout)
+        options.deadline = get_runtime().get_time() + *options_.request_timeout;
+      auto result = co_await retry_until(get_runtime(), options.deadline, [&]() -> Attempt {
+        CO_RETURN_IF_ERROR(check_active());
+        co_return co_await send(options);
+      });
+      if (result || !should_retry_error(result.error())) co_return result;
+      options_.observe_timeout(result.error());
+    }
   }
 
  private:
+  [[nodiscard]] bool should_retry_error(const Error& error) const {
+    return options_.observe_timeout && error.is_transient() && !is_damage_error(error);
+  }
+
   Pool& pool_;
   const CollectorTuning& tuning_;
   JobOptions options_;

@@ -112,15 +112,16 @@ Task<> Leader::handle_result(Status status, Backoff& backoff) {
     backoff.reset();
     co_return;
   }
-  if (status.error().code != ErrorCode::conflict) {
-    log_event(LogLevel::warning, "gc_step_failed", "{}", status.error());
-    ++failure_count_;
-    last_failure_ = status.error();
-    lease_.set_progress(
-        {fmt::format("retrying after {}", get_error_code_name(last_failure_.code))});
-    shared_.get_changed().notify_all();
-  }
+  if (status.error().code != ErrorCode::conflict) record_failure(status.error());
   co_await backoff.wait();
+}
+
+void Leader::record_failure(const Error& error) {
+  log_event(LogLevel::warning, "gc_step_failed", "{}", error);
+  ++failure_count_;
+  last_failure_ = error;
+  lease_.set_progress({fmt::format("retrying after {}", get_error_code_name(error.code))});
+  shared_.get_changed().notify_all();
 }
 
 Task<Status> Leader::renew_lease() {
@@ -179,6 +180,13 @@ Task<Status> Leader::run_round(State state) {
   job_options.observe_progress = [this](const Progress& progress) {
     lease_.set_progress(progress);
   };
+  // Hundreds of concurrent requests time out together.
+  job_options.observe_timeout = [this,
+                                 next_report_time = TimePoint::min()](const Error& error) mutable {
+    if (runtime_.get_time() < next_report_time) return;
+    next_report_time = runtime_.get_time() + pool_.get_config().get_renewal_interval();
+    record_failure(error);
+  };
   Job job(pool_, options_.tuning, std::move(job_options));
   RoundRequest request{generation, is_full_round_due(state, generation, options_.tuning)};
 
@@ -189,7 +197,9 @@ Task<Status> Leader::run_round(State state) {
       state.collector.progress().has_saved_round()
           ? state.collector.progress().started_at_ms()
           : shared_.get_store_time_ms() - to_milliseconds(runtime_.get_time() - barrier_.passed_at);
-  request.save_round = [&](ContentKey key) { return save_round(key, started_at_ms); };
+  request.save_round = [&](ContentKey key) {
+    return job.send_request([=, this](RequestOptions) { return save_round(key, started_at_ms); });
+  };
 
   Result<RoundOutcome> outcome =
       heads ? co_await compute_round(job, state, *heads, request) : std::unexpected(heads.error());

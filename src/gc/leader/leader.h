@@ -43,6 +43,7 @@ class Leader {
   /// Repeats `step` until this process stops leading.
   Task<Status> repeat_step(Task<Status> (Leader::*step)());
   Task<> handle_result(Status status, Backoff& backoff);
+  void record_failure(const Error& error);
   Task<> wait_for_change(TimePoint deadline);
 
   Task<Status> renew_lease();

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace blobpool::gc {
+namespace {
+
+// In lease TTLs. A store that is never healthy must not leave the pool without a collector.
+constexpr int kMaxTakeoverDelay = 15;
+
+}  // namespace
 
 LeaderLease::LeaderLease(SharedState& shared, std::string holder_name)
     : shared_(shared),
@@ -20,7 +26,11 @@ TimePoint LeaderLease::get_takeover_time() {
     takeover_time_ =
         shared_.to_local_time(is_predecessor ? 0 : lease.expires_at_ms(), get_max_duration());
   }
-  return takeover_time_;
+  if (lease.instance_id() == 0 || shared_.get_cached()->has_round_ended()) return takeover_time_;
+  // The holder probably could not renew, and a takeover would discard its unsaved progress.
+  const TimePoint unhealthy_time = shared_.get_pool().get_store().get_last_unhealthy_time();
+  return std::clamp(unhealthy_time + config_.lease_ttl / 2, takeover_time_,
+                    takeover_time_ + kMaxTakeoverDelay * config_.lease_ttl);
 }
 
 TimePoint LeaderLease::get_renewal_time() const {

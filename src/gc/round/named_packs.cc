@@ -12,8 +12,9 @@ Task<Result<NamedPacks>> list_named_packs(Job& job, const HeadSet& heads) {
       job.get_runtime(), heads.size(), kHeadConcurrency, [&](std::size_t index) -> Task<Status> {
         const Head& head = heads[index].head;
         for (const ContentKey& key : head.get_directory_keys()) {
-          const auto directory =
-              co_await read_directory(job.get_pool(), head.namespace_id, key, Job::kBulkOptions);
+          const auto directory = co_await job.send_request([&](RequestOptions options) {
+            return read_directory(job.get_pool(), head.namespace_id, key, options);
+          });
           if (!directory && !is_damage_error(directory.error())) {
             co_return std::unexpected(directory.error());
           }

@@ -171,7 +171,9 @@ class Round {
       co_return Status();
     }
     CO_ASSIGN_OR_RETURN(const std::vector<proto::RetainedParts> members,
-                        co_await measure_retained_parts(store_, heads_, root_.manifests));
+                        co_await job_.send_request([&](RequestOptions) {
+                          return measure_retained_parts(store_, heads_, root_.manifests);
+                        }));
     index_.mutable_retained_parts()->Assign(members.begin(), members.end());
     index_.set_retained_parts_generation(generation_);
     co_return Status();
@@ -294,6 +296,7 @@ bool is_full_round_due(const State& state, Generation generation, const Collecto
 
 Task<Result<RoundOutcome>> compute_round(Job& job, const State& state, const HeadSet& heads,
                                          RoundRequest request) {
+  job.get_runtime().record_probe("gc_round_started");
   IndexStore store(job, request.save_round ? std::optional(request.generation) : std::nullopt);
   Result<RoundOutcome> outcome = co_await Round(store, state, heads, request).compute(false);
   if (!outcome && is_damage_error(outcome.error())) {

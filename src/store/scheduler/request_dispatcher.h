@@ -43,7 +43,7 @@ class RequestDispatcher {
 
   Task<Status> dispatch_request(DispatchedRequest request, RequestOptions options);
   [[nodiscard]] std::vector<RequestClassStatistics> get_statistics() const;
-  [[nodiscard]] StoreHealthStatus get_health() const { return health_.get_status(); }
+  [[nodiscard]] const StoreHealth& get_health() const { return health_; }
 
  private:
   struct RequestClassState {

@@ -75,8 +75,13 @@ class DispatchingScheduler final : public RequestScheduler {
     return runtime_.get_time() < conflict_seen_at_ + tuning_.hedges.conflict_retention;
   }
 
+  [[nodiscard]] TimePoint get_last_unhealthy_time() const override {
+    return dispatcher_.get_health().get_last_unhealthy_time();
+  }
+
   [[nodiscard]] StoreStatistics get_statistics() const override {
-    return {dispatcher_.get_statistics(), bytes_sent_, bytes_received_, dispatcher_.get_health()};
+    return {dispatcher_.get_statistics(), bytes_sent_, bytes_received_,
+            dispatcher_.get_health().get_status()};
   }
 
  private:

@@ -92,6 +92,7 @@ void StoreHealth::set_state(StoreState state) {
             get_store_state_name(state_), is_improving ? "" : " last_error=" + last_error_);
   state_ = state;
   state_entered_at_ = runtime_.get_time();
+  if (state == StoreState::healthy) unhealthy_until_ = state_entered_at_;
 }
 
 void StoreHealth::probe_store() {

@@ -44,6 +44,9 @@ class StoreHealth {
   void probe_store();
 
   [[nodiscard]] StoreHealthStatus get_status() const;
+  [[nodiscard]] TimePoint get_last_unhealthy_time() const {
+    return state_ == StoreState::healthy ? unhealthy_until_ : runtime_.get_time();
+  }
   [[nodiscard]] std::uint64_t get_probe_count() const { return probe_count_; }
   [[nodiscard]] bool is_stalled() const { return state_ == StoreState::stalled; }
   /// True if an attempt that was sent after `sent_at` got a timely reply.
@@ -71,6 +74,7 @@ class StoreHealth {
   Observer observer_;
   StoreState state_ = StoreState::healthy;
   TimePoint state_entered_at_ = runtime_.get_time();
+  TimePoint unhealthy_until_ = TimePoint::min();
   std::string last_error_;
   Run successes_;
   Run failures_;

@@ -205,5 +205,31 @@ TEST_F(SafetyTest, OutageGivesTransientErrorAndCollectionResumes) {
   EXPECT_GT(collect_repeatedly(1), 0);
 }
 
+TEST(RoundStormTest, FullRoundKeepsItsLeaderAndItsProgress) {
+  constexpr int kPartCount = 40;
+  const auto count_round_starts = [](emulator::FaultRule storm) {
+    CollectorFixture fixture(1, 10min);
+    fixture.tuning.collector.progress_save_interval = 1h;
+    for (int index = 0; index < kPartCount; ++index)
+      fixture.insert(*fixture.writer, std::to_string(index), index);
+    fixture.bucket.add_fault({.kind = FaultKind::stall, .key_prefix = "blobs/", .delay = 300ms});
+    Collector& leader = *fixture.start_collector("leader", true).collector;
+    const auto get_status = [&] { return fixture.time.run(leader.get_collector_status()).value(); };
+    while (get_status().progress.phase != "reading manifests") fixture.time.run_for(10ms);
+    for (const char* name : {"first", "second", "third"}) fixture.start_process({.name = name});
+    while (get_status().progress.done_count < kPartCount / 2) fixture.time.run_for(10ms);
+    EXPECT_THAT(get_status().rounds, IsEmpty());
+    fixture.bucket.add_fault(storm);
+    fixture.time.run_for(storm.duration.value() + 1min);
+    EXPECT_EQ(get_status().leader, "leader");
+    EXPECT_EQ(get_status().rounds.size(), 1);
+    return fixture.probe_counts["gc_round_started"];
+  };
+  EXPECT_EQ(count_round_starts({.duration = 40s, .probability = 0.8}), 1);
+  EXPECT_EQ(count_round_starts({.duration = 40s}), 1);
+  EXPECT_EQ(count_round_starts({.duration = 65s}), 1);
+  EXPECT_EQ(count_round_starts({.kind = FaultKind::stall, .duration = 40s, .delay = 40s}), 1);
+}
+
 }  // namespace
 }  // namespace blobpool
