@@ -2,45 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-
 #include "base/hashing.h"
-#include "base/random.h"
+#include "base/seeded_block.h"
 
 namespace blobpool::bench {
 namespace {
-
-// A file is a sequence of segments: a unique stamp, then a slice of the shared block.
-constexpr std::uint64_t kSegmentSize = 256 * kKiB;
-// Larger than a processor's cache, as real data would be.
-constexpr std::uint64_t kSharedBlockSize = 64 * kMiB;
 
 // A compact part has one data file. In a wide one about a third of the files hold columns.
 constexpr std::uint32_t kMaxCompactFileCount = 10;
 constexpr std::uint64_t kMaxMetadataFileSize = 512;
 
-const Bytes& get_shared_block() {
-  static const Bytes kBlock = [] {
-    SeededRandomGenerator random(0);
-    std::string block(kSharedBlockSize, '\0');
-    for (std::size_t offset = 0; offset < block.size(); offset += sizeof(std::uint64_t)) {
-      const std::uint64_t bits = random.generate_bits();
-      std::memcpy(&block[offset], &bits, sizeof(bits));
-    }
-    return Bytes(std::move(block));
-  }();
-  return kBlock;
-}
-
 std::uint64_t derive_seed(std::uint64_t seed, std::uint64_t index) {
   return compute_checksum(std::to_string(index), seed);
-}
-
-ByteChain generate_segment(std::uint64_t seed) {
-  ByteChain segment(Bytes(fmt::format("{:016x}", seed)));
-  const std::uint64_t offset = seed % (kSharedBlockSize - kSegmentSize);
-  segment.append(get_shared_block().get_slice(offset, kSegmentSize - segment.size()));
-  return segment;
 }
 
 }  // namespace
@@ -49,8 +22,8 @@ ByteChain GeneratedFile::generate_range(ByteRange range) const {
   ByteChain content;
   while (content.size() < range.length) {
     const std::uint64_t offset = range.offset + content.size();
-    const ByteChain segment = generate_segment(derive_seed(seed, offset / kSegmentSize));
-    content.append(segment.get_slice(offset % kSegmentSize, range.length - content.size()));
+    const ByteChain block = generate_seeded_block(derive_seed(seed, offset / kSeededBlockSize));
+    content.append(block.get_slice(offset % kSeededBlockSize, range.length - content.size()));
   }
   return content;
 }

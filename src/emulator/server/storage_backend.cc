@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "emulator/seeded_content.h"
+
 namespace blobpool::emulator {
 namespace {
 
@@ -16,7 +18,18 @@ const StoredObject& get_stored_object(const s3::ContentPointer& content) {
   return *dynamic_cast<const StoredContent&>(*content).object;
 }
 
-Task<Result<StoredObject>> read_upload(ByteSource& source, std::optional<std::uint64_t> kept_size) {
+Task<Result<StoredObject>> read_upload(ByteSource& source) {
+  SeededContentBuilder builder;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
+    if (bytes.empty()) break;
+    builder.append_bytes(std::move(bytes));
+  }
+  ByteChain body = builder.finish();
+  co_return StoredObject{{.size = body.size()}, std::move(body)};
+}
+
+Task<Result<StoredObject>> read_upload_tail(ByteSource& source, std::uint64_t kept_size) {
   StoredObject upload;
   std::deque<Bytes> pieces;
   std::uint64_t pieces_size = 0;
@@ -26,16 +39,16 @@ Task<Result<StoredObject>> read_upload(ByteSource& source, std::optional<std::ui
     upload.info.size += bytes.size();
     pieces_size += bytes.size();
     pieces.push_back(std::move(bytes));
-    while (kept_size && !pieces.empty() && pieces_size - pieces.front().size() >= *kept_size) {
+    while (!pieces.empty() && pieces_size - pieces.front().size() >= kept_size) {
       pieces_size -= pieces.front().size();
       pieces.pop_front();
     }
   }
   for (Bytes& piece : pieces) upload.body.append(std::move(piece));
-  if (kept_size && *kept_size < upload.info.size) {
+  if (kept_size < upload.info.size) {
     // A copy, because a slice would keep a whole receive buffer alive.
     upload.body = Bytes(std::string(
-        upload.body.get_slice(pieces_size - *kept_size, *kept_size).flatten().get_view()));
+        upload.body.get_slice(pieces_size - kept_size, kept_size).flatten().get_view()));
   }
   co_return upload;
 }
@@ -102,7 +115,10 @@ Task<Reply<http::Body>> StorageBackend::read_object(const s3::OpenObject& object
 }
 
 Task<Reply<s3::ContentPointer>> StorageBackend::stage_content(ByteSource& source) {
-  CO_ASSIGN_OR_RETURN(StoredObject upload, co_await read_upload(source, upload_options_.kept_size));
+  const std::optional<std::uint64_t> kept_size = upload_options_.kept_size;
+  CO_ASSIGN_OR_RETURN(
+      StoredObject upload,
+      co_await (kept_size ? read_upload_tail(source, *kept_size) : read_upload(source)));
   if (upload_options_.admit_upload)
     CO_RETURN_IF_ERROR(co_await upload_options_.admit_upload(upload.info.size));
   if (storage_.get_directory() != nullptr && !upload.body.empty()) {
