@@ -12,8 +12,8 @@ from dataclasses import asdict
 from pathlib import Path
 
 from collector import phases
-from collector.fleet import Fleet
-from collector.timeline import Timeline
+from collector.fleet import CollectorFleet
+from collector.timeline import record_samples
 from common.compact_pool import TARGET_GRACE_SECONDS, TARGET_MERGE_RATE, start_compact_pool
 
 from harness import Cluster, restart_members
@@ -41,15 +41,17 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    fleet = Fleet(cluster, arguments.readers - arguments.stopped_readers, arguments.insert_rate)
+    fleet = CollectorFleet(
+        cluster, arguments.readers - arguments.stopped_readers, arguments.insert_rate
+    )
     cluster.run_cli("gc", "pause", *cluster.pool_arguments)
-    restart_members(fleet.writers + fleet.readers)
+    restart_members(fleet.members)
     if arguments.idle_rounds:
         phases.measure_idle_rounds(fleet, arguments.idle_rounds)
         return
     with fleet.run_inserts("without the collector"):
         time.sleep(arguments.baseline_seconds)
-    with Timeline(fleet) as timeline:
+    with record_samples(fleet) as timeline:
         phases.measure_full_round(fleet, timeline, arguments.kill_leader)
         if arguments.full_only:
             return
@@ -57,7 +59,7 @@ def run_phases(cluster: Cluster, arguments: argparse.Namespace) -> None:
             phases.measure_backlog(fleet)
             phases.measure_incremental_rounds(fleet, timeline, arguments.rounds)
     if arguments.timeline:
-        arguments.timeline.write_text(json.dumps([asdict(sample) for sample in timeline.samples]))
+        arguments.timeline.write_text(json.dumps([asdict(sample) for sample in timeline]))
     phases.measure_filter_memory(fleet)
     phases.check_fleet(fleet, timeline)
     if arguments.fsck:

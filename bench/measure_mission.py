@@ -1,9 +1,9 @@
 """Measures every load at once, on a generated pool whose 24 members each have a ref to every part.
 
-The writers follow each other and ingest 2 GB/s, the readers serve 2,000 reads a second, and the
-collector runs a full round. The store then answers 80% of requests with 503 for 40 s. After the
-recovery, a writer is killed under full load and restarted. Each phase prints one JSON line.
-100 million blobs need 70 GB of memory.
+The writers follow each other and ingest 2 GB/s, the readers serve 2,000 verified reads a second of
+parts of every size, and the collector runs a full round. The store then answers 80% of requests
+with 503 for 40 s. After the recovery, a writer is killed under full load and restarted. Each phase
+prints one JSON line. 100 million blobs need 70 GB of memory.
 """
 
 import argparse
@@ -11,8 +11,8 @@ import time
 
 from collector.fleet import print_report
 from common.compact_pool import start_compact_pool
-from recovery.fleet import READER_COUNT, WRITER_NAMES, Fleet, create_follower, sleep_until
-from recovery.load import FULL_LOAD, UNSAMPLED_FULL_LOAD, run_load
+from common.fleet import READER_COUNT, WRITER_NAMES, Fleet, create_follower, sleep_until
+from recovery.load import UNSAMPLED_FULL_LOAD, run_load
 from recovery.storms import (
     AFTERMATH_SECONDS,
     BASELINE_SECONDS,
@@ -22,9 +22,11 @@ from recovery.storms import (
 )
 from recovery.timeline import record_timeline
 
-from harness import BLOB_PREFIX, Cluster, Member, wait_until
+from harness import Cluster, Member, wait_until
 
 ORPHAN_SHARE = 0.05
+# The 24 caches share one disk.
+MEMBER_ARGUMENTS = ("--follow", "loader", "--cache-size", "1GiB")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,11 +35,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--readers", type=int, default=READER_COUNT)
     parser.add_argument("--part-rate", type=float, default=33.4, help="33.4 parts/s are 2 GB/s")
     parser.add_argument("--read-rate", type=float, default=2000, help="reads per second")
-    parser.add_argument(
-        "--unsampled",
-        action="store_true",
-        help="read back parts of every size, for which the store needs 70 GB more memory",
-    )
     return parser.parse_args()
 
 
@@ -46,7 +43,7 @@ def start_members(cluster: Cluster, reader_count: int) -> Fleet:
 
     def create_member(name: str) -> Member:
         collector_arguments = [] if name == WRITER_NAMES[0] else ["--no-gc"]
-        return create_follower(cluster, name, ["--follow", "loader", *collector_arguments])
+        return create_follower(cluster, name, [*MEMBER_ARGUMENTS, *collector_arguments])
 
     def count_min_parts() -> int:
         return min(member.client.get_status().part_count for member in fleet.members)
@@ -85,6 +82,7 @@ def measure_storm(fleet: Fleet) -> None:
             sleep_until(start_time + STORM_SECONDS)
         recovery = fleet.measure_recovery()
         sleep_until(start_time + STORM_SECONDS + AFTERMATH_SECONDS)
+    report_collector(fleet, "collector after the storm")
     print_figures("storm", recovery | summarize_timeline(timeline) | fleet.summarize_health())
 
 
@@ -103,10 +101,9 @@ def main() -> None:
         "orphan-count": int(arguments.blobs * ORPHAN_SHARE),
         "reader-count": arguments.readers,
         "threads": 256,
-        **({} if arguments.unsampled else {"sample-prefix": BLOB_PREFIX}),
     }
     workload = [
-        *(UNSAMPLED_FULL_LOAD if arguments.unsampled else FULL_LOAD),
+        *UNSAMPLED_FULL_LOAD,
         *("--rate", str(arguments.part_rate), "--read-rate", str(arguments.read_rate)),
     ]
     with start_compact_pool(options) as cluster:

@@ -73,6 +73,12 @@ Dropped bytes must leave within a stated time, however few they are.
 Repacking every partly used blob would give each user of a shared chunk its own copy. Such a chunk
 moves to a blob of its own instead, which all users reference whole, so it never moves again.
 
+A benchmark that counted the stored bytes after 14 rounds then gave 1.17 to 1.26 per live byte in some runs, and a leak
+was suspected. Counted after every round, `mutations` stays at 1.028 until generation 13, peaks at 1.259 in
+generation 17, and is 1.000 from generation 20: the count fell between the erasure's copying and its deletes.
+Spreading the copies cannot keep such a burst below 1.1. An old blob stays for three generations, so copying a quarter
+of the pool would take 11 generations more, and the worst case is the whole pool. The erasure's deadline has priority.
+
 ## What failed
 
 The first version copied only the chunks of the selected blobs, and deduplicated them. One simulator

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import Any
 
 import psutil
+from common.fleet import Fleet
 from common.load_generator import run_load_generator
 
 from harness import Cluster, Member, wait_until
@@ -22,24 +23,24 @@ def get_memory_mib(member: Member) -> int:
     return int(psutil.Process(member.pid).memory_info().rss) >> 20
 
 
-class Fleet:
+class CollectorFleet(Fleet):
     """Three writers and the readers. The fourth writer is the `loader` inside compact-pool.
 
     Only writer-0 and the spare, which starts on demand, compete for the collector's lease.
     """
 
     def __init__(self, cluster: Cluster, reader_count: int, insert_rate: float) -> None:
-        self.cluster = cluster
         self.insert_rate = insert_rate
         names = [f"writer-{index}" for index in range(WRITER_COUNT)]
-        self.writers = [
+        writers = [
             cluster.create_member(name, arguments=["--no-gc"] if name != "writer-0" else [])
             for name in names
         ]
-        self.readers = [
+        readers = [
             cluster.create_member(f"reader-{i}", follow=["loader", *names], arguments=["--no-gc"])
             for i in range(reader_count)
         ]
+        super().__init__(cluster, writers, readers)
         # In a real fleet the readers' checkpoints take no CPU time from the writers or the store.
         for reader in self.readers:
             reader.command = ["nice", "-n", "19", *reader.command]

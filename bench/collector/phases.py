@@ -9,15 +9,15 @@ from itertools import pairwise
 
 from data_path.measurement import get_peak_memory_mib
 
-from collector.fleet import TIMEOUT, Fleet, get_memory_mib, print_report
-from collector.timeline import Timeline
+from collector.fleet import TIMEOUT, CollectorFleet, get_memory_mib, print_report
+from collector.timeline import Sample
 from harness import make_part_files, wait_until
 
 # A dropped blob is deleted by the third round after its generation's.
 GARBAGE_ROUND_COUNT = 3
 
 
-def _lead_with_spare_until_halfway(fleet: Fleet) -> None:
+def _lead_with_spare_until_halfway(fleet: CollectorFleet) -> None:
     def is_halfway() -> bool:
         status = spare.client.request_json("GET", "/v1/gc")
         progress = status["progress"]
@@ -32,7 +32,7 @@ def _lead_with_spare_until_halfway(fleet: Fleet) -> None:
     spare.kill()
 
 
-def _resume_collection(fleet: Fleet, is_led_by_spare: bool) -> None:
+def _resume_collection(fleet: CollectorFleet, is_led_by_spare: bool) -> None:
     if is_led_by_spare:
         fleet.spare.restart()
         fleet.leader.pause()
@@ -42,16 +42,18 @@ def _resume_collection(fleet: Fleet, is_led_by_spare: bool) -> None:
         fleet.leader.resume()
 
 
-def measure_full_round(fleet: Fleet, timeline: Timeline, should_kill_leader: bool) -> None:
+def measure_full_round(
+    fleet: CollectorFleet, timeline: list[Sample], should_kill_leader: bool
+) -> None:
     request_counts = fleet.count_collector_requests()
     memory_before_mib = get_memory_mib(fleet.leader)
-    first_index = len(timeline.samples)
+    first_index = len(timeline)
     _resume_collection(fleet, should_kill_leader)
     with fleet.run_inserts("during the full round"):
         if should_kill_leader:
             _lead_with_spare_until_halfway(fleet)
         report = fleet.wait_for_round(0)
-        samples = timeline.samples[first_index:]
+        samples = timeline[first_index:]
         phase_seconds: Counter[str] = Counter()
         for sample, next_sample in pairwise(samples):
             phase_seconds[sample.phase] += round(1e3 * (next_sample.seconds - sample.seconds))
@@ -69,7 +71,7 @@ def measure_full_round(fleet: Fleet, timeline: Timeline, should_kill_leader: boo
         )
 
 
-def measure_backlog(fleet: Fleet) -> None:
+def measure_backlog(fleet: CollectorFleet) -> None:
     """The backlog is that of the full round; churn and further rounds continue meanwhile."""
     start_time = time.monotonic()
     first_round = fleet.get_status()["rounds"][0]
@@ -89,18 +91,20 @@ def measure_backlog(fleet: Fleet) -> None:
     )
 
 
-def measure_incremental_rounds(fleet: Fleet, timeline: Timeline, round_count: int) -> None:
+def measure_incremental_rounds(
+    fleet: CollectorFleet, timeline: list[Sample], round_count: int
+) -> None:
     """Each generation gets five minutes of the target churn, however short the grace window is."""
     fleet.cluster.store.send_signal(signal.SIGUSR1)
     for _ in range(GARBAGE_ROUND_COUNT + 1):
         report = fleet.wait_for_next_round()
-    first_index = len(timeline.samples)
+    first_index = len(timeline)
     rounds = []
     for _ in range(round_count):
         request_counts = fleet.count_collector_requests()
         report = fleet.wait_for_round(report["generation"])
         rounds.append(report | {"requests": fleet.count_requests_since(request_counts)})
-    samples = timeline.samples[first_index:]
+    samples = timeline[first_index:]
     keys = ("duration_seconds", "read_manifest_count", "dead_blob_count")
     print_report(
         "incremental rounds",
@@ -115,7 +119,7 @@ def measure_incremental_rounds(fleet: Fleet, timeline: Timeline, round_count: in
     )
 
 
-def measure_filter_memory(fleet: Fleet) -> None:
+def measure_filter_memory(fleet: CollectorFleet) -> None:
     """A writer loads the filters at its first lookup, unless the pool is small."""
     fleet.cluster.store.send_signal(signal.SIGUSR2)
     writer = fleet.observer
@@ -134,7 +138,7 @@ def measure_filter_memory(fleet: Fleet) -> None:
     )
 
 
-def measure_idle_rounds(fleet: Fleet, round_count: int) -> None:
+def measure_idle_rounds(fleet: CollectorFleet, round_count: int) -> None:
     """The first rounds still delete the log and index objects that the last change replaced."""
     fleet.cluster.store.send_signal(signal.SIGUSR2)
     _resume_collection(fleet, is_led_by_spare=False)
@@ -145,18 +149,18 @@ def measure_idle_rounds(fleet: Fleet, round_count: int) -> None:
         print_report("idle round", requests=fleet.count_requests_since(request_counts))
 
 
-def check_fleet(fleet: Fleet, timeline: Timeline) -> None:
+def check_fleet(fleet: CollectorFleet, timeline: list[Sample]) -> None:
     statuses = [member.client.get_status() for member in fleet.writers + fleet.readers]
     print_report(
         "fleet",
         lease_lapse_count=sum(status.lease_lapse_count for status in statuses),
         leader_peak_memory_mib=get_peak_memory_mib(fleet.leader),
         leader_memory_mib=get_memory_mib(fleet.leader),
-        max_garbage_age_seconds=max(sample.garbage_age_seconds for sample in timeline.samples),
+        max_garbage_age_seconds=max(sample.garbage_age_seconds for sample in timeline),
     )
 
 
-def measure_fsck(fleet: Fleet) -> None:
+def measure_fsck(fleet: CollectorFleet) -> None:
     start_time = time.monotonic()
     arguments = ("fsck", "--json", "--server", fleet.reference_writer.url)
     report = json.loads(fleet.cluster.run_cli(*arguments, timeout=TIMEOUT).stdout)

@@ -3,13 +3,15 @@
 import json
 import os
 import statistics
-import threading
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 import psutil
+from common.fleet import repeat_in_background
 
-from collector.fleet import Fleet, get_memory_mib
+from collector.fleet import CollectorFleet, get_memory_mib
 
 
 @dataclass
@@ -25,42 +27,28 @@ class Sample:
     steal_percent: float
 
 
-class Timeline:
-    """A context manager that appends to `samples` on a thread."""
+@contextmanager
+def record_samples(fleet: CollectorFleet) -> Iterator[list[Sample]]:
+    """Appends to the yielded list during the block."""
+    samples: list[Sample] = []
+    start_time = time.monotonic()
+    with repeat_in_background(lambda: samples.append(_take_sample(fleet, start_time)), interval=1):
+        yield samples
 
-    def __init__(self, fleet: Fleet) -> None:
-        self.samples: list[Sample] = []
-        self._fleet = fleet
-        self._start_time = time.monotonic()
-        self._has_ended = threading.Event()
-        self._thread = threading.Thread(target=self._append_samples)
 
-    def __enter__(self) -> "Timeline":
-        self._thread.start()
-        return self
-
-    def __exit__(self, *details: object) -> None:
-        self._has_ended.set()
-        self._thread.join()
-
-    def _append_samples(self) -> None:
-        while not self._has_ended.wait(1):
-            self.samples.append(self._take_sample())
-
-    def _take_sample(self) -> Sample:
-        fleet = self._fleet
-        status = fleet.get_status()
-        log_lines = fleet.cluster.store.read_log().splitlines()
-        churn = json.loads(next(line for line in reversed(log_lines) if line.endswith("}")))
-        cpu_times = psutil.Process(fleet.leader.pid).cpu_times()
-        core_times = psutil.cpu_times_percent(percpu=True)
-        leader = fleet.spare if status["leader"] == "spare" else fleet.leader
-        return Sample(
-            round(time.monotonic() - self._start_time, 1),
-            status["progress"]["phase"],
-            status["backlog_key_count"],
-            churn["garbage_age_seconds"],
-            get_memory_mib(leader if leader.is_running() else fleet.leader),
-            cpu_times.user + cpu_times.system,
-            statistics.fmean(core_times[core].steal for core in os.sched_getaffinity(0)),
-        )
+def _take_sample(fleet: CollectorFleet, start_time: float) -> Sample:
+    status = fleet.get_status()
+    log_lines = fleet.cluster.store.read_log().splitlines()
+    churn = json.loads(next(line for line in reversed(log_lines) if line.endswith("}")))
+    cpu_times = psutil.Process(fleet.leader.pid).cpu_times()
+    core_times = psutil.cpu_times_percent(percpu=True)
+    leader = fleet.spare if status["leader"] == "spare" else fleet.leader
+    return Sample(
+        round(time.monotonic() - start_time, 1),
+        status["progress"]["phase"],
+        status["backlog_key_count"],
+        churn["garbage_age_seconds"],
+        get_memory_mib(leader if leader.is_running() else fleet.leader),
+        cpu_times.user + cpu_times.system,
+        statistics.fmean(core_times[core].steal for core in os.sched_getaffinity(0)),
+    )

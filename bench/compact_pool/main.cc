@@ -51,8 +51,6 @@ int run_program(int argument_count, char** argument_values) {
   const auto profiles = emulator::LatencyProfile::make_named_profiles();
   app.add_option("--latency", latency)->check(CLI::IsMember(profiles));
   app.add_option("--threads", arguments.emulator.thread_count);
-  app.add_option("--sample-prefix", arguments.emulator.sampling.key_prefix,
-                 "Keep only the last 2 MiB of each upload under this key prefix");
   app.option_defaults()->required();
   app.add_option("--listen", arguments.emulator.server.listen_address);
   app.add_option("--secret-key", arguments.emulator.secret_key);
@@ -67,8 +65,6 @@ int run_program(int argument_count, char** argument_values) {
   CLI11_PARSE(app, argument_count, argument_values);
   arguments.emulator.latency = profiles.at(latency);
   arguments.emulator.bucket.has_arrival_stamps = arguments.emulator.latency.is_strict;
-  arguments.emulator.sampling.fraction = 0;
-  arguments.emulator.sampling.tail_size = 2 * kMiB;
   arguments.shape.part_count = arguments.blob_count / kBlobsPerPart;
 
   const auto server = emulator::EmulatorServer::start(arguments.emulator);

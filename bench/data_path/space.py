@@ -5,7 +5,7 @@ import random
 from collections import defaultdict
 from collections.abc import Iterable
 
-from recovery.fleet import sum_metric
+from common.fleet import sum_metric
 
 from data_path.measurement import Report, Scenario, measure_usage, run_closed_loop
 from data_path.synthetic import (
@@ -21,8 +21,10 @@ from harness import BLOB_PREFIX, Cluster, Member
 _MIN_DEDUPLICATED_FILE_SIZE = 64 * 1024
 _MEAN_PART_SIZE = 30_000_000
 _PART_COUNT = 80
-# A dropped blob is deleted within 4 generations. A repacked one needs twice that, and the copy.
-_ROUND_COUNT = 14
+# Dropped bytes leave the bucket within 18 generations, and with them every repacked blob.
+_ROUND_COUNT = 18
+# By then, the blobs that were dropped, or repacked for their dead space, are deleted.
+_SETTLING_ROUND_COUNT = 7
 _SMALL_PART_SIZE = 44_000
 _BUCKET = "bench"
 
@@ -60,15 +62,21 @@ def start_writer(cluster: Cluster) -> Member:
 
 
 def measure_collection(cluster: Cluster, member: Member, live_bytes: int) -> Report:
-    """Collects garbage, and restarts `member` with empty caches."""
+    """Collects garbage, and restarts `member` with empty caches.
+
+    The peak comes when the blobs with a dead byte have been repacked, and await their deletion.
+    """
+    ratios = []
     for _ in range(_ROUND_COUNT):
         member.client.collect_garbage()
+        ratios.append(sum(cluster.store.list_objects(BLOB_PREFIX).values()) / live_bytes)
     repacked_bytes = sum(sum_metric(other, "repacked_bytes_total") for other in cluster.members)
-    stored_bytes = sum(cluster.store.list_objects(BLOB_PREFIX).values())
     member.terminate()
     member.restart(empty_disk=True)
     return {
-        "stored_to_live": stored_bytes / live_bytes,
+        "stored_to_live_before_erasure": min(ratios[:_SETTLING_ROUND_COUNT]),
+        "peak_stored_to_live": max(ratios[_SETTLING_ROUND_COUNT:]),
+        "stored_to_live": ratios[-1],
         "repacked_to_live": repacked_bytes / live_bytes,
         "live_mb": live_bytes / 1e6,
     }

@@ -6,10 +6,10 @@ from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
+from common.fleet import Fleet, Scenario, sleep_until, start_fleet
 from data_path.measurement import Report
 
 from harness import Member
-from recovery.fleet import Fleet, Scenario, sleep_until, start_fleet
 from recovery.load import run_load
 from recovery.peer_proxy import advertise_through_proxy
 

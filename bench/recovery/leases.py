@@ -10,11 +10,11 @@ import uuid
 from pathlib import Path
 from typing import Any
 
+from common.fleet import Scenario, repeat_in_background, start_fleet, sum_metric
 from data_path.measurement import Report, get_peak_memory_mib
 
 from blobpool import OutcomeUnknownError, TransientError
 from harness import BUCKET, POOL_PREFIX, Cluster, Member, make_part_files
-from recovery.fleet import Scenario, repeat_in_background, start_fleet, sum_metric
 from recovery.load import MIXED_LOAD, run_load
 
 HOLD_SECONDS = 22

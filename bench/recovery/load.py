@@ -5,11 +5,11 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
+from common.fleet import TABLE_COUNT, Fleet
 from common.load_generator import run_load_generator
 from data_path.measurement import Report
 
 from harness import BLOB_PREFIX, wait_until
-from recovery.fleet import TABLE_COUNT, Fleet
 
 # The clients retry each operation until it succeeds, so an outage leaves a backlog of 2.7 GB.
 MIXED_LOAD = ("mixed",)
@@ -31,6 +31,7 @@ def summarize_load(result: Any) -> Report:
     return {
         "acknowledged_count": result["acknowledged_count"],
         "wrong_answer_count": result["wrong_answer_count"],
+        "verified_gb": result["verified_bytes"] / 1e9,
         "drain_seconds": result["elapsed_seconds"] - result["duration_seconds"],
         "convergence_seconds": result.get("convergence_seconds") or float("inf"),
         "shed_count": sum(counts["shed"] for counts in result["operations"].values()),

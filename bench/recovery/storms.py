@@ -6,9 +6,9 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
 
+from common.fleet import Fleet, Scenario, sleep_until, start_fleet
 from data_path.measurement import Report
 
-from recovery.fleet import Fleet, Scenario, sleep_until, start_fleet
 from recovery.load import (
     FULL_LOAD,
     FULL_LOAD_EMULATOR_ARGUMENTS,

@@ -10,9 +10,9 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 import psutil
+from common.fleet import Fleet, fetch_metrics, repeat_in_background, sum_samples
 
 from harness import Member
-from recovery.fleet import Fleet, fetch_metrics, repeat_in_background, sum_samples
 
 TIMELINE_FILE_NAME = "timeline.json"
 SAMPLE_INTERVAL_SECONDS = 0.2

@@ -1,4 +1,4 @@
-"""The fleet that every scenario measures, and how it is observed."""
+"""A fleet of writers and readers, and how it is observed."""
 
 import re
 import sys
@@ -109,8 +109,6 @@ def read_static_table(member: Member, table_index: int) -> None:
 
 @dataclass
 class Fleet:
-    """Every member follows every writer."""
-
     cluster: Cluster
     writers: list[Member]
     readers: list[Member]
