@@ -66,7 +66,7 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode) {
   if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await check_node_writable(node));
   // The kernel may have resolved the path from its cache, and now looks it up again.
   if (!node->is_linked()) co_return make_errno(ESTALE);
-  if (Policy* policy = state_.policies.find_policy(*node)) policy->observe_open(*node);
+  state_.policies.observe_open(*node);
   ++node->open_count;
   open_nodes_.emplace(inode, node);
   co_return describe_node(*node);

@@ -1,5 +1,6 @@
 #include "fuse/reader_watchdog.h"
 
+#include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -49,11 +50,13 @@ filesystem::FileResult<pid_t> spawn_watchdog(int socket, int device) {
 
 filesystem::FileResult<pid_t> ReaderWatchdog::add_reader(int device, pid_t thread) {
   const pid_t process = find_process(thread);
-  if (process == 0 || ++open_counts_[process] > 1 || send_message(process)) return process;
+  if (process == 0) return process;
+  const bool is_new_reader = ++open_counts_[process] == 1;
+  if (is_new_reader ? send_message(process) : is_watchdog_running()) return process;
   if (const filesystem::FileStatus status = start_watchdog(device); !status) {
     log_event(LogLevel::error, "mount_watchdog_failed", "cannot start the watchdog: {}",
               std::generic_category().message(status.error()));
-    open_counts_.erase(process);
+    remove_reader(process);
     return filesystem::make_errno(EAGAIN);
   }
   return process;
@@ -73,8 +76,23 @@ void ReaderWatchdog::kill_readers() {
 
 pid_t ReaderWatchdog::find_process(pid_t thread) {
   // Signal 0 only tests whether the thread belongs to the process, and is faster than /proc.
-  if (::tgkill(last_process_, thread, 0) != 0) last_process_ = read_thread_status(thread).process;
-  return last_process_;
+  if (::tgkill(last_process_, thread, 0) == 0) return last_process_;
+  last_process_ = read_thread_status(thread).process;
+  if (::tgkill(last_process_, thread, 0) == 0) return last_process_;
+  if (!std::exchange(has_reported_unprotected_reader_, true)) {
+    log_event(LogLevel::error, "mount_reader_unprotected",
+              "the member cannot signal thread={}, so a query of embedded ClickHouse that overlaps "
+              "the member's end can be wrong; run the member as root or as ClickHouse's user, in "
+              "its PID namespace",
+              thread);
+  }
+  return 0;
+}
+
+// The watchdog sends nothing, so its socket is readable only after its exit.
+bool ReaderWatchdog::is_watchdog_running() const {
+  pollfd request{.fd = socket_, .events = POLLIN};
+  return socket_ >= 0 && TEMP_FAILURE_RETRY(::poll(&request, 1, 0)) == 0;
 }
 
 filesystem::FileStatus ReaderWatchdog::start_watchdog(int device) {

@@ -26,7 +26,7 @@ class ReaderWatchdog {
   ~ReaderWatchdog() { kill_readers(); }
 
   /// Call it before the reply to `thread`'s open. Returns the argument for remove_reader(), which
-  /// is 0 if the thread is outside this PID namespace.
+  /// is 0 if this process cannot signal the thread.
   filesystem::FileResult<pid_t> add_reader(int device, pid_t thread);
   void remove_reader(pid_t process);
 
@@ -35,6 +35,7 @@ class ReaderWatchdog {
 
  private:
   pid_t find_process(pid_t thread);
+  [[nodiscard]] bool is_watchdog_running() const;
   filesystem::FileStatus start_watchdog(int device);
   /// `message` is a reader's process ID, negated if it has closed its last file.
   [[nodiscard]] bool send_message(pid_t message) const;
@@ -43,6 +44,7 @@ class ReaderWatchdog {
   pid_t last_process_ = 0;
   pid_t watchdog_ = 0;
   int socket_ = -1;
+  bool has_reported_unprotected_reader_ = false;
 };
 
 /// The second process.

@@ -10,7 +10,13 @@ from pathlib import Path
 import psutil
 import pytest
 
-from clickhouse_checks import count_detached_parts, run_statements, summarize_table, wait_for_result
+from clickhouse_checks import (
+    count_detached_parts,
+    run_statements,
+    summarize_table,
+    wait_for_result,
+    wait_for_rows,
+)
 from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from pool_checks import get_blob_bytes
@@ -49,8 +55,10 @@ def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     assert count_detached_parts(writer) == 0
 
 
-def create_uncached_column(writer, cluster):
-    """Afterwards WIDE_QUERY needs only value.bin from the store. Returns its result."""
+def start_with_uncached_column(fleet, role):
+    """Returns a server whose WIDE_QUERY needs only value.bin from the store, and its result."""
+    writer = start_writer(fleet)
+    cluster = fleet.cluster
     # Repacking would move the column out of the largest blob, and next to files that are read.
     cluster.run_cli("gc", "pause", *cluster.pool_arguments)
     writer.run_query(
@@ -59,53 +67,62 @@ def create_uncached_column(writer, cluster):
     )
     expected = writer.run_query(WIDE_QUERY)
     writer.stop_with_member()
-    writer.restart_with_member(empty_disk=True)
-    run_statements(writer, "SELECT sum(id) FROM d.wide", "SYSTEM PREWARM MARK CACHE d.wide")
-    return expected
+    server = writer if role == "writer" else fleet.create_server("reader", follow=["writer"])
+    server.restart_with_member(empty_disk=True)
+    wait_for_rows(server, "SELECT sum(id) FROM d.wide", [[900000]])
+    server.run_query("SYSTEM PREWARM MARK CACHE d.wide")
+    return server, expected
 
 
-@pytest.mark.parametrize("statement", [WIDE_QUERY, "OPTIMIZE TABLE d.wide FINAL"])
-def test_missing_blob_of_a_column_never_gives_default_values(fleet, statement):
-    writer = start_writer(fleet)
+@pytest.mark.parametrize(
+    ("role", "statement"),
+    [("writer", WIDE_QUERY), ("reader", WIDE_QUERY), ("writer", "OPTIMIZE TABLE d.wide FINAL")],
+)
+def test_missing_blob_of_a_column_never_gives_default_values(fleet, role, statement):
+    server, expected = start_with_uncached_column(fleet, role)
     cluster = fleet.cluster
-    expected = create_uncached_column(writer, cluster)
     sizes = cluster.store.list_objects(BLOB_PREFIX)
     key = max(sizes, key=sizes.get)
     content = read_object(cluster, key)
     delete_object(cluster, key)
 
     with ThreadPoolExecutor() as executor:
-        blocked_statement = executor.submit(writer.run_query, statement)
+        blocked_statement = executor.submit(server.run_query, statement)
         try:
-            wait_until(lambda: "mount_read_failed" in writer.member.read_log(), "a failed read")
+            wait_until(lambda: "mount_read_failed" in server.member.read_log(), "a failed read")
             with pytest.raises(TimeoutError):
                 blocked_statement.result(timeout=2)
         finally:
             write_object(cluster, key, content)
         assert blocked_statement.result() == (expected if statement == WIDE_QUERY else [])
-    wait_for_result(lambda: writer.run_query(WIDE_QUERY), expected)
+    wait_for_result(lambda: server.run_query(WIDE_QUERY), expected)
 
 
 @pytest.mark.parametrize("stop_method", ["kill", "terminate"])
-def test_query_fails_if_its_member_stops_during_a_read(fleet, stop_method):
-    writer = start_writer(fleet)
-    create_uncached_column(writer, fleet.cluster)
-    fleet.cluster.emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
+@pytest.mark.parametrize("role", ["writer", "reader"])
+def test_query_fails_if_its_member_stops_during_a_read(fleet, role, stop_method):
+    server, _ = start_with_uncached_column(fleet, role)
+    emulator = fleet.cluster.emulator
+    emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
 
     def has_opened_column():
-        descriptors = Path(f"/proc/{writer.pid}/fd").iterdir()
+        descriptors = Path(f"/proc/{server.pid}/fd").iterdir()
         with contextlib.suppress(FileNotFoundError):
             return any(path.readlink().name == "value.bin" for path in descriptors)
 
     with ThreadPoolExecutor() as executor:
-        query = executor.submit(writer.run_query, f"{WIDE_QUERY} SETTINGS max_threads = 1")
+        query = executor.submit(server.run_query, f"{WIDE_QUERY} SETTINGS max_threads = 1")
         try:
             wait_until(has_opened_column, "the query has opened its column")
+            fault_count = emulator.get_statistics()["fault_count"]
+            wait_until(
+                lambda: emulator.get_statistics()["fault_count"] > fault_count + 3, "a retry"
+            )
         finally:
-            getattr(writer.member, stop_method)()
+            getattr(server.member, stop_method)()
         with pytest.raises(ClickHouseError):
             query.result()
-    assert writer.wait_for_exit() == -signal.SIGKILL
+    assert server.wait_for_exit() == -signal.SIGKILL
 
 
 @contextlib.contextmanager
@@ -117,19 +134,33 @@ def start_shell(script, path):
         yield shell
 
 
+def kill_watchdog(member):
+    [watchdog] = psutil.Process(member.pid).children()
+    watchdog.kill()
+    wait_until(
+        lambda: watchdog.num_threads() == 1 and watchdog.status() == "zombie",
+        "the watchdog has exited",
+    )
+
+
+def test_next_open_of_a_known_reader_replaces_a_dead_watchdog(fleet):
+    writer = start_writer(fleet, "min_bytes_for_wide_part = 0")
+    part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
+    with start_shell('exec 3<"$0"; echo; read line; : <"$0"', part / "id.bin") as reader:
+        kill_watchdog(writer.member)
+        os.write(reader.stdin.fileno(), b"\n")
+        assert reader.stdout.readline() == b"\n"
+        writer.member.kill()
+        assert reader.wait(timeout=60) == -signal.SIGKILL
+
+
 def test_only_readers_of_wide_columns_are_killed_with_the_member(fleet):
     writer = start_writer(fleet, "min_bytes_for_wide_part = 0")
     part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
-    member = psutil.Process(writer.member.pid)
 
     with contextlib.ExitStack() as stack:
         first_reader = stack.enter_context(start_shell('exec 3<"$0"', part / "id.bin"))
-        [first_watchdog] = member.children()
-        first_watchdog.kill()
-        wait_until(
-            lambda: first_watchdog.num_threads() == 1 and first_watchdog.status() == "zombie",
-            "the watchdog has exited",
-        )
+        kill_watchdog(writer.member)
         former_reader = stack.enter_context(start_shell(': <"$0"', part / "id.bin"))
         other_reader = stack.enter_context(start_shell('exec 3<"$0"', part / "count.txt"))
         last_reader = stack.enter_context(start_shell('exec 3<"$0"; : <"$0"', part / "id.bin"))

@@ -137,12 +137,6 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
 }
 
 void ClickHousePolicy::observe_open(Node& node) {
-  // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a
-  // query would return default values, and a merge would store them. Only a compact part has the
-  // mark file data.cmrk4.
-  if (node.name.ends_with(".bin") && node.parent->find_child("data.cmrk4") == nullptr) {
-    node.retries_failed_reads = true;
-  }
   // ClickHouse reads this file only when it loads the table, so no statement is in progress.
   if (node.name != "format_version.txt") return;
   held_files_.roll_back_files(*node.parent);

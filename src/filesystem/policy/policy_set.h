@@ -14,6 +14,7 @@ class PolicySet {
 
   /// Returns nullptr inside the read-only directories of views and snapshots.
   Policy* find_policy(const Node& node);
+  void observe_open(Node& node);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
 
