@@ -11,7 +11,9 @@ from contextlib import contextmanager
 from clickhouse_checks import wait_for_result, wait_for_rows
 from clickhouse_history.faults import FAULTS
 from clickhouse_history.model import fetch_state
-from clickhouse_history.workload import TableReader, TableWriter
+from clickhouse_history.workload import SparseBlobWriter, TableReader, TableWriter
+from harness import BLOB_PREFIX, wait_until
+from mount_support import get_metric
 
 
 class Run:
@@ -26,8 +28,8 @@ class Run:
         self.fault_lock = threading.Lock()
         self._recovery_times = dict.fromkeys(fleet.servers, 0)
         self._writers = [
-            TableWriter(self, index, random.Random(f"{seed}/{index}"))
-            for index in range(table_count)
+            writer_type(self, index, random.Random(f"{seed}/{index}"))
+            for index, writer_type in enumerate([TableWriter] * table_count + [SparseBlobWriter])
         ]
         self._readers = [
             TableReader(self, server, writer.history)
@@ -50,7 +52,11 @@ class Run:
         return self._recovery_times[server] >= start_time
 
     def execute(self, fault_names, calm_seconds=1.0):
-        """Raises at the first violation. Returns the counts of statements and answers."""
+        """Raises at the first violation. Returns the counts of statements and answers.
+
+        The repacker and the collector must make progress beside the clients, both before the first
+        fault and after the last.
+        """
         self.writer.run_query("CREATE DATABASE d")
         for writer in self._writers:
             writer.create_tables()
@@ -67,12 +73,14 @@ class Run:
         with ThreadPoolExecutor(len(functions)) as executor:
             clients = [executor.submit(repeat, function) for function in functions]
             try:
+                self._wait_for_reclamation(clients)
                 for name in [*fault_names, None]:
                     timeout = calm_seconds * self.generator.uniform(0.5, 1.5)
                     if wait(clients, timeout, FIRST_EXCEPTION).done or not name:
                         break
                     print(f"{time.strftime('%T')} {name}", flush=True)
                     FAULTS[name](self)
+                self._wait_for_reclamation(clients)
             finally:
                 is_stopped.set()
         for client in clients:
@@ -80,6 +88,25 @@ class Run:
         self._check_final_state()
         counts = sum((writer.statement_counts for writer in self._writers), Counter())
         return counts + Counter(answers=sum(reader.answer_count for reader in self._readers))
+
+    def _wait_for_reclamation(self, clients):
+        """Waits until a part has been repacked and then a blob deleted, or a client has failed."""
+
+        def count_repacked_bytes():
+            return get_metric(self.writer.member, "repacked_bytes_total")
+
+        def count_blob_deletes():
+            return self.fleet.cluster.emulator.get_statistics(BLOB_PREFIX)["requests"]["DELETE"]
+
+        def wait_for_increase(get_count):
+            initial_count = get_count()
+            wait_until(
+                lambda: get_count() > initial_count or any(client.done() for client in clients),
+                f"{get_count.__name__}() exceeds initial_count={initial_count}",
+            )
+
+        wait_for_increase(count_repacked_bytes)
+        wait_for_increase(count_blob_deletes)
 
     def _wait_for_tables(self, server):
         for writer in self._writers:

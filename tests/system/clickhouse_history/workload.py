@@ -10,11 +10,16 @@ from harness.clickhouse import ClickHouseError
 
 PARTITION_COUNT = 3
 RETRY_TIMEOUT_SECONDS = 120
-ROW_COUNTS = [1, 100, 100, 100, 50_000]
+# Their product is a sparse part's least lifetime, which spans several rounds of the collector.
+MAX_SPARSE_PART_COUNT = 10
+SPARSE_PART_INTERVAL_SECONDS = 1
 
 
 class TableWriter:
     """Sends one statement at a time, and repeats it until it is acknowledged."""
+
+    MIN_WIDE_PART_SIZE = 1_000_000
+    ROW_COUNTS = (1, 100, 100, 100, 50_000)
 
     def __init__(self, run, index, generator):
         self.table = f"d.t{index}"
@@ -36,8 +41,8 @@ class TableWriter:
                 f"CREATE TABLE {table} (p UInt8, batch_id UInt32, {self._column} UInt32,"
                 " filler UInt64) ENGINE = MergeTree PARTITION BY p ORDER BY batch_id SETTINGS"
                 f" non_replicated_deduplication_window = {100 * self._is_deduplicating},"
-                " min_bytes_for_wide_part = 1000000, max_bytes_to_merge_at_max_space_in_pool ="
-                f" {1 if self._has_renames else 2**30}"
+                f" min_bytes_for_wide_part = {self.MIN_WIDE_PART_SIZE},"
+                f" max_bytes_to_merge_at_max_space_in_pool = {1 if self._has_renames else 2**30}"
             )
 
     def run_random_statement(self):
@@ -123,7 +128,7 @@ class TableWriter:
 
     def _make_insert(self, table, partition):
         """Returns a batch, and a statement that can be repeated without duplicating it."""
-        batch_id, row_count = next(self._ids), self._generator.choice(ROW_COUNTS)
+        batch_id, row_count = next(self._ids), self._generator.choice(self.ROW_COUNTS)
         statement = (
             f"INSERT INTO {table} SETTINGS insert_deduplication_token = '{batch_id}'"
             f" SELECT {partition}, {batch_id}, {batch_id}, cityHash64(number, {batch_id})"
@@ -171,6 +176,26 @@ class TableWriter:
                 if not self._run.was_disrupted(server, start_time) or start_time > deadline:
                     raise
             time.sleep(0.05)
+
+
+class SparseBlobWriter(TableWriter):
+    """Keeps the repacker working: a mutation links only the small columns of each part's blob."""
+
+    MIN_WIDE_PART_SIZE = 0
+    ROW_COUNTS = (100_000,)
+
+    def run_random_statement(self):
+        # Each part has its own partition, so that no merge rewrites it.
+        partition = next(self._ids)
+        self._insert_batch(partition)
+        self._apply(
+            f"ALTER TABLE {self.table} UPDATE filler = 0 IN PARTITION {partition} WHERE 1"
+            " SETTINGS mutations_sync = 1",
+            self.get_state(),
+        )
+        if len(self.get_state()) > MAX_SPARSE_PART_COUNT:
+            self._drop_partition(self.get_state()[0][0])
+        time.sleep(SPARSE_PART_INTERVAL_SECONDS)
 
 
 class TableReader:
