@@ -1,4 +1,4 @@
-"""Measures the mount without a database, on the emulator with its `s3` profile."""
+"""Measures the mount's memory and throughput, on the emulator with its `s3` profile."""
 
 import argparse
 import os
@@ -9,12 +9,15 @@ from pathlib import Path
 
 from data_path.measurement import Report, get_peak_memory_mib
 from database.reports import print_report
+from database.shapes import Shape
 from database.sides import time_call
 
-from harness import BLOB_PREFIX, Cluster
+from harness import BLOB_PREFIX, Cluster, map_in_parallel
+from harness.clickhouse_fleet import Fleet
 
 MIB = 1 << 20
 COLUMN_COUNT = 100
+MERGE_TIMEOUT_SECONDS = 1800
 
 
 def measure_large_part(directory: Path, scale: float) -> Report:
@@ -43,6 +46,32 @@ def measure_large_part(directory: Path, scale: float) -> Report:
         }
 
 
+def measure_large_merge(directory: Path, scale: float) -> Report:
+    """ClickHouse merges 20 GB into one part. Needs 42 GB of memory, and 41 GB of free disk space."""
+    shape, insert_count = Shape(10, round(10_000_000 * scale)), 50
+    with Cluster(directory, latency="s3") as cluster, Fleet(cluster) as fleet:
+        arguments = ["--memory-limit", "1GiB", "--cache-size", "1GiB"]
+        [server] = fleet.start_servers({"writer": []}, arguments=arguments)
+        server.run_query("CREATE DATABASE d")
+        shape.create_table(server, "d.t", "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1")
+        map_in_parallel(
+            lambda index: shape.insert_rows(server, "d.t", index * shape.row_count),
+            range(insert_count),
+            thread_count=4,
+        )
+        insert_memory = get_peak_memory_mib(server.member)
+        seconds = time_call(server.run_query, "OPTIMIZE TABLE d.t FINAL", MERGE_TIMEOUT_SECONDS)
+        size = server.fetch_value("SELECT bytes_on_disk FROM system.parts WHERE active")
+        shape.verify_rows(server, "d.t", insert_count)
+        return {
+            "gigabytes": size / 1e9,
+            "merge_seconds": seconds,
+            "insert_memory_mib": insert_memory,
+            "peak_memory_mib": get_peak_memory_mib(server.member),
+            "store_memory_mib": get_peak_memory_mib(cluster.store),
+        }
+
+
 def measure_small_files(directory: Path, scale: float) -> Report:
     """Writes 200,000 files of 100 bytes from one thread, and restarts the member."""
     table_count, file_count = 100, round(2000 * scale)
@@ -66,7 +95,11 @@ def measure_small_files(directory: Path, scale: float) -> Report:
         }
 
 
-SCENARIOS = {"large_part": measure_large_part, "small_files": measure_small_files}
+SCENARIOS = {
+    "large_part": measure_large_part,
+    "large_merge": measure_large_merge,
+    "small_files": measure_small_files,
+}
 
 
 def main() -> None:
