@@ -19,6 +19,12 @@ constexpr auto kSystemLogs = std::to_array<std::string_view>(
      "query_views_log", "text_log", "trace_log"});
 
 constexpr std::string_view kTemplate = R"(<clickhouse>
+  <!-- Install this file in both config.d and users.d. Only this element applies in users.d. -->
+  <profiles><default>
+    <!-- FUSE has no nonblocking read, so the default method sends each read to a thread pool. -->
+    <local_filesystem_read_method>pread</local_filesystem_read_method>
+  </default></profiles>
+
   <!-- New databases and MergeTree tables are in the pool. -->
   <database_disk><disk>{pool}</disk></database_disk>
   <merge_tree>

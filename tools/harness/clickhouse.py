@@ -22,6 +22,13 @@ _BASE_CONFIGURATION = """<clickhouse>
   <background_pool_size>16</background_pool_size>
   <background_common_pool_size>8</background_common_pool_size>
   <background_schedule_pool_size>16</background_schedule_pool_size>
+  <user_directories><users_xml><path>users.xml</path></users_xml></user_directories>
+</clickhouse>
+"""
+# As in ClickHouse's packages, the files of users.d are merged into this one.
+_USERS_CONFIGURATION = """<clickhouse>
+  <profiles><default/></profiles>
+  <users><default><password/><profile>default</profile></default></users>
 </clickhouse>
 """
 
@@ -73,6 +80,8 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         self.directory = directory
         (directory / "config.d").mkdir(parents=True, exist_ok=True)
         (directory / "config.xml").write_text(_BASE_CONFIGURATION)
+        (directory / "users.d").mkdir(exist_ok=True)
+        (directory / "users.xml").write_text(_USERS_CONFIGURATION)
         self.command = [
             *(sys.executable, ROOT_DIRECTORY / "tools/clickhouse_server.py"),
             *("--library", CHDB_LIBRARY),
@@ -88,9 +97,9 @@ class ClickHouse(ServerProcess, ClickHouseClient):
     def __exit__(self, *exception_info: object) -> None:
         self.close()
 
-    def write_configuration(self, name: str, document: str) -> None:
-        """Writes config.d/`name`.xml, which applies to the next start."""
-        (self.directory / "config.d" / f"{name}.xml").write_text(document)
+    def write_configuration(self, name: str, document: str, directory: str = "config.d") -> None:
+        """Writes `directory`/`name`.xml, which applies to the next start."""
+        (self.directory / directory / f"{name}.xml").write_text(document)
 
     def erase_disk(self) -> None:
         shutil.rmtree(self.directory / "state", ignore_errors=True)

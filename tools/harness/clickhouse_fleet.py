@@ -22,6 +22,7 @@ class Server(ClickHouse):
         arguments: Sequence[str] = (),
         mount_name: str = "mount",
         has_agent: bool = True,
+        configuration_directories: Sequence[str] = ("config.d", "users.d"),
     ) -> None:
         super().__init__(cluster.directory / f"{name}-clickhouse")
         self.name = name
@@ -36,6 +37,7 @@ class Server(ClickHouse):
             ],
         )
         self._cluster = cluster
+        self._configuration_directories = configuration_directories
 
     def __repr__(self) -> str:
         return f"Server({self.name})"
@@ -48,7 +50,8 @@ class Server(ClickHouse):
             self.erase_disk()
         self.member.restart(empty_disk=empty_disk)
         result = self._cluster.run_cli("clickhouse-config", "--server", self.member.url)
-        self.write_configuration("blobpool", result.stdout)
+        for directory in self._configuration_directories:
+            self.write_configuration("blobpool", result.stdout, directory)
         self.restart()
 
     def stop_with_member(self) -> None:

@@ -36,7 +36,7 @@ Task<Status> print_agent_status(const CommandContext& context, const api::Client
 
 void add_clickhouse_commands(CommandLine& command_line) {
   add_client_command(command_line, command_line.get_root(), "clickhouse-config",
-                     "Print the config.d file of the ClickHouse beside a member",
+                     "Print the config.d and users.d file of the ClickHouse beside a member",
                      print_configuration);
   add_client_command(command_line, command_line.get_root(), "clickhouse-status",
                      "Show whether that ClickHouse has the followed tables", print_agent_status);

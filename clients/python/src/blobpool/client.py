@@ -129,7 +129,7 @@ class Client(ReadClient):
         return models.parse_model(models.MemberStatus, self.request_json("GET", "/v1/status"))
 
     def get_clickhouse_config(self) -> str:
-        """Returns the config.d file of the ClickHouse that uses the member's mount."""
+        """Returns the config.d and users.d file of the ClickHouse that uses the member's mount."""
         return str(self.request_json("GET", "/v1/clickhouse/config")["config"])
 
     def get_clickhouse_status(self) -> models.ClickHouseStatus:
