@@ -8,6 +8,9 @@ namespace {
 
 // A quarter of the member's limit for a whole part.
 constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
+// The kernel splits a write after 256 pages of the caller's buffer, of which the first may be
+// partial. The file size after a larger call therefore does not show where the write ends.
+constexpr std::uint64_t kMaxUnsplitWriteSize = kMiB - (4 * kKiB);
 constexpr Duration kOutageCheckInterval = 2s;
 constexpr Duration kDamagedReadRetryInterval = 5s;
 
@@ -133,7 +136,8 @@ Task<FileStatus> FileSystem::try_write(NodePointer file, std::uint64_t offset, B
   const bool is_unit = &file->get_unit() == file.get();
   if (is_unit) policy.observe_write(*file, offset, bytes.get_view());
   upload = get_upload(file->get_unit());
-  upload->stream_file(content, !is_unit && policy.is_final_size(content.get_size()));
+  upload->stream_file(content, !is_unit && bytes.size() <= kMaxUnsplitWriteSize &&
+                                   policy.is_final_size(content.get_size()));
   co_await upload->wait_for_backlog();
   co_return co_await finish_call(durability);
 }

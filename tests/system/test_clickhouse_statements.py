@@ -13,6 +13,7 @@ from clickhouse_checks import (
 )
 from harness import map_in_parallel
 from harness.clickhouse import ClickHouse
+from mount_support import get_metric
 from pool_checks import count_blob_uploads
 
 SCRIPT_PATHS = sorted(Path(__file__).with_name("clickhouse").glob("statements/*.sql"))
@@ -21,7 +22,10 @@ SCRIPT_PATHS = sorted(Path(__file__).with_name("clickhouse").glob("statements/*.
 @pytest.mark.fleet
 @pytest.mark.parametrize("script_path", SCRIPT_PATHS, ids=lambda path: path.stem)
 def test_script_has_the_same_effects_as_on_a_local_disk(fleet, tmp_path, script_path):
-    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    # The other tests also install the profile in users.d, which must affect only speed.
+    [writer], [reader] = fleet.start_writers_and_readers(
+        1, 1, configuration_directories=["config.d"]
+    )
     with ClickHouse(tmp_path / "reference") as reference:
         for statement in script_path.read_text().removesuffix(";\n").split(";\n"):
             print(statement)
@@ -46,3 +50,18 @@ def test_script_has_the_same_effects_as_on_a_local_disk(fleet, tmp_path, script_
     assert count_detached_parts(writer) == detached_part_count
     wait_for_summary(reader, expected)
     assert count_blob_uploads(fleet.cluster, reader.member) == 0
+
+
+@pytest.mark.fleet
+def test_large_insert_uploads_each_byte_once_and_its_scan_uses_no_thread_pool(fleet):
+    [server] = fleet.start_servers({"writer": []}, arguments=["--no-gc"])
+    run_statements(
+        server,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.t (a UInt64, b UInt64, c UInt64) ORDER BY ()",
+        "INSERT INTO d.t SELECT rand64(1), rand64(2), rand64(3) FROM numbers(500000)",
+    )
+    part_size = server.fetch_value("SELECT bytes_on_disk FROM system.parts")
+    assert part_size <= get_metric(server.member, "written_bytes_total") < part_size + 100_000
+    server.run_query("SELECT * APPLY sum FROM d.t")
+    assert not server.run_query("SELECT * FROM system.events WHERE event LIKE 'ThreadPoolReader%'")
