@@ -73,8 +73,8 @@ Task<> ClickHousePolicy::recover_units(std::vector<NodePointer> units) {
   for (const NodePointer& unit : units) {
     if (!unit->is_linked() || !unit->ref) continue;
     const std::optional<RefLocation> location = locate_ref(*unit);
-    if (!location || location->tag == unit->ref->value.attributes.tag) continue;
-    if (unit->ref->name.second == kDefinitionRef) co_await recover_definition(unit);
+    if (!location || location->tag == unit->ref->get_attributes().tag) continue;
+    if (unit->ref->get_part_name() == kDefinitionRef) co_await recover_definition(unit);
     tree_.mark_dirty(*unit);
   }
 }

@@ -88,7 +88,7 @@ void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePoin
     const PartName part = parse_insert_name(*insert).value();
     const std::string name = fmt::format("{0}_{1}_{1}_{2}", part.partition, ++block, part.level);
     log_event(LogLevel::info, "mount_insert_recovered", "table={} part={} new_part={}",
-              insert->ref->name.first, insert->name, name);
+              insert->ref->get_table(), insert->name, name);
     Tree::link_node(directory, name, Tree::unlink_node(*insert));
     tree.mark_dirty(*insert);
   }

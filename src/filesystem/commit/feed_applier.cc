@@ -71,7 +71,7 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
   }
   for (VisibleChange& change : changes) {
     RefName name = get_ref_name(change);
-    if (!add_node(name, change)) hidden_refs_.emplace(std::move(name), std::move(change));
+    if (!add_node(change)) hidden_refs_.emplace(std::move(name), std::move(change));
   }
 }
 
@@ -79,19 +79,21 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
   Node* node = state_.refs.find_node(name);
   if (node == nullptr) return false;
   const PartInfo& info = change.part->get_info();
-  const RefValue& value = node->ref->value;
-  const std::shared_ptr<StoredPart>& stored = value.version->get_stored_part();
-  bool is_current = !change.is_dropped && stored &&
-                    (stored->handle == change.part ||
-                     (stored->handle->get_info().content_hash == info.content_hash &&
-                      value.attributes == decode_attributes(info)));
+  const std::shared_ptr<PartVersion> version = node->ref->get_version();
+  const std::shared_ptr<StoredPart>& stored = version->get_stored_part();
+  const bool has_same_attributes = node->ref->get_attributes() == decode_attributes(info);
+  bool is_current =
+      !change.is_dropped && stored &&
+      (stored->handle == change.part ||
+       (stored->handle->get_info().content_hash == info.content_hash && has_same_attributes));
   if (is_current && node->is_followed == change.is_own) {
     const std::optional<RefPath> path = state_.policies.find_ref_path(change);
     is_current = path && state_.tree.find_path(split_path(path->path)) == node;
     node->is_followed = !change.is_own;
     if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());
   }
-  is_current ? value.version->adopt_handle(change.part) : remove_node(*node);
+  if (is_current && has_same_attributes) state_.refs.bind_ref(*node, {change.part, version});
+  is_current ? version->adopt_handle(change.part) : remove_node(*node);
   return is_current;
 }
 
@@ -116,7 +118,7 @@ void FeedApplier::remove_node(Node& node) {
   }
 }
 
-bool FeedApplier::add_node(const RefName& name, const VisibleChange& change) {
+bool FeedApplier::add_node(const VisibleChange& change) {
   std::optional<RefPath> location = state_.policies.find_ref_path(change);
   if (!location) return true;
   const Path path = split_path(location->path);
@@ -140,7 +142,7 @@ bool FeedApplier::add_node(const RefName& name, const VisibleChange& change) {
   }
   node->label = std::move(location->label);
   node->is_followed = !change.is_own;
-  state_.refs.bind_ref(*node, {name, value});
+  state_.refs.bind_ref(*node, {change.part, value.version});
   FileTime& parent_time = parent->metadata.modified_at;
   if (!parent->ref) parent_time = std::max<FileTime>(parent_time, info.modified_at);
   if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());

@@ -40,7 +40,7 @@ class FeedApplier {
   bool update_node(const RefName& name, const VisibleChange& change);
   void remove_node(Node& node);
   /// Returns false if the ref should be shown, but is hidden.
-  bool add_node(const RefName& name, const VisibleChange& change);
+  bool add_node(const VisibleChange& change);
   Task<> recover_units();
 
   UploadContext& context_;

@@ -13,23 +13,25 @@ constexpr std::uint64_t kMaxSmallPartSize = 256 * kKiB;
 PartVersion::PartVersion(UploadContext& context, std::vector<PartFile> files,
                          std::shared_ptr<PartUpload> upload)
     : context_(context),
-      files_(std::move(files)),
-      upload_(upload ? std::move(upload) : std::make_shared<PartUpload>(context)) {}
+      new_content_(std::make_unique<NewContent>(
+          std::move(files), upload ? std::move(upload) : std::make_shared<PartUpload>(context))) {}
 
 PartVersion::PartVersion(UploadContext& context, std::shared_ptr<PartHandle> handle)
     : context_(context), stored_(std::make_shared<StoredPart>(std::move(handle))) {}
 
 PartVersion::Staging PartVersion::start_staging() {
   if (staging_) return *staging_;
-  const Staging staging = staging_.emplace(context_.runtime);
+  const Staging staging(context_.runtime);
+  staging_ = std::make_unique<Staging>(staging);
   context_.runtime.spawn(run_staging(shared_from_this(), staging));
   return staging;
 }
 
 PartVersion::Staging PartVersion::prepare_commit() {
+  if (stored_) return start_staging();
   std::uint64_t size = 0;
-  for (const PartFile& file : files_) size += file.content->get_size();
-  if (stored_ || size > kMaxSmallPartSize) return start_staging();
+  for (const PartFile& file : new_content_->files) size += file.content->get_size();
+  if (size > kMaxSmallPartSize) return start_staging();
   const Staging ready(context_.runtime);
   ready.set_value(nullptr);
   return ready;
@@ -37,15 +39,15 @@ PartVersion::Staging PartVersion::prepare_commit() {
 
 Task<> PartVersion::run_staging(std::shared_ptr<PartVersion> version, Staging staging) {
   UploadContext& context = version->context_;
+  const auto slot = co_await context.staging_slots.acquire(1);
   const auto stage_part = [&]() -> Task<Result<std::shared_ptr<const StagedPart>>> {
-    const auto slot = co_await context.staging_slots.acquire(1);
     if (version.use_count() == 1) co_return nullptr;  // Its node was changed or removed.
     if (version->stored_) {
       const std::shared_ptr<PartHandle> handle = version->stored_->handle;
       co_return co_await handle->stage_part();
     }
-    const std::shared_ptr<PartUpload> upload = version->upload_;
-    co_return co_await upload->finish(version->files_);
+    const std::shared_ptr<PartUpload> upload = version->new_content_->upload;
+    co_return co_await upload->finish(version->new_content_->files);
   };
   staging.set_value(
       co_await retry_while_transient(context.runtime, "mount_upload_failed", stage_part));
@@ -54,8 +56,9 @@ Task<> PartVersion::run_staging(std::shared_ptr<PartVersion> version, Staging st
 void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {
   if (!stored_) stored_ = std::make_shared<StoredPart>();
   stored_->handle = std::move(handle);
-  upload_.reset();
-  for (auto& [path, content] : std::exchange(files_, {})) {
+  const std::unique_ptr<NewContent> new_content = std::exchange(new_content_, nullptr);
+  if (!new_content) return;
+  for (auto& [path, content] : new_content->files) {
     StoredFile file{stored_, std::move(path), content->get_size()};
     if (const auto bytes = content->find_in_memory())
       context_.contents.cache.add_file(file, *bytes);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "filesystem/commit/part_upload.h"
@@ -36,13 +35,18 @@ class PartVersion : public std::enable_shared_from_this<PartVersion> {
   void adopt_handle(std::shared_ptr<PartHandle> handle);
 
  private:
+  struct NewContent {
+    std::vector<PartFile> files;
+    std::shared_ptr<PartUpload> upload;
+  };
+
   static Task<> run_staging(std::shared_ptr<PartVersion> version, Staging staging);
 
   UploadContext& context_;
-  std::vector<PartFile> files_;
-  std::shared_ptr<PartUpload> upload_;
+  /// Null once `stored_` is set.
+  std::unique_ptr<NewContent> new_content_;
   std::shared_ptr<StoredPart> stored_;
-  std::optional<Staging> staging_;
+  std::unique_ptr<Staging> staging_;
 };
 
 }  // namespace blobpool::filesystem

@@ -20,8 +20,8 @@ bool needs_marker(const Node& directory) {
 
 std::optional<std::string> get_inline_content(const Node& node) {
   if (!node.content || node.content->get_size() > kMaxInlineContentSize) return std::nullopt;
-  if (node.ref && node.ref->value.version == node.version) {
-    return node.ref->value.attributes.inline_content;
+  if (node.ref && node.ref->get_version() == node.version) {
+    return node.ref->get_attributes().inline_content;
   }
   return node.content->find_in_memory().transform(
       [](const ByteChain& bytes) { return std::string(bytes.flatten().get_view()); });
@@ -104,8 +104,8 @@ std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
 
 void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
   std::optional<RefLocation> location = locate_ref(node);
-  const bool has_same_name = node.ref && location && node.ref->name == location->name;
-  if (node.ref && !has_same_name) updates[node.ref->name] = std::nullopt;
+  const bool has_same_name = node.ref && location && node.ref->get_name() == location->name;
+  if (node.ref && !has_same_name) updates[node.ref->get_name()] = std::nullopt;
   if (!location) {
     state_.refs.unbind_ref(node);
     return;
@@ -117,8 +117,8 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
     value.attributes.inline_content = get_inline_content(node);
   }
   value.version = get_current_version(context_, node);
-  if (has_same_name && node.ref->value.version == value.version &&
-      node.ref->value.attributes == value.attributes) {
+  if (has_same_name && node.ref->get_version() == value.version &&
+      node.ref->get_attributes() == value.attributes) {
     return;
   }
   updates[location->name] = value;

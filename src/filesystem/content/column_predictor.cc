@@ -7,8 +7,6 @@
 namespace blobpool::filesystem {
 namespace {
 
-// Smaller files are marks, indexes and metadata.
-constexpr std::uint64_t kMinColumnSize = 32 * kKiB;
 constexpr std::size_t kMinMissedFileCount = 2;
 constexpr std::size_t kMissedFileDivisor = 4;
 // Of a file's size. Columns do not compress evenly.
@@ -19,19 +17,12 @@ constexpr std::size_t kMaxMissCount = 256;
 }  // namespace
 
 void ColumnPredictor::add_file(const std::shared_ptr<const StoredFile>& file) {
-  if (file->size < kMinColumnSize) return;
   if (files_.size() == files_.capacity()) remove_expired_files();
   files_.push_back(file);
 }
 
 void ColumnPredictor::remove_expired_files() {
   std::erase_if(files_, [](const auto& other) { return other.expired(); });
-}
-
-void ColumnPredictor::release_memory() {
-  remove_expired_files();
-  files_.shrink_to_fit();
-  misses_ = std::vector<Miss>();
 }
 
 std::vector<ColumnPredictor::Prediction> ColumnPredictor::record_miss(const StoredFile& file,

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "blobpool/bytes.h"
 #include "blobpool/time.h"
 
 namespace blobpool::filesystem {
@@ -13,14 +14,15 @@ struct StoredFile;
 /// another, and waits for each, so a cold read of many columns would take a round trip per column.
 class ColumnPredictor {
  public:
+  /// Smaller files are marks, indexes and metadata.
+  static constexpr std::uint64_t kMinColumnSize = 32 * kKiB;
+
   struct Prediction {
     std::shared_ptr<const StoredFile> file;
     std::uint64_t offset = 0;
   };
 
   void add_file(const std::shared_ptr<const StoredFile>& file);
-  /// Frees the misses, and the destroyed files, whose allocations the weak pointers retain.
-  void release_memory();
 
   /// Once a quarter of the large files have missed the cache at the same relative position, returns
   /// that position in the others. A wrong guess thus fetches at most three times what was read.

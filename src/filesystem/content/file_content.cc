@@ -5,7 +5,11 @@ namespace blobpool::filesystem {
 FileContent::FileContent(StoredFile file) {
   const ByteRange range{0, file.size};
   const auto stored = std::make_shared<const StoredFile>(std::move(file));
-  stored->part->columns.add_file(stored);
+  if (stored->size >= ColumnPredictor::kMinColumnSize) {
+    std::unique_ptr<ColumnPredictor>& columns = stored->part->columns;
+    if (!columns) columns = std::make_unique<ColumnPredictor>();
+    columns->add_file(stored);
+  }
   write_extent(0, {stored, range});
   is_sequential_ = size_ == 0;
 }

@@ -19,7 +19,8 @@ class SpoolFile;
 /// nothing.
 struct StoredPart {
   std::shared_ptr<PartHandle> handle;
-  ColumnPredictor columns;
+  /// Null unless the part is loaded and has a large file.
+  std::unique_ptr<ColumnPredictor> columns;
 };
 
 struct StoredFile {

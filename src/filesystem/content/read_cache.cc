@@ -76,6 +76,8 @@ Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> 
     const std::uint64_t index = begin + blocks.size();
     if (const auto* block = blocks_.find_value(make_key(*file, index))) {
       blocks.push_back(*block);
+      // Another stream's read-ahead has covered this file, but not the stream's other columns.
+      if (is_stream_start(*file, index) && index == begin) prefetch_columns(*file, range.offset);
     } else {
       blocks.append_range(start_fetch(file, index, std::max(end, index + kMinFetchBlockCount)));
       // Most reads at a file's start begin a scan, which then needs one round trip less.
@@ -114,8 +116,9 @@ std::optional<ByteChain> ReadCache::take_small_file(const StoredFile& file) {
 }
 
 void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
+  if (!file.part->columns) return;
   for (const auto& [column, column_offset] :
-       file.part->columns.record_miss(file, offset, runtime_.get_time())) {
+       file.part->columns->record_miss(file, offset, runtime_.get_time())) {
     if (!has_prefetch_room()) return;
     const std::uint64_t index = column_offset / kBlockSize;
     if (is_absent(make_key(*column, index)))
@@ -125,13 +128,17 @@ void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
 
 // Prefetching must not evict blocks that are about to be read, but those of a stalled reader.
 bool ReadCache::has_prefetch_room() {
-  const std::uint64_t max_size = memory_limit_ - (memory_limit_ / kDemandMemoryDivisor);
   const TimePoint now = runtime_.get_time();
-  if (blocks_.get_total_cost() >= max_size && now >= next_eviction_time_) {
+  if (get_prefetch_room() == 0 && now >= next_eviction_time_) {
     next_eviction_time_ = now + kEvictionInterval;
     evict_blocks_before(now - kMinBlockLifetime);
   }
-  return blocks_.get_total_cost() < max_size;
+  return get_prefetch_room() > 0;
+}
+
+std::uint64_t ReadCache::get_prefetch_room() const {
+  const std::uint64_t max_size = memory_limit_ - (memory_limit_ / kDemandMemoryDivisor);
+  return max_size - std::min(max_size, blocks_.get_total_cost());
 }
 
 // A block that an outage delays stays, so that no read fetches it a second time.
@@ -139,6 +146,11 @@ void ReadCache::evict_blocks_before(TimePoint time) {
   blocks_.erase_matching([&](const BlockKey& /*key*/, const auto& block) {
     return block->created_at <= time && block->content.is_ready();
   });
+}
+
+bool ReadCache::is_stream_start(const StoredFile& file, std::uint64_t block_index) {
+  return run_lengths_.find_value(make_key(file, block_index)) == nullptr &&
+         run_lengths_.find_value(make_key(file, block_index - 1)) == nullptr;
 }
 
 // A recently read block is in the kernel's cache: another stream of the same scan began there.
@@ -167,8 +179,9 @@ std::uint64_t ReadCache::record_access(const StoredFile& file, std::uint64_t blo
   const std::uint64_t run_length = previous == nullptr ? 1 : *previous + 1;
   run_lengths_.insert_value(make_key(file, block_index), run_length, 1);
   if (run_length < kMinSequentialRunLength) return 0;
+  const std::uint64_t free_block_count = get_prefetch_room() / kBlockSize;
   return std::min({run_length * kReadAheadFactor, kMaxReadAheadBlockCount,
-                   memory_limit_ / kBlockSize / kReadAheadFactor});
+                   std::max(kMinFetchBlockCount, free_block_count / kReadAheadFactor)});
 }
 
 ReadCache::BlockList ReadCache::start_fetch(const std::shared_ptr<const StoredFile>& file,

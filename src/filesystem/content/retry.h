@@ -16,6 +16,8 @@ std::invoke_result_t<Attempt> retry_while_transient(Runtime& runtime, std::strin
     const bool is_transient = result.error().is_transient();
     log_event(is_transient ? LogLevel::warning : LogLevel::error, event, "{}", result.error());
     if (!is_transient) co_return result;
+    // An attempt without the lease makes no request, and should succeed soon after the remount.
+    if (result.error().code == ErrorCode::not_mounted) backoff.reset();
   }
 }
 

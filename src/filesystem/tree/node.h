@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "filesystem/commit/commit_log.h"
+#include "filesystem/tree/bound_ref.h"
 
 namespace blobpool::filesystem {
 
@@ -19,12 +19,6 @@ enum class DirectoryRole : std::uint8_t {
   staging,
   /// A part that is being removed. Its ref is dropped.
   discarded,
-};
-
-/// The ref that a node has once the commit log has drained.
-struct BoundRef {
-  RefName name;
-  RefValue value;
 };
 
 struct Node;

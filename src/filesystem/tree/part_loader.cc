@@ -122,7 +122,7 @@ void PartLoader::unload_part(Inode inode) {
   if (is_in_use) return;
   runtime_.record_probe("mount_part_unloaded");
   tree_.remove_children(*part);
-  part->version->get_stored_part()->columns.release_memory();
+  part->version->get_stored_part()->columns.reset();
   part->is_loaded = false;
 }
 

@@ -11,15 +11,15 @@ Node* RefIndex::find_node(const RefName& name) const {
 
 void RefIndex::bind_ref(Node& node, BoundRef ref) {
   unbind_ref(node);
-  if (Node* previous = find_node(ref.name)) unbind_ref(*previous);
+  if (Node* previous = find_node(ref.get_name())) unbind_ref(*previous);
   node.ref = std::make_unique<BoundRef>(std::move(ref));
-  tables_[node.ref->name.first].emplace(node.ref->name.second, &node);
+  tables_[node.ref->get_table()].emplace(node.ref->get_part_name(), &node);
 }
 
 void RefIndex::unbind_ref(Node& node) {
   if (!node.ref) return;
-  const auto table = tables_.find(node.ref->name.first);
-  BLOBPOOL_ASSERT(table != tables_.end() && table->second.erase(node.ref->name.second) == 1);
+  const auto table = tables_.find(node.ref->get_table());
+  BLOBPOOL_ASSERT(table != tables_.end() && table->second.erase(node.ref->get_part_name()) == 1);
   if (table->second.empty()) tables_.erase(table);
   node.ref.reset();
 }

@@ -9,7 +9,7 @@
 
 namespace blobpool::filesystem {
 
-/// Which node has which ref. Invariant: find_node(name)->ref->name == name, and no other node has
+/// Which node has which ref. Invariant: find_node(name)->ref has that name, and no other node has
 /// a ref.
 class RefIndex {
  public:

@@ -169,6 +169,8 @@ Status PartTracker::try_reconcile(RefReader& reader) {
       }
       put_part(named.get_name(), named.ref, changed);
     }
+    // Without a feed no transaction is observed, so the start need not hold a copy of every name.
+    if (feeds_.empty() && previous_parts.empty()) publish_changes(std::exchange(changed, {}));
   }
   is_stale_ = !reader.is_complete();
   for (const PartPointer& part : previous_parts) {
@@ -192,9 +194,18 @@ void PartTracker::put_part(const RefName& name, const Ref& ref, ChangedNames& ch
     part->set_manifest(ref.manifest);
     return;
   }
-  parts_.insert(make_shared_on<TrackedPart>(services_.runtime, services_, *this, name.first,
-                                            make_part_info(name.second, ref), ref));
+  add_part(name.first, make_part_info(name.second, ref), ref);
   changed.try_emplace(name);
+}
+
+PartTracker::PartPointer PartTracker::add_part(const std::string& table, PartInfo info,
+                                               const Ref& ref) {
+  const auto first_part = parts_.lower_bound(RefName(table, ""));
+  auto shared_table = first_part != parts_.end() && (*first_part)->get_table() == table
+                          ? (*first_part)->get_shared_table()
+                          : std::make_shared<const std::string>(table);
+  return *parts_.insert(std::make_shared<TrackedPart>(services_, *this, std::move(shared_table),
+                                                      std::move(info), ref));
 }
 
 void PartTracker::drop_part(const PartPointer& part, ChangedNames& changed) {
@@ -243,8 +254,7 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     PartInfo info = selected->get_info();
     info.is_conflicted = true;
     info.content_hash = {};
-    selected = *parts_.insert(
-        make_shared_on<TrackedPart>(services_.runtime, services_, *this, name.first, info, Ref()));
+    selected = add_part(name.first, std::move(info), Ref());
   }
   selected->is_visible = true;
   if (std::exchange(selected->is_own, is_own) == is_own && selected == previous)

@@ -41,6 +41,7 @@ class PartTracker {
   void apply_transaction(const Transaction& transaction);
   [[nodiscard]] PartPointer find_part(const RefName& name, Version version) const;
   void put_part(const RefName& name, const Ref& ref, ChangedNames& changed);
+  PartPointer add_part(const std::string& table, PartInfo info, const Ref& ref);
   void drop_part(const PartPointer& part, ChangedNames& changed);
   void add_ownership_changes(ChangedNames& changed) const;
   std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);

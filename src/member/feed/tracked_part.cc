@@ -3,6 +3,7 @@
 #include "member/catalog.h"
 #include "member/feed/part_tracker.h"
 #include "member/part_writer.h"
+#include "member/runtime_pointer.h"
 
 namespace blobpool {
 namespace {
@@ -20,7 +21,7 @@ Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
       if (id == self->manifest_id_) co_return std::unexpected(self->explain_missing_blob(error));
       co_return co_await self->load_manifest();
     };
-    co_return make_part_reader(self->services_, self->table_, self->info_, std::move(manifest),
+    co_return make_part_reader(self->services_, *self->table_, self->info_, std::move(manifest),
                                relocate);
   };
   co_return co_await services_.runtime.call(open_reader());
@@ -62,7 +63,7 @@ Task<Result<std::shared_ptr<const StagedPart>>> TrackedPart::stage_part() {
 Task<Result<LoadedManifest>> TrackedPart::load_manifest() {
   if (info_.is_conflicted) {
     co_return make_error(ErrorCode::conflict,
-                         "several origins have given table={} part={} different content", table_,
+                         "several origins have given table={} part={} different content", *table_,
                          info_.name);
   }
   while (true) {
@@ -78,7 +79,7 @@ Task<Result<LoadedManifest>> TrackedPart::load_manifest() {
 Error TrackedPart::explain_missing_blob(const Error& error) const {
   if (const auto queue = services_.own_namespace.get_live_commit_queue(); !queue)
     return queue.error();
-  if (dropped_evidence_) return make_part_not_found(get_name()).error();
+  if (drop_) return make_part_not_found(get_name()).error();
   return make_missing_blob_error(get_name(), error).error();
 }
 
@@ -86,10 +87,10 @@ Task<Result<UploadedPart>> TrackedPart::pin_for_commit() {
   CO_ASSIGN_OR_RETURN(const auto queue, services_.own_namespace.get_live_commit_queue());
   CO_RETURN_IF_ERROR(co_await tracker_.reconcile_with_state());
   // A dropped replica may never have been committed here, so it is no evidence.
-  if (dropped_evidence_ && !is_own) co_return make_part_not_found(get_name());
-  const Generation evidence = dropped_evidence_.value_or(queue->get_lease().get_head().generation);
+  if (drop_ && !is_own) co_return make_part_not_found(get_name());
+  const Generation evidence = drop_ ? drop_->evidence : queue->get_lease().get_head().generation;
   Result<UploadedPart> part = co_await pin_blobs(evidence);
-  if (has_error(part, ErrorCode::unproven) && dropped_evidence_ == evidence) {
+  if (has_error(part, ErrorCode::unproven) && drop_ && drop_->evidence == evidence) {
     co_return make_part_not_found(get_name());
   }
   // Makes a pending relink or relocation of the ref durable, which the evidence assumes.
@@ -101,7 +102,8 @@ Task<Result<UploadedPart>> TrackedPart::pin_blobs(Generation evidence) {
   CO_ASSIGN_OR_RETURN(LoadedManifest loaded, co_await load_manifest());
   CO_ASSIGN_OR_RETURN(const auto queue, services_.own_namespace.get_live_commit_queue());
   PinSet& pins = queue->get_pins();
-  if (pin_ && pin_->check_lease()) evidence = std::max(evidence, pins.get_pinned_evidence());
+  if (drop_ && drop_->pin && drop_->pin->check_lease())
+    evidence = std::max(evidence, pins.get_pinned_evidence());
   const std::shared_ptr<Pin> pin = pins.create_pin();
   pin->mark_queued();  // No commit should wait for it, as for a write that has just begun.
   bool is_pinned = pin->add_blob(loaded.id.blob, evidence);
@@ -115,18 +117,23 @@ Task<Result<UploadedPart>> TrackedPart::pin_blobs(Generation evidence) {
                          info_.byte_count, pin};
 }
 
+void TrackedPart::mark_dropped(Generation evidence) {
+  if (!drop_) drop_ = make_shared_on<DropState>(services_.runtime);
+  drop_->evidence = evidence;
+}
+
 void TrackedPart::renew_pin() {
-  if (pin_ && pin_->check_lease()) {
-    const Generation generation = pin_->get_generation();
-    mark_dropped(std::max<Generation>(dropped_evidence_.value(),
-                                      generation - std::min(generation, kEvidenceWindow)));
-  } else if (!std::exchange(is_pinning_, true)) {
+  if (drop_->pin && drop_->pin->check_lease()) {
+    const Generation generation = drop_->pin->get_generation();
+    mark_dropped(
+        std::max<Generation>(drop_->evidence, generation - std::min(generation, kEvidenceWindow)));
+  } else if (!std::exchange(drop_->is_pinning, true)) {
     services_.runtime.spawn([self = shared_from_this()]() -> Task<> {
-      const Result<UploadedPart> part = co_await self->pin_blobs(self->dropped_evidence_.value());
-      self->pin_ = part ? part->pin : nullptr;
+      const Result<UploadedPart> part = co_await self->pin_blobs(self->drop_->evidence);
+      self->drop_->pin = part ? part->pin : nullptr;
       if (part) self->services_.runtime.record_probe("dropped_part_pinned");
       // Evidence does not get newer, so only an outage is worth another attempt.
-      self->is_pinning_ =
+      self->drop_->is_pinning =
           !part && (!part.error().is_transient() || has_error(part, ErrorCode::unproven));
     });
   }

@@ -10,8 +10,8 @@ class PartTracker;
 /// The PartHandle of one ref. Except for that interface, use it on the runtime's executor.
 class TrackedPart final : public PartHandle, public std::enable_shared_from_this<TrackedPart> {
  public:
-  TrackedPart(const PartServices& services, PartTracker& tracker, std::string table, PartInfo info,
-              const Ref& ref)
+  TrackedPart(const PartServices& services, PartTracker& tracker,
+              std::shared_ptr<const std::string> table, PartInfo info, const Ref& ref)
       : services_(services),
         tracker_(tracker),
         table_(std::move(table)),
@@ -19,7 +19,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
         version_(ref.version),
         manifest_id_(ref.manifest) {}
 
-  [[nodiscard]] const std::string& get_table() const override { return table_; }
+  [[nodiscard]] const std::string& get_table() const override { return *table_; }
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
   Task<Result<std::shared_ptr<const PartReader>>> open_part() override;
   Task<Result<std::vector<ListedFile>>> list_files() override;
@@ -27,7 +27,10 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
 
   [[nodiscard]] const PartServices& get_services() const { return services_; }
-  [[nodiscard]] RefName get_name() const { return {table_, info_.name}; }
+  [[nodiscard]] RefName get_name() const { return {*table_, info_.name}; }
+  [[nodiscard]] const std::shared_ptr<const std::string>& get_shared_table() const {
+    return table_;
+  }
   [[nodiscard]] Version get_version() const { return version_; }
   void set_manifest(const ManifestId& id) { manifest_id_ = id; }
 
@@ -35,7 +38,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   Task<Result<UploadedPart>> pin_for_commit();
 
   /// The namespace had the ref in generation `evidence` or later.
-  void mark_dropped(Generation evidence) { dropped_evidence_ = evidence; }
+  void mark_dropped(Generation evidence);
   /// Pins a dropped part, unless it is pinned in this epoch. Call it in every generation.
   void renew_pin();
 
@@ -44,19 +47,24 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   bool is_own = false;
 
  private:
+  struct DropState {
+    Generation evidence = 0;
+    std::shared_ptr<WritePin> pin;
+    bool is_pinning = false;
+  };
+
   Task<Result<LoadedManifest>> load_manifest();
   [[nodiscard]] Error explain_missing_blob(const Error& error) const;
   Task<Result<UploadedPart>> pin_blobs(Generation evidence);
 
   const PartServices& services_;
   PartTracker& tracker_;
-  std::string table_;
+  std::shared_ptr<const std::string> table_;
   PartInfo info_;
   Version version_;
   ManifestId manifest_id_;
-  std::optional<Generation> dropped_evidence_;
-  std::shared_ptr<WritePin> pin_;
-  bool is_pinning_ = false;
+  /// Null until the ref is dropped. Only this member must be destroyed on the runtime's executor.
+  std::shared_ptr<DropState> drop_;
 };
 
 }  // namespace blobpool

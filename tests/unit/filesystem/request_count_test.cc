@@ -79,6 +79,16 @@ TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {
   }
 }
 
+TEST_F(RequestCountTest, StreamInsideTheReadAheadOfAnotherPrefetchesItsOtherColumns) {
+  publish_part(12, 3 * kMiB);
+  MountedMember& reader = start_reader();
+  for (int index = 0; index < 3; ++index) read_range(reader, fmt::format("c{}.bin", index), 0);
+  for (int index = 0; index < 12; ++index) {
+    fixture.time.run_for(500ms);
+    EXPECT_FALSE(read_range(reader, fmt::format("c{}.bin", index), 2 * kMiB));
+  }
+}
+
 TEST_F(RequestCountTest, ReadAtOffsetZeroFetchesFourMebibytesInOneRoundTrip) {
   publish_part(1, 8 * kMiB);
   MountedMember& reader = start_reader();
