@@ -5,6 +5,9 @@ namespace {
 
 // Longer extents belong to scans, which would evict the blocks that short reads reuse.
 constexpr std::uint64_t kMaxMemoryCachedExtentSize = kMiB;
+// So do extents above one block, while the concurrent loads exceed this fraction of the cache.
+constexpr std::uint64_t kMaxPointReadSize = 256 * kKiB;
+constexpr std::uint64_t kScanLoadDivisor = 16;
 // A checksum is this many times faster than the hashing for which run_computation() is tuned.
 constexpr std::uint64_t kChecksumSpeedFactor = 16;
 // For a repair, the disk may have the only copy.
@@ -49,9 +52,14 @@ Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
   } else {
     CO_ASSIGN_OR_RETURN(content, co_await download_extent(extent));
   }
+  const bool is_scanning =
+      context_.read_memory.get_used_units() >
+      std::max(content->size(), context_.budget.block_cache / kScanLoadDivisor);
+  const std::uint64_t max_cached_size =
+      is_scanning ? kMaxPointReadSize : kMaxMemoryCachedExtentSize;
   for (const auto& [run, bytes] : split_content(extent, *content)) {
     if (!is_disk_hit) disk_.add_blocks(run, bytes, extent.tag);
-    if (content->size() <= kMaxMemoryCachedExtentSize) blocks_.add_blocks(run, bytes, extent.tag);
+    if (content->size() <= max_cached_size) blocks_.add_blocks(run, bytes, extent.tag);
   }
   co_return content->get_slice(extent.requested_range.offset, extent.requested_range.length);
 }
