@@ -95,7 +95,35 @@ def measure_small_files(directory: Path, scale: float) -> Report:
         }
 
 
+def measure_ref_memory(directory: Path, scale: float) -> Report:
+    """Compares a member's start with and without a mount, on 200,000 parts in 1,000 tables."""
+    table_count, part_count = round(1000 * scale), 200
+    with Cluster(directory) as cluster:
+        writer = cluster.start_member("writer", mount=True)
+        source = writer.mount / "source"
+        source.write_text("content")
+        for table in (writer.mount / f"analytics.events_{index}" for index in range(table_count)):
+            for index in range(part_count):
+                part = table / f"20270101_{index}_{index}_0"
+                part.mkdir(parents=True)
+                (part / "data.bin").hardlink_to(source)
+        writer.terminate()
+        memory_mib = {}
+        for has_mount in [False, True]:
+            member = cluster.start_member("writer", mount=has_mount)
+            if member.client.get_status().part_count <= table_count * part_count:
+                raise AssertionError("parts are missing after the restart")
+            memory_mib[has_mount] = get_peak_memory_mib(member)
+            member.terminate()
+        mount_bytes = (memory_mib[True] - memory_mib[False]) * MIB
+        return {
+            "peak_memory_mib": memory_mib[True],
+            "bytes_per_ref": mount_bytes / (table_count * part_count),
+        }
+
+
 SCENARIOS = {
+    "ref_memory": measure_ref_memory,
     "large_part": measure_large_part,
     "large_merge": measure_large_merge,
     "small_files": measure_small_files,

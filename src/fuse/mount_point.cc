@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <fstream>
 
 #include "base/errors.h"
 #include "base/log.h"
@@ -77,6 +78,17 @@ Status prepare_mount_point(const std::filesystem::path& directory) {
   if (!error) return {};
   return make_error(ErrorCode::invalid_argument, "cannot prepare mount={}: {}", directory.native(),
                     error.message());
+}
+
+void set_kernel_read_ahead(const std::filesystem::path& directory, std::size_t byte_count) {
+  // With an empty mask the kernel sends no request, which the calling thread would have to answer.
+  struct statx status{};
+  if (::statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
+  // If another process has unmounted the directory, the device is that of its parent.
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) return;
+  std::ofstream(
+      fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", status.stx_dev_major, status.stx_dev_minor))
+      << byte_count / kKiB;
 }
 
 MountPointGuard::MountPointGuard(const std::filesystem::path& directory)

@@ -11,6 +11,10 @@ namespace blobpool::fuse {
 /// Fails if another file system is mounted there, or if FUSE is not available.
 Status prepare_mount_point(const std::filesystem::path& directory);
 
+/// Raises the kernel's read-ahead for the mount at `directory` from 128 KiB, which FUSE_INIT can
+/// only lower. Has no effect without write access to /sys.
+void set_kernel_read_ahead(const std::filesystem::path& directory, std::size_t byte_count);
+
 /// Makes the directory writable for its lifetime, because fusermount3 requires that. Afterwards the
 /// directory is read-only, also if a mount now covers it.
 class MountPointGuard {

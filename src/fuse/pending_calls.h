@@ -20,6 +20,7 @@ class PendingCalls {
   /// `request` is as it was read from the device.
   CallId add_call(std::string_view request, TimePoint now);
   void remove_call(CallId id) { calls_.erase(id); }
+  [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
 
   /// Answers the calls that began before `time` and whose thread has a fatal signal pending. They
   /// continue, and the kernel refuses their real replies.

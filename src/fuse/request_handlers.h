@@ -7,6 +7,7 @@
 #include "fuse/mount.h"
 #include "fuse/pending_calls.h"
 #include "fuse/reader_watchdog.h"
+#include "fuse/reply_writer.h"
 
 namespace blobpool::fuse {
 
@@ -30,6 +31,8 @@ struct RequestContext {
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
   ReaderWatchdog watchdog;
+  /// Set while the directory is mounted.
+  std::unique_ptr<ReplyWriter> reply_writer;
   /// The listing of each open directory, by its handle.
   absl::flat_hash_map<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings;
   std::uint64_t directory_handle_count = 0;

@@ -13,6 +13,16 @@ namespace {
 constexpr std::size_t kRequestHeaderSize = 4 * kKiB;
 constexpr Duration kKillCheckInterval = 1s;
 
+constexpr fuse_custom_io kDeviceOperations{
+    .writev =
+        [](int /*device*/, iovec* segments, int count, void* context) {
+          return static_cast<RequestContext*>(context)->reply_writer->write_message(
+              {segments, static_cast<std::size_t>(count)});
+        },
+    // libfuse requires it, although only receive_request() reads the device.
+    .read = [](int device, void* buffer, std::size_t size,
+               void* /*context*/) { return ::read(device, buffer, size); }};
+
 }  // namespace
 
 Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options)
@@ -20,6 +30,7 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
 
 Session::~Session() {
   stop_receiving();
+  context_.reply_writer.reset();
   if (session_) fuse_session_unmount(session_.get());
 }
 
@@ -46,7 +57,13 @@ Status Session::mount_directory() {
                       "fusermount3 and access to /dev/fuse",
                       directory.native());
   }
-  device_.assign(fuse_session_fd(session_.get()));
+  const int device = fuse_session_fd(session_.get());
+  context_.reply_writer = std::make_unique<ReplyWriter>(context_.runtime.get_executor(), device,
+                                                        context_.pending_calls);
+  const int result =
+      fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations), device);
+  BLOBPOOL_ASSERT(result == 0);
+  device_.assign(device);
   context_.session = session_.get();
   receive_request();
   context_.runtime.spawn(release_killed_callers());
@@ -81,6 +98,9 @@ void Session::dispatch_request(const boost::system::error_code& error, std::size
     // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): no flag is set.
     const fuse_buf request{.size = size, .mem = context_.receive_buffer.data()};
     fuse_session_process_buf(session_.get(), &request);
+    // The first request is FUSE_INIT. Fetched blocks then leave the read cache sooner.
+    if (!std::exchange(is_initialized_, true))
+      set_kernel_read_ahead(context_.options.directory, kMaxTransferSize);
   } else if (error.value() != ENOENT) {  // That is a request that was interrupted before its read.
     status_ = make_error(ErrorCode::internal, "mount={} was unmounted by another process",
                          context_.options.directory.native());

@@ -8,7 +8,7 @@
 namespace blobpool::fuse {
 
 /// A connection to the kernel, which the runtime's own thread reads. A call that need not wait is
-/// then answered without a thread switch, and one that waits holds no thread.
+/// then executed without a thread switch, and one that waits holds no thread.
 ///
 /// Destroy it only after the runtime's tasks have ended.
 class Session {
@@ -37,6 +37,7 @@ class Session {
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   asio::posix::stream_descriptor device_;
   Status status_;
+  bool is_initialized_ = false;
 };
 
 }  // namespace blobpool::fuse

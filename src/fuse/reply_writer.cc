@@ -1,0 +1,75 @@
+#include "fuse/reply_writer.h"
+
+#include <linux/fuse.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <boost/asio/post.hpp>
+#include <cstring>
+
+namespace blobpool::fuse {
+namespace {
+
+constexpr std::size_t kWorkerCount = 2;
+// A turn answers about one call, so this delays a reply by some 200 microseconds.
+constexpr int kMaxBatchTurnCount = 16;
+// Waking a worker costs as much as writing one reply.
+constexpr std::size_t kMinOffloadedReplyCount = 4;
+// A deferred reply is copied.
+constexpr std::size_t kMaxDeferredSize = 8192;
+
+}  // namespace
+
+ReplyWriter::ReplyWriter(Executor executor, int device, const PendingCalls& pending_calls)
+    : executor_(std::move(executor)),
+      device_(device),
+      pending_calls_(pending_calls),
+      workers_(kWorkerCount) {}
+
+ReplyWriter::~ReplyWriter() {
+  write_batch(batch_);
+  workers_.join();
+}
+
+ssize_t ReplyWriter::write_message(std::span<const iovec> segments) {
+  if (!is_deferrable(segments) || (batch_.empty() && !has_queued_requests()))
+    return ::writev(device_, segments.data(), static_cast<int>(segments.size()));
+  if (batch_.empty()) schedule_flush(kMaxBatchTurnCount);
+  std::string& reply = batch_.emplace_back();
+  for (const iovec& segment : segments)
+    reply.append(static_cast<const char*>(segment.iov_base), segment.iov_len);
+  return std::ssize(reply);
+}
+
+// A notification belongs to no pending call. Nor does the reply to a killed caller, whose handler
+// needs the write's error to close what it has opened.
+bool ReplyWriter::is_deferrable(std::span<const iovec> segments) const {
+  if (std::this_thread::get_id() != executor_thread_) return false;
+  fuse_out_header header{};
+  std::memcpy(&header, segments.front().iov_base, sizeof(header));
+  return header.len <= kMaxDeferredSize && pending_calls_.has_call(header.unique);
+}
+
+bool ReplyWriter::has_queued_requests() const {
+  pollfd descriptor{.fd = device_, .events = POLLIN};
+  return ::poll(&descriptor, 1, 0) == 1 && descriptor.revents == POLLIN;
+}
+
+void ReplyWriter::schedule_flush(int turn_count) {
+  asio::post(executor_, [this, turn_count] {
+    if (turn_count > 1 && has_queued_requests()) {
+      schedule_flush(turn_count - 1);
+    } else if (batch_.size() < kMinOffloadedReplyCount) {
+      write_batch(std::exchange(batch_, {}));
+    } else {
+      asio::post(workers_, [this, batch = std::exchange(batch_, {})] { write_batch(batch); });
+    }
+  });
+}
+
+// The kernel refuses the reply to a pending call only once the connection has ended.
+void ReplyWriter::write_batch(const std::vector<std::string>& batch) const {
+  for (const std::string& reply : batch) std::ignore = ::write(device_, reply.data(), reply.size());
+}
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <boost/asio/thread_pool.hpp>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "blobpool/task.h"
+#include "fuse/pending_calls.h"
+
+namespace blobpool::fuse {
+
+/// Writes replies to the device. A write wakes the caller, which is half of a call's cost, so while
+/// requests are queued in the kernel, other threads write the replies, in batches.
+///
+/// Construct it on the thread of `executor`, and destroy it after that has stopped.
+class ReplyWriter {
+ public:
+  ReplyWriter(Executor executor, int device, const PendingCalls& pending_calls);
+  ReplyWriter(const ReplyWriter&) = delete;
+  ReplyWriter& operator=(const ReplyWriter&) = delete;
+  /// Writes the remaining replies.
+  ~ReplyWriter();
+
+  /// Returns as writev() does. Thread-safe.
+  ssize_t write_message(std::span<const iovec> segments);
+
+ private:
+  [[nodiscard]] bool is_deferrable(std::span<const iovec> segments) const;
+  [[nodiscard]] bool has_queued_requests() const;
+  /// The batch grows while requests are queued, for at most `turn_count` turns of the event loop.
+  void schedule_flush(int turn_count);
+  void write_batch(const std::vector<std::string>& batch) const;
+
+  Executor executor_;
+  std::thread::id executor_thread_ = std::this_thread::get_id();
+  int device_;
+  const PendingCalls& pending_calls_;
+  std::vector<std::string> batch_;
+  asio::thread_pool workers_;
+};
+
+}  // namespace blobpool::fuse
