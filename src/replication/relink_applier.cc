@@ -193,8 +193,11 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
                          get_cursor().sequence);
   }
   const std::uint64_t chain_checksum = get_chain_checksum(encoded);
-  CO_RETURN_IF_ERROR(co_await load_nodes(batch));
-  for (Transaction& transaction : batch.transactions) {
+  bool has_loaded_nodes = false;
+  for (auto [index, transaction] : batch.transactions | std::views::enumerate) {
+    if (lacks_nodes_ && !std::exchange(has_loaded_nodes, true)) {
+      CO_RETURN_IF_ERROR(co_await load_nodes(std::span(batch.transactions).subspan(index)));
+    }
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor().sequence) continue;
     const auto is_unbounded = [&](const SkippedVersions& skipped) {
@@ -213,13 +216,15 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
 }
 
 // One transaction after the other would wait for one request after the other.
-Task<Status> RelinkApplier::load_nodes(const Batch& batch) {
+Task<Status> RelinkApplier::load_nodes(std::span<const Transaction> transactions) {
+  lacks_nodes_ = false;
   co_return co_await read_with_nodes(
       get_own_state().refs, make_lookup_options(runtime_), [&](RefReader& reader) {
-        for (const Transaction& transaction : batch.transactions) {
+        for (const Transaction& transaction : transactions) {
           transaction.visit_refs(
               [&](const NamedRef& named) { reader.require_name(named.table, named.part); });
         }
+        lacks_nodes_ = lacks_nodes_ || !reader.is_complete();
         return Status();
       });
 }
@@ -293,6 +298,7 @@ Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor 
     transaction.cursor = cursor;
     add_retained_refs(transaction, reader);
     if (!reader.is_complete()) {
+      lacks_nodes_ = true;
       CO_RETURN_IF_ERROR(co_await reader.load_missing_nodes(make_lookup_options(runtime_)));
       continue;
     }

@@ -75,7 +75,7 @@ class RelinkApplier {
   [[nodiscard]] std::set<std::string> list_new_dependencies(const Transaction& transaction) const;
   /// After a crash, this tells which tables to refuse if the source is unreadable.
   Task<Status> commit_dependencies(std::set<std::string> tables);
-  Task<Status> load_nodes(const Batch& batch);
+  Task<Status> load_nodes(std::span<const Transaction> transactions);
   Task<Status> apply_transaction(Transaction transaction, FollowCursor cursor, Generation evidence);
   /// Waits until the commit queue accepts the resolved change, and applies it. Fails with
   /// `precondition_failed` unless the comparison is current.
@@ -88,6 +88,8 @@ class RelinkApplier {
   TableFilter filter_;
   std::uint64_t filter_checksum_;
   Sequence rule_sequence_;
+  /// A node has been missing in the last call of load_nodes(), or since.
+  bool lacks_nodes_ = true;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>();
 };
 

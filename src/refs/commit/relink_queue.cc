@@ -26,7 +26,7 @@ void RelinkQueue::push_relink(PendingRelink relink) {
 
 void RelinkQueue::add_previous_cursor(const FollowCursor& cursor) {
   if (relinks_.empty()) return;
-  std::vector<FollowCursor>& cursors = relinks_.back().previous_cursors;
+  auto& cursors = relinks_.back().previous_cursors;
   if (!std::ranges::contains(cursors, cursor.source, &FollowCursor::source)) {
     cursors.push_back(cursor);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <functional>
@@ -22,7 +23,7 @@ struct PendingRelink {
   TimePoint applied_at;
   /// For each source whose cursor has moved with this relink, or after it without an effect of its
   /// own, the cursor before that. A move may lack an effect only because of this relink.
-  std::vector<FollowCursor> previous_cursors;
+  absl::InlinedVector<FollowCursor, 1> previous_cursors;
   /// The tables that the namespace did not have before.
   std::set<std::string> created_tables;
 };

@@ -31,16 +31,16 @@ void add_record(LayeredTable& table, const NamedRef& named, int weight) {
     table.changes = std::make_shared<TableChanges>(table.changes ? *table.changes : TableChanges());
   }
   auto& [puts, drops, record_count] = *table.changes;
-  RefList previous_refs = table.runs.empty() ? get_part_refs(puts, named.part) : RefList();
-  if (remove_part_ref(weight > 0 ? drops : puts, named.part, named.ref)) {
+  std::optional<NameChange> change =
+      remove_part_ref(weight > 0 ? drops : puts, named.part, named.ref);
+  const bool changes_puts = change.has_value() == (weight < 0);
+  if (change) {
     --record_count;
   } else {
-    add_part_ref(weight > 0 ? puts : drops, named.part, named.ref);
+    change = add_part_ref(weight > 0 ? puts : drops, named.part, named.ref);
     ++record_count;
   }
-  if (table.runs.empty()) {
-    update_counts(table, named.part, {std::move(previous_refs), get_part_refs(puts, named.part)});
-  }
+  if (table.runs.empty() && changes_puts) update_counts(table, named.part, *change);
 }
 
 }  // namespace
@@ -68,13 +68,11 @@ void LayeredRefs::apply_transaction(const Transaction& transaction) {
       tables_.erase(name);
     }
   }
-  // Most transactions change one table, which is then looked up once.
-  auto entry = tables_.end();
   bool has_runs = false;
   const auto access_table = [&](std::string_view name) -> LayeredTable& {
-    if (entry == tables_.end() || entry->first != name) entry = tables_.try_emplace(name).first;
-    has_runs = has_runs || !entry->second.runs.empty();
-    return entry->second;
+    LayeredTable& table = tables_[name];
+    has_runs = has_runs || !table.runs.empty();
+    return table;
   };
   for (const NamedRef& drop : transaction.drops) add_record(access_table(drop.table), drop, -1);
   for (const NamedRef& put : transaction.puts) add_record(access_table(put.table), put, 1);

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/indexed_map.h"
 #include "refs/state/part_entry.h"
 
 namespace blobpool {
@@ -34,7 +35,7 @@ struct LayeredTable : StoredTable {
 /// The refs of a namespace. No table is empty. Applying the log reads no run; a RefReader does.
 class LayeredRefs {
  public:
-  using Tables = absl::btree_map<std::string, LayeredTable>;
+  using Tables = IndexedMap<LayeredTable>;
 
   /// Without a cache there can be no runs.
   explicit LayeredRefs(std::shared_ptr<NodeCache> cache) : cache_(std::move(cache)) {}

@@ -8,13 +8,6 @@
 
 namespace blobpool {
 
-/// All refs of a name before and after a transaction.
-struct NameChange {
-  RefList previous_refs;
-  RefList refs;
-  bool has_retained_ref = false;
-};
-
 /// By table and part, which point into the transaction.
 using NameChanges = std::map<std::pair<std::string_view, std::string_view>, NameChange>;
 

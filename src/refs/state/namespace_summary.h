@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/indexed_map.h"
 #include "format/log.h"
 #include "refs/state/handover_set.h"
 
@@ -73,7 +74,7 @@ class NamespaceSummary {
   void add_idempotency_record(const IdempotencyRecord& record);
   void set_follow_rules(const StoredFollowRules& rules, Sequence sequence);
 
-  absl::btree_map<std::string, VersionVector> version_vectors_;
+  IndexedMap<VersionVector> version_vectors_;
   std::map<NamespaceId, FollowCursor> cursors_;
   Sequence reissued_sequence_ = 0;
   HandoverSet handovers_;

@@ -89,27 +89,31 @@ RefList get_part_refs(const PartSet& parts, std::string_view part) {
   return entry == parts.end() ? RefList() : entry->get_refs();
 }
 
-void add_part_ref(PartSet& parts, std::string_view part, const Ref& ref) {
+NameChange add_part_ref(PartSet& parts, std::string_view part, const Ref& ref) {
   auto entry = parts.lower_bound(part);
-  RefList refs;
+  NameChange change;
   if (entry != parts.end() && entry->get_name() == part) {
-    refs = entry->get_refs();
+    change.refs = change.previous_refs = entry->get_refs();
     entry = parts.erase(entry);
   }
+  RefList& refs = change.refs;
   refs.insert(std::ranges::upper_bound(refs, ref.version, {}, &Ref::version), ref);
   parts.insert(entry, PartEntry(part, refs));
+  return change;
 }
 
-bool remove_part_ref(PartSet& parts, std::string_view part, const Ref& ref) {
+std::optional<NameChange> remove_part_ref(PartSet& parts, std::string_view part, const Ref& ref) {
   const auto entry = parts.find(part);
-  if (entry == parts.end()) return false;
-  RefList refs = entry->get_refs();
-  const auto* const found = std::ranges::find(refs, ref.version, &Ref::version);
-  if (found == refs.end() || found->manifest != ref.manifest) return false;
-  refs.erase(found);
+  if (entry == parts.end()) return std::nullopt;
+  NameChange change{.previous_refs = entry->get_refs()};
+  const RefList& previous = change.previous_refs;
+  const auto* const found = std::ranges::find(previous, ref.version, &Ref::version);
+  if (found == previous.end() || found->manifest != ref.manifest) return std::nullopt;
+  change.refs.assign(previous.begin(), found);
+  change.refs.insert(change.refs.end(), std::next(found), previous.end());
   const auto next = parts.erase(entry);
-  if (!refs.empty()) parts.insert(next, PartEntry(part, refs));
-  return true;
+  if (!change.refs.empty()) parts.insert(next, PartEntry(part, change.refs));
+  return change;
 }
 
 }  // namespace blobpool

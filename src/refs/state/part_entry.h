@@ -14,6 +14,13 @@ namespace blobpool {
 /// origins have used the name.
 using RefList = absl::InlinedVector<Ref, 1>;
 
+/// All refs of a name before and after a change.
+struct NameChange {
+  RefList previous_refs;
+  RefList refs;
+  bool has_retained_ref = false;
+};
+
 /// True if not all of `refs` have the same content.
 bool is_divergent(const RefList& refs);
 /// The ref that represents a name. Its content does not depend on the order of `refs`, which must
@@ -55,8 +62,8 @@ using PartSet = absl::btree_set<PartEntry, PartEntry::NameOrder>;
 /// Empty if the part is absent.
 RefList get_part_refs(const PartSet& parts, std::string_view part);
 /// Keeps the refs of a part in the order of their versions.
-void add_part_ref(PartSet& parts, std::string_view part, const Ref& ref);
-/// Returns false if the part has no ref with the version and manifest of `ref`.
-bool remove_part_ref(PartSet& parts, std::string_view part, const Ref& ref);
+NameChange add_part_ref(PartSet& parts, std::string_view part, const Ref& ref);
+/// Returns nullopt if the part has no ref with the version and manifest of `ref`.
+std::optional<NameChange> remove_part_ref(PartSet& parts, std::string_view part, const Ref& ref);
 
 }  // namespace blobpool
