@@ -6,7 +6,6 @@
 #include "refs/log/log_reader.h"
 #include "refs/state/name_changes.h"
 #include "replication/relink_resolution.h"
-#include "replication/table_adoption.h"
 
 namespace blobpool {
 
@@ -90,96 +89,6 @@ Task<Status> RelinkApplier::record_source(const Head& head) {
   co_return check_active();
 }
 
-Task<Result<bool>> RelinkApplier::inherit_cursor(const Head& head) {
-  const auto is_usable = [&](const FollowCursor& cursor) {
-    return cursor.source == source_ && cursor.filter_checksum == filter_checksum_ &&
-           cursor.lost_sequence == 0 && cursor.sequence > 0 && head.has_log_after(cursor.sequence);
-  };
-  // A cursor of its own may have to detect a rollback.
-  if (get_cursor().sequence > 0 || head.get_sequence() == 0) co_return false;
-  for (const PendingComparison& comparison : *context_.comparisons) {
-    const auto offered = std::ranges::find_if(comparison.cursors, is_usable);
-    if (offered == comparison.cursors.end()) continue;
-    const FollowCursor cursor =
-        offered->sequence <= head.get_sequence() ? *offered : make_cursor(head.get_cursor());
-    const Future<bool> has_succeeded = comparison.has_succeeded;
-    co_await has_succeeded.wait();
-    if (!has_succeeded.get_value()) co_return false;
-    runtime_.record_probe("cursor_inherited");
-    co_return (co_await apply_relink({}, cursor, 0)).transform([] { return true; });
-  }
-  co_return false;
-}
-
-Task<Status> RelinkApplier::resynchronize(const Head& head) {
-  std::list<PendingComparison>& comparisons = *context_.comparisons;
-  const auto comparison =
-      comparisons.insert(comparisons.end(), {head.cursors, Future<bool>(runtime_)});
-  std::erase_if(comparison->cursors, [&](const FollowCursor& cursor) {
-    return cursor.filter_checksum != filter_checksum_;
-  });
-  const Status status = co_await merge_state(head);
-  comparison->has_succeeded.set_value(status.has_value());
-  comparisons.erase(comparison);
-  co_return status;
-}
-
-Task<Status> RelinkApplier::merge_state(const Head& head) {
-  runtime_.record_probe("follower_resynchronized");
-  ++context_.statistics.resynchronization_count;
-  const auto permit = co_await context_.source_copies.acquire(get_scan_size(head));
-  const NamespaceState& own = get_own_state();
-  CO_ASSIGN_OR_RETURN(const NamespaceState source,
-                      co_await load_state(own.refs.get_cache(), head, {RequestClass::metadata}));
-  // After a rollback, the source may not know every table that it has written.
-  std::vector<std::string> tables;
-  std::ranges::set_union(source.summary.get_version_vectors() | std::views::keys,
-                         own.summary.get_version_vectors() | std::views::keys,
-                         std::back_inserter(tables));
-  std::erase_if(tables, [&](const std::string& table) {
-    return !filter_.matches_table(table) ||
-           (!source.summary.get_version_vectors().contains(table) &&
-            own.summary.get_seen_sequence(table, source_) == 0);
-  });
-  FollowCursor cursor = make_cursor(head.get_cursor());
-  cursor.is_partial = true;
-  if (get_cursor().lost_sequence > source.summary.get_reissued_sequence()) {
-    cursor.lost_sequence = get_cursor().lost_sequence;
-  }
-  CO_RETURN_IF_ERROR(check_active());
-  Transaction creation;
-  for (const std::string& table : tables) creation.skipped_versions.push_back({table});
-  context_.memory.mark_incomplete_tables(context_.memory.list_incomplete_tables(creation));
-  CO_ASSIGN_OR_RETURN(tables, co_await adopt_tables(*commit_queue_, own, head, source,
-                                                    std::move(tables), cursor, is_stopped_));
-
-  const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
-  const FollowCursor reverse = source.summary.find_cursor(own_id).value_or({});
-  const Sequence lost_sequence = context_.memory.get_load_gap().contains(reverse.sequence)
-                                     ? reverse.sequence
-                                     : reverse.lost_sequence;
-  const bool has_lost_transactions = lost_sequence > own.summary.get_reissued_sequence();
-  const auto apply_step = [&](Comparison step, std::size_t table_count) -> Task<Status> {
-    cursor.is_partial = table_count < tables.size();
-    if (cursor.is_partial) runtime_.record_probe("resynchronized_in_steps");
-    // As in apply_transaction(). The reissue replaces these refs.
-    std::erase_if(step.transaction.drops, [&](const NamedRef& drop) {
-      return has_lost_transactions && drop.ref.version.origin == own_id &&
-             own.summary.get_seen_sequence(drop.table, own_id) > lost_sequence;
-    });
-    step.transaction.handovers = source.summary.get_handover_set().get_handovers();
-    CO_RETURN_IF_ERROR(co_await apply_relink(step, cursor, head.generation));
-    tables.erase(tables.begin(), tables.begin() + static_cast<std::ptrdiff_t>(table_count));
-    co_return Status();
-  };
-  while (true) {
-    const Status status =
-        co_await compare_tables(tables, source_, source, own,
-                                commit_queue_->get_limits().max_atomic_change_count, apply_step);
-    if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
-  }
-}
-
 FollowCursor RelinkApplier::make_cursor(const LogCursor& position) const {
   return {.source = source_,
           .sequence = position.sequence,
@@ -227,6 +136,17 @@ Task<Status> RelinkApplier::load_nodes(std::span<const Transaction> transactions
         lacks_nodes_ = lacks_nodes_ || !reader.is_complete();
         return Status();
       });
+}
+
+bool RelinkApplier::is_origin_known(NamespaceId origin) const {
+  return origin == source_ || looked_up_origins_.contains(origin) ||
+         context_.pool.get_cached_state()->find_registration(origin) != nullptr;
+}
+
+Task<Status> RelinkApplier::look_up_origin(NamespaceId origin) {
+  CO_RETURN_IF_ERROR(co_await context_.pool.read_state(context_.pool.make_request_options()));
+  looked_up_origins_.insert(origin);
+  co_return Status();
 }
 
 Task<Status> RelinkApplier::apply_transaction(Transaction transaction, FollowCursor cursor,
@@ -300,6 +220,15 @@ Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor 
     if (!reader.is_complete()) {
       lacks_nodes_ = true;
       CO_RETURN_IF_ERROR(co_await reader.load_missing_nodes(make_lookup_options(runtime_)));
+      continue;
+    }
+    const auto origins = transaction.puts | std::views::transform([](const NamedRef& put) {
+                           return put.ref.version.origin;
+                         });
+    if (const auto origin = std::ranges::find_if_not(
+            origins, std::bind_front(&RelinkApplier::is_origin_known, this));
+        origin != origins.end()) {
+      CO_RETURN_IF_ERROR(co_await look_up_origin(*origin));
       continue;
     }
     if (auto tables = list_new_dependencies(transaction); !tables.empty()) {

@@ -76,6 +76,10 @@ class RelinkApplier {
   /// After a crash, this tells which tables to refuse if the source is unreadable.
   Task<Status> commit_dependencies(std::set<std::string> tables);
   Task<Status> load_nodes(std::span<const Transaction> transactions);
+  /// False if the origin may be newer than the pool's cached state. Reads could then not tell a
+  /// member that has been created again from its predecessor.
+  [[nodiscard]] bool is_origin_known(NamespaceId origin) const;
+  Task<Status> look_up_origin(NamespaceId origin);
   Task<Status> apply_transaction(Transaction transaction, FollowCursor cursor, Generation evidence);
   /// Waits until the commit queue accepts the resolved change, and applies it. Fails with
   /// `precondition_failed` unless the comparison is current.
@@ -88,6 +92,8 @@ class RelinkApplier {
   TableFilter filter_;
   std::uint64_t filter_checksum_;
   Sequence rule_sequence_;
+  /// Includes those that the pool has forgotten.
+  std::set<NamespaceId> looked_up_origins_;
   /// A node has been missing in the last call of load_nodes(), or since.
   bool lacks_nodes_ = true;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>();

@@ -126,6 +126,23 @@ TEST_F(HistoryTest, RecreatedMemberReplacesThePartOfItsPredecessor) {
   EXPECT_THAT(fixture.list_part_names(new_follower, "t"), ElementsAre("p"));
 }
 
+TEST_F(HistoryTest, IndirectFollowerRecognizesARecreatedMemberBeforeItShowsItsPart) {
+  const auto& old_writer = fixture.start_live_member("writer");
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& reader = fixture.start_live_member("reader", {{"relay"}});
+  ASSERT_TRUE(read_part(reader, "p", insert_part(old_writer, "p", "old")));
+  const auto fault = fixture.bucket.add_fault({.access_key = "reader", .key_prefix = "pool/state"});
+  stop_member(old_writer);
+  drop_member(relay, "writer");
+  const std::string position = insert_part(fixture.start_live_member("writer"), "p", "new");
+  wait_for_convergence();
+  const Result<Files> early_read = read_part(reader, "p", position);
+  ASSERT_FALSE(early_read);
+  EXPECT_TRUE(early_read.error().is_transient());
+  fixture.bucket.remove_fault(fault);
+  EXPECT_EQ(read_part(reader, "p", position), make_files("new"));
+}
+
 TEST_F(HistoryTest, PartOfTheLaterOfTwoDroppedNamespacesStaysReadable) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   for (const char* content : {"old", "new"}) {
