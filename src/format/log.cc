@@ -111,6 +111,13 @@ static Transaction read_message(const proto::Transaction& message) {
   return transaction;
 }
 
+std::string encode_transaction(const Transaction& transaction) {
+  Arena arena;
+  auto& message = *Arena::Create<proto::Batch>(&arena);
+  write_message(transaction, *message.add_transactions());
+  return message.SerializeAsString();
+}
+
 Bytes encode_batch(const Batch& batch) {
   Arena arena;
   auto& message = *Arena::Create<proto::Batch>(&arena);
@@ -118,8 +125,12 @@ Bytes encode_batch(const Batch& batch) {
   message.set_gap_length(batch.gap_length);
   message.set_generation(batch.generation);
   message.set_previous_checksum(batch.previous_checksum);
-  write_messages(batch.transactions, *message.mutable_transactions());
-  return Bytes(message.SerializeAsString());
+  for (const Transaction& transaction :
+       std::span(batch.transactions).subspan(batch.encoded_count)) {
+    write_message(transaction, *message.add_transactions());
+  }
+  // Concatenated messages parse as one, whose repeated fields are concatenated.
+  return Bytes(batch.encoded_prefix + message.SerializeAsString());
 }
 
 Result<Batch> decode_batch(const Bytes& encoded_batch) {

@@ -200,6 +200,10 @@ struct Batch {
   std::vector<Transaction> transactions;
   /// The unused sequences between the previous batch and this one.
   std::uint64_t gap_length = 0;
+  /// The concatenated encode_transaction() results that encode_batch() takes in place of the first
+  /// `encoded_count` transactions, which then need only their sequences.
+  std::string encoded_prefix;
+  std::size_t encoded_count = 0;
 
   /// The last sequence of the previous batch.
   [[nodiscard]] Sequence get_previous_sequence() const {
@@ -209,6 +213,8 @@ struct Batch {
   [[nodiscard]] Sequence get_last_sequence() const { return transactions.back().sequence; }
 };
 
+/// Returns an encoded batch that has only `transaction`, without its sequence.
+std::string encode_transaction(const Transaction& transaction);
 Bytes encode_batch(const Batch& batch);
 Result<Batch> decode_batch(const Bytes& encoded_batch);
 /// Covers the batch and, through `previous_checksum`, the whole log before it.

@@ -7,8 +7,8 @@
 namespace blobpool {
 
 Task<Status> flush_relinks(NamespaceMemory& memory, CommitQueue& commit_queue, TimePoint now) {
-  const auto get_oldest = [&]() -> const PendingRelink* {
-    const std::deque<PendingRelink>& relinks = memory.get_relinks().get_relinks();
+  const auto get_oldest = [&]() -> const QueuedRelink* {
+    const std::deque<QueuedRelink>& relinks = memory.get_relinks().get_relinks();
     return relinks.empty() || relinks.front().applied_at > now ? nullptr : &relinks.front();
   };
   while (get_oldest() != nullptr) {

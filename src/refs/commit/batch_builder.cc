@@ -25,11 +25,13 @@ BatchBuilder::BatchBuilder(NamespaceMemory& memory, const Head& head, WallTime t
       std::max({head.reserved_sequence, memory.get_reserved_sequence(), head.get_sequence()}) -
       head.get_sequence();
   batch_.transactions.reserve(memory.get_relinks().get_relinks().size());
-  for (const PendingRelink& relink : memory.get_relinks().get_relinks()) {
+  for (const QueuedRelink& relink : memory.get_relinks().get_relinks()) {
     if (!relink.is_uploaded()) break;
-    append_transaction(relink.transaction);
+    append_transaction({});
+    batch_.encoded_prefix += relink.encoded_transaction;
     ++relink_count_;
   }
+  batch_.encoded_count = relink_count_;
 }
 
 std::optional<Result<CommitOutcome>> BatchBuilder::add_request(const QueuedRequest& request,

@@ -202,7 +202,7 @@ bool CommitQueue::is_generation_behind() const {
 }
 
 TimePoint CommitQueue::get_relink_commit_time() const {
-  const std::deque<PendingRelink>& relinks = memory_.get_relinks().get_relinks();
+  const std::deque<QueuedRelink>& relinks = memory_.get_relinks().get_relinks();
   if (relinks.empty() || !relinks.front().is_uploaded()) return kNoDeadline;
   const bool is_urgent = drain_deadline_ != kNoDeadline || is_relink_queue_full();
   const bool is_burst = memory_.get_relinks().get_change_count() >= kMinBurstRelinkChangeCount;

@@ -11,6 +11,8 @@ namespace {
 
 // An upper estimate of an encoded change with ordinary names, for batches not yet encoded.
 constexpr std::uint64_t kTypicalChangeSize = 160;
+// Of encoded relinks in a segment.
+constexpr std::uint64_t kTypicalCompressionRatio = 2;
 
 }  // namespace
 
@@ -48,7 +50,7 @@ void CommitQueue::open_batch() {
     return;
   }
 
-  std::uint64_t estimated_size = 0;
+  std::uint64_t estimated_size = open.batch.encoded_prefix.size() / kTypicalCompressionRatio;
   for (const Transaction& transaction : open.batch.transactions) {
     estimated_size += kTypicalChangeSize * transaction.get_change_count();
   }

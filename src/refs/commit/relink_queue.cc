@@ -14,14 +14,21 @@ std::uint64_t compute_name_checksum(std::string_view table, std::string_view par
 
 }  // namespace
 
-void RelinkQueue::push_relink(PendingRelink relink) {
+void RelinkQueue::push_relink(PendingRelink relink, std::set<std::string> created_tables) {
+  const std::uint64_t index = popped_count_ + relinks_.size();
+  QueuedRelink queued{.encoded_transaction = encode_transaction(relink.transaction),
+                      .is_uploaded = std::move(relink.is_uploaded),
+                      .applied_at = relink.applied_at,
+                      .created_tables = std::move(created_tables)};
+  if (relink.transaction.needs_evidence()) queued.evidence = relink.evidence;
+  queued.name_checksums.reserve(relink.transaction.get_change_count());
   relink.transaction.visit_refs([&](const NamedRef& ref) {
-    newest_indexes_[compute_name_checksum(ref.table, ref.part)] = popped_count_ + relinks_.size();
+    queued.name_checksums.push_back(compute_name_checksum(ref.table, ref.part));
+    newest_indexes_[queued.name_checksums.back()] = index;
   });
-  for (const std::string& table : relink.created_tables)
-    creation_indexes_[table] = popped_count_ + relinks_.size();
-  change_count_ += relink.transaction.get_change_count();
-  relinks_.push_back(std::move(relink));
+  for (const std::string& table : queued.created_tables) creation_indexes_[table] = index;
+  change_count_ += queued.name_checksums.size();
+  relinks_.push_back(std::move(queued));
 }
 
 void RelinkQueue::add_previous_cursor(const FollowCursor& cursor) {
@@ -34,15 +41,15 @@ void RelinkQueue::add_previous_cursor(const FollowCursor& cursor) {
 
 void RelinkQueue::pop_relinks(std::size_t count) {
   for (; count > 0; --count, ++popped_count_) {
-    const Transaction& transaction = relinks_.front().transaction;
-    transaction.visit_refs([&](const NamedRef& ref) {
-      const auto entry = newest_indexes_.find(compute_name_checksum(ref.table, ref.part));
+    const QueuedRelink& relink = relinks_.front();
+    for (const std::uint64_t checksum : relink.name_checksums) {
+      const auto entry = newest_indexes_.find(checksum);
       if (entry != newest_indexes_.end() && entry->second == popped_count_) {
         newest_indexes_.erase(entry);
       }
-    });
-    for (const std::string& table : relinks_.front().created_tables) creation_indexes_.erase(table);
-    change_count_ -= transaction.get_change_count();
+    }
+    for (const std::string& table : relink.created_tables) creation_indexes_.erase(table);
+    change_count_ -= relink.name_checksums.size();
     relinks_.pop_front();
   }
   if (newest_indexes_.empty()) newest_indexes_.clear();  // Frees the table of a large transaction.
@@ -60,7 +67,7 @@ bool RelinkQueue::creates_table(const std::string& table, std::size_t first_inde
 
 bool RelinkQueue::has_evidence_for(Generation generation, std::size_t first_index) const {
   return std::ranges::all_of(relinks_ | std::views::drop(first_index), [&](const auto& relink) {
-    return !relink.transaction.needs_evidence() || is_in_window(relink.evidence, generation);
+    return !relink.evidence || is_in_window(*relink.evidence, generation);
   });
 }
 

@@ -21,6 +21,19 @@ struct PendingRelink {
   /// True once every blob that it names is in the bucket. It may not be committed earlier.
   std::function<bool()> is_uploaded;
   TimePoint applied_at;
+};
+
+/// A PendingRelink in the queue. It is encoded while its refs are in the CPU's cache, which they
+/// have left by the time of its commit.
+struct QueuedRelink {
+  /// See encode_transaction().
+  std::string encoded_transaction;
+  /// One for each change.
+  absl::InlinedVector<std::uint64_t, 2> name_checksums;
+  /// Absent if the transaction needs none.
+  std::optional<Generation> evidence;
+  std::function<bool()> is_uploaded;
+  TimePoint applied_at;
   /// For each source whose cursor has moved with this relink, or after it without an effect of its
   /// own, the cursor before that. A move may lack an effect only because of this relink.
   absl::InlinedVector<FollowCursor, 1> previous_cursors;
@@ -31,13 +44,13 @@ struct PendingRelink {
 /// Pending relinks, in the order in which they were applied and must be committed.
 class RelinkQueue {
  public:
-  void push_relink(PendingRelink relink);
+  void push_relink(PendingRelink relink, std::set<std::string> created_tables);
   /// Records the cursor from which a source moves on. Does nothing unless a relink is pending.
   void add_previous_cursor(const FollowCursor& cursor);
   /// Removes the oldest `count`.
   void pop_relinks(std::size_t count);
 
-  [[nodiscard]] const std::deque<PendingRelink>& get_relinks() const { return relinks_; }
+  [[nodiscard]] const std::deque<QueuedRelink>& get_relinks() const { return relinks_; }
   [[nodiscard]] bool is_empty() const { return relinks_.empty(); }
   [[nodiscard]] std::size_t get_change_count() const { return change_count_; }
 
@@ -49,7 +62,7 @@ class RelinkQueue {
   [[nodiscard]] bool has_evidence_for(Generation generation, std::size_t first_index = 0) const;
 
  private:
-  std::deque<PendingRelink> relinks_;
+  std::deque<QueuedRelink> relinks_;
   std::uint64_t popped_count_ = 0;
   std::size_t change_count_ = 0;
   /// Maps a name's checksum to the index of the newest relink that changes it, plus

@@ -60,8 +60,8 @@ void NamespaceMemory::mark_incomplete_tables(std::set<std::string> tables) {
 }
 
 void NamespaceMemory::apply_relink(PendingRelink relink) {
-  relink.created_tables = list_created_tables(relink.transaction);
-  if (is_incomplete_) mark_incomplete_tables(relink.created_tables);
+  std::set<std::string> created_tables = list_created_tables(relink.transaction);
+  if (is_incomplete_) mark_incomplete_tables(created_tables);
   std::optional<FollowCursor> previous_cursor;
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
     previous_cursor =
@@ -70,7 +70,8 @@ void NamespaceMemory::apply_relink(PendingRelink relink) {
   state_.apply_transaction(relink.transaction);
   observe_transaction_(&relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
-  if (relink.transaction.has_effect()) relinks_.push_relink(std::move(relink));
+  if (relink.transaction.has_effect())
+    relinks_.push_relink(std::move(relink), std::move(created_tables));
   if (previous_cursor) relinks_.add_previous_cursor(*previous_cursor);
   changed_.notify_all();
 }
@@ -112,7 +113,7 @@ std::vector<FollowCursor> NamespaceMemory::get_durable_cursors(const Head& head)
   for (const NamespaceId source : *followed_sources_) {
     if (const auto cursor = state_.summary.find_cursor(source)) cursors[source] = *cursor;
   }
-  for (const PendingRelink& relink : relinks_.get_relinks() | std::views::reverse) {
+  for (const QueuedRelink& relink : relinks_.get_relinks() | std::views::reverse) {
     for (const FollowCursor& cursor : relink.previous_cursors) cursors[cursor.source] = cursor;
   }
   for (auto& [source, cursor] : cursors)
@@ -208,8 +209,9 @@ Task<Status> NamespaceMemory::adopt_checkpoint(Head head) {
       next.apply_batch(batch, encoded);
     }
   }
-  for (const PendingRelink& relink : relinks_.get_relinks()) {
-    next.refs.apply_transaction(relink.transaction);
+  for (const QueuedRelink& relink : relinks_.get_relinks()) {
+    next.refs.apply_transaction(
+        decode_batch(Bytes(relink.encoded_transaction)).value().transactions.front());
   }
   std::swap(state_.refs, next.refs);
   checkpoint_ = head.checkpoint;
