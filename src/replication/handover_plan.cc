@@ -136,6 +136,15 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
     return make_error(ErrorCode::not_found, "member={} has no table that matches {:?}", old_writer,
                       pattern);
   }
+  // A request that was delayed past its retry and a failback must not move the tables again.
+  const auto is_newer_than_request = [&](const Handover& other) {
+    return other.old_writer == new_writer &&
+           (known.handovers.empty() || other.term > known.handovers.back().term);
+  };
+  if (std::ranges::any_of(handovers.get_handovers(), is_newer_than_request)) {
+    return make_error(ErrorCode::overloaded,
+                      "member={} has handed tables over since it sent the request", new_writer);
+  }
   supersede_exchanges(handover, merged, pool_state);
   std::vector<Handover> appended = summary.get_handover_set().select_unknown(known.handovers);
   appended.push_back(std::move(handover));
