@@ -52,6 +52,15 @@ def test_live_writer_hands_over_under_load_and_takes_the_table_back(cluster, mem
     wait_for_parts(reader, acknowledged_parts | {("metrics", "q")})
 
 
+def test_retry_at_the_new_writer_does_not_resurrect_a_merged_part(cluster, member):
+    replica = cluster.start_member("replica", follow=["writer"])
+    member.client.insert_part("events", "p", FILES, idempotency_key="key")
+    member.client.insert_part("events", "merged", FILES, replace=["p"])
+    replica.client.promote("writer")
+    replica.client.insert_part("events", "p", FILES, idempotency_key="key")
+    assert list_all_parts(replica) == {("events", "merged")}
+
+
 def test_dead_writer_returns_and_members_restart_with_their_old_flags(cluster):
     writer = cluster.start_member("writer", gateway=True)
     replica = cluster.start_member("replica", follow=["writer"])
