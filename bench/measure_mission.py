@@ -12,7 +12,7 @@ import time
 from collector.fleet import print_report
 from common.compact_pool import start_compact_pool
 from common.fleet import READER_COUNT, WRITER_NAMES, Fleet, create_follower, sleep_until
-from recovery.load import UNSAMPLED_FULL_LOAD, run_load
+from recovery.load import FULL_LOAD, run_load
 from recovery.storms import (
     AFTERMATH_SECONDS,
     BASELINE_SECONDS,
@@ -103,7 +103,7 @@ def main() -> None:
         "threads": 256,
     }
     workload = [
-        *UNSAMPLED_FULL_LOAD,
+        *FULL_LOAD,
         *("--rate", str(arguments.part_rate), "--read-rate", str(arguments.read_rate)),
     ]
     with start_compact_pool(options) as cluster:

@@ -169,12 +169,11 @@ def create_follower(cluster: Cluster, name: str, arguments: Sequence[str] = ()) 
 def start_fleet(
     directory: Path,
     *,
-    emulator_arguments: Sequence[str] = (),
     prepare_writer: Callable[[Member], None] = lambda _: None,
 ) -> Iterator[Fleet]:
     # MD5 would be most of the emulator's work, on cores that it shares with the members. With
     # few threads, a small request would wait there for other members' uploads, unlike on S3.
-    arguments = ["--etag", "random", "--threads", "256", *emulator_arguments]
+    arguments = ["--etag", "random", "--threads", "256"]
     with Cluster(directory, latency="s3", emulator_arguments=arguments) as cluster:
         writers = [create_follower(cluster, name) for name in WRITER_NAMES]
         readers = [create_follower(cluster, f"reader-{index}") for index in range(READER_COUNT)]

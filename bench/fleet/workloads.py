@@ -128,7 +128,7 @@ SCENARIOS: dict[str, Scenario] = {
     "mixed": partial(measure_workload, ["mixed"]),
     "small": partial(measure_workload, ["small"]),
     "ingest": partial(measure_workload, ["ingest"], is_sampled=True),
-    # Keeps every byte, so that parts of every size are read back: 2 GB of memory a second.
+    # Parts of every size are read back.
     "ingest-unsampled": partial(measure_workload, ["ingest"]),
     # Offers 6 GB/s.
     "ceiling": partial(

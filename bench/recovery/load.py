@@ -9,19 +9,12 @@ from common.fleet import TABLE_COUNT, Fleet
 from common.load_generator import run_load_generator
 from data_path.measurement import Report
 
-from harness import BLOB_PREFIX, wait_until
+from harness import wait_until
 
 # The clients retry each operation until it succeeds, so an outage leaves a backlog of 2.7 GB.
 MIXED_LOAD = ("mixed",)
 # The backlog would be 80 GB, so the clients give up.
-UNSAMPLED_FULL_LOAD = ("ingest", "--retry-timeout", "5s")
-# The emulator keeps only the end of most large blobs, so only small parts are read back.
-FULL_LOAD = (*UNSAMPLED_FULL_LOAD, "--max-read-part-size", "100KB")
-FULL_LOAD_EMULATOR_ARGUMENTS = (
-    *("--sample-prefix", BLOB_PREFIX),
-    *("--sample-fraction", "0"),
-    *("--sample-tail-size", "2MiB"),
-)
+FULL_LOAD = ("ingest", "--retry-timeout", "5s")
 
 
 def summarize_load(result: Any) -> Report:

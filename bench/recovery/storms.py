@@ -9,12 +9,7 @@ from pathlib import Path
 from common.fleet import Fleet, Scenario, sleep_until, start_fleet
 from data_path.measurement import Report
 
-from recovery.load import (
-    FULL_LOAD,
-    FULL_LOAD_EMULATOR_ARGUMENTS,
-    MIXED_LOAD,
-    run_load,
-)
+from recovery.load import FULL_LOAD, MIXED_LOAD, run_load
 from recovery.timeline import TIMELINE_FILE_NAME, Timeline, record_timeline
 
 WARM_UP_SECONDS = 5
@@ -54,10 +49,7 @@ def measure_storm(
     directory: Path, storm: Storm, load: Sequence[str], restarts_members: bool = False
 ) -> Report:
     """Leaves the timeline in `directory`. Its time 0 is the start of the storm."""
-    with start_fleet(
-        directory,
-        emulator_arguments=FULL_LOAD_EMULATOR_ARGUMENTS if load is FULL_LOAD else (),
-    ) as fleet:
+    with start_fleet(directory) as fleet:
         with run_load(fleet, load) as report:
             start_time = time.monotonic() + WARM_UP_SECONDS + BASELINE_SECONDS
             with record_timeline(fleet, start_time) as timeline:
