@@ -24,6 +24,8 @@ void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& ta
     is_incomplete_ = true;
     report_error({ErrorCode::corrupt, fmt::format("ClickHouse has loaded {} of {} parts",
                                                   table->second.part_count, part_count)});
+  } else if (table != tables.end()) {
+    renamed_view_name_ = table->second.name;
   }
   source_.require_reload();
   start_update();
@@ -51,6 +53,8 @@ Task<> Replica::run_update() {
 }
 
 Task<Status> Replica::reload_table() {
+  if (renamed_view_name_) CO_RETURN_IF_ERROR(co_await hide_view(*renamed_view_name_));
+  renamed_view_name_.reset();
   if (is_incomplete_) CO_RETURN_IF_ERROR(co_await remove_table());
   is_incomplete_ = false;
   const bool is_conflicted = source_.is_conflicted();
@@ -117,11 +121,15 @@ Task<Status> Replica::remove_table() {
   context_.views.retire_view(std::exchange(view_uuid_, ""));
   error_.reset();
   if (is_promoted_ || is_name_unused_) co_return Status();
-  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name_));
+  co_return co_await hide_view(name_);
+}
+
+Task<Status> Replica::hide_view(TableName name) {
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
   if (!is_local_uuid(uuid)) co_return Status();
   context_.views.retain_view(uuid);
   const Status status = co_await context_.catalog.rename_table(
-      name_, make_scratch_name(generate_local_uuid(context_.runtime.get_random())));
+      name, make_scratch_name(generate_local_uuid(context_.runtime.get_random())));
   context_.views.retire_view(uuid);
   co_return status;
 }

@@ -46,6 +46,8 @@ class Replica {
   Task<Status> reload_table();
   Task<Status> install_view(Definition definition, std::string uuid);
   Task<Status> remove_table();
+  /// Does nothing unless ClickHouse has a view under `name`.
+  Task<Status> hide_view(TableName name);
   void end_first_attempt();
   void report_error(const Error& error);
 
@@ -55,6 +57,8 @@ class Replica {
   FollowedTable source_;
   /// The view that ClickHouse has under the name. Empty if there is none, or if that is unknown.
   std::string view_uuid_;
+  /// Where a user's RENAME has moved that view. It would never change again under this name.
+  std::optional<TableName> renamed_view_name_;
   TimePoint update_end_time_;
   std::optional<Error> error_;
   bool is_new_ = true;

@@ -13,12 +13,16 @@
 namespace blobpool {
 namespace {
 
+/// Which refs of a name a DropOperation, or an InsertOperation with `is_overwrite`, removes.
+enum class DropScope : std::uint8_t { all_refs, own_refs };
+
 /// A CommitRequest on its way through the commit queue. The commit queue shares it, because a
 /// request can stay in a batch after its caller has timed out.
 class PendingCommit {
  public:
-  PendingCommit(const CommitServices& services, std::vector<Operation> operations)
-      : services_(services), operations_(std::move(operations)) {}
+  PendingCommit(const CommitServices& services, std::vector<Operation> operations,
+                DropScope drop_scope)
+      : services_(services), operations_(std::move(operations)), drop_scope_(drop_scope) {}
 
   /// Validates the operations, and fills in all of the request but its build function.
   Result<QueuedRequest> prepare_request(const std::string& idempotency_key) {
@@ -97,6 +101,22 @@ class PendingCommit {
  private:
   [[nodiscard]] TableWriters get_writers() const { return services_.follower.get_table_writers(); }
 
+  [[nodiscard]] bool is_own_ref(const TransactionBuilder& builder, const RefName& name,
+                                const Ref& ref) const {
+    return ref.version.origin == builder.get_version().origin ||
+           get_writers().is_own_origin(name.first, ref.version.origin);
+  }
+
+  // The drop of another writer's ref would also remove it there, if that writer follows this one.
+  [[nodiscard]] RefList select_kept_refs(TransactionBuilder& builder, const RefName& name) const {
+    RefList kept_refs;
+    if (drop_scope_ == DropScope::all_refs) return kept_refs;
+    for (const Ref& ref : builder.get_refs(name)) {
+      if (!is_own_ref(builder, name, ref)) kept_refs.push_back(ref);
+    }
+    return kept_refs;
+  }
+
   Status check_precondition(TransactionBuilder& builder, const RefName& name,
                             const Precondition& precondition) const {
     if (!precondition) return {};
@@ -154,7 +174,7 @@ class PendingCommit {
     const UploadedPart& part = get_content(insert);
     Ref ref{part.manifest_id, part.content_hash, part.byte_count, {}, insert.attributes};
     if (!insert.is_overwrite) return insert_ref(builder, name, std::move(ref));
-    builder.overwrite_ref(name, std::move(ref));
+    builder.overwrite_ref(name, std::move(ref), select_kept_refs(builder, name));
     has_created_part_ = true;
     return {};
   }
@@ -162,12 +182,14 @@ class PendingCommit {
   Status apply_operation(const DropOperation& drop, const RefName& name,
                          TransactionBuilder& builder) {
     RETURN_IF_ERROR(check_precondition(builder, name, drop.precondition));
+    if (drop_scope_ == DropScope::own_refs) {
+      builder.drop_part(name, select_kept_refs(builder, name));
+      return {};
+    }
     const RefList refs = select_live_refs(get_writers(), name.first, builder.get_refs(name));
     bool has_own_content = false;
     for (const Ref& ref : is_divergent(refs) ? refs : RefList()) {
-      if (ref.version.origin != builder.get_version().origin &&
-          !get_writers().is_own_origin(name.first, ref.version.origin))
-        continue;
+      if (!is_own_ref(builder, name, ref)) continue;
       has_own_content = true;
       builder.drop_content(name, ref.content_hash);
     }
@@ -204,6 +226,7 @@ class PendingCommit {
 
   const CommitServices& services_;
   std::vector<Operation> operations_;
+  DropScope drop_scope_;
   std::uint64_t request_checksum_ = 0;
   std::optional<IdempotencyRecord> idempotency_;
   std::map<std::string, std::vector<RefName>> relinked_names_;
@@ -232,10 +255,10 @@ void publish_parts(const CommitServices& services, std::vector<UploadedPart> par
   });
 }
 
-}  // namespace
-
-Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request) {
-  const auto pending = std::make_shared<PendingCommit>(services, std::move(request.operations));
+Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequest request,
+                                      DropScope drop_scope) {
+  const auto pending =
+      std::make_shared<PendingCommit>(services, std::move(request.operations), drop_scope);
   CO_ASSIGN_OR_RETURN(QueuedRequest queued_request,
                       pending->prepare_request(request.idempotency_key));
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
@@ -260,6 +283,17 @@ Task<Result<CommitResult>> commit_request(const CommitServices& services, Commit
     publish_parts(services, std::move(parts), outcome);
   }
   co_return CommitResult{format_position(services, outcome.sequence), pending->has_created_part()};
+}
+
+}  // namespace
+
+Task<Result<CommitResult>> commit_request(const CommitServices& services, CommitRequest request) {
+  return run_commit(services, std::move(request), DropScope::all_refs);
+}
+
+Task<Result<CommitResult>> commit_to_own_refs(const CommitServices& services,
+                                              CommitRequest request) {
+  return run_commit(services, std::move(request), DropScope::own_refs);
 }
 
 Result<CommitResult> find_commit(const CommitServices& services, std::string_view idempotency_key) {

@@ -29,7 +29,13 @@ def create_table(server, table, row_count=10, settings="index_granularity = 8192
         "CREATE DATABASE IF NOT EXISTS d",
         f"CREATE TABLE {table} (id UInt64, value UInt64) ENGINE = MergeTree PARTITION BY id % 4"
         f" ORDER BY id SETTINGS {settings}",
-        f"INSERT INTO {table} SELECT number, cityHash64(number) FROM numbers({row_count})",
+    )
+    insert_rows(server, table, row_count)
+
+
+def insert_rows(server, table, row_count):
+    server.run_query(
+        f"INSERT INTO {table} SELECT number, cityHash64(number) FROM numbers({row_count})"
     )
 
 
@@ -106,12 +112,14 @@ def test_promotion_of_some_tables_leaves_the_others_with_their_writer(fleet):
         wait_for_summary(server, expected)
 
 
-def test_table_that_a_user_drops_on_a_reader_returns(fleet):
+@pytest.mark.parametrize("statement", ["DROP TABLE d.t SYNC", "RENAME TABLE d.t TO d.u"])
+def test_table_that_a_user_removes_on_a_reader_returns(fleet, statement):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     create_table(writer, "d.t")
     wait_for_row_count(reader, "d.t", 10)
-    reader.run_query("DROP TABLE d.t SYNC")
+    reader.run_query(statement)
     wait_for_row_count(reader, "d.t", 10)
+    assert reader.run_query(LIST_TABLES) == [["t"]]
     assert summarize_table(reader, "d.t") == summarize_table(writer, "d.t")
 
 
@@ -127,6 +135,30 @@ def test_name_of_two_writers_is_hidden_on_readers_until_one_renames_it(fleet):
     second.run_query("RENAME TABLE d.t TO d.u")
     wait_for_row_count(reader, "d.t", 1)
     wait_for_row_count(reader, "d.u", 20)
+
+
+@pytest.mark.parametrize("first_row_count", [10, 7], ids=["equal_parts", "different_parts"])
+def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, first_row_count):
+    first, second = fleet.start_servers({"first": [], "second": []})
+    for server in (first, second):
+        create_table(server, "d.t", 0)
+    for server, source in [(first, second), (second, first)]:
+        fleet.cluster.run_cli("follow", "add", source.name, "--server", server.member.url)
+    insert_rows(second, "d.t", 10)
+    expected = summarize_table(second, "d.t")
+    wait_until(
+        lambda: "3_4_4_0" in [part.name for part in first.member.client.list_parts("d.t")],
+        "the first member has the second one's parts",
+    )
+    insert_rows(first, "d.t", first_row_count)
+    # This commits the final names of the new parts.
+    first.run_query("ALTER TABLE d.t MODIFY COMMENT 'first'")
+    first.run_query("RENAME TABLE d.t TO d.u")
+
+    for server in (first, second):
+        wait_for_row_count(server, "d.u", first_row_count)
+    assert summarize_table(second, "d.t") == expected
+    wait_for_result(lambda: summarize_table(first, "d.t"), expected)
 
 
 def test_agent_leaves_a_local_table_of_the_same_name_alone(fleet):

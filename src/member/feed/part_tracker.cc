@@ -35,7 +35,7 @@ class PartTracker::Feed final : public PartFeed {
   Task<Result<CommitResult>> commit(CommitRequest request) override {
     const auto check_and_commit = [&]() -> Task<Result<CommitResult>> {
       CO_RETURN_IF_ERROR(check_holder());
-      co_return co_await commit_request(services_, std::move(request));
+      co_return co_await commit_to_own_refs(services_, std::move(request));
     };
     co_return co_await services_.runtime.call(check_and_commit(), ErrorCode::outcome_unknown);
   }

@@ -117,9 +117,10 @@ bool TransactionBuilder::has_put(const RefName& name, const ManifestId& manifest
   return !refs.empty() && refs.back().version == version_ && refs.back().manifest == manifest;
 }
 
-void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref) {
+void TransactionBuilder::overwrite_ref(const RefName& name, Ref ref, RefList kept_refs) {
   assign_version(name, ref);
-  modify_refs(name) = {std::move(ref)};
+  kept_refs.push_back(std::move(ref));
+  modify_refs(name) = std::move(kept_refs);
 }
 
 void TransactionBuilder::assign_version(const RefName& name, Ref& ref) const {
@@ -145,7 +146,9 @@ bool TransactionBuilder::relocate_ref(const Relocation& relocation) {
   return true;
 }
 
-void TransactionBuilder::drop_part(const RefName& name) { modify_refs(name).clear(); }
+void TransactionBuilder::drop_part(const RefName& name, RefList kept_refs) {
+  modify_refs(name) = std::move(kept_refs);
+}
 
 void TransactionBuilder::drop_content(const RefName& name, const Hash& content_hash) {
   RefList& refs = modify_refs(name);

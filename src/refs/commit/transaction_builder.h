@@ -48,12 +48,12 @@ class TransactionBuilder {
   /// with `conflict` if the part has only other content. If it has the same content, but only as a
   /// replica, the ref is added too, so that the part outlives a drop by the other origin.
   Result<bool> insert_ref(const RefName& name, Ref ref);
-  /// Replaces every ref of the name by `ref`, with this transaction's version.
-  void overwrite_ref(const RefName& name, Ref ref);
+  /// Replaces every ref of the name except `kept_refs` by `ref`, with this transaction's version.
+  void overwrite_ref(const RefName& name, Ref ref, RefList kept_refs = {});
   /// True if this transaction's net effect puts a ref to `manifest` under the name.
   bool has_put(const RefName& name, const ManifestId& manifest);
-  /// Drops every ref of the name.
-  void drop_part(const RefName& name);
+  /// Drops every ref of the name except `kept_refs`.
+  void drop_part(const RefName& name, RefList kept_refs = {});
   /// Drops the refs of the name that have this content.
   void drop_content(const RefName& name, const Hash& content_hash);
   /// Drops a ref whose bytes are lost, if it is unchanged, whichever member writes its table.
