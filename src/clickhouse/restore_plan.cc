@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "clickhouse/catalog.h"
 #include "filesystem/clickhouse/ref_names.h"
 #include "format/private_table.h"
 
@@ -34,6 +35,27 @@ Task<Status> check_copy(Member& member, std::string snapshot, std::string table)
   co_return Status();
 }
 
+Status check_copy_name(std::string_view pool_table, const filesystem::ClickHouseRef& ref) {
+  // ClickHouse renames a dropped table's definition to DATABASE.TABLE.UUID.sql.
+  constexpr std::size_t kMaxEscapedNameSize = 213;
+  const std::string database_file = filesystem::escape_file_name(ref.database);
+  const std::string table_file = filesystem::escape_file_name(ref.table);
+  if (const std::size_t size = database_file.size() + table_file.size();
+      size > kMaxEscapedNameSize) {
+    return make_error(ErrorCode::invalid_argument,
+                      "to_table={} has {} bytes when percent-encoded, and ClickHouse's limit is {}",
+                      pool_table, size, kMaxEscapedNameSize);
+  }
+  if (filesystem::is_system_database(ref.database) || ref.database == kScratchDatabase) {
+    return make_error(ErrorCode::invalid_argument, "to_table={} is in a reserved database",
+                      pool_table);
+  }
+  const std::string expected_name = filesystem::make_pool_table_name(database_file, table_file);
+  if (pool_table == expected_name) return {};
+  return make_error(ErrorCode::invalid_argument, "to_table={} must be spelled {}", pool_table,
+                    expected_name);
+}
+
 Task<Result<std::optional<TargetTable>>> find_target(Member& member, std::string snapshot,
                                                      std::string source, std::string target) {
   CO_ASSIGN_OR_RETURN(const auto saved, co_await find_definition(member, source, snapshot));
@@ -42,6 +64,7 @@ Task<Result<std::optional<TargetTable>>> find_target(Member& member, std::string
   if (saved && source != target) CO_RETURN_IF_ERROR(co_await check_copy(member, snapshot, source));
   if (const auto ref = filesystem::parse_clickhouse_ref(target, saved ? *saved : *current);
       ref && !ref->table.empty()) {
+    if (source != target) CO_RETURN_IF_ERROR(check_copy_name(target, *ref));
     co_return TargetTable{{ref->database, ref->table}, current.has_value()};
   }
   co_return make_error(ErrorCode::invalid_argument,

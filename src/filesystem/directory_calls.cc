@@ -105,6 +105,7 @@ Task<FileResult<NodeStatus>> FileSystem::add_entry(EntryName entry, Metadata met
   CO_RETURN_IF_ERROR(co_await check_writable({{directory, entry.name}}));
   if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(*directory, entry.name, 0));
+  CO_RETURN_IF_ERROR(get_policy(*directory).check_new_entry(*directory, entry.name));
 
   Node& node = tree_.add_node(*directory, entry.name, metadata);
   Durability durability = record_entry_change(*directory);

@@ -222,6 +222,27 @@ def test_statement_is_durable_at_its_reply_whatever_the_settings(fleet, settings
     assert summarize_table(writer, "d.t") == expected != initial_summary
 
 
+def test_insert_into_the_embedded_default_database_is_refused(fleet):
+    writer = start_writer(fleet)
+    writer.run_query("CREATE TABLE default.t AS d.t")
+    with pytest.raises(ClickHouseError, match="Operation not permitted"):
+        writer.run_query("INSERT INTO default.t VALUES (1)")
+    assert "clickhouse_write_refused" in writer.member.read_log()
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+
+
+def test_insert_never_replaces_a_part_of_another_interface(fleet):
+    writer = start_writer(fleet)
+    client = writer.member.client
+    client.insert_part("d.t", "all_2_2_0", {"file": b"content"})
+    wait_until((writer.mount_directory / "d.t").exists, "the mount shows the part")
+    with pytest.raises(ClickHouseError, match="Operation not permitted"):
+        writer.run_query("INSERT INTO d.t VALUES (1)")
+    assert client.read_file("d.t", "all_2_2_0", "file") == b"content"
+    client.drop_part("d.t", "all_2_2_0")
+    wait_for_rows(writer, "INSERT INTO d.t VALUES (1)", [])
+
+
 def test_mutation_beside_empty_part_is_durable_at_its_reply(start_fleet):
     writer = start_writer(start_fleet(latency="s3"), "old_parts_lifetime = 480")
     run_statements(

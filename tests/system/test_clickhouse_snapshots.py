@@ -190,8 +190,14 @@ def test_restore_that_clickhouse_cannot_load_is_refused(servers):
     insert_rows(writer, "d.t", 10)
     check_tables(servers, t=20)
 
-    with pytest.raises(InvalidArgumentError, match=r"must be DATABASE\.TABLE"):
-        writer.member.client.restore_snapshot("s", table="d.t", to_table="copy")
+    for to_table, message in [
+        ("copy", r"must be DATABASE\.TABLE"),
+        ("a%b.t", r"must be spelled a%25b\.t"),
+        ("system.t", "reserved database"),
+        ("d." + "é" * 36, "has 217 bytes"),
+    ]:
+        with pytest.raises(InvalidArgumentError, match=message):
+            writer.member.client.restore_snapshot("s", table="d.t", to_table=to_table)
     with pytest.raises(ConflictError, match="written by member=writer-0"):
         reader.member.client.restore_snapshot("replica", table="d.t")
     assert reader.member.client.restore_snapshot("replica").tables == []

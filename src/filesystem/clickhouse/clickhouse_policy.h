@@ -45,6 +45,10 @@ class ClickHousePolicy final : public Policy {
   [[nodiscard]] bool prefetches_parts() const override { return true; }
   [[nodiscard]] bool is_final_size(std::uint64_t size) const override;
   [[nodiscard]] bool is_refused_in_outage(std::string_view name) const override;
+  [[nodiscard]] FileStatus check_new_entry(const Node& directory,
+                                           std::string_view name) const override {
+    return name.starts_with("tmp_") ? layout_.check_table_directory(directory) : FileStatus();
+  }
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
   [[nodiscard]] bool is_uploaded_at_set_time(const Node& staging) const override;
 

@@ -3,6 +3,12 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 
+#include <ranges>
+
+#include "base/log.h"
+#include "filesystem/clickhouse/table_directory.h"
+#include "filesystem/policy/default_policy.h"
+
 namespace blobpool::filesystem {
 namespace {
 
@@ -15,11 +21,6 @@ constexpr std::size_t kUuidPathSize = 4;
 constexpr std::size_t kUuidSize = 36;
 
 bool is_local_uuid(std::string_view uuid) { return uuid.starts_with(kLocalUuidPrefix); }
-
-/// Every server has its own.
-bool is_system_database(std::string_view name) {
-  return name == "system" || name == "information_schema" || name == "INFORMATION_SCHEMA";
-}
 
 bool is_in_uuid_directory(const Path& path) {
   return path.size() > kUuidPathSize && path[1] == kStoreDirectory;
@@ -73,6 +74,39 @@ Node* DiskLayout::find_uuid_directory(std::string_view uuid) const {
 bool DiskLayout::is_in_table_directory(const Node& node) const {
   const Path path = node.get_path();
   return path.size() >= kUuidPathSize && bindings_.contains(path[kUuidPathSize - 1]);
+}
+
+// ClickHouse links data/DATABASE/TABLE to the table's directory.
+bool DiskLayout::is_in_default_database(std::string_view table_uuid) const {
+  const Node* links = tree_.find_path(Path{kClickHouseDisk, "data", "default"});
+  return links != nullptr && std::ranges::any_of(links->children, [&](const auto& entry) {
+           const auto target =
+               entry.second->content ? entry.second->content->find_in_memory() : std::nullopt;
+           return target && target->flatten().get_view().contains(table_uuid);
+         });
+}
+
+FileStatus DiskLayout::check_table_directory(const Node& directory) const {
+  if (&directory != find_uuid_directory(directory.name)) return {};
+  const auto binding = bindings_.find(directory.name);
+  if (binding == bindings_.end()) {
+    if (!is_in_default_database(directory.name)) return {};
+    log_event(LogLevel::error, "clickhouse_write_refused",
+              "embedded ClickHouse would lose the table with uuid={} at its next start, because it "
+              "is in database=default; use CREATE DATABASE",
+              directory.name);
+    return make_errno(EPERM);
+  }
+  const Node* other_parts =
+      binding->second ? tree_.get_root().find_child(get_directory_name(*binding->second)) : nullptr;
+  if (other_parts == nullptr ||
+      std::ranges::none_of(std::views::keys(other_parts->children), is_part_name))
+    return {};
+  log_event(LogLevel::error, "clickhouse_write_refused",
+            "table={} has parts that ClickHouse did not write; rename ClickHouse's table, or move "
+            "those parts",
+            *binding->second);
+  return make_errno(EPERM);
 }
 
 bool DiskLayout::is_definition(const Node& directory, std::string_view name) const {

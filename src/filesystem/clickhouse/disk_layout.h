@@ -43,6 +43,9 @@ class DiskLayout {
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   /// True for a table's directory too.
   [[nodiscard]] bool is_in_table_directory(const Node& node) const;
+  /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part
+  /// that ClickHouse did not write.
+  [[nodiscard]] FileStatus check_table_directory(const Node& directory) const;
   void unbind_directory(const Node& directory) { bindings_.erase(directory.name); }
   /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
   void unbind_definition(const Node& definition);
@@ -50,6 +53,7 @@ class DiskLayout {
  private:
   /// Returns the definition of the database with that UUID, or nullptr.
   [[nodiscard]] const Node* find_database(std::string_view uuid) const;
+  [[nodiscard]] bool is_in_default_database(std::string_view table_uuid) const;
   /// The UUID under which the refs of `pool_table` are shown, if they were written under `uuid`.
   [[nodiscard]] std::string resolve_uuid(const std::string& pool_table, std::string uuid) const;
   /// Returns the database's UUID. Its definition is a local one if the pool has none.

@@ -53,6 +53,10 @@ std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uu
                      is_replacement ? " r" : "");
 }
 
+bool is_system_database(std::string_view name) {
+  return name == "system" || name == "information_schema" || name == "INFORMATION_SCHEMA";
+}
+
 std::string derive_uuid(std::string_view seed) {
   const std::string digits = compute_hash(seed).to_hex();
   return fmt::format("{}-{}-4{}-8{}-{}", digits.substr(0, 8), digits.substr(8, 4),

@@ -51,6 +51,9 @@ std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uu
 std::string escape_file_name(std::string_view name);
 std::string unescape_file_name(std::string_view file_name);
 
+/// Every server has its own.
+bool is_system_database(std::string_view name);
+
 std::string derive_uuid(std::string_view seed);
 
 }  // namespace blobpool::filesystem

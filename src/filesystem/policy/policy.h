@@ -67,6 +67,11 @@ class Policy {
   [[nodiscard]] virtual bool is_final_size(std::uint64_t /*size*/) const { return false; }
   /// Whether the engine reports a failure to create this entry to its client, and nothing else.
   [[nodiscard]] virtual bool is_refused_in_outage(std::string_view /*name*/) const { return false; }
+  /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.
+  [[nodiscard]] virtual FileStatus check_new_entry(const Node& /*directory*/,
+                                                   std::string_view /*name*/) const {
+    return {};
+  }
   /// Whether the fsync of a staging directory commits it under its staging name.
   [[nodiscard]] virtual bool is_committed_at_sync(const Node& /*staging*/) const { return false; }
   /// Whether setting the time of a staging directory waits for its upload.
