@@ -62,7 +62,23 @@ Status Follower::check_table_sources(const std::string& table, bool is_write) co
   return {};
 }
 
+Status Follower::check_table_history(const std::string& table) const {
+  for (const auto& [id, source] : sources_) {
+    const Sequence lost_sequence = get_summary().find_cursor(id).value_or({}).lost_sequence;
+    if (lost_sequence == 0 || source->is_stopped() ||
+        get_summary().get_seen_sequence(table, id) <= lost_sequence) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::storage_unavailable,
+        "table={} may lack parts until source={}, whose head was restored, is started or dropped",
+        table, source->get_statistics().source);
+  }
+  return {};
+}
+
 Status Follower::check_table_complete(const std::string& table) const {
+  RETURN_IF_ERROR(check_table_history(table));
   if (own_namespace_.was_drained() ||
       !get_summary().depends_on_source(table, NamespaceSummary::kUnknownSource))
     return {};

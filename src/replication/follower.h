@@ -40,8 +40,12 @@ class Follower {
   /// unreadable. A write may create a table that the member has never had.
   [[nodiscard]] Status check_table_sources(const std::string& table, bool is_write) const;
   /// Fails if a listing of `table`, or the absence of a part, could omit what a crashed holder has
-  /// shown: the table has appeared while a source that can have it too is unreadable.
+  /// shown: the table has appeared while a source that can have it too is unreadable. Includes
+  /// check_table_history().
   [[nodiscard]] Status check_table_complete(const std::string& table) const;
+  /// Fails if `table` has changes from two histories of a source that has stopped before its
+  /// reissue. It then lacks the parts that only the lost history has dropped.
+  [[nodiscard]] Status check_table_history(const std::string& table) const;
   /// The checks above for a read that has just found `refs` under one part name of `table`.
   [[nodiscard]] Status check_part_lookup(const std::string& table, const RefList& refs) const;
 

@@ -86,6 +86,13 @@ Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
 
 Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string table_pattern) {
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
+  for (const std::string& table : get_summary().get_version_vectors() | std::views::keys) {
+    if (const Status status = follower_.check_table_history(table);
+        !status && matches_table_pattern(table_pattern, table) &&
+        follower_.get_table_writers().get_writers(table).contains(old_writer)) {
+      co_return std::unexpected(status.error());
+    }
+  }
   HandoverRequest request{.old_writer = old_writer,
                           .new_writer = own_name_,
                           .table_pattern = table_pattern,

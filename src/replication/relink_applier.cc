@@ -64,6 +64,8 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
     cursor.lost_sequence = cursor.sequence;
     CO_RETURN_IF_ERROR(co_await apply_relink({}, cursor, 0));
   }
+  if (cursor.lost_sequence > 0 && is_cursor_valid() && cursor.get_log_cursor() == head.get_cursor())
+    co_return true;
   // Before the reissue, a comparison would drop the output of a lost merge, and not restore its
   // inputs.
   if (cursor.lost_sequence > 0 && current.has_live_lease()) {

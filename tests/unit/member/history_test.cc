@@ -78,6 +78,31 @@ TEST_F(HistoryTest, FollowerThatWasStoppedAndReachesNoPeerConvergesToRestoredHea
   expect_restored_parts(fixture.start_live_member("follower", {{"writer"}}));
 }
 
+TEST_F(HistoryTest, RestoredWriterThatStopsBeforeItsReissueCausesNoPartialListing) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  auto& restored = restore_writer();
+  restored.is_unreachable = true;
+  const std::string position = insert_part(restored, "d", "d");
+  stop_member(restored);
+  wait_for_convergence();
+  EXPECT_EQ(read_part(follower, "d", position), make_files("d"));
+  EXPECT_TRUE(has_error(fixture.time.run(follower.member->list_parts("t", {})),
+                        ErrorCode::storage_unavailable));
+  EXPECT_TRUE(has_error(fixture.time.run(follower.member->promote("writer", "*")),
+                        ErrorCode::storage_unavailable));
+  const auto count_resynchronizations = [&] {
+    return fixture.get_status(follower).statistics.replication.resynchronization_count;
+  };
+  const std::uint64_t resynchronization_count = count_resynchronizations();
+  wait_for_convergence();
+  EXPECT_EQ(count_resynchronizations(), resynchronization_count);
+
+  fixture.start_live_member("writer");
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b", "d"));
+}
+
 TEST_F(HistoryTest, PositionAfterRestoreNeverSelectsLostBytes) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   write_lost_history(fixture.start_live_member("writer"));
