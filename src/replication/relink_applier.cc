@@ -111,6 +111,7 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
     }
     CO_RETURN_IF_ERROR(check_active());
     if (transaction.sequence <= get_cursor().sequence) continue;
+    if (is_known_attachment(transaction)) transaction = {.sequence = transaction.sequence};
     const auto is_unbounded = [&](const SkippedVersions& skipped) {
       return !skipped.previous_sequence && filter_.matches_table(skipped.table);
     };
@@ -124,6 +125,19 @@ Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
         co_await apply_transaction(std::move(transaction), cursor, batch.generation));
   }
   co_return Status();
+}
+
+bool RelinkApplier::is_known_attachment(const Transaction& transaction) const {
+  if (!transaction.attached_tables || !transaction.cursor) return false;
+  const NamespaceSummary& summary = get_own_state().summary;
+  const std::optional<FollowCursor> cursor = summary.find_cursor(transaction.cursor->source);
+  const auto is_seen = [&](const SkippedVersions& skipped) {
+    return !filter_.matches_table(skipped.table) ||
+           summary.has_seen(skipped.table, skipped.version);
+  };
+  return cursor && cursor->filter_checksum == filter_checksum_ && cursor->lost_sequence == 0 &&
+         cursor->sequence >= transaction.cursor->sequence &&
+         std::ranges::all_of(transaction.skipped_versions, is_seen);
 }
 
 // One transaction after the other would wait for one request after the other.

@@ -75,6 +75,9 @@ class RelinkApplier {
   [[nodiscard]] std::set<std::string> list_new_dependencies(const Transaction& transaction) const;
   /// After a crash, this tells which tables to refuse if the source is unreadable.
   Task<Status> commit_dependencies(std::set<std::string> tables);
+  /// True if the transaction attaches a state of another source that this member has already
+  /// merged.
+  [[nodiscard]] bool is_known_attachment(const Transaction& transaction) const;
   Task<Status> load_nodes(std::span<const Transaction> transactions);
   /// False if the origin may be newer than the pool's cached state. Reads could then not tell a
   /// member that has been created again from its predecessor.

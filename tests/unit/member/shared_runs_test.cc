@@ -113,6 +113,19 @@ TEST_F(SharedRunsTest, NewFollowerOfMutualFollowersComparesWithOnlyOne) {
   EXPECT_EQ(fixture.get_status(follower).statistics.replication.resynchronization_count, 1);
 }
 
+TEST_F(SharedRunsTest, AttachmentOfAStateThatTheFollowerHasCausesNoComparison) {
+  insert_parts(0, kPartCount);
+  const auto& other = fixture.start_live_member("other");
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}, {"other"}});
+  ASSERT_TRUE(fixture.time.run(other.member->set_follow_rules({{"writer"}})));
+  fixture.time.run_for(5s);
+  ASSERT_TRUE(fixture.commit(other, {DropOperation{"t", "0"}}));
+  names.erase("0");
+  fixture.time.run_for(5s);
+  EXPECT_EQ(fixture.list_part_names(follower, "t"), names);
+  EXPECT_EQ(fixture.get_status(follower).statistics.replication.resynchronization_count, 1);
+}
+
 Task<Status> commit_key(const MemberFixture::Process& process, std::size_t index) {
   CommitRequest request{.idempotency_key = std::to_string(index)};
   request.operations.emplace_back(DropOperation{"t", "p"});
