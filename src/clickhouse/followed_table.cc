@@ -175,6 +175,11 @@ RefreshStep FollowedTable::take_step() {
   BLOBPOOL_ASSERT(!needs_reload_ && !steps_.empty());
   RefreshStep step = std::move(steps_.front().step);
   steps_.pop_front();
+  for (PendingStep& later : steps_) {
+    const auto& parts = later.step.added_parts;
+    step.later_parts.append_range(
+        std::span(parts).subspan(std::exchange(later.reported_part_count, parts.size())));
+  }
   return step;
 }
 

@@ -38,6 +38,8 @@ struct TableSnapshot {
 struct RefreshStep {
   std::vector<std::shared_ptr<PartHandle>> added_parts;
   std::vector<std::shared_ptr<PartHandle>> covered_parts;
+  /// The parts that later steps will add. Each is reported once.
+  std::vector<std::shared_ptr<PartHandle>> later_parts;
 };
 
 /// A writer's table, and the changes that the local ClickHouse has yet to load.
@@ -68,6 +70,8 @@ class FollowedTable {
   struct PendingStep {
     RefreshStep step;
     PartName last_part;
+    /// How many of its added parts an earlier step has reported.
+    std::size_t reported_part_count = 0;
   };
 
   template <typename Key>

@@ -75,6 +75,12 @@ Task<Result<std::string>> Views::create_view(TableKind kind,
 }
 
 Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
+  // A backlog then waits for one round trip, and not for one in each step. Those report any error.
+  if (!step.later_parts.empty()) {
+    runtime_.spawn([this, parts = std::move(step.later_parts)]() -> Task<> {
+      std::ignore = co_await prefetch_entries(parts);
+    });
+  }
   CO_RETURN_IF_ERROR(co_await prefetch_entries(step.added_parts));
   BLOBPOOL_ASSERT(!retirement_times_.contains(uuid));
   const View& view = views_.at(uuid);

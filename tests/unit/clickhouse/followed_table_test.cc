@@ -93,6 +93,13 @@ TEST_F(FollowedTableTest, MergeFollowsThePartsThatItCovers) {
   EXPECT_EQ(take_update(), "[a_3_3_0 / ][a_1_3_1 / a_1_1_0 a_3_3_0]");
 }
 
+TEST_F(FollowedTableTest, EachPartOfABacklogIsReportedOnceForPrefetching) {
+  for (const char* changes : {"+a_3_3_0", "+a_1_3_1", "+b_4_4_0"}) apply_changes(changes);
+  EXPECT_EQ(join_names(table_.take_step().later_parts), "a_1_3_1 b_4_4_0");
+  apply_changes("+b_5_5_0");
+  EXPECT_EQ(join_names(table_.take_step().later_parts), "b_5_5_0");
+}
+
 TEST_F(FollowedTableTest, OtherRefsChangeNothing) {
   apply_changes("+tmp_insert_a_3_3_0 +detached/a_1_1_0 +format_version.txt +tmp_mutation_3.txt");
   EXPECT_FALSE(table_.has_changes());
