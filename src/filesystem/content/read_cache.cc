@@ -21,6 +21,8 @@ constexpr std::uint64_t kMinSequentialRunLength = 3;
 constexpr std::uint64_t kMaxRunLengthCount = 4096;
 constexpr std::uint64_t kBlockOverhead = 512;
 constexpr std::uint64_t kDemandMemoryDivisor = 4;
+// The read-ahead shrinks with the free memory, so unread blocks are evicted before that is zero.
+constexpr std::uint64_t kEvictionRoomDivisor = 4;
 constexpr Duration kMinBlockLifetime = 1s;
 constexpr Duration kEvictionInterval = 100ms;
 // An unread block is evicted within twice this time, and with it the bytes of a dropped part.
@@ -129,7 +131,7 @@ void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
 // Prefetching must not evict blocks that are about to be read, but those of a stalled reader.
 bool ReadCache::has_prefetch_room() {
   const TimePoint now = runtime_.get_time();
-  if (get_prefetch_room() == 0 && now >= next_eviction_time_) {
+  if (get_prefetch_room() < memory_limit_ / kEvictionRoomDivisor && now >= next_eviction_time_) {
     next_eviction_time_ = now + kEvictionInterval;
     evict_blocks_before(now - kMinBlockLifetime);
   }
