@@ -47,7 +47,7 @@ def measure_large_part(directory: Path, scale: float) -> Report:
 
 
 def measure_large_merge(directory: Path, scale: float) -> Report:
-    """ClickHouse merges 20 GB into one part. Needs 42 GB of memory, and 41 GB of free disk space."""
+    """ClickHouse merges 20 GB into one part. Needs 42 GB of memory, and 41 GB of disk space."""
     shape, insert_count = Shape(10, round(10_000_000 * scale)), 50
     with Cluster(directory, latency="s3") as cluster, Fleet(cluster) as fleet:
         arguments = ["--memory-limit", "1GiB", "--cache-size", "1GiB"]
