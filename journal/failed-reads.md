@@ -35,4 +35,7 @@ A running mount simply retries. For a dead one, a second process must hold the F
 The member tells the watchdog when a process opens its first such file and closes its last, before it
 replies to the open. So no reader is unknown when the member dies, which a scan of `/proc` could not ensure.
 
+The first version covered only a writer's own disk, and its tests used only a writer. A follower, which
+reads through `.views`, still returned zeros, also for a missing blob.
+
 A wrong guess: holding the connection "would only delay the error". The delay is enough to end the reader.

@@ -15,6 +15,7 @@
 #include "member/part_reader.h"
 #include "member/part_writer.h"
 #include "member/peer_status.h"
+#include "member/promotion.h"
 #include "member/snapshots/restore.h"
 #include "member/snapshots/snapshots.h"
 #include "refs/head/migration.h"
@@ -270,7 +271,7 @@ Task<Result<Promotion>> MemberCore::promote(std::string old_writer, std::string 
                          "member={} cannot take over from itself; call the new writer", old_writer);
   }
   co_return co_await call_services<Promotion, ErrorCode::outcome_unknown>(
-      [&](Services& services) { return services.promoter.promote(old_writer, table_pattern); });
+      promote_member, old_writer, table_pattern);
 }
 
 Task<Result<TableAccess>> MemberCore::get_table_access(std::string table) {

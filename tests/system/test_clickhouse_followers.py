@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 import pytest
 import urllib3
 
+from blobpool import ConflictError
 from clickhouse_checks import (
     run_statements,
     summarize_server,
@@ -142,6 +143,7 @@ def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, fi
     first, second = fleet.start_servers({"first": [], "second": []})
     for server in (first, second):
         create_table(server, "d.t", 0)
+    first.member.client.create_snapshot("s")
     for server, source in [(first, second), (second, first)]:
         fleet.cluster.run_cli("follow", "add", source.name, "--server", server.member.url)
     insert_rows(second, "d.t", 10)
@@ -159,6 +161,35 @@ def test_writers_that_follow_each_other_keep_their_rows_under_one_name(fleet, fi
         wait_for_row_count(server, "d.u", first_row_count)
     assert summarize_table(second, "d.t") == expected
     wait_for_result(lambda: summarize_table(first, "d.t"), expected)
+    with pytest.raises(ConflictError, match="member=second has a ClickHouse table"):
+        first.member.client.restore_snapshot("s", table="d.t")
+
+
+@pytest.mark.parametrize("old_writer_state", ["live", "stopped", "dropped"])
+def test_promotion_and_restore_never_mix_two_tables_of_one_name(fleet, old_writer_state):
+    old, new = fleet.start_servers({"old": [], "new": []})
+    client = new.member.client
+    create_table(old, "d.t", 10)
+    create_table(new, "d.t", 20)
+    client.create_snapshot("s")
+    if old_writer_state != "live":
+        old.stop_with_member()
+    if old_writer_state == "dropped":
+        fleet.cluster.run_cli("follow", "add", "old", "--server", new.member.url)
+        wait_until(lambda: client.get_status().conflicted_part_count, "a name conflict")
+        with pytest.raises(ConflictError, match=r"member=old has a ClickHouse table=d\.t"):
+            client.restore_snapshot("s", table="d.t")
+        fleet.cluster.run_cli("member", "drop", "old", "--server", new.member.url)
+
+    with pytest.raises(ConflictError, match=r"each have a ClickHouse table=d\.t"):
+        client.promote("old")
+    new.run_query("RENAME TABLE d.t TO d.u")
+    client.promote("old")
+    new.restart()
+    new.run_query("INSERT INTO d.t SELECT * FROM d.u")
+    assert new.run_query("SELECT count(), sum(id) FROM d.t") == [
+        [30, sum(range(10)) + sum(range(20))]
+    ]
 
 
 def test_agent_leaves_a_local_table_of_the_same_name_alone(fleet):

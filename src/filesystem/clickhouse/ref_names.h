@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "blobpool/part.h"
+#include "format/table_definition.h"
 
 // ClickHouse's table `t` in database `d` is the pool table `d.t`. Its refs are kDefinitionRef, and
 // the entries of the table's directory under their own names.
@@ -24,7 +25,7 @@ inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-800
 inline constexpr std::string_view kUuidReservationPrefix = "uuid_reservation_";
 
 /// The table's `.sql` file, and the flag of DETACH TABLE PERMANENTLY.
-inline constexpr std::string_view kDefinitionRef = "table.sql";
+inline constexpr std::string_view kDefinitionRef = kTableDefinitionRef;
 inline constexpr std::string_view kDetachedFlagRef = "table.sql.detached";
 
 struct ClickHouseRef {

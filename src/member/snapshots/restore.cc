@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "blobpool/names.h"
+#include "format/table_definition.h"
 #include "member/idempotency.h"
 #include "member/position.h"
 #include "member/snapshots/snapshot_tables.h"
@@ -57,11 +58,31 @@ RestoredTables count_changes(const Transaction& transaction) {
   return {std::from_range, tables | std::views::values};
 }
 
+/// Two writers can use one name, and the changes would reach the other's running ClickHouse.
+Status check_definition_writers(TransactionBuilder& builder, const TableWriters& writers,
+                                const RestoredTables& changes) {
+  for (const RestoredTable& table : changes) {
+    if (!can_have_definition(table.name)) continue;
+    for (const Ref& ref : builder.get_previous_refs(RefName(table.name, kTableDefinitionRef))) {
+      const NamespaceId origin = ref.version.origin;
+      if (origin == builder.get_version().origin || writers.is_own_origin(table.name, origin) ||
+          !writers.is_live_origin(table.name, origin))
+        continue;
+      return make_error(
+          ErrorCode::conflict,
+          "member={} has a ClickHouse table={}; restore under another name with to_table",
+          writers.get_writer(table.name, origin), table.name);
+    }
+  }
+  return {};
+}
+
 Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const TableWriters& writers,
                                            const std::string& stored_table,
                                            const RestoreOptions& options) {
   RETURN_IF_ERROR(copy_table(builder, writers, stored_table, options.to_table, options.origin));
   RestoredTables changes = count_changes(builder.make_transaction());
+  RETURN_IF_ERROR(check_definition_writers(builder, writers, changes));
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
     if (table.dropped_part_count == 0 || table.source == table.name) continue;
@@ -118,7 +139,7 @@ struct RestoreStep {
                               : copy_table(builder, writers, *table, target, options.origin));
     }
     changes = count_changes(builder.make_transaction());
-    return {};
+    return check_definition_writers(builder, writers, changes);
   }
 };
 

@@ -33,6 +33,8 @@ class TransactionBuilder {
   /// Returns the visible ref, or nullptr. It is valid until the next call.
   const Ref* find_ref(const RefName& name);
   RefList get_refs(const RefName& name) { return access_refs(name); }
+  /// The refs before this transaction.
+  [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
   /// Returns the tables that have a part and whose names start with `prefix`.
   std::vector<std::string> list_tables(const std::string& prefix);
   std::vector<RefName> list_parts(const std::string& table);
@@ -87,7 +89,6 @@ class TransactionBuilder {
   [[nodiscard]] Transaction make_transaction() const;
 
  private:
-  [[nodiscard]] RefList get_previous_refs(const RefName& name) const;
   std::vector<NamedRef> list_stored_refs(const std::string& table);
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
