@@ -107,6 +107,11 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
   if (keywords != "ATTACH TABLE" || !(is_dataless || is_merge_tree)) {
     return make_error(ErrorCode::unsupported, "a follower cannot read engine={:?}", engine);
   }
+  if (is_dataless && engine.contains("Null")) {
+    // Only the writer runs the table's materialized views, so a follower would discard the rows.
+    const std::size_t column_list_end = clauses.front().size() - 1;
+    text.insert(column_list_end, ", CONSTRAINT table_is_written_by_another_member CHECK 0");
+  }
   if (is_dataless) return Definition(TableKind::dataless_table, keywords, text);
 
   const Tokens storage = clauses.first(find_clause(clauses, "COMMENT"));

@@ -192,6 +192,25 @@ def test_promotion_and_restore_never_mix_two_tables_of_one_name(fleet, old_write
     ]
 
 
+def test_only_the_writer_of_a_null_table_accepts_inserts(fleet):
+    old, new = fleet.start_servers({"old": [], "new": []})
+    create_table(old, "d.t")
+    run_statements(
+        old,
+        "CREATE TABLE d.input AS d.t ENGINE = Null",
+        "CREATE MATERIALIZED VIEW d.loader TO d.t AS SELECT * FROM d.input",
+    )
+    new.member.client.promote("old")
+    new.restart()
+    run_statements(
+        new, "ALTER TABLE d.input MODIFY COMMENT 'new'", "INSERT INTO d.input VALUES (1, 1)"
+    )
+    wait_for_row_count(old, "d.t", 11)
+    wait_for_rows(old, "SELECT comment FROM system.tables WHERE name = 'input'", [["new"]])
+    with pytest.raises(ClickHouseError, match="table_is_written_by_another_member"):
+        old.run_query("INSERT INTO d.input VALUES (2, 2)")
+
+
 def test_agent_leaves_a_local_table_of_the_same_name_alone(fleet):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     run_statements(
