@@ -1,8 +1,10 @@
 #include "base/buffer_pool.h"
 
 #include <absl/base/no_destructor.h>
+#include <absl/container/flat_hash_map.h>
 #include <malloc.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -19,23 +21,29 @@ namespace blobpool {
 namespace {
 
 // Covers the receive buffers of uploads and the extents of reads.
-constexpr std::size_t kMinPooledSize = 128 * kKiB;
+constexpr std::size_t kMinPooledSize = 64 * kKiB;
 constexpr std::size_t kMaxPooledSize = 8 * kMiB;
 // A writer's buffers fluctuate by about this much with the default memory limit.
 constexpr std::size_t kDefaultMaxIdleBytes = 512 * kMiB;
 // Sizes are rounded up by at most an eighth.
 constexpr std::size_t kSizeClassesPerDoubling = 8;
+// Address space is mapped in regions of this size, and never unmapped. mmap and munmap wait for
+// every page fault inside a system call, which takes seconds while a backlog is being received.
+constexpr std::size_t kRegionSize = kGiB;
 
 class BufferPool {
  public:
   std::span<char> acquire_buffer(std::size_t size) {
-    const std::size_t step = std::bit_floor(size) / kSizeClassesPerDoubling;
+    const std::size_t step =
+        std::max<std::size_t>(std::bit_floor(size) / kSizeClassesPerDoubling, ::getpagesize());
     const std::size_t capacity = (size + step - 1) / step * step;
-    if (const std::span<char> buffer = take_idle_buffer(capacity); !buffer.empty()) return buffer;
-    void* address =
-        ::mmap(nullptr, capacity, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (address == MAP_FAILED) throw std::bad_alloc();
-    return {static_cast<char*>(address), capacity};
+    const std::scoped_lock lock(mutex_);
+    const auto entry = std::ranges::find(idle_buffers_, capacity, std::ranges::size);
+    if (entry == idle_buffers_.end()) return {take_address_range(capacity), capacity};
+    const std::span<char> buffer = *entry;
+    idle_buffers_.erase(entry);
+    idle_bytes_ -= capacity;
+    return buffer;
   }
 
   void release_buffer(std::span<char> buffer) {
@@ -57,24 +65,37 @@ class BufferPool {
         idle_bytes_ -= evicted.emplace_back(idle_buffers_.back()).size();
       }
     }
-    for (const std::span<char> oldest : evicted) ::munmap(oldest.data(), oldest.size());
+    for (const std::span<char> oldest : evicted) {
+      ::madvise(oldest.data(), oldest.size(), MADV_DONTNEED);
+      const std::scoped_lock lock(mutex_);
+      free_addresses_by_size_[oldest.size()].push_back(oldest.data());
+    }
   }
 
  private:
-  std::span<char> take_idle_buffer(std::size_t capacity) {
-    const std::scoped_lock lock(mutex_);
-    const auto entry = std::ranges::find(idle_buffers_, capacity, std::ranges::size);
-    if (entry == idle_buffers_.end()) return {};
-    const std::span<char> buffer = *entry;
-    idle_buffers_.erase(entry);
-    idle_bytes_ -= capacity;
-    return buffer;
+  /// Requires `mutex_`.
+  char* take_address_range(std::size_t size) {
+    if (std::vector<char*>& addresses = free_addresses_by_size_[size]; !addresses.empty()) {
+      char* address = addresses.back();
+      addresses.pop_back();
+      return address;
+    }
+    if (unused_region_.size() < size) {
+      void* address = ::mmap(nullptr, kRegionSize, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      if (address == MAP_FAILED) throw std::bad_alloc();
+      unused_region_ = {static_cast<char*>(address), kRegionSize};
+    }
+    return std::exchange(unused_region_, unused_region_.subspan(size)).data();
   }
 
   std::mutex mutex_;
   /// Newest first: those are the most likely to be in the CPU cache.
   std::deque<std::span<char>> idle_buffers_;
   std::size_t idle_bytes_ = 0;
+  /// Of evicted buffers, which have no pages.
+  absl::flat_hash_map<std::size_t, std::vector<char*>> free_addresses_by_size_;
+  std::span<char> unused_region_;
   std::atomic<std::size_t> max_idle_bytes_ = kDefaultMaxIdleBytes;
 };
 

@@ -120,7 +120,9 @@ class AcceptingServer final : public Server {
       log_event(LogLevel::error, "http_connection_failed", "exception={}", exception.what());
     }
     (*entry)->close_connection();
+    std::shared_ptr<ServerSession> session;  // Its destruction must not delay the accept thread.
     const std::scoped_lock lock(mutex_);
+    session = std::move(*entry);
     sessions_.erase(entry);
     if (is_refused) --refusal_count_;
     session_ended_.notify_all();

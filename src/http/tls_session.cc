@@ -67,12 +67,11 @@ void require_server_name(SSL* session, const std::string& name) {
   SSL_set_tlsext_host_name(session, name.c_str());
 }
 
-BIO* create_output_bio(std::vector<char>& output) {
+BIO* create_output_bio(TlsOutput& output) {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* created = BIO_meth_new(BIO_get_new_index(), "output");
     BIO_meth_set_write(created, [](BIO* bio, const char* data, int size) {
-      auto* target = static_cast<std::vector<char>*>(BIO_get_data(bio));
-      target->insert(target->end(), data, data + size);
+      static_cast<TlsOutput*>(BIO_get_data(bio))->append_bytes({data, data + size});
       return size;
     });
     BIO_meth_set_ctrl(created, [](BIO* /*bio*/, int command, auto number, void* /*pointer*/) {
@@ -112,6 +111,22 @@ Result<TlsContext> create_server_tls_context(const std::string& certificate_file
         context.use_certificate_chain_file(certificate_file);
         context.use_private_key_file(key_file, ssl::context::pem);
       });
+}
+
+void TlsOutput::reserve_space(std::size_t added_size) {
+  if (size_ + added_size <= buffer_.size()) return;
+  MutableBuffer larger_buffer((2 * size_) + added_size);
+  std::copy_n(buffer_.data(), size_, larger_buffer.data());
+  buffer_ = std::move(larger_buffer);
+}
+
+void TlsOutput::append_bytes(std::string_view bytes) {
+  reserve_space(bytes.size());
+  size_ += bytes.copy(buffer_.data() + size_, bytes.size());
+}
+
+Bytes TlsOutput::take_bytes() {
+  return std::exchange(buffer_, {}).share_range(0, std::exchange(size_, 0));
 }
 
 TlsSession::TlsSession(Tcp::socket& socket, const TlsContext& context,
@@ -188,7 +203,7 @@ bool TlsSession::has_input() {
 }
 
 error_code TlsSession::encrypt_prefix(ByteChain& content, ByteChain& output) {
-  output_.reserve(std::min(content.size(), kMaxWriteSize) + kRecordOverheadSize);
+  output_.reserve_space(std::min(content.size(), kMaxWriteSize) + kRecordOverheadSize);
   std::size_t size = 0;
   ERR_clear_error();
   for (const Bytes& buffer : content.get_segments()) {
@@ -200,8 +215,7 @@ error_code TlsSession::encrypt_prefix(ByteChain& content, ByteChain& output) {
     if (size == kMaxWriteSize) break;
   }
   content = content.get_slice(size, content.size() - size);
-  const auto records = std::make_shared<const std::vector<char>>(std::exchange(output_, {}));
-  output.append(Bytes(records, std::string_view(*records)));
+  output.append(output_.take_bytes());
   return {};
 }
 
@@ -221,12 +235,12 @@ error_code TlsSession::get_last_error(int result) const {
 }
 
 Task<error_code> TlsSession::flush_output() {
-  const std::vector<char> output = std::exchange(output_, {});
+  const Bytes output = output_.take_bytes();
   const auto transfer_all_at_once = [](const error_code& error, std::size_t /*size*/) {
     return error ? 0 : SIZE_MAX;
   };
-  const auto [error, size] =
-      co_await asio::async_write(socket_, asio::buffer(output), transfer_all_at_once, kAsTuple);
+  const auto [error, size] = co_await asio::async_write(socket_, asio::buffer(output.get_view()),
+                                                        transfer_all_at_once, kAsTuple);
   co_return error;
 }
 

@@ -24,6 +24,18 @@ Result<TlsContext> create_client_tls_context(const std::string& ca_file);
 Result<TlsContext> create_server_tls_context(const std::string& certificate_file,
                                              const std::string& key_file, bool saves_memory);
 
+/// The records that OpenSSL has produced. Large ones are in a buffer of the buffer pool.
+class TlsOutput {
+ public:
+  void reserve_space(std::size_t added_size);
+  void append_bytes(std::string_view bytes);
+  Bytes take_bytes();
+
+ private:
+  MutableBuffer buffer_;
+  std::size_t size_ = 0;
+};
+
 /// TLS on a socket. Unlike asio::ssl::stream, it moves several records per system call and per turn
 /// of the event loop (journal/tls-cpu.md). One read and one write may be pending.
 class TlsSession {
@@ -51,7 +63,7 @@ class TlsSession {
 
   Tcp::socket& socket_;
   /// The encrypted bytes that are not yet sent. OpenSSL has its address.
-  std::vector<char> output_;
+  TlsOutput output_;
   /// Reported after the bytes that preceded it.
   boost::system::error_code read_error_;
   const std::unique_ptr<SSL, void (*)(SSL*)> session_;

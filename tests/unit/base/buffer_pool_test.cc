@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "blobpool/bytes.h"
+
 namespace blobpool {
 namespace {
 
@@ -22,6 +24,22 @@ TEST(BufferPoolTest, ReusesLargeBufferOnlyAfterItsRelease) {
 
   EXPECT_EQ(reused.get(), address);
   EXPECT_EQ(reused.get()[kSize - 1], 'x');
+}
+
+TEST(BufferPoolTest, EvictedBufferLosesItsPagesAndKeepsItsAddress) {
+  std::shared_ptr<char> evicted = allocate_buffer(kMiB);
+  const std::shared_ptr<char> neighbour = allocate_buffer(kMiB);
+  const char* const address = evicted.get();
+  std::ranges::fill(std::span(evicted.get(), kMiB), 'x');
+  std::ranges::fill(std::span(neighbour.get(), kMiB), 'y');
+
+  evicted.reset();
+  release_free_memory();
+  const std::shared_ptr<char> reused = allocate_buffer(kMiB);
+
+  EXPECT_EQ(reused.get(), address);
+  EXPECT_EQ(std::ranges::count(std::span(reused.get(), kMiB), '\0'), kMiB);
+  EXPECT_EQ(std::ranges::count(std::span(neighbour.get(), kMiB), 'y'), kMiB);
 }
 
 TEST(BufferPoolTest, BuffersOfEverySizeClassDoNotOverlap) {
