@@ -56,13 +56,39 @@ UploadList CommitQueue::get_pending_uploads(const QueuedRequest& request) {
   return uploads;
 }
 
+UploadList CommitQueue::get_pending_uploads(const CommitList& commits) {
+  UploadList uploads;
+  for (const auto& commit : commits) {
+    if (commit->outcome && !*commit->outcome) continue;
+    for (auto& upload : get_pending_uploads(commit->request)) {
+      if (!std::ranges::contains(uploads, upload)) uploads.push_back(std::move(upload));
+    }
+  }
+  return uploads;
+}
+
+bool CommitQueue::can_commit_beside(const UploadList& uploads) const {
+  return !is_generation_behind() && pins_->get_parallel_commit_policy().can_commit_beside(
+                                        uploads, pins_->get_pending_uploads());
+}
+
+void CommitQueue::retract_delayed_commits() {
+  const UploadList uploads = get_pending_uploads(queue_);
+  if (uploads.empty() || can_commit_beside(uploads)) return;
+  CommitList retracted;
+  for (auto commit = queue_.begin(); commit != queue_.end();) {
+    const bool is_delayed = !get_pending_uploads((*commit)->request).empty();
+    commit = is_delayed ? dequeue_commit(commit, retracted) : std::next(commit);
+  }
+  for (const auto& commit : retracted) {
+    commit->is_retracted = true;
+    commit->result.set_value({});
+  }
+}
+
 Task<Status> CommitQueue::wait_for_overdue_uploads(const QueuedRequest& request) {
   UploadList uploads = get_pending_uploads(request);
-  if (uploads.empty()) co_return Status();
-  if (!is_generation_behind() && pins_->get_parallel_commit_policy().can_commit_beside(
-                                     uploads, pins_->get_pending_uploads())) {
-    co_return Status();
-  }
+  if (uploads.empty() || can_commit_beside(uploads)) co_return Status();
   CO_RETURN_IF_ERROR(check_admission(request));
   TimePoint deadline = runtime_.get_time() + kCommitTimeout;
   for (const auto& upload : uploads) deadline = std::max(deadline, upload->deadline);

@@ -65,7 +65,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
     Status load_status;
     /// Set once the request is in a batch.
     std::optional<Result<CommitOutcome>> outcome;
-    /// Its batch had no effect, so the request can be queued again.
+    /// The request has had no effect, and can be queued again.
     bool is_retracted = false;
   };
   using CommitList = std::list<std::shared_ptr<Commit>>;
@@ -86,6 +86,9 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
 
   [[nodiscard]] Status check_admission(const QueuedRequest& request) const;
   static UploadList get_pending_uploads(const QueuedRequest& request);
+  /// Lists the upload of a shared pack once. Skips the requests that a batch has rejected.
+  static UploadList get_pending_uploads(const CommitList& commits);
+  [[nodiscard]] bool can_commit_beside(const UploadList& uploads) const;
   /// Returns when the request's uploads are stored, or its commit may run beside them.
   Task<Status> wait_for_overdue_uploads(const QueuedRequest& request);
   Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<Commit> commit);
@@ -96,6 +99,8 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   [[nodiscard]] TimePoint get_relink_commit_time() const;
   [[nodiscard]] TimePoint get_queue_commit_time() const;
   [[nodiscard]] bool is_drained() const;
+  /// Returns the queued requests whose uploads a batch may no longer wait for to commit().
+  void retract_delayed_commits();
   void open_batch();
   [[nodiscard]] bool can_inline_batch(std::uint64_t size) const;
   bool try_inline_segment(const Bytes& segment);

@@ -17,6 +17,7 @@ constexpr std::uint64_t kTypicalCompressionRatio = 2;
 }  // namespace
 
 void CommitQueue::open_batch() {
+  retract_delayed_commits();
   const Head& head = lease_->get_head();
   BatchBuilder builder(memory_, head, runtime_.get_wall_time());
   CommitList commits;
@@ -33,10 +34,7 @@ void CommitQueue::open_batch() {
     }
     commit = (*commit)->outcome ? dequeue_commit(commit, commits) : std::next(commit);
   }
-  UploadList uploads;
-  for (const auto& commit : commits) {
-    if (commit->outcome.value()) uploads.append_range(get_pending_uploads(commit->request));
-  }
+  UploadList uploads = get_pending_uploads(commits);
   if (is_generation_behind() && uploads.empty() &&
       memory_.get_relinks().has_evidence_for(head.generation + 1, builder.get_relink_count())) {
     builder.add_touched_blobs(pins_->advance_generation());

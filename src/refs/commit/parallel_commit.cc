@@ -31,18 +31,27 @@ Task<Status> wait_for_uploads(UploadList uploads, TimePoint deadline) {
   co_return Status();
 }
 
-std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size) const {
-  if (runtime_.get_time() < resume_time_ || !lease_.has_fast_writes()) return std::nullopt;
+bool ParallelCommitPolicy::is_suspended() const {
+  return runtime_.get_time() < resume_time_ || !lease_.has_fast_writes();
+}
+
+Duration ParallelCommitPolicy::get_transfer_time(std::uint64_t size) const {
   return from_seconds(static_cast<double>(size) / transfer_rate_);
+}
+
+std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size) const {
+  if (is_suspended()) return std::nullopt;
+  return get_transfer_time(size);
 }
 
 bool ParallelCommitPolicy::can_commit_beside(const UploadList& own_uploads,
                                              const UploadList& pending_uploads) const {
+  if (is_suspended()) return false;
+  const TimePoint now = runtime_.get_time();
   std::uint64_t other_size = 0;
   for (const auto& upload : pending_uploads) {
-    const std::optional<Duration> delay = get_commit_delay(upload->size);
-    if (!delay || upload->result.is_ready() ||
-        runtime_.get_time() >= upload->start_time + *delay + kMaxUploadLatency) {
+    if (upload->result.is_ready() ||
+        now >= upload->start_time + get_transfer_time(upload->size) + kMaxUploadLatency) {
       return false;
     }
     if (!std::ranges::contains(own_uploads, upload)) other_size += upload->size;
@@ -52,9 +61,8 @@ bool ParallelCommitPolicy::can_commit_beside(const UploadList& own_uploads,
 
 Task<> ParallelCommitPolicy::measure_upload(std::uint64_t size, Future<Status> result) {
   if (size < kMinMeasuredSize) co_return;
-  const bool is_faster =
-      co_await result.wait(runtime_.get_time() + lease_.get_write_latency() +
-                           from_seconds(static_cast<double>(size) / transfer_rate_));
+  const bool is_faster = co_await result.wait(runtime_.get_time() + lease_.get_write_latency() +
+                                              get_transfer_time(size));
   transfer_rate_ =
       std::clamp(transfer_rate_ * (is_faster ? kRateEstimateStep : 1 / kRateEstimateStep),
                  kMinTransferRate, kMaxTransferRate);

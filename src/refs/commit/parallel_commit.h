@@ -36,6 +36,9 @@ class ParallelCommitPolicy {
   void record_retraction();
 
  private:
+  [[nodiscard]] bool is_suspended() const;
+  [[nodiscard]] Duration get_transfer_time(std::uint64_t size) const;
+
   Runtime& runtime_;
   const Lease& lease_;
   /// A running estimate of the median, in bytes per second. It starts at that of Amazon S3.

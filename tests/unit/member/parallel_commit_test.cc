@@ -19,13 +19,18 @@ struct ParallelCommitTest : ::testing::Test {
     return fixture.time.run(testing::stage_part(*writer.member, part_files)).value();
   }
 
-  Future<Result<CommitResult>> begin_commit() {
+  Future<Result<CommitResult>> spawn_commit(const std::string& part) {
     const Future<Result<CommitResult>> result(fixture.runtime);
-    fixture.runtime.spawn([this, result]() -> Task<> {
+    fixture.runtime.spawn([this, part, result]() -> Task<> {
       CommitRequest request;
-      request.operations.emplace_back(InsertOperation{"t", "large", staged});
+      request.operations.emplace_back(InsertOperation{"t", part, staged});
       result.set_value(co_await writer.member->commit(std::move(request)));
     });
+    return result;
+  }
+
+  Future<Result<CommitResult>> begin_commit(const std::string& part = "large") {
+    const auto result = spawn_commit(part);
     fixture.time.run_for(200ms);
     EXPECT_FALSE(result.is_ready());
     return result;
@@ -71,6 +76,28 @@ TEST_F(ParallelCommitTest, CommitFollowsItsUploadWhileOtherWritesHaveABacklog) {
   }
   const auto other_part = stage_files(other_files);
   expect_commit_after_upload();
+}
+
+TEST_F(ParallelCommitTest, CommitThatQueuedBehindARetractedBatchFollowsItsUpload) {
+  const auto first_result = begin_insert({.kind = FaultKind::stall, .delay = 5s});
+  staged = stage_files(make_files(std::string(kMiB, 'y')));
+  const auto second_result = begin_commit("second");
+  const auto write_count = fixture.get_status(writer).statistics.refs.head_write_count;
+  fixture.time.run_for(2s);
+  EXPECT_EQ(read_verdict(), VerdictKind::incomplete);
+  EXPECT_EQ(fixture.get_status(writer).statistics.refs.head_write_count, write_count);
+  fixture.time.run_for(8s);
+  EXPECT_TRUE(first_result.get_value());
+  EXPECT_TRUE(second_result.get_value());
+}
+
+TEST_F(ParallelCommitTest, HeadListsAPackOfSeveralCommitsOnce) {
+  stall_uploads();
+  staged = stage_files(files);
+  spawn_commit("first");
+  begin_commit("second");
+  const Head head = read_member_head(fixture, "writer").head;
+  EXPECT_EQ(head.required_blobs.size(), 1);
 }
 
 TEST_F(ParallelCommitTest, CommitRunsBesideItsUploadAndASmallOneOfAnotherWrite) {
