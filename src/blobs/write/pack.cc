@@ -40,15 +40,15 @@ Task<> run_upload(BlobContext& context, BlobKey key, Pack pack,
   first_result.set_value(status);
 }
 
-/// The parts of a shared pack return their small memory when their commits begin, which can be
-/// before the end of its PUT. Returns false if the bulk memory cannot replace it.
-bool reserve_pack_memory(BlobContext& context, Pack& pack) {
-  if (pack.get_size() <= pack.memory.get_units() + kMaxSmallPackSize) return true;
+/// Charges a shared pack to the bulk memory if that has room. The small memory alone would hold
+/// the PUTs of only 9,000 parts a second.
+void replace_small_memory(BlobContext& context, Pack& pack) {
+  if (pack.get_size() <= pack.memory.get_units() + kMaxSmallPackSize) return;
   auto memory =
       context.bulk_upload_memory.try_acquire({}, pack.get_size() - pack.memory.get_units());
-  if (!memory) return false;
+  if (!memory) return;
   pack.memory.merge(*std::move(memory));
-  return true;
+  pack.small_memory = {};
 }
 
 }  // namespace
@@ -59,6 +59,7 @@ std::uint32_t Pack::append_pack(Pack other) {
   content.append(other.content);
   entry_hashes.append_range(other.entry_hashes);
   memory.merge(std::move(other.memory));
+  small_memory.merge(std::move(other.small_memory));
   return offset;
 }
 
@@ -86,12 +87,12 @@ Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
       key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime));
   for (const auto& pin : pins) pin->add_upload(upload);
   const Future<Status> first_result(runtime);
-  const bool is_budgeted = reserve_pack_memory(context, pack);
+  replace_small_memory(context, pack);
   runtime.spawn(run_upload(context, key, std::move(pack), upload, upload->result, first_result));
 
   const WritePin& pin = *pins.front();
   const std::optional<Duration> delay = pin.get_commit_delay(size);
-  if (is_budgeted && delay && !co_await first_result.wait(upload->start_time + *delay) &&
+  if (delay && !co_await first_result.wait(upload->start_time + *delay) &&
       pin.get_commit_delay(size)) {
     co_return Status();
   }

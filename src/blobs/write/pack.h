@@ -17,6 +17,8 @@ struct Pack {
   std::uint32_t crc32c = 0;
   /// Of BlobContext::bulk_upload_memory.
   Semaphore::Permit memory;
+  /// Of BlobContext::small_upload_memory.
+  Semaphore::Permit small_memory;
 
   /// Appends the entries of `other`, and returns their offset.
   std::uint32_t append_pack(Pack other);

@@ -160,7 +160,7 @@ class StreamingPartUploader final : public PartUploader {
   Task<Result<UploadedPart>> finish() override {
     if (std::exchange(is_finished_, true)) co_return make_finished_error();
     const bool is_packed = last_pack_.manifest_length > 0;
-    CO_ASSIGN_OR_RETURN(const Semaphore::Permit small_memory,
+    CO_ASSIGN_OR_RETURN(last_pack_.pack.small_memory,
                         co_await (is_packed ? admit_small_content() : drain_pipeline()));
 
     UploadedPart part{.content_hash = content_hash_, .pin = pin_};
