@@ -6,6 +6,7 @@
 #include <malloc.h>
 #include <mimalloc.h>
 
+#include <cstddef>
 #include <cstdlib>
 
 #include "blobpool/bytes.h"
@@ -41,6 +42,7 @@ void* calloc(std::size_t count, std::size_t size) noexcept {
 
 // Asio allocates coroutine frames with it.
 void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept {
+  if (alignment <= alignof(std::max_align_t) && size >= alignment) return malloc(size);
   return size <= kMaxSmallSize ? mi_aligned_alloc(alignment, size)
                                : __libc_memalign(alignment, size);
 }
