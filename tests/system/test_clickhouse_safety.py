@@ -36,6 +36,22 @@ def start_writer(fleet, settings="index_granularity = 8192"):
     return writer
 
 
+def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_restart(fleet):
+    [first] = fleet.start_servers({"first": []}, has_agent=False)
+    [second] = fleet.start_servers({"second": ["first"]})
+    run_statements(first, "CREATE DATABASE d", "CREATE TABLE d.t (id UInt64) ORDER BY id")
+    first.run_query("INSERT INTO d.t VALUES (1)")
+    fleet.cluster.run_cli("promote", "--from", "first", "--server", second.member.url)
+    second.restart()
+    second.run_query("INSERT INTO d.t VALUES (2)")
+    fleet.cluster.run_cli("promote", "--from", "second", "--server", first.member.url)
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
+        first.run_query("INSERT INTO d.t VALUES (3)")
+    first.restart()
+    first.run_query("INSERT INTO d.t VALUES (4)")
+    assert first.run_query("SELECT id FROM d.t ORDER BY id") == [[1], [2], [4]]
+
+
 def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     writer = start_writer(fleet)
     expected = summarize_table(writer, "d.t")

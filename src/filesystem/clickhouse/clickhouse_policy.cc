@@ -139,6 +139,7 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
 void ClickHousePolicy::observe_open(Node& node) {
   // ClickHouse reads this file only when it loads the table, so no statement is in progress.
   if (node.name != "format_version.txt") return;
+  layout_.record_table_load(*node.parent);
   held_files_.roll_back_files(*node.parent);
   covering_drops_.complete_drops(*node.parent);
 }
@@ -157,6 +158,10 @@ Durability ClickHousePolicy::observe_sync(Node& unit) {
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
                                                   std::string new_name) {
+  if (node->is_directory() && node->is_linked()) {
+    CO_RETURN_IF_ERROR(layout_.check_table_loaded(*node->parent));
+    co_return layout_.check_table_loaded(*new_parent);
+  }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");

@@ -86,8 +86,20 @@ bool DiskLayout::is_in_default_database(std::string_view table_uuid) const {
          });
 }
 
+FileStatus DiskLayout::check_table_loaded(const Node& directory) const {
+  if (!unloaded_uuids_.contains(directory.name) ||
+      &directory != find_uuid_directory(directory.name))
+    return {};
+  log_event(
+      LogLevel::error, "clickhouse_write_refused",
+      "ClickHouse has not loaded the current parts of the table with uuid={}; restart ClickHouse",
+      directory.name);
+  return make_errno(EROFS);
+}
+
 FileStatus DiskLayout::check_table_directory(const Node& directory) const {
   if (&directory != find_uuid_directory(directory.name)) return {};
+  RETURN_IF_ERROR(check_table_loaded(directory));
   const auto binding = bindings_.find(directory.name);
   if (binding == bindings_.end()) {
     if (!is_in_default_database(directory.name)) return {};
@@ -229,6 +241,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
+  if (!is_metadata && !name.contains('/')) unloaded_uuids_.insert(uuid);
   if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
   const std::string label = name == kDefinitionRef ? uuid : "";
   return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "filesystem/clickhouse/ref_names.h"
@@ -46,7 +47,14 @@ class DiskLayout {
   /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part
   /// that ClickHouse did not write.
   [[nodiscard]] FileStatus check_table_directory(const Node& directory) const;
-  void unbind_directory(const Node& directory) { bindings_.erase(directory.name); }
+  /// The same if refs of the table have come from the pool since ClickHouse last loaded it. It
+  /// would reuse their block numbers, and remove the parts that have them.
+  [[nodiscard]] FileStatus check_table_loaded(const Node& directory) const;
+  void record_table_load(const Node& directory) { unloaded_uuids_.erase(directory.name); }
+  void unbind_directory(const Node& directory) {
+    bindings_.erase(directory.name);
+    unloaded_uuids_.erase(directory.name);
+  }
   /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
   void unbind_definition(const Node& definition);
 
@@ -67,6 +75,7 @@ class DiskLayout {
   Node& disk_;
   /// The pool table of each UUID. nullopt keeps the directory in memory.
   std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
+  std::set<std::string> unloaded_uuids_;
 };
 
 /// Returns the UUID in the first line of a definition, or an empty string.

@@ -58,6 +58,12 @@ struct ClickHouseFixture {
     run(mount->sync_path("other"));
   }
 
+  void load_table() {
+    const Inode version_file =
+        fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
+    ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+  }
+
   void crash_and_restart() {
     mount->process.kill();
     mount = &fixture.start_mount("writer");

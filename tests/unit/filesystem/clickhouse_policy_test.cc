@@ -71,9 +71,7 @@ TEST_F(ClickHousePolicyTest, TableLoadRollsBackWhatAKilledEngineLeftIncomplete) 
   publish_file(make_table_path("mutation_3.txt"), "commands: (DROP COLUMN a)\n");
   fixture.time.run_for(1s);
 
-  const Inode version_file =
-      fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
-  ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+  load_table();
 
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")), expected);
 }
@@ -113,9 +111,7 @@ TEST_F(ClickHousePolicyTest, LoadOfTableRemovesThePartsOfRemovedCoveringPart) {
   stage_part("tmp_empty_all_1_1_1", 0);
   rename_part("tmp_empty_all_1_1_1", "all_1_1_1");
   rename_part("all_1_1_1", "delete_tmp_all_1_1_1");
-  const Inode version_file =
-      fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
-  ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+  load_table();
   fixture.time.run_for(1s);
   EXPECT_THAT(list_refs(), ElementsAre("all_2_2_0"));
 }
@@ -216,6 +212,22 @@ TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
             (Files{{"t.sql", make_definition("a", uuid)}, {"u.sql", make_definition("a")}}));
   EXPECT_TRUE(fixture.read_tree(*mount, make_store_path(uuid, "")).contains("all_1_1_0"));
   EXPECT_FALSE(fixture.read_tree(*mount, make_table_path("")).contains("all_1_1_0"));
+}
+
+TEST_F(ClickHousePolicyTest, PartsCannotChangeUntilClickHouseHasLoadedTheTable) {
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  fixture.time.run_for(1s);
+  crash_and_restart();
+
+  EXPECT_EQ(fixture.time.run(mount->make_directories(make_table_path("tmp_insert_all_1_1_0"))),
+            make_errno(EROFS));
+  EXPECT_EQ(fixture.time.run(mount->rename_path(make_table_path("all_1_1_0"),
+                                                make_table_path("delete_tmp_all_1_1_0"))),
+            make_errno(EROFS));
+  load_table();
+  stage_part("tmp_insert_all_2_2_0");
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "tmp_insert_all_2_2_0"));
 }
 
 TEST_F(ClickHousePolicyTest, LocalDefinitionsAreNotCommitted) {
