@@ -59,4 +59,6 @@ send bytes other than the copy that was verified, so it was not built.
 
 - The first figure, 0.43 GB/s, suggested a redesign. Much of it was the machine: with other work on its
   cores, OpenSSL hashed 1.06 GB/s instead of 1.58, and the client and the store shared the writer's core.
+- 0.6 GB/s looked like a regression from release 0.1.0's 0.8, but those were different machines. Alternating on
+  one, the release reached 0.60 and 0.67, and 787f29f 0.64 and 0.71; on another, 0.49 and 0.52 against 0.54 and 0.57.
 - The buffer pool was built for speed. Its main gain is memory.

@@ -46,6 +46,30 @@ processes the data PUTs fell from 154 to 133 a second, or $270 a month, and a 60
 PUTs. The estimate was 115 a second. The price is that such a part's later files share packs up to 36 MiB,
 which leaves more dead space after a mutation; that was not measured.
 
+### Expected size and memory contention
+
+A large part's latency is that of its last packs, so its five small ones gain little. The HTTP API now passes
+Content-Length on, and a part of 96 MiB or more has only large packs.
+
+But a byte holds its memory for its pack's whole PUT: 0.5 s at 36 MiB, and 0.22 s at 12 MiB. A writer's
+576 MiB therefore sustain at most 1.2 GB/s with large packs, which had lowered the fleet's ceiling. Packs are now
+small while several writers wait for memory.
+
+One writer with a quarter of the fleet's load, on real processes and a busy machine, one run each:
+
+| Packs | Data PUTs/s at 0.5 GB/s | GB/s of 1.5 offered | Its p99 of 60 MB, s |
+|---|---|---|---|
+| Release 0.1.0 | not run | 1.40 | 0.86 |
+| Growth by part | 33.1 | not run | |
+| With the expected size | 28.7 | 0.89 | 4.84 |
+| and small from 4 waiters | not run | 1.55 | 0.78 |
+| **from 3 waiters** | **29.4** | **1.49** | **0.74** |
+| from 2 waiters | 29.4 | 1.39 | 0.72 |
+| from 4 waiters, each of which then gets 17 MiB instead of 5 | not run | 1.45 | 1.02 |
+
+The expected size raised the p50 of a 326 MB part from 0.79 to 0.87 s. Its first files now also share packs of
+36 MiB; the dead space after a mutation was not measured. The mount and the gateway pass no size.
+
 ## Chunk size
 
 With 12 MiB packs. The chunk is also the size of a scan's GET. Reads are of one 2 GiB file.

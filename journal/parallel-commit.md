@@ -35,6 +35,18 @@ hedge gains 6 to 11 ms for a second PUT per commit, which is not worth its price
 Not built: staged transactions outside the log, which would let later batches overtake a slow one. Their
 order would be unknown to a judge, and every reader of the log would need a second path.
 
+## When not to commit in parallel
+
+The cost falls on the other commits, which wait for the slowest pack of the unconfirmed batch. That wait is
+long when uploads compete: under sustained ingest, and in the backlog after any storm.
+
+| Rule | Result |
+|---|---|
+| Suspend for 10 s after a retraction | Kept, for a store on which even a lone PUT is late. It misses uploads that are each less than 0.5 s late. |
+| Also for the first 10 s of a lease (9ab91fb) | Recovery from an outage fell from 2.6-3.5 s to 1.0-1.2 s. It covers no storm without a lapse, and no sustained load. Removed. |
+| **Not while any upload of the member is overdue, or other writes have over 32 MiB in flight** | Needs no timer, and a lone insert of any size is unaffected. At 2 GB/s, large parts lose most of their gain. |
+| **Decide again when the batch is formed** | In traces after a stall, the requests that had queued behind a retracted batch caused a second retraction, of 0.9 s. |
+
 ## Wrong guesses
 
 - It first seemed that callers must opt in, because `finish()` no longer proves the upload. Repeating a
@@ -46,9 +58,10 @@ order would be unknown to a judge, and every reader of the log would need a seco
 - It seemed that the suspension after a retraction covers overload. But after a 40 s outage the backlog's
   uploads wait for each other, and each batch waited for them: a writer's first small insert took 0.1 to
   3.5 s. In runs side by side on one busy machine, 24 members recovered in 2.4 and 3.8 s, and in 0.7 and
-  0.8 s without parallel commits. They are now suspended for the first 10 s of each lease.
-  On 8 idle cores, that took the recovery from 40 s of 503s from 2.6, 3.3 and 3.5 s to 1.0, 1.1 and 1.2 s.
-  A storm in which no lease lapses starts no such suspension; that is the next thing to try.
+  0.8 s without parallel commits.
+- Parallel commits were suspected for the lower ingest ceiling, and for the slow recovery from 80% 503s. With
+  the backlog rule both remained. Their causes were [large packs](pack-and-chunk-sizes.md#expected-size-and-memory-contention)
+  and [the mmap lock](request-scheduler.md#the-mmap-lock).
 
 ## Against release 0.1.0
 

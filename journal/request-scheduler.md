@@ -110,8 +110,30 @@ waited behind it for over 0.7 s. S3 does not couple its clients like that. Recov
 | The emulator closes its listener instead of restarting from a disk, and only small transfers get the 16 credits (`60777f2`) | 1.3, 1.3, 3.4 | 1.5, 1.7, 2.0 | 0.9, 1.2, 1.6 | 2.7, 2.7, 3.6 |
 
 What `60777f2` gains by itself is within the noise. After 80% 503s the writers hold full upload buffers, and
-the cores are saturated at once. Not tried: sending every head write, not only renewals, on the reserved I/O
-thread.
+the cores are saturated at once.
+
+## The mmap lock
+
+Recovery from a stall still took 1.5 to 6.7 s, although every member was live within 1.6 s. A trace of every
+attempt showed two latencies at the same moment: 0.1 s, and 1 to 2 s. The slow requests had a new connection,
+or a body over 128 KiB. Samples of `/proc/PID/task/*/wchan` then found the emulator's accept thread in
+`mprotect` for 1.4 s of 5.
+
+Both kinds need the process's mmap lock for writing: glibc grows a heap with `mprotect`, and the buffer pool
+mapped each buffer. The likely holders are the threads that receive the backlog, whose page faults inside `recv`
+take that lock for reading, and which are preempted with it. Members and the emulator share this code.
+
+| Step | Stall, s | 80% 503s, s |
+|---|---|---|
+| dc9db10 | 1.6, 1.7, 3.3, 3.6 | 2.5, 3.5 |
+| No parallel commits beside a backlog; every compare-and-swap on the reserved connections; the emulator's small blocks from mimalloc | 3.1, 4.2, 4.6, 5.6 | 1.8, 3.2 |
+| The buffer pool maps regions of 1 GiB, and evicts with `MADV_DONTNEED`; no second retraction | 1.3 to 2.0, in 7 runs | 1.3 to 2.4, in 6 runs |
+
+Each run had its own machine of 8 cores. The second row was the first run on its machines, when new pages are
+slowest, so it shows no loss. The changes within a row were not timed separately.
+
+Over TLS, 80% 503s then still took 2.3 to 4.9 s, and 40 to 60% of the emulator's threads waited for a mutex. So TLS
+records moved from glibc's heaps to the buffer pool, and the HTTP server destroys a session outside its lock.
 
 ## Rejected
 
@@ -126,6 +148,7 @@ thread.
 
 - A write that took 10 s after 80% 503s looked like a wait for credits. Separating large transfers fixed the
   upload rate, and the write still took 10.8 s. Most of it was the emulator's two threads.
+- The slow recoveries looked like saturated cores, because the cores were saturated. The slow requests were blocked.
 - The lapses looked like TCP memory pressure from hundreds of blocked uploads. The kernel had counted 2 s of it.
 - Refused inserts looked like a cause of CPU load, through bodies sent in vain. The client already stops
   at an early reply.
