@@ -39,6 +39,7 @@ times are rough. [Performance](../docs/performance.md#large-namespaces) has thos
 | Packs on disk | About 10 GETs for a restart instead of 535, and none for a miss in memory. |
 | 8 MiB of log after a checkpoint instead of 12, a cache of 102 MiB, and freed memory returned (together) | A reader has 257 to 315 MiB after the ingest instead of 496. Its peak stayed at 400 to 530. |
 | Checkpoints in the foreground under traffic, and fewer suspensions per table (not measured apart) | When the writers' checkpoints starved, each follower wrote 92 to 124 bytes of nodes per part. It writes 3 to 13 when they keep up. |
+| A follower skips a source's attachment of a state that it already has | A follower that started just after four mutual followers had compared its state with each, for 4 s of CPU time instead of 0.2. Three alternating runs: 1.14, 1.47, 4.71 s before, and 1.38 to 1.40 s after. |
 
 ## Wrong guesses
 

@@ -34,6 +34,32 @@ run each. It varies by about 10%. Rows marked *idle* are from an otherwise idle 
 All together, on an idle machine, 03d05c3 and 1d5f776 alternating three times with 15,000 parts/s offered:
 8,600 to 9,400 parts/s at a p50 of 3.1 to 3.7 s before, and 11,900 to 13,600 at 0.30 to 0.31 s after.
 
+## The readers
+
+Their profile is flat, and mostly cache misses: 20 processes each touch 4,000 tables. The shares below are of
+a reader's samples at 4,000 parts/s, in one run each on a busy machine, with the libraries' assertions on.
+
+| Change | Share before | After |
+|---|---|---|
+| A hash index beside the sorted maps of tables and version vectors (ec26d4c) | 6.9% in two lookup functions | 2.8%. A status request, which iterates over the tables, got slower: 2.4%. |
+| A batch's nodes are checked in advance only after a miss (ec26d4c) | 2.8% | 0 |
+| One search per changed part instead of three (ec26d4c) | 9.7% | 9.3%: the first search has the misses. |
+| Pending relinks are kept encoded (43878c5) | 5.6% to copy and release them, and 1.8% to queue them | 2.7% to encode and queue them; the rest was not measured. |
+| One protobuf message for all transactions of a batch (not kept) | 5.3% | 5.5% |
+
+All together, on an idle machine, b152dea and 1632379 alternating three times. The ranges overlap, so the
+gain is small and not established.
+
+| Figure | Before | After |
+|---|---|---|
+| Parts/s, with 24,000 offered | 16,870, 17,790, 19,140 | 17,720, 19,150, 19,420 |
+| The readers' µs per part at that rate | 697, 738, 827 | 641, 686, 733 |
+| At 10,000 parts/s | 623, 637, 723 | 521, 616, 685 |
+
+What remains is 20% to resolve and apply relinks, 11% to replay the log for checkpoints, 7% in `malloc`, and
+the kernel. Caching decoded leaves, which looked promising in the code, was not built: decoding stayed under
+1.2% in a run of 70 s.
+
 ## Fairness
 
 A hot table's backlog stood in four queues: the generator's connection pool, the budget for request bodies,
