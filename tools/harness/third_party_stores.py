@@ -68,9 +68,18 @@ class Minio(ThirdPartyStore):
         }
 
     def _wait_until_ready(self) -> None:
-        self.wait_until_listening()
-        health_url = f"{self.url}/minio/health/cluster"
-        wait_until(lambda: urllib3.request("GET", health_url).status == 200, "MinIO is ready")
+        # A connection proves nothing: MinIO first listens for a moment, to test the port.
+        def is_ready() -> bool:
+            self.require_running()
+            try:
+                return (
+                    urllib3.request("GET", f"{self.url}/minio/health/cluster", retries=False).status
+                    == 200
+                )
+            except urllib3.exceptions.HTTPError:
+                return False
+
+        wait_until(is_ready, "MinIO is ready")
 
 
 class SeaweedFs(ThirdPartyStore):
