@@ -18,6 +18,7 @@ SCHEDULES = {
 
 @pytest.mark.fleet
 @pytest.mark.long
+@pytest.mark.long
 @pytest.mark.parametrize("schedule", SCHEDULES)
 def test_every_answer_is_a_state_of_the_model(start_fleet, schedule):
     counts = Run(start_fleet(latency="s3"), seed=schedule).execute(SCHEDULES[schedule], 2)
