@@ -5,6 +5,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/errors.h"
+#include "refs/log/log_reader.h"
 #include "refs/runs/prefetch.h"
 
 namespace blobpool {
@@ -12,6 +13,19 @@ namespace {
 
 // The checkpoint of a smaller namespace leaves little free memory in the allocator.
 constexpr std::uint64_t kMinReleasedRefCount = 100'000;
+
+/// Stops at a batch that `log` has evicted, or that needs its directories loaded.
+Status apply_recent_batches(const RecentLog& log, NamespaceState& state) {
+  while (true) {
+    const std::vector<Bytes> batches = log.read_batches(state.sequence).value_or({});
+    if (batches.empty()) return {};
+    for (const Bytes& encoded : batches) {
+      ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
+      if (std::ranges::any_of(batch.transactions, &Transaction::changes_whole_tables)) return {};
+      state.apply_batch(batch, encoded);
+    }
+  }
+}
 
 }  // namespace
 
@@ -185,29 +199,33 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
   co_return Status();
 }
 
-Task<Status> NamespaceMemory::adopt_checkpoint(Head head) {
-  if (has_checkpoint(head)) co_return Status();
+Task<Status> NamespaceMemory::adopt_checkpoint(const Head& newest_head) {
+  if (has_checkpoint(newest_head)) co_return Status();
+  const Head head = newest_head;
   const std::uint64_t replacement_count = replacement_count_;
   CO_ASSIGN_OR_RETURN(NamespaceState next,
                       co_await load_state(node_cache_, head, {RequestClass::metadata}));
-  const auto make_overtaken_error = [&] {
-    return make_error(ErrorCode::overloaded, "the log has moved too far past sequence={}",
-                      head.get_sequence());
-  };
-  if (replacement_count_ != replacement_count || next.sequence > state_.sequence ||
-      checkpoint_.sequence > head.checkpoint.sequence) {
-    co_return make_overtaken_error();
-  }
-  while (next.sequence < state_.sequence) {
-    const auto batches = recent_log_.read_batches(next.sequence);
-    if (!batches) co_return make_overtaken_error();
-    for (const Bytes& encoded : *batches) {
-      CO_ASSIGN_OR_RETURN(const Batch batch, decode_batch(encoded));
-      if (std::ranges::any_of(batch.transactions, &Transaction::changes_whole_tables)) {
-        co_return make_overtaken_error();
-      }
-      next.apply_batch(batch, encoded);
+  while (true) {
+    if (replacement_count_ != replacement_count || next.sequence > state_.sequence ||
+        checkpoint_.sequence > head.checkpoint.sequence) {
+      co_return make_error(ErrorCode::overloaded, "the state no longer continues sequence={}",
+                           head.get_sequence());
     }
+    CO_RETURN_IF_ERROR(apply_recent_batches(recent_log_, next));
+    if (next.sequence == state_.sequence) break;
+    // The collector soon deletes the runs of the previous checkpoint, so this must not fail under
+    // load.
+    const Head newer_head = newest_head;
+    if (newer_head.get_sequence() <= next.sequence) {
+      co_return make_error(ErrorCode::not_mounted, "the lease of epoch={} has ended", head.epoch);
+    }
+    pool_.get_runtime().record_probe("checkpoint_adoption_reads_log");
+    CO_RETURN_IF_ERROR(co_await read_batches(pool_, newer_head, next.sequence,
+                                             {RequestClass::metadata},
+                                             [&](Batch batch, Bytes encoded) -> Task<Status> {
+                                               next.apply_batch(batch, encoded);
+                                               co_return Status();
+                                             }));
   }
   for (const QueuedRelink& relink : relinks_.get_relinks()) {
     next.refs.apply_transaction(

@@ -97,9 +97,10 @@ class NamespaceMemory {
     return checkpoint_.sequence == head.checkpoint.sequence &&
            checkpoint_.directory == head.checkpoint.directory;
   }
-  /// Bases the refs on the checkpoint of `head`, a version that the state has reached. That frees
-  /// the changes which it covers, and changes no ref.
-  Task<Status> adopt_checkpoint(Head head);
+  /// Bases the refs on the checkpoint of `newest_head`, a version that the state has reached. That
+  /// frees the changes which it covers, and changes no ref. `newest_head` must advance with the
+  /// state during the call.
+  Task<Status> adopt_checkpoint(const Head& newest_head);
 
  private:
   [[nodiscard]] std::set<std::string> list_created_tables(const Transaction& transaction) const;

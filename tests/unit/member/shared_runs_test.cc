@@ -200,6 +200,25 @@ TEST_F(SharedRunsTest, SnapshotCopiesFewRefsAndKeepsItsBlobsUntilItIsDeleted) {
   expect_reclamation(writer);
 }
 
+TEST(CheckpointAdoptionTest, ListingsSucceedWhileBatchesOverflowTheRecentLog) {
+  MemberFixture fixture({.gc_grace = 2s}, 1, {.latency = emulator::LatencyProfile::make_s3()});
+  fixture.tuning.log_limits = make_small_log_limits(4096);
+  fixture.tuning.log_limits.recent_log_size = 1;
+  Member& writer = *fixture.start_process({.name = "writer"}).member;
+  ASSERT_TRUE(fixture.time.run(writer.wait_until_live(30s)));
+  const TimePoint end_time = fixture.time.get_time() + 60s;
+  const Status status = fixture.time.run(
+      run_in_parallel(fixture.runtime, 3, 3, [&](std::size_t client) -> Task<Status> {
+        for (int index = 0; fixture.time.get_time() < end_time; ++index) {
+          CO_RETURN_IF_ERROR(co_await testing::insert_part(
+              writer, "t", fmt::format("{}_{}", index, client), make_files("a")));
+          if (client == 0) CO_RETURN_IF_ERROR(co_await writer.list_parts("t", {}));
+        }
+        co_return Status();
+      }));
+  EXPECT_TRUE(status) << format_as(status.error());
+}
+
 TEST_F(SharedRunsTest, PacksOfAnUnreadableHeadAreKept) {
   const auto& other = fixture.start_live_member("other");
   insert_parts(0, 10);
