@@ -34,6 +34,12 @@ std::map<Sequence, Batch> select_committed_batches(const std::vector<Bytes>& seg
     for (const Batch& batch : decode_batches(segment))
       batches.emplace(batch.get_last_sequence(), batch);
   }
+  // A segment can also end with a batch that became void. Its successor continues from an earlier
+  // one.
+  for (auto entry = batches.end(); entry != batches.begin();) {
+    --entry;
+    batches.erase(batches.upper_bound(entry->second.get_previous_sequence()), entry);
+  }
   return batches;
 }
 
@@ -54,6 +60,7 @@ class LogRecovery {
       log_.head = member_.head;
     }
     if (log_.head) {
+      log_.carried_blobs = log_.head->carried_blobs;
       CO_RETURN_IF_ERROR(co_await read_checkpoint(log_.head->checkpoint));
       CO_RETURN_IF_ERROR(co_await read_log(*log_.head));
     } else {

@@ -21,6 +21,8 @@ struct RecoveredLog {
   /// The first and last name of each readable shard of the checkpoint, and its summary.
   std::vector<std::pair<RefName, RefName>> intact_ranges;
   NamespaceSummary checkpoint_summary;
+  /// Those of the heads from which `state` has taken refs.
+  std::vector<CarriedBlob> carried_blobs;
   /// See RepairedNamespace.
   std::vector<std::string> losses;
 

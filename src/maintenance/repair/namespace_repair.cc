@@ -10,6 +10,9 @@
 namespace blobpool::gc {
 namespace {
 
+// The collector deletes no blob for this many generations after a repair begins to read replicas.
+constexpr Generation kMergeGenerationCount = 6;
+
 /// Repeats `attempt` for long enough that the lease of a member that has just died ends.
 template <typename Attempt>
 auto retry_past_lease(Job& job, Attempt attempt) {
@@ -40,8 +43,21 @@ Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& me
   co_return current.etag;
 }
 
+/// Makes the rounds of the next `generation_count` generations retain every blob. Returns the last
+/// of these.
+Task<Result<Generation>> request_quarantine(SharedState& shared, Generation generation_count) {
+  Generation last_generation = 0;
+  CO_RETURN_IF_ERROR(co_await shared.update_state([&](State& state) {
+    last_generation = state.pool.generation + generation_count;
+    state.collector.set_requested_quarantine_generation(last_generation);
+    return true;
+  }));
+  co_return last_generation;
+}
+
+/// With `quarantine_end`, fails once the pool has passed that generation.
 Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_dropped,
-                                  RecoveredLog log) {
+                                  RecoveredLog log, std::optional<Generation> quarantine_end) {
   CO_ASSIGN_OR_RETURN(const GetReply clock_reply,
                       co_await pool.get_store().get_object({.key = std::string(kPoolConfigKey)},
                                                            make_request_options(pool)));
@@ -62,22 +78,24 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
   // Without a cursor the member compares each source's whole state with its own.
   if (log.may_be_incomplete) summary.cursors.clear();
   CO_RETURN_IF_ERROR(
-      co_await upload_carried_blobs(pool, previous.carried_blobs, make_request_options(pool)));
+      co_await upload_carried_blobs(pool, log.carried_blobs, make_request_options(pool)));
   CO_ASSIGN_OR_RETURN(head.checkpoint,
                       co_await log.state.store_checkpoint(pool, head, summary, {}));
   head.confirm_log();
 
   CO_ASSIGN_OR_RETURN(const std::string etag, co_await read_replaceable_etag(pool, member));
   CO_ASSIGN_OR_RETURN(state, co_await pool.read_state(make_request_options(pool)));
-  if (!is_in_window(std::exchange(head.generation, state.generation), state.generation)) {
+  if (!is_in_window(std::exchange(head.generation, state.generation), state.generation) ||
+      state.generation > quarantine_end.value_or(state.generation)) {
     co_return make_error(ErrorCode::unproven,
                          "the checkpoint of member={} outlasted the grace window", member.name);
   }
   co_return co_await overwrite_head(pool, std::move(head), etag);
 }
 
-Task<Status> rebuild_namespace(Job& job, MemberClient& members, const Registration& registration,
-                               bool is_dry_run, RepairedNamespace& report) {
+Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& members,
+                               const Registration& registration, bool is_dry_run,
+                               RepairedNamespace& report) {
   CO_ASSIGN_OR_RETURN(const MemberHead member, co_await read_member_head(job, registration));
   if (member.is_running) {
     report.sources = {"its memory"};
@@ -94,12 +112,19 @@ Task<Status> rebuild_namespace(Job& job, MemberClient& members, const Registrati
   CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, member));
   report.sources = {member.damage && log.head ? "the head that its process saved" : "its log"};
   report.losses = log.losses;
+  std::optional<Generation> quarantine_end;
   if (log.may_be_incomplete) {
+    // A member can drop or relocate a ref that the merge has copied, and the damage does not retain
+    // newer blobs.
+    if (!is_dry_run) {
+      CO_ASSIGN_OR_RETURN(quarantine_end,
+                          co_await request_quarantine(shared, kMergeGenerationCount));
+    }
     CO_RETURN_IF_ERROR(co_await merge_replicas(job, registration.namespace_id, log, report));
   }
   if (is_dry_run) co_return Status();
   co_return co_await write_recovered_head(job.get_pool(), member, registration.is_dropped,
-                                          std::move(log));
+                                          std::move(log), quarantine_end);
 }
 
 Task<Result<std::optional<Transaction>>> make_replacing_transaction(
@@ -137,11 +162,6 @@ Task<Result<std::optional<Transaction>>> make_replacing_transaction(
   co_return transaction;
 }
 
-bool request_quarantine(State& state) {
-  state.collector.set_requested_quarantine_generation(state.pool.generation + 1);
-  return true;
-}
-
 /// A head that has changed under an attempt calls for another one.
 Status make_conflict_transient(const Registration& registration, Status status) {
   if (!has_error(status, ErrorCode::precondition_failed)) return status;
@@ -161,13 +181,13 @@ Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, Shared
         job, registration,
         [&](const MemberHead& member) { return read_whole_namespace(job, member); });
     if (status || !is_damage_error(status.error())) co_return status;
-    if (!is_dry_run) CO_RETURN_IF_ERROR(co_await shared.update_state(request_quarantine));
+    if (!is_dry_run) CO_RETURN_IF_ERROR(co_await request_quarantine(shared, 1));
     co_return make_conflict_transient(
         registration,
-        co_await rebuild_namespace(job, members, registration, is_dry_run,
+        co_await rebuild_namespace(job, shared, members, registration, is_dry_run,
                                    report.emplace(registration.name, status.error().message)));
   }));
-  if (report && !is_dry_run) CO_RETURN_IF_ERROR(co_await shared.update_state(request_quarantine));
+  if (report && !is_dry_run) CO_RETURN_IF_ERROR(co_await request_quarantine(shared, 1));
   co_return report;
 }
 

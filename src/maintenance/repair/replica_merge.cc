@@ -80,7 +80,10 @@ class ReplicaMerge {
       }
       return has_contributed;
     });
-    if (is_source) report_.sources.push_back("member " + member.name);
+    if (is_source) {
+      report_.sources.push_back("member " + member.name);
+      log_.carried_blobs.append_range(member.head.carried_blobs);
+    }
     co_await job_.free_buffer(std::move(other));
     co_return Status();
   }

@@ -1,3 +1,4 @@
+#include "base/hashing.h"
 #include "support/collector_fixture.h"
 
 namespace blobpool {
@@ -190,6 +191,80 @@ TEST_F(RepairTest, LostHeadOfAStoppedMemberIsRebuiltFromItsLogAndAFollower) {
   EXPECT_THAT(report.namespaces[0].replicated_tables, ElementsAre("t"));
   writer = &start_live_member("writer");
   expect_writer_and_follower_hold(parts);
+}
+
+TEST_F(RepairTest, RebuiltHeadNamesNoBlobThatOnlyAFollowerCarries) {
+  insert(*writer, "p", 1);
+  time.run_for(3s);
+  stop(*writer);
+  bucket.delete_key("heads/" + get_namespace_id("writer"));
+  bucket.add_fault(
+      {.access_key = "follower", .key_prefix = "blobs/", .operations = {FaultOperation::put}});
+  const Files files{{"small", "carried"}};
+  ASSERT_TRUE(insert_part(follower, "t", "q", files));
+  ASSERT_TRUE(time.run(collector->repair_pool({})));
+  EXPECT_EQ(read_part(start_live_member("writer"), "t", "q"), files);
+  EXPECT_EQ(read_part(follower, "t", "q"), files);
+}
+
+TEST_F(RepairTest, CollectorKeepsTheBlobsOfARefThatASlowRepairHasCopied) {
+  insert(*writer, "p", 1);
+  time.run_for(3s);
+  stop(*writer);
+  bucket.delete_key("heads/" + get_namespace_id("writer"));
+  Collector& second_collector = *start_collector("second").collector;
+  const auto run_rounds = [&] {
+    for (int count = 0; count < kCollectionsUntilDeletion; ++count) {
+      EXPECT_TRUE(has_error(time.run(second_collector.collect_garbage({})), ErrorCode::corrupt));
+    }
+  };
+  run_rounds();
+  run_rounds();
+  insert(follower, "q", 2);
+  bucket.add_fault({.kind = FaultKind::stall,
+                    .access_key = "collector",
+                    .key_prefix = std::string(kPoolConfigKey),
+                    .delay = 9500ms});
+  const auto report = start_task(collector->repair_pool({}));
+  run_rounds();
+  while (bucket.get_faulted_request_count() == 0) time.run_for(10ms);
+  drop(follower, "q");
+  bucket.add_fault({.kind = FaultKind::stall,
+                    .access_key = "collector",
+                    .key_prefix = std::string(kPoolStateKey),
+                    .delay = 9500ms});
+  run_rounds();
+  bucket.remove_all_faults();
+  time.run(report.wait());
+  EXPECT_THAT(report.get_value().value().lost_parts, IsEmpty());
+  EXPECT_THAT(report.get_value().value().rebuilt_blobs, IsEmpty());
+}
+
+TEST_F(RepairTest, VoidBatchInASegmentIsNotReplayed) {
+  stop(*writer);
+  const std::string id = get_namespace_id("writer");
+  bucket.delete_key("heads/" + id);
+  const Bytes first = encode_batch({.generation = 1, .transactions = {{.sequence = 1}}});
+  const Bytes voided =
+      encode_batch({.generation = 1,
+                    .previous_checksum = get_chain_checksum(first),
+                    .transactions = {{.sequence = 2,
+                                      .follow_rules = StoredFollowRules{.current = {{"other"}}}}}});
+  const Bytes third = encode_batch({.generation = 1,
+                                    .previous_checksum = get_chain_checksum(first),
+                                    .transactions = {{.sequence = 3}},
+                                    .gap_length = 1});
+  const Bytes fourth = encode_batch({.generation = 1,
+                                     .previous_checksum = get_chain_checksum(third),
+                                     .transactions = {{.sequence = 4}}});
+  for (const Bytes& segment :
+       {encode_segment(std::array{first, voided}), encode_segment(std::array{third, fourth})}) {
+    bucket.put_body(make_log_key(NamespaceId{std::stoull(id, nullptr, 16)},
+                                 {1, compute_hash(segment.get_view())}),
+                    segment);
+  }
+  repair();
+  EXPECT_THAT(get_status(start_live_member("writer")).follow_rules, IsEmpty());
 }
 
 TEST_F(RepairTest, PartThatOneFollowerHasDroppedIsRecoveredFromAnother) {
