@@ -8,9 +8,9 @@ namespace blobpool {
 namespace {
 
 // By then a running follower has recorded its cursor in its head.
-constexpr Duration kFirstCheckDelay = 5s;
-// For a follower that reaches no peer, and could not write its head at the first check.
-constexpr Duration kCheckInterval = 10min;
+constexpr Duration kCheckDelay = 5s;
+// For a follower that reaches no peer, and has applied lost transactions only in its memory.
+constexpr Duration kFullCheckInterval = 10min;
 constexpr Duration kEpochPollInterval = 1s;
 
 /// The origins whose refs a member reissues in each table.
@@ -81,33 +81,47 @@ Task<Status> RollbackRecovery::reissue_refs(Sequence lost_sequence) {
 Task<> RollbackRecovery::watch_cursors() {
   SequenceGap checked_gap;
   TimePoint check_time = kNoDeadline;
+  TimePoint full_check_time = kNoDeadline;
+  // A follower that has noticed a rollback applies nothing, and may be unable to report it for a
+  // while.
+  std::map<NamespaceId, Sequence> unverified_cursors;
   while (true) {
     co_await runtime_.sleep_for(kEpochPollInterval);
     if (!own_namespace_.get_commit_queue()) continue;
+    const TimePoint now = runtime_.get_time();
     if (std::exchange(checked_gap, memory_.get_load_gap()) != memory_.get_load_gap()) {
-      check_time = runtime_.get_time() + kFirstCheckDelay;
+      full_check_time = check_time = now + kCheckDelay;
     }
-    if (runtime_.get_time() < check_time) continue;
-    const bool is_complete = co_await check_cursors(checked_gap);
-    check_time = runtime_.get_time() + (is_complete ? kCheckInterval : kFirstCheckDelay);
+    if (now < check_time) continue;
+    if (now >= full_check_time) {
+      full_check_time = now + kFullCheckInterval;
+      for (const Registration& registration : pool_.get_cached_state()->registrations) {
+        unverified_cursors[registration.namespace_id] = 0;
+      }
+      unverified_cursors.erase(own_namespace_.get_id().value());
+    }
+    for (const auto& [member, sequence] : std::exchange(unverified_cursors, {})) {
+      std::optional<Sequence> current = sequence;
+      if (sequence == 0 || sequence != memory_.get_state().sequence)
+        current = co_await check_cursor(member, checked_gap);
+      if (current) unverified_cursors[member] = *current;
+    }
+    check_time = runtime_.get_time() + kCheckDelay;
   }
 }
 
-Task<bool> RollbackRecovery::check_cursors(SequenceGap gap) {
+Task<std::optional<Sequence>> RollbackRecovery::check_cursor(NamespaceId member, SequenceGap gap) {
   const NamespaceId own_id = own_namespace_.get_id().value();
-  const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
-  bool is_complete = true;
-  for (const Registration& registration : state->registrations) {
-    if (registration.namespace_id == own_id) continue;
-    const Result<EffectiveHead> current = co_await read_head(
-        pool_, registration.namespace_id,
-        {RequestClass::background, runtime_.get_time() + pool_.get_config().lease_ttl});
-    is_complete = is_complete && (current || !current.error().is_transient());
-    const FollowCursor* cursor = current ? current->head.find_cursor(own_id) : nullptr;
-    if (cursor == nullptr) continue;
-    report_lost_sequence(gap.contains(cursor->sequence) ? cursor->sequence : cursor->lost_sequence);
-  }
-  co_return is_complete;
+  const Result<EffectiveHead> current = co_await read_head(
+      pool_, member,
+      {RequestClass::background, runtime_.get_time() + pool_.get_config().lease_ttl});
+  if (!current && current.error().is_transient()) co_return Sequence();
+  const FollowCursor* cursor = current ? current->head.find_cursor(own_id) : nullptr;
+  if (cursor == nullptr) co_return std::nullopt;
+  report_lost_sequence(gap.contains(cursor->sequence) ? cursor->sequence : cursor->lost_sequence);
+  if (cursor->sequence > gap.last_sequence || current->head.state == HeadState::retired)
+    co_return std::nullopt;
+  co_return cursor->sequence;
 }
 
 }  // namespace blobpool

@@ -23,8 +23,9 @@ class RollbackRecovery {
   Task<> run_reissues();
   Task<Status> reissue_refs(Sequence lost_sequence);
   Task<> watch_cursors();
-  /// Reports the lost sequences that the other heads record. Returns false after a transient error.
-  Task<bool> check_cursors(SequenceGap gap);
+  /// Reports the lost sequence that the head of `member` records. Returns its cursor's sequence if
+  /// that does not yet show it to follow this history, and zero after a transient error.
+  Task<std::optional<Sequence>> check_cursor(NamespaceId member, SequenceGap gap);
 
   Pool& pool_;
   Runtime& runtime_;

@@ -103,6 +103,25 @@ TEST_F(HistoryTest, RestoredWriterThatStopsBeforeItsReissueCausesNoPartialListin
   EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b", "d"));
 }
 
+TEST_F(HistoryTest, FollowerThatRecordsItsLostCursorLateConvergesToRestoredHead) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  auto& writer = fixture.start_live_member("writer", {}, "disk");
+  insert_part(writer, "a", "a");
+  wait_for_convergence();
+  saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  fixture.bucket.add_fault(
+      {.duration = 12s, .access_key = "follower", .operations = {FaultOperation::put}});
+  ASSERT_TRUE(read_part(follower, "lost", insert_part(writer, "lost", "lost")));
+  writer.kill();
+  fixture.bucket.put_body(get_head_key("writer"), saved_head);
+  Process& restored = fixture.start_process({.name = "writer", .is_gc_enabled = false}, "disk");
+  restored.is_unreachable = true;
+  ASSERT_TRUE(fixture.time.run(restored.member->wait_until_live(30s)));
+  insert_part(restored, "b", "b");
+  fixture.time.run_for(30s);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b"));
+}
+
 TEST_F(HistoryTest, PositionAfterRestoreNeverSelectsLostBytes) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   write_lost_history(fixture.start_live_member("writer"));
