@@ -96,7 +96,11 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
                     .old_namespace_id = old_namespace_id,
                     .sequence = sequence};
   bool writes_table = false;
-  bool is_repeated = false;
+  // The new writer must accept such a handover even if it has handed the pattern on meanwhile.
+  bool is_repeated = std::ranges::any_of(handovers.get_handovers(), [&](const Handover& earlier) {
+    return earlier.accepted_sequence == 0 && earlier.old_writer == old_writer &&
+           earlier.new_writer == new_writer && earlier.table_pattern == pattern;
+  });
   std::optional<std::pair<std::string, std::string>> foreign_table_and_writer;
   const auto add_foreign_table = [&](const std::string& table, const std::string& writer) {
     const std::string* successor = handovers.find_successor(table, old_writer);

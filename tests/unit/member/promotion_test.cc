@@ -295,6 +295,16 @@ TEST_F(InterruptedPromotionTest, RepeatedCallCompletesIt) {
   expect_parts({&restarted, &reader}, {"a", "b"});
 }
 
+TEST_F(InterruptedPromotionTest, RepeatedCallCompletesItAfterTheNewWriterHasHandedOver) {
+  const Process& restarted = fixture.start_live_member("interrupted");
+  const Process& unrelated = fixture.start_live_member("unrelated");
+  fixture.start_live_member("spare");
+  ASSERT_TRUE(promote(unrelated, "spare"));  // So that the next handover has a later term.
+  ASSERT_TRUE(promote(unrelated, "interrupted"));
+  ASSERT_TRUE(promote(restarted, "old"));
+  expect_parts({&restarted}, {"a"});
+}
+
 TEST_F(InterruptedPromotionTest, AnotherMemberTakesOverFromTheDeadNewWriter) {
   fixture.time.run_for(30s);
   expect_refusal(promote(new_writer, "old"), "interrupted");
