@@ -77,7 +77,19 @@ source unreadable, and creates that table itself. A listing then lacked the part
 A lost head or a restored one invalidates what the random workload's clients have been told, so under
 that workload nearly every check would need an exemption. These faults therefore run as *incidents*:
 after the random phase has converged, on whatever state it has left, with every checker still active.
-The cost is that they do not overlap other faults.
+At first they overlapped no other fault. Repairs, erasures and restored heads now run beside clients
+and a second period of transient faults. The first 170,000 such seeds found:
+
+| Fault | Seeds |
+|---|---|
+| A repair copied a ref whose blob only a follower's head carried. | 1 or 2 |
+| The collector deleted the blob of a ref that a slow repair had copied. | 1 |
+| A repair replayed a void batch that had been spilled with its predecessors, and lost the part that it dropped. | 1 |
+| A restored source that no peer reaches missed a follower's report, and looked again after 10 minutes. | 2 |
+| A repeated `promote` could not complete a handover once the new writer had handed its tables on. A checker had excused that `conflict`. | 1 or 2 |
+
+Merges beside a restored head were tried and left out: a follower's own merge of a replica cannot be
+told from a lost one, so the reissue brings its input back.
 
 ## The run at 943a203
 
@@ -109,3 +121,26 @@ of timing gives a seed another trace, so a seed that passes again does not show 
 | fc71b06 | 1083056 | The simulator itself aborted, on a process without a maintenance interface. Fixed. |
 | fc71b06 | 1094136 | A rule was widened 0.26 s after its source was dropped, and the resynchronization, in steps, imported the retired refs. Fixed: a cursor records which rules precede the retirement. A guard in memory could not tell, after a crash, whether the wider rule had already shown parts. |
 | fc71b06 | 1064542 | A takeover used 20 s of the 30, and the catch-up under 200 ms offload delays needed over 10. Not fixed. |
+
+## Slow recovery beside busy workers
+
+The chain was a resynchronization. Each node pack waited for a worker twice, to be hashed and to be opened,
+and with a small cache the comparison loaded a pack again that it had just read ahead. Now the two steps
+are one, objects of up to 16 KiB need no worker, and a pack that is in use is found after its eviction.
+The three changes were measured only together, on 2,000 seeds with a TTL of 20 s, the smallest log limits
+and 200 ms offload delays:
+
+| Recovery after the last fault | Slowest | 20th slowest |
+|---|---|---|
+| Before | over 30 s | 23.3 s |
+| After | 22.5 s | 21.4 s |
+
+## Review of the tolerances
+
+| Tolerance | Result |
+|---|---|
+| A holder whose clock stood still could confirm a batch 2 s late. | A fault: the reply's `Date` decides without any local clock. Fixed and removed. |
+| A late batch could be kept after any network fault, whoever had seen it absent. | A fault too: only the judge's own reads counted. It now asks the members. The checker excuses only a fault on the link in question, and tracks who has read the expired head. |
+| No head with a timely last batch was restamped near its deadline. | Too broad. It is now restamped if a follower has committed the batch. The rest cannot be decided. |
+| After damage, every blob had evidence. | Too broad. Now only a dropped blob has, below the bound that the published index records. |
+| A cold restart could take 60 s under 200 ms offload delays. | Removed with its cause. |

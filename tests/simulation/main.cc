@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "simulation/faults/incidents.h"
 #include "simulation/safety_rules.h"
 #include "simulation/seed_runner.h"
 #include "simulation/simulation.h"
@@ -16,6 +17,7 @@ struct Options {
   std::size_t job_count = std::thread::hardware_concurrency();
   std::uint64_t max_failure_count = 20;
   SafetyRule disabled_rule = SafetyRule::none;
+  std::string incident;
   bool is_tracing = false;
   bool is_listing_probes = false;
 };
@@ -68,6 +70,7 @@ int run_program(const Options& options) {
   const auto run_seed = [&](std::uint64_t seed) {
     Scenario scenario = generate_scenario(seed);
     scenario.disabled_rule = options.disabled_rule;
+    scenario.incident = options.incident;
     scenario.is_verbose = options.is_tracing;
     return run_simulation(scenario);
   };
@@ -103,6 +106,8 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_option("--disable-rule", options.disabled_rule, "Switch one safety rule off")
       ->transform(CLI::CheckedTransformer(blobpool::simulation::get_safety_rules()));
+  app.add_option("--incident", options.incident, "Run this incident in every seed")
+      ->check(CLI::IsMember(blobpool::simulation::Incidents::kProcedures));
   app.add_flag("--trace", options.is_tracing, "Print every event and log line to standard error");
   app.add_flag("--probes", options.is_listing_probes, "Print how often each probe was reached");
   CLI11_PARSE(app, argc, argv);

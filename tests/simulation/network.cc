@@ -65,12 +65,15 @@ Task<> Network::deliver_request(std::string_view pool_location, std::string clie
   if (const NetworkFault* fault = draw_fault(client, server);
       fault != nullptr && fault->kind == NetworkFault::Kind::duplicate) {
     runtime_.spawn([=, this, delay = fault->delay]() -> Task<> {
+      const auto duplicate = pending_send_times_.insert(runtime_.get_time());
       co_await runtime_.sleep_for(delay);
       if (const Listener* listener = find_listener(server)) {
         std::ignore = co_await listener->member->handle_peer_message(message);
       }
+      pending_send_times_.erase(duplicate);
     });
   }
+  const auto pending = pending_send_times_.insert(runtime_.get_time());
   std::optional<Result<Bytes>> result = co_await transmit_message(client, server, message);
   if (result && *result) {
     const Listener* listener = find_listener(server);
@@ -83,6 +86,7 @@ Task<> Network::deliver_request(std::string_view pool_location, std::string clie
     if (!answer) answer = make_connection_error(answer.error().message);
     result = co_await transmit_message(server, client, std::move(answer));
   }
+  pending_send_times_.erase(pending);
   if (result) reply.set_value(*std::move(result));
 }
 

@@ -68,6 +68,10 @@ class Network {
 
   void add_fault(NetworkFault fault) { faults_.push_back(std::move(fault)); }
   void remove_all_faults() { faults_.clear(); }
+  /// True if a request that was sent until `time`, or its duplicate, can still take effect.
+  [[nodiscard]] bool has_pending_request(TimePoint time) const {
+    return !pending_send_times_.empty() && *pending_send_times_.begin() <= time;
+  }
 
  private:
   [[nodiscard]] const Listener* find_listener(const std::string& address) const;
@@ -84,6 +88,7 @@ class Network {
   PoolHistory& history_;
   std::map<std::string, Listener> listeners_;
   std::vector<NetworkFault> faults_;
+  std::multiset<TimePoint> pending_send_times_;
 };
 
 }  // namespace blobpool::simulation

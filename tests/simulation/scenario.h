@@ -46,6 +46,8 @@ struct Scenario {
   std::vector<MemberScenario> members;
   /// How long the workload runs under faults.
   Duration fault_duration{};
+  /// A key of Incidents::kProcedures. If it is empty, the seed decides.
+  std::string incident;
 };
 
 /// Derives a pool, a follow topology and extreme option values from `seed`.

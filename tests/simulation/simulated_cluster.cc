@@ -11,6 +11,7 @@
 #include "simulation/random_choice.h"
 #include "simulation/safety_rules.h"
 #include "store/scheduler/request_scheduler.h"
+#include "support/store_fixture.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -147,21 +148,24 @@ std::vector<Server*> SimulatedCluster::list_running_servers(std::string_view mem
   return running;
 }
 
-// No member may act on the head before the checkers know its state.
+// No member may act on the head before the checkers know its state, so this reads a copy of the
+// metadata, without faults and without advancing the time.
 void SimulatedCluster::load_rebuilt_head(const Head& head) {
-  for (Server* server : list_running_servers()) server->process.pause_for(1h);
-  get_runtime().spawn([this, head]() -> Task<> {
-    const auto pool =
-        co_await Pool::open(get_runtime(), operator_store_, std::string(kLocation), kNoDeadline);
-    std::vector<NamedRef> refs;
-    const auto summary = co_await scan_refs(*pool.value(), head, {},
-                                            [&](std::vector<NamedRef> page) -> Task<Status> {
-                                              refs.append_range(page);
-                                              co_return Status();
-                                            });
-    bucket_checker_.rebuild_history(head, refs, summary.value());
-    for (Server* server : list_running_servers()) server->process.resume();
-  });
+  testing::StoreFixture copy;
+  for (const std::string prefix : {"pool/", "logs/"}) {
+    for (const std::string& key : bucket_.list_keys(prefix))
+      copy.bucket.put_body(key, bucket_.find_body(key).value());
+  }
+  const auto pool =
+      copy.time.run(Pool::open(copy.runtime, copy.store, std::string(kLocation), kNoDeadline));
+  std::vector<NamedRef> refs;
+  const auto summary = copy.time.run(
+      scan_refs(*pool.value(), head, {}, [&](std::vector<NamedRef> page) -> Task<Status> {
+        refs.append_range(page);
+        co_return Status();
+      }));
+  copy.time.stop();
+  bucket_checker_.rebuild_history(head, refs, summary.value());
 }
 
 void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHistory& writer,

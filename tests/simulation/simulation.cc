@@ -14,12 +14,7 @@ RunResult run_simulation(const Scenario& scenario) {
   Workload workload(cluster);
   FaultInjector faults(cluster);
   LivenessChecker liveness(cluster);
-  Incidents incidents(cluster, liveness);
-  // The slowest operation waits for a round and its deletes.
-  const auto wait_for_clients = [&] {
-    return liveness.wait_for_collector(
-        "call_hangs", [&]() -> Task<std::string> { co_return workload.find_busy_process(); });
-  };
+  Incidents incidents(cluster, liveness, faults, workload);
   return cluster.run_script([&]() -> Task<> {
     for (MemberScenario& member : cluster.get_scenario().members) {
       cluster.start_server(member);
@@ -28,17 +23,17 @@ RunResult run_simulation(const Scenario& scenario) {
     co_await faults.run();
     workload.stop();
     co_await liveness.check_recovery();
-    co_await wait_for_clients();
-    co_await faults.wait_for_faulted_requests();
+    co_await workload.wait_for_clients(liveness);
+    co_await faults.wait_for_faulted_requests(liveness);
     co_await liveness.complete_promotions();
     co_await liveness.check_convergence();
-    if (draw_boolean(cluster.get_random(), 0.4)) co_await incidents.run_random_incident();
+    co_await incidents.run_random_incident();
     if (draw_boolean(cluster.get_random(), 0.2)) {
       workload.start_steady_load();
       co_await incidents.change_follow_rules();
       co_await check_bounded_work(cluster);
       workload.stop();
-      co_await wait_for_clients();
+      co_await workload.wait_for_clients(liveness);
     }
     co_await liveness.check_cold_restart(draw_boolean(cluster.get_random(), 0.2));
     co_await liveness.check_reclamation();

@@ -249,8 +249,9 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   catalog.sort_by_age(state.order);
   state.is_relinked = transaction.cursor.has_value();
   // A snapshot that is attached again has the same versions.
-  if (!transaction.drops.empty() && is_hidden_table(transaction.drops[0].table))
-    state.seen &= ~drops;
+  for (const NamedRef& drop : transaction.drops) {
+    if (is_hidden_table(drop.table)) state.seen.reset(catalog.intern_ref(drop));
+  }
   state.has_attached_tables = transaction.attached_tables.has_value();
 
   history.states.push_back(std::move(state));

@@ -95,7 +95,10 @@ void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
                                       const std::set<std::string>& keys) {
   for (const std::string& key : keys) {
     RefSet naming_refs = find_naming_refs(history, key);
-    if (history_.lost_keys.contains(key)) naming_refs &= ~history_.refs_before_loss;
+    if (history_.lost_keys.contains(key)) {
+      // The snapshot of a void batch has copies of the refs that it dropped.
+      naming_refs &= ~history_.refs_before_loss & ~history_.catalog.select_tables(is_hidden_table);
+    }
     const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
     if (naming_refs.none() || bucket_.find_body(key) ||
         (history.last_batch && history.last_batch->missing_keys.contains(key)) ||

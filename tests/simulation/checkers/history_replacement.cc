@@ -24,7 +24,8 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
                    .member = history.member,
                    .chain_checksum = head.get_chain_checksum(),
                    .head = head,
-                   .confirmed_index = 1});
+                   .confirmed_index = 1,
+                   .rebuilt_at = get_time()});
   history_.lost_keys.erase(make_head_key(history.id));
 
   CommittedState& state = history.states.emplace_back();

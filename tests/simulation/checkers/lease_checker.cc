@@ -64,7 +64,10 @@ void LeaseChecker::check_kept_batch(const NamespaceHistory& history, const LastB
 void LeaseChecker::check_void_batch(const NamespaceHistory& history, const LastBatch& batch) {
   RefSet created = history.states.back().seen & ~history.states.at(batch.first_index - 1).seen;
   for (const RefId id : history_.catalog.list_ids(created)) {
-    created[id] = history_.catalog.get_ref(id).ref.version.origin == history.id;
+    // After a rollback, a batch can relink the namespace's own earlier refs.
+    const Version& version = history_.catalog.get_ref(id).ref.version;
+    created[id] = version.origin == history.id &&
+                  version.sequence >= history.states.at(batch.first_index).sequence;
   }
   const auto has_shown_batch = [&](const NamespaceHistory& other) {
     return (other.observed.seen & created).any();

@@ -36,7 +36,8 @@ Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
   // A watchdog, because `find_obstacle` itself may hang.
   const Future<bool> is_clear(runtime);
   const auto obstacle = std::make_shared<std::string>("a call does not return");
-  runtime.spawn([=, &cluster = cluster_]() -> Task<> {
+  runtime.spawn([=, &cluster = cluster_, start_time = fault_end_time_]() -> Task<> {
+    co_await cluster.get_runtime().sleep_until(start_time);
     const auto get_time = [&] {
       return options.scales_offload_delays ? get_scaled_time(cluster) : cluster.get_time();
     };
@@ -127,8 +128,9 @@ Task<> LivenessChecker::complete_promotions() {
             continue;
           const Status status = co_await Client(cluster_, server)
                                     .promote(handover.old_writer, handover.table_pattern);
-          // The tables may have been handed on since.
-          if (!has_error(status, ErrorCode::conflict)) CO_RETURN_IF_ERROR(status);
+          // The member may have accepted the handover by itself, after handing its tables on.
+          if (std::ranges::contains(cluster_.get_history().list_handovers(), handover))
+            CO_RETURN_IF_ERROR(status);
         }
         co_return Status();
       });

@@ -34,6 +34,8 @@ class LivenessChecker {
   /// Once everything is dropped, no blob, segment or index remains, and no transaction is written.
   Task<> check_reclamation();
 
+  /// Faults are injected until `time`, so no timeout starts earlier.
+  void set_fault_end_time(TimePoint time) { fault_end_time_ = time; }
   /// Polls until `find_obstacle` returns an empty string, or reports that string after `timeout`.
   Task<> wait_until_clear(std::string check, Duration timeout,
                           std::function<Task<std::string>()> find_obstacle,
@@ -71,6 +73,7 @@ class LivenessChecker {
   [[nodiscard]] std::string find_garbage(bool is_complete) const;
 
   SimulatedCluster& cluster_;
+  TimePoint fault_end_time_;
   std::uint64_t write_count_ = 0;
 };
 

@@ -83,11 +83,14 @@ bool is_shown_as(const PoolHistory& history, const RefSet& live,
   });
 }
 
-RefSet get_observed_refs(const RefCatalog& catalog, const Observation& observation) {
-  RefSet refs = catalog.get_table_refs(observation.table);
-  if (!observation.part) return refs;
-  for (const RefId id : catalog.list_ids(refs))
-    refs[id] = catalog.get_ref(id).part == observation.part;
+RefSet get_observed_refs(const PoolHistory& history, const Observation& observation) {
+  RefSet refs = history.catalog.get_table_refs(observation.table);
+  if (!observation.part && history.rolled_back_parts.empty()) return refs;
+  for (const RefId id : history.catalog.list_ids(refs)) {
+    const std::string& part = history.catalog.get_ref(id).part;
+    refs[id] = (!observation.part || part == observation.part) &&
+               !history.rolled_back_parts.contains(part);
+  }
   return refs;
 }
 
@@ -99,10 +102,12 @@ ShownValue get_shown_value(const PartInfo& part) {
 }
 
 void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHistory& process,
-                       const CallStart& start, const Observation& observation) {
+                       const CallStart& start, Observation observation) {
   if (!check_lease(recorder, process, start)) return;
   NamespaceHistory& own = *process.mounted_namespace;
-  const RefSet mask = get_observed_refs(history.catalog, observation);
+  if (start.time < own.rebuilt_at) return;
+  const RefSet mask = get_observed_refs(history, observation);
+  for (const std::string& part : history.rolled_back_parts) observation.parts.erase(part);
   const RefState required = start.observed.merge_with(observation.required, mask);
 
   const auto committed_states = own.get_visible_states() | std::views::drop(start.get_index(own));

@@ -26,7 +26,7 @@ struct Observation {
 /// that each of its sources has committed, and that this includes all that was observed before the
 /// call began. So a read shows no void write, no half of a transaction and no step backwards.
 void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHistory& process,
-                       const CallStart& start, const Observation& observation);
+                       const CallStart& start, Observation observation);
 
 /// Checks that a change feed replays to the parts of the committed state at each of its positions.
 void check_changes(Recorder& recorder, const PoolHistory& history, std::string_view after_position,

@@ -67,8 +67,9 @@ Task<Status> Client::read_part(RefName name, bool is_whole, Duration delay) {
   const bool has_expired =
       has_error(status, ErrorCode::not_found) &&
       !history.has_undropped_ref(initial_refs, name, (*reader)->get_info().content_hash) &&
-      cluster_.get_runtime().get_wall_time() - start.time + history.get_total_clock_error() >
-          grace_window;
+      (name == history.damaged_part ||
+       cluster_.get_runtime().get_wall_time() - start.time + history.get_total_clock_error() >
+           grace_window);
   if (!status && !has_expired) check_error(start, "read_file", status.error());
   co_return status;
 }

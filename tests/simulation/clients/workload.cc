@@ -51,12 +51,12 @@ Workload::Workload(SimulatedCluster& cluster)
   cluster.set_start_observer(std::bind_front(&Workload::start_clients, this));
 }
 
-void Workload::start_steady_load() {
-  constexpr std::array kSteadyActions = {&Workload::insert_part, &Workload::merge_parts,
-                                         &Workload::mutate_part};
+void Workload::start_steady_load(bool replaces_parts) {
+  std::vector actions = {&Workload::insert_part, &Workload::merge_parts, &Workload::mutate_part};
+  if (!replaces_parts) actions.resize(1);
   action_mix_.clear();
   for (std::size_t index = 0; index < kActions.size(); ++index) {
-    if (std::ranges::contains(kSteadyActions, kActions[index].action)) action_mix_.push_back(index);
+    if (std::ranges::contains(actions, kActions[index].action)) action_mix_.push_back(index);
   }
   is_stopped_ = false;
   for (Server* server : cluster_.list_running_servers()) start_clients(*server);
@@ -70,12 +70,15 @@ void Workload::start_clients(Server& server) {
   }
 }
 
-std::string Workload::find_busy_process() const {
-  for (const Server* server : cluster_.list_running_servers()) {
-    const auto entry = client_counts_.find(server->get_name());
-    if (entry != client_counts_.end() && entry->second > 0) return entry->first;
-  }
-  return {};
+// The slowest operation waits for a round and its deletes.
+Task<> Workload::wait_for_clients(LivenessChecker& liveness) const {
+  return liveness.wait_for_collector("call_hangs", [this]() -> Task<std::string> {
+    for (const Server* server : cluster_.list_running_servers()) {
+      const auto entry = client_counts_.find(server->get_name());
+      if (entry != client_counts_.end() && entry->second > 0) co_return entry->first;
+    }
+    co_return "";
+  });
 }
 
 Task<> Workload::run_client(Server& server) {

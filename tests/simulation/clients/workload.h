@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "simulation/checkers/liveness_checker.h"
 #include "simulation/clients/client.h"
 
 namespace blobpool::simulation {
@@ -16,10 +17,11 @@ class Workload {
 
   /// Clients end after their current operation.
   void stop() { is_stopped_ = true; }
-  /// After stop(): starts clients that only insert, merge, mutate and read.
-  void start_steady_load();
-  /// Returns the name of a running process with an operation in progress, or an empty string.
-  [[nodiscard]] std::string find_busy_process() const;
+  /// After stop(): starts clients that only insert and read, and with `replaces_parts` also merge
+  /// and mutate.
+  void start_steady_load(bool replaces_parts = true);
+  /// After stop(): waits until no running process has an operation in progress.
+  Task<> wait_for_clients(LivenessChecker& liveness) const;
 
  private:
   using Action = Task<> (Workload::*)(Server&);

@@ -68,10 +68,14 @@ Task<> Incidents::restore_earlier_head() {
       std::ranges::all_of(checker.list_pack_keys(saved.head), is_pack_retained)) {
     recorder_.record_probe("operator", "head_rolled_back");
     std::ignore = bucket_.get_objects().put_object(key, object);
+    for (const RefId id : history_.catalog.list_ids(
+             saved.states.back().live ^ history_.namespaces.at(saved.id).states.back().live)) {
+      history_.rolled_back_parts.insert(history_.catalog.get_ref(id).part);
+    }
     checker.restore_history(saved);
   }
   cluster_.start_server(member, disk);
-  co_await insert_parts();
+  co_await run_beside_faults(insert_parts());
 
   const NamespaceHistory& own = history_.namespaces.at(saved.id);
   co_await liveness_.wait_until_clear(
@@ -136,6 +140,7 @@ Task<> Incidents::lose_manifest() {
   Write damaged = make_insert();
   co_await commit_write(member, damaged);
   const ManifestId manifest = co_await wait_for_upload(member, get_insert(damaged).name);
+  history_.damaged_part = get_insert(damaged).name;
   lose_object(make_blob_key(manifest.blob));
   co_await liveness_.wait_for_generations("collector_stuck", 3 * kEvidenceWindow, [&] {
     return history_.find_namespace(member.name)->head.generation >
@@ -166,6 +171,7 @@ Task<> Incidents::lose_blob() {
   co_await commit_write(member, write);
   const Manifest& manifest = history_.manifest_contents.at(co_await wait_for_upload(member, name));
   const std::string key = make_blob_key(manifest.files.front().chunks.front().location.blob);
+  history_.damaged_part = name;
   lose_object(key);
 
   co_await liveness_.wait_for_collector("damage_not_reported", [&]() -> Task<std::string> {

@@ -13,16 +13,26 @@ constexpr std::size_t kMaxProcessesPerMember = 2;
 }  // namespace
 
 const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
-    {&FaultInjector::add_error_rule, 6},      {&FaultInjector::add_delay_rule, 5},
-    {&FaultInjector::add_late_write_rule, 4}, {&FaultInjector::block_uploads, 3},
-    {&FaultInjector::add_listing_rule, 2},    {&FaultInjector::add_body_rule, 2},
-    {&FaultInjector::refuse_connections, 2},  {&FaultInjector::add_network_fault, 4},
-    {&FaultInjector::pause_process, 4},       {&FaultInjector::pause_collector, 2},
-    {&FaultInjector::crash_process, 4},       {&FaultInjector::crash_all_processes, 1},
-    {&FaultInjector::shut_down_process, 2},   {&FaultInjector::start_duplicate, 2},
-    {&FaultInjector::shift_clock, 2},         {&FaultInjector::drop_member, 1},
-    {&FaultInjector::damage_manifest, 1},     {&FaultInjector::damage_metadata, 1},
-    {&FaultInjector::copy_head_in_place, 2},  {&FaultInjector::copy_pool, 1},
+    {&FaultInjector::add_error_rule, 6},
+    {&FaultInjector::add_delay_rule, 5},
+    {&FaultInjector::add_late_write_rule, 4},
+    {&FaultInjector::block_uploads, 3},
+    {&FaultInjector::add_listing_rule, 2},
+    {&FaultInjector::add_body_rule, 2},
+    {&FaultInjector::refuse_connections, 2},
+    {&FaultInjector::add_network_fault, 4},
+    {&FaultInjector::pause_process, 4},
+    {&FaultInjector::pause_collector, 2},
+    {&FaultInjector::crash_process, 4},
+    {&FaultInjector::crash_all_processes, 1},
+    {&FaultInjector::shut_down_process, 2},
+    {&FaultInjector::start_duplicate, 2},
+    {&FaultInjector::shift_clock, 2},
+    {&FaultInjector::drop_member, 1, false},
+    {&FaultInjector::damage_manifest, 1, false},
+    {&FaultInjector::damage_metadata, 1, false},
+    {&FaultInjector::copy_head_in_place, 2, false},
+    {&FaultInjector::copy_pool, 1, false},
 };
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster)
@@ -32,12 +42,23 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
       fault_mix_(draw_action_mix(random_, kFaults, draw_value(random_, {0.2, 0.5, 0.8}))) {}
 
 Task<> FaultInjector::run() {
+  return inject_faults(cluster_.get_scenario().fault_duration, draw_magnitude(random_, 0.7, 7));
+}
+
+Task<> FaultInjector::run_transient_faults(Duration duration) {
+  for (fault_mix_.clear(); fault_mix_.empty();) {
+    fault_mix_ = draw_action_mix(random_, kFaults, 0.5);
+    std::erase_if(fault_mix_, [](std::size_t index) { return !kFaults[index].is_transient; });
+  }
+  return inject_faults(duration, draw_magnitude(random_, 0.3, 3));
+}
+
+Task<> FaultInjector::inject_faults(Duration duration, double mean_interval_seconds) {
   Runtime& runtime = cluster_.get_runtime();
-  end_time_ = runtime.get_time() + cluster_.get_scenario().fault_duration;
-  const double mean_interval = draw_magnitude(random_, 0.7, 7);
+  end_time_ = runtime.get_time() + duration;
   while (true) {
     const Duration interval =
-        from_seconds(-mean_interval * std::log1p(-random_.generate_fraction()));
+        from_seconds(-mean_interval_seconds * std::log1p(-random_.generate_fraction()));
     co_await runtime.sleep_until(std::min(end_time_, runtime.get_time() + interval));
     if (runtime.get_time() >= end_time_) break;
     (this->*kFaults[draw_element(random_, fault_mix_)].inject)();
@@ -46,11 +67,13 @@ Task<> FaultInjector::run() {
   end_faults();
 }
 
-Task<> FaultInjector::wait_for_faulted_requests() {
-  while (cluster_.get_bucket().get_faulted_request_count() > 0) {
-    co_await cluster_.get_runtime().sleep_for(100ms);
-  }
-  if (!has_omitted_keys_) co_return;
+Task<> FaultInjector::wait_for_faulted_requests(LivenessChecker& liveness) {
+  co_await liveness.wait_for_collector("call_hangs", [this]() -> Task<std::string> {
+    if (cluster_.get_bucket().get_faulted_request_count() > 0) co_return "a store request";
+    if (cluster_.get_network().has_pending_request(end_time_)) co_return "a peer request";
+    co_return pending_drop_count_ > 0 ? "the drop of a member" : "";
+  });
+  if (!std::exchange(has_omitted_keys_, false)) co_return;
   for (const std::string& key : cluster_.get_bucket().list_keys("blobs/")) {
     if (!cluster_.get_bucket_checker().is_reachable(key))
       cluster_.get_history().unlisted_keys.insert(key);
@@ -167,11 +190,13 @@ void FaultInjector::drop_member() {
       restart_later(*server);
     });
   }
-  cluster_.get_runtime().spawn([=, this]() -> Task<> {
+  cluster_.get_runtime().spawn([=, this, end_time = end_time_]() -> Task<> {
     co_await cluster_.get_runtime().sleep_for(lease_ttl);
     const Result<Maintenance*> maintenance = co_await client->member->get_maintenance();
-    if (!maintenance || cluster_.get_time() >= end_time_) co_return;
+    if (!maintenance || cluster_.get_time() >= end_time) co_return;
+    ++pending_drop_count_;
     const auto result = co_await (*maintenance)->drop_member(name, /*is_dry_run=*/false);
+    --pending_drop_count_;
     recorder_.record_event("{} drops member={}: {}", client->get_name(), name,
                            result ? "ok" : format_as(result.error()));
     if (result) recorder_.record_probe(client->get_name(), "member_dropped");

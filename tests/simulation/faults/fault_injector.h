@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "simulation/checkers/liveness_checker.h"
 #include "simulation/faults/pool_copy.h"
 #include "simulation/simulated_cluster.h"
 
@@ -16,16 +17,22 @@ class FaultInjector {
   /// member has a running process, but requests that were stalled may still land.
   Task<> run();
 
+  /// The same for `duration`, at a higher rate, and without the faults that change an object or
+  /// drop a member.
+  Task<> run_transient_faults(Duration duration);
+
   /// After run(), waits until no request that a fault has affected can land any more.
-  Task<> wait_for_faulted_requests();
+  Task<> wait_for_faulted_requests(LivenessChecker& liveness);
 
  private:
   struct WeightedFault {
     void (FaultInjector::*inject)() = nullptr;
     std::size_t weight = 1;
+    bool is_transient = true;
   };
   static const std::vector<WeightedFault> kFaults;
 
+  Task<> inject_faults(Duration duration, double mean_interval_seconds);
   void add_error_rule();
   void add_delay_rule();
   void add_late_write_rule();
@@ -71,6 +78,7 @@ class FaultInjector {
   Recorder& recorder_;
   std::vector<std::size_t> fault_mix_;
   TimePoint end_time_;
+  std::size_t pending_drop_count_ = 0;
   bool has_omitted_keys_ = false;
   std::optional<PoolCopy> pool_copy_;
 };

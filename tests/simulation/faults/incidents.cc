@@ -6,25 +6,56 @@
 
 namespace blobpool::simulation {
 
+const std::map<std::string, Incidents::Procedure> Incidents::kProcedures = {
+    {"stopped_head_damaged", &Incidents::damage_stopped_head},
+    {"earlier_head_restored", &Incidents::restore_earlier_head},
+    {"dead_head_restamped", &Incidents::restamp_dead_head},
+    {"dead_writer_replaced", &Incidents::replace_dead_writer},
+    {"manifest_lost", &Incidents::lose_manifest},
+    {"blob_lost", &Incidents::lose_blob},
+    {"head_lost", &Incidents::lose_head},
+    {"part_erased", &Incidents::erase_part},
+    {"source_of_dead_follower_dropped", &Incidents::drop_source_of_dead_follower},
+    {"member_recreated", &Incidents::recreate_member},
+    {"rule_of_dead_follower_removed", &Incidents::remove_rule_of_dead_follower},
+    {"orphaned_parts_dropped", &Incidents::drop_most_orphaned_parts}};
+
 Task<> Incidents::run_random_incident() {
-  using NamedIncident = std::pair<std::string_view, Task<> (Incidents::*)()>;
-  const auto [name, run] = draw_value<NamedIncident>(
-      cluster_.get_random(),
-      {{"stopped_head_damaged", &Incidents::damage_stopped_head},
-       {"earlier_head_restored", &Incidents::restore_earlier_head},
-       {"dead_head_restamped", &Incidents::restamp_dead_head},
-       {"dead_writer_replaced", &Incidents::replace_dead_writer},
-       {"manifest_lost", &Incidents::lose_manifest},
-       {"blob_lost", &Incidents::lose_blob},
-       {"head_lost", &Incidents::lose_head},
-       {"part_erased", &Incidents::erase_part},
-       {"source_of_dead_follower_dropped", &Incidents::drop_source_of_dead_follower},
-       {"member_recreated", &Incidents::recreate_member},
-       {"orphaned_parts_dropped", &Incidents::drop_most_orphaned_parts}});
+  const std::string& selected = cluster_.get_scenario().incident;
+  if (selected.empty() && draw_boolean(cluster_.get_random(), 0.6)) co_return;
+  const auto& [name, run] = selected.empty() ? draw_element(cluster_.get_random(), kProcedures)
+                                             : *kProcedures.find(selected);
   co_await liveness_.resume_collector();
   recorder_.record_probe("operator", name);
   co_await (this->*run)();
   co_await liveness_.check_convergence();
+}
+
+Task<> Incidents::run_beside_faults(Task<> procedure) {
+  RandomGenerator& random = cluster_.get_random();
+  has_faults_ = draw_boolean(random, 0.7);
+  if (!has_faults_) co_return co_await std::move(procedure);
+  recorder_.record_probe("operator", "incident_beside_faults");
+  Runtime& runtime = cluster_.get_runtime();
+  // The repair of a head first waits 1.5 TTLs.
+  const Duration duration = draw_duration(random, 3s, 12s) +
+                            draw_value(random, {0, 2}) * cluster_.get_scenario().lease_ttl;
+  liveness_.set_fault_end_time(cluster_.get_time() + duration);
+  // A mutation of a damaged part would name its lost blob, and a reissue undoes a follower's drops.
+  workload_.start_steady_load(/*replaces_parts=*/history_.lost_keys.empty() &&
+                              history_.rolled_back_parts.empty());
+  const Future<bool> have_faults_ended(runtime);
+  runtime.spawn([=, this]() -> Task<> {
+    co_await faults_.run_transient_faults(duration);
+    workload_.stop();
+    have_faults_ended.set_value(true);
+  });
+  co_await runtime.sleep_for(draw_duration(random, 100ms, 3s));
+  co_await std::move(procedure);
+  co_await have_faults_ended.wait();
+  co_await liveness_.check_recovery();
+  co_await workload_.wait_for_clients(liveness_);
+  co_await faults_.wait_for_faulted_requests(liveness_);
 }
 
 Task<> Incidents::change_follow_rules() {
@@ -68,14 +99,8 @@ Task<> Incidents::replace_dead_writer() {
   co_await liveness_.check_recovery();
 }
 
-// The follower has shown a part, but could not commit it. It must recover it generations later.
-Task<> Incidents::drop_source_of_dead_follower() {
-  MemberScenario& source = draw_writer();
-  const std::vector<MemberScenario*> followers = co_await list_followers(source);
-  // The last member runs the collector.
-  const MemberScenario* collector = &cluster_.get_scenario().members.back();
-  if (followers.empty() || followers.front() == collector || &source == collector) co_return;
-  MemberScenario& follower = *followers.front();
+Task<std::string> Incidents::kill_with_pending_relink(MemberScenario& follower,
+                                                      MemberScenario& source) {
   Write write = make_insert();
   for (const Server* server : cluster_.list_running_servers(follower.name)) {
     bucket_.add_fault(
@@ -87,7 +112,29 @@ Task<> Incidents::drop_source_of_dead_follower() {
     std::ignore =
         co_await server->get_runtime().call(client.list_parts(kTables.front(), acknowledgement));
   }
-  const std::string disk = co_await liveness_.kill_member(follower);
+  co_return co_await liveness_.kill_member(follower);
+}
+
+// The follower must recover its pending relink before it applies the new configuration.
+Task<> Incidents::remove_rule_of_dead_follower() {
+  MemberScenario& source = draw_writer();
+  const std::vector<MemberScenario*> followers = co_await list_followers(source);
+  if (followers.empty()) co_return;
+  MemberScenario& follower = *followers.front();
+  const std::string disk = co_await kill_with_pending_relink(follower, source);
+  follower.follow_rules.clear();
+  cluster_.start_server(follower, disk);
+}
+
+// The follower must recover its pending relink generations later.
+Task<> Incidents::drop_source_of_dead_follower() {
+  MemberScenario& source = draw_writer();
+  const std::vector<MemberScenario*> followers = co_await list_followers(source);
+  // The last member runs the collector.
+  const MemberScenario* collector = &cluster_.get_scenario().members.back();
+  if (followers.empty() || followers.front() == collector || &source == collector) co_return;
+  MemberScenario& follower = *followers.front();
+  const std::string disk = co_await kill_with_pending_relink(follower, source);
   co_await liveness_.drop_member(source);
   const Generation last_generation = cluster_.get_generation() + (2 * kEvidenceWindow);
   co_await liveness_.wait_for_generations("collector_stuck", 2 * kEvidenceWindow, [&] {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "simulation/checkers/liveness_checker.h"
+#include "simulation/clients/workload.h"
+#include "simulation/faults/fault_injector.h"
 
 namespace blobpool::simulation {
 
@@ -8,9 +10,14 @@ namespace blobpool::simulation {
 /// from the converged state that a random run has left, and ends with every member running.
 class Incidents {
  public:
-  Incidents(SimulatedCluster& cluster, LivenessChecker& liveness)
-      : cluster_(cluster), liveness_(liveness) {}
+  using Procedure = Task<> (Incidents::*)();
+  static const std::map<std::string, Procedure> kProcedures;
 
+  Incidents(SimulatedCluster& cluster, LivenessChecker& liveness, FaultInjector& faults,
+            Workload& workload)
+      : cluster_(cluster), liveness_(liveness), faults_(faults), workload_(workload) {}
+
+  /// Runs the scenario's incident, or else a random one in some runs.
   Task<> run_random_incident();
   /// Changes a member's rules at run time, and restarts it with its unchanged configuration.
   Task<> change_follow_rules();
@@ -25,6 +32,7 @@ class Incidents {
   Task<> lose_head();
   Task<> erase_part();
   Task<> drop_source_of_dead_follower();
+  Task<> remove_rule_of_dead_follower();
   Task<> recreate_member();
   Task<> drop_most_orphaned_parts();
 
@@ -36,11 +44,17 @@ class Incidents {
   /// An insert into the first table, with a new name and new content.
   Write make_insert(std::size_t byte_count = 100);
   static InsertStep& get_insert(Write& write) { return std::get<InsertStep>(write.steps.front()); }
+  /// Kills `follower` once it has shown a part of `source` that it could not commit. Returns its
+  /// disk.
+  Task<std::string> kill_with_pending_relink(MemberScenario& follower, MemberScenario& source);
   /// Deletes the object, or inverts all its bytes.
   void lose_object(const std::string& key);
   /// True if every member answers peers, as a repair and an erasure require.
   [[nodiscard]] bool has_all_endpoints() const;
-  /// Repeats `call` on a running member until it succeeds.
+  /// In most runs, runs clients and injects random transient faults while `procedure` runs, and
+  /// checks the recovery from them.
+  Task<> run_beside_faults(Task<> procedure);
+  /// Repeats `call` on a running member until it succeeds, beside faults.
   Task<> run_maintenance(std::string check, std::function<Task<Status>(Maintenance&)> call);
   Task<RepairReport> repair_pool();
   /// Repairs the pool in half of the runs that allow it, and otherwise returns false.
@@ -54,9 +68,12 @@ class Incidents {
 
   SimulatedCluster& cluster_;
   LivenessChecker& liveness_;
+  FaultInjector& faults_;
+  Workload& workload_;
   Recorder& recorder_ = cluster_.get_recorder();
   PoolHistory& history_ = cluster_.get_history();
   emulator::SimulatedBucket& bucket_ = cluster_.get_bucket();
+  bool has_faults_ = false;
   std::uint64_t insert_count_ = 0;
 };
 

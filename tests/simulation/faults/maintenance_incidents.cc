@@ -57,14 +57,22 @@ Task<> Incidents::erase_part() {
   };
   co_await liveness_.delete_snapshots();
   co_await drop_parts(member, {get_insert(erased).name});
+  // A mutation of a replica would keep the bytes.
+  co_await liveness_.wait_until_converged();
 
   if (!has_all_endpoints() || draw_boolean(cluster_.get_random(), 0.3)) {
     co_return co_await liveness_.wait_for_generations(
         "dropped_bytes_remain", kErasureGenerationCount + liveness_.get_reclamation_bound(),
         find_content);
   }
-  co_await run_maintenance("erasure_failed", [](Maintenance& maintenance) -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await maintenance.collect_garbage({.is_erasure = true}));
+  co_await run_maintenance("erasure_failed", [this](Maintenance& maintenance) -> Task<Status> {
+    const auto result = co_await maintenance.collect_garbage({.is_erasure = true});
+    // A fault can stop a member, and can leave the snapshot of a void batch.
+    if (has_faults_ && has_error(result, ErrorCode::conflict)) {
+      co_await liveness_.delete_snapshots();
+      co_return make_error(ErrorCode::not_mounted, "{}", result.error().message);
+    }
+    CO_RETURN_IF_ERROR(result);
     co_return Status();
   });
   if (const std::string location = find_content(); !location.empty()) {
@@ -89,9 +97,10 @@ bool Incidents::has_all_endpoints() const {
 
 Task<> Incidents::run_maintenance(std::string check,
                                   std::function<Task<Status>(Maintenance&)> call) {
-  return liveness_.wait_for_collector(
+  return run_beside_faults(liveness_.wait_for_collector(
       std::move(check), [this, call = std::move(call)]() -> Task<std::string> {
         const std::vector<Server*> servers = cluster_.list_running_servers();
+        if (servers.empty()) co_return "no process runs";
         const auto maintenance =
             co_await draw_element(cluster_.get_random(), servers)->member->get_maintenance();
         if (!maintenance) co_return format_as(maintenance.error());
@@ -100,7 +109,7 @@ Task<> Incidents::run_maintenance(std::string check,
         if (!status.error().is_transient())
           recorder_.report_violation("permanent_error_in_maintenance", "{}", status.error());
         co_return format_as(status.error());
-      });
+      }));
 }
 
 Task<RepairReport> Incidents::repair_pool() {

@@ -32,8 +32,12 @@ Duration PoolHistory::get_total_clock_error() const {
 }
 
 bool PoolHistory::is_explained_by_damage(const Error& error, const CallStart& start) const {
+  const auto is_named = [&](const std::string& key) {
+    return key.starts_with("blobs/") && error.message.contains(key);
+  };
   // A call can join the load of a manifest that began up to a request timeout earlier.
-  return error.code == ErrorCode::corrupt && start.time - 10s <= damage_end;
+  return error.code == ErrorCode::corrupt &&
+         (start.time - 10s <= damage_end || std::ranges::any_of(lost_keys, is_named));
 }
 
 CallStart PoolHistory::begin_call(const ProcessHistory& process, WallTime now) const {

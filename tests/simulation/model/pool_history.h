@@ -71,6 +71,8 @@ struct NamespaceHistory {
   std::map<NamespaceId, std::vector<FollowRule>> rules_at_retirement;
   /// What clients have observed. No later read may show less.
   RefState observed;
+  /// When a repair replaced `states`.
+  WallTime rebuilt_at;
 
   [[nodiscard]] StateIndex get_last_index() const { return states.size() - 1; }
   [[nodiscard]] Sequence get_sequence() const { return states.back().sequence; }
@@ -146,8 +148,13 @@ struct PoolHistory {
 
   /// The objects that a fault has removed or damaged for good.
   std::set<std::string> lost_keys;
+  /// The part that has lost a blob, and so is unreadable after its drop too.
+  RefName damaged_part;
   /// Only these refs may name a lost object.
   RefSet refs_before_loss;
+  /// The parts whose insert or drop the restore of an earlier head has undone. A follower shows
+  /// either outcome until it converges.
+  std::set<std::string> rolled_back_parts;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
   /// When a fault last affected a message, by the addresses of its sender and receiver.

@@ -1,6 +1,8 @@
 // Namespaces that are large enough to name each other's runs.
 
 #include "member_test_support.h"
+#include "refs/log/log_reader.h"
+#include "refs/state/namespace_memory.h"
 #include "support/log_limits.h"
 
 namespace blobpool {
@@ -200,23 +202,30 @@ TEST_F(SharedRunsTest, SnapshotCopiesFewRefsAndKeepsItsBlobsUntilItIsDeleted) {
   expect_reclamation(writer);
 }
 
-TEST(CheckpointAdoptionTest, ListingsSucceedWhileBatchesOverflowTheRecentLog) {
-  MemberFixture fixture({.gc_grace = 2s}, 1, {.latency = emulator::LatencyProfile::make_s3()});
-  fixture.tuning.log_limits = make_small_log_limits(4096);
-  fixture.tuning.log_limits.recent_log_size = 1;
-  Member& writer = *fixture.start_process({.name = "writer"}).member;
-  ASSERT_TRUE(fixture.time.run(writer.wait_until_live(30s)));
-  const TimePoint end_time = fixture.time.get_time() + 60s;
-  const Status status = fixture.time.run(
-      run_in_parallel(fixture.runtime, 3, 3, [&](std::size_t client) -> Task<Status> {
-        for (int index = 0; fixture.time.get_time() < end_time; ++index) {
-          CO_RETURN_IF_ERROR(co_await testing::insert_part(
-              writer, "t", fmt::format("{}_{}", index, client), make_files("a")));
-          if (client == 0) CO_RETURN_IF_ERROR(co_await writer.list_parts("t", {}));
-        }
-        co_return Status();
-      }));
-  EXPECT_TRUE(status) << format_as(status.error());
+TEST_F(SharedRunsTest, CheckpointAdoptionReadsTheBatchesThatMemoryHasEvicted) {
+  insert_parts(0, 200);
+  Head head = read_member_head(fixture, "writer").head;
+  const Head adopted_head = head;
+  ASSERT_TRUE(head.checkpoint.directory);
+  insert_parts(200, 20);
+  const Head later_head = read_member_head(fixture, "writer").head;
+
+  const std::unique_ptr<Pool> pool = open_pool(fixture);
+  NamespaceMemory memory(*pool, {.recent_log_size = 1}, {});
+  ASSERT_TRUE(fixture.time.run(read_batches(*pool, later_head, Sequence(), {},
+                                            [&](Batch batch, Bytes encoded) -> Task<Status> {
+                                              EXPECT_TRUE(memory.apply_batch(batch, encoded));
+                                              co_return Status();
+                                            })));
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .access_key = "main", .delay = 20ms});
+  fixture.runtime.spawn([&]() -> Task<> {
+    co_await fixture.runtime.sleep_for(10ms);
+    head = later_head;
+  });
+  EXPECT_TRUE(fixture.time.run(memory.adopt_checkpoint(head)));
+  EXPECT_TRUE(memory.has_checkpoint(adopted_head));
+  EXPECT_EQ(memory.get_state().refs.count_refs(), names.size());
+  fixture.time.stop();
 }
 
 TEST_F(SharedRunsTest, PacksOfAnUnreadableHeadAreKept) {

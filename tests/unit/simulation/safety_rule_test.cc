@@ -22,6 +22,13 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
     scenario.store_node_period = 3s;
     scenario.fault_duration = 4 * scenario.lease_ttl;
   }
+  const std::map<SafetyRule, std::string> incidents = {
+      {SafetyRule::catch_up_before_rule_change, "rule_of_dead_follower_removed"},
+      {SafetyRule::collector_compares_histories, "earlier_head_restored"},
+      {SafetyRule::probe_reused_blobs, "blob_lost"},
+      {SafetyRule::retain_dropped_sources, "source_of_dead_follower_dropped"},
+      {SafetyRule::verdict_asks_followers, "dead_head_restamped"}};
+  if (incidents.contains(rule)) scenario.incident = incidents.at(rule);
   return scenario;
 }
 
