@@ -84,7 +84,7 @@ and a second period of transient faults. The first 170,000 such seeds found:
 |---|---|
 | A repair copied a ref whose blob only a follower's head carried. | 1 or 2 |
 | The collector deleted the blob of a ref that a slow repair had copied. | 1 |
-| A repair replayed a void batch that had been spilled with its predecessors, and lost the part that it dropped. | 1 |
+| A repair replayed a void or uncommitted batch that had been spilled with its predecessors, and lost the part that it dropped. | 1 |
 | A restored source that no peer reaches missed a follower's report, and looked again after 10 minutes. | 2 |
 | A repeated `promote` could not complete a handover once the new writer had handed its tables on. A checker had excused that `conflict`. | 1 or 2 |
 

@@ -18,8 +18,8 @@ std::vector<Batch> decode_batches(const Bytes& segment) {
   return batches;
 }
 
-/// By last sequence. A batch that has a segment to itself may have been uploaded for a head write
-/// that failed, so it counts only if another batch continues from it.
+/// By last sequence. The last batch of a segment may have been uploaded for a head write that
+/// failed or became void, so a batch counts only if another continues from it.
 std::map<Sequence, Batch> select_committed_batches(const std::vector<Bytes>& segments) {
   std::set<std::uint64_t> continued_checksums;
   for (const Bytes& segment : segments) {
@@ -28,17 +28,11 @@ std::map<Sequence, Batch> select_committed_batches(const std::vector<Bytes>& seg
   }
   std::map<Sequence, Batch> batches;
   for (const Bytes& segment : segments) {
-    const std::vector<Bytes> encoded = decode_segment(segment).value_or({});
-    if (encoded.size() == 1 && !continued_checksums.contains(get_chain_checksum(encoded.front())))
-      continue;
-    for (const Batch& batch : decode_batches(segment))
-      batches.emplace(batch.get_last_sequence(), batch);
-  }
-  // A segment can also end with a batch that became void. Its successor continues from an earlier
-  // one.
-  for (auto entry = batches.end(); entry != batches.begin();) {
-    --entry;
-    batches.erase(batches.upper_bound(entry->second.get_previous_sequence()), entry);
+    for (const Bytes& encoded : decode_segment(segment).value_or({})) {
+      if (!continued_checksums.contains(get_chain_checksum(encoded))) continue;
+      if (const Result<Batch> batch = decode_batch(encoded))
+        batches.emplace(batch->get_last_sequence(), *batch);
+    }
   }
   return batches;
 }

@@ -240,7 +240,7 @@ TEST_F(RepairTest, CollectorKeepsTheBlobsOfARefThatASlowRepairHasCopied) {
   EXPECT_THAT(report.get_value().value().rebuilt_blobs, IsEmpty());
 }
 
-TEST_F(RepairTest, VoidBatchInASegmentIsNotReplayed) {
+TEST_F(RepairTest, VoidOrUncommittedBatchInASegmentIsNotReplayed) {
   stop(*writer);
   const std::string id = get_namespace_id("writer");
   bucket.delete_key("heads/" + id);
@@ -254,9 +254,11 @@ TEST_F(RepairTest, VoidBatchInASegmentIsNotReplayed) {
                                     .previous_checksum = get_chain_checksum(first),
                                     .transactions = {{.sequence = 3}},
                                     .gap_length = 1});
-  const Bytes fourth = encode_batch({.generation = 1,
-                                     .previous_checksum = get_chain_checksum(third),
-                                     .transactions = {{.sequence = 4}}});
+  const Bytes fourth = encode_batch(
+      {.generation = 1,
+       .previous_checksum = get_chain_checksum(third),
+       .transactions = {
+           {.sequence = 4, .follow_rules = StoredFollowRules{.current = {{"follower"}}}}}});
   for (const Bytes& segment :
        {encode_segment(std::array{first, voided}), encode_segment(std::array{third, fourth})}) {
     bucket.put_body(make_log_key(NamespaceId{std::stoull(id, nullptr, 16)},
