@@ -30,7 +30,8 @@ also waits for the head write in flight.
 
 Starting with the uploads doubles the latency of small inserts beside large ones. The chosen delay is the
 pack's size over a running median of the transfer rate, and leaves them a longer tail only. The early
-hedge gains 6 to 11 ms for a second PUT per commit, which is not worth its price.
+hedge gains 6 to 11 ms for a second PUT per commit, which is not worth its price. A lone upload under 4 MiB
+has no delay, because its transfer is shorter than a head write.
 
 Not built: staged transactions outside the log, which would let later batches overtake a slow one. Their
 order would be unknown to a judge, and every reader of the log would need a second path.

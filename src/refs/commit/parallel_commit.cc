@@ -39,9 +39,10 @@ Duration ParallelCommitPolicy::get_transfer_time(std::uint64_t size) const {
   return from_seconds(static_cast<double>(size) / transfer_rate_);
 }
 
-std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size) const {
+std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t size,
+                                                               bool is_alone) const {
   if (is_suspended()) return std::nullopt;
-  return get_transfer_time(size);
+  return is_alone && size < kMinMeasuredSize ? 0s : get_transfer_time(size);
 }
 
 bool ParallelCommitPolicy::can_commit_beside(const UploadList& own_uploads,

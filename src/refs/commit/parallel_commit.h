@@ -23,8 +23,8 @@ class ParallelCommitPolicy {
  public:
   ParallelCommitPolicy(Runtime& runtime, const Lease& lease) : runtime_(runtime), lease_(lease) {}
 
-  /// See WritePin::get_commit_delay().
-  [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t size) const;
+  /// See WritePin::get_commit_delay(). `is_alone` means that no other upload is pending.
+  [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t size, bool is_alone) const;
   /// Whether a commit may run beside its `own_uploads`, which are among the member's
   /// `pending_uploads`. False if any of those is overdue, or if other writes have a backlog.
   [[nodiscard]] bool can_commit_beside(const UploadList& own_uploads,

@@ -42,7 +42,8 @@ void Pin::add_upload(std::shared_ptr<const PackUpload> upload) {
 }
 
 std::optional<Duration> Pin::get_commit_delay(std::uint64_t size) const {
-  return pin_set_->parallel_commit_policy_.get_commit_delay(size);
+  return pin_set_->parallel_commit_policy_.get_commit_delay(size,
+                                                            pin_set_->pending_uploads_.size() <= 1);
 }
 
 UploadList Pin::get_pending_uploads() const {

@@ -91,6 +91,17 @@ TEST_F(ParallelCommitTest, CommitThatQueuedBehindARetractedBatchFollowsItsUpload
   EXPECT_TRUE(second_result.get_value());
 }
 
+TEST_F(ParallelCommitTest, OnlyALoneSmallUploadIsStagedBeforeItsExpectedTransferTime) {
+  stall_uploads();
+  const auto measure_staging = [&](char content) {
+    const TimePoint start_time = fixture.runtime.get_time();
+    staged = stage_files(make_files(std::string(3 * kMiB, content)));
+    return fixture.runtime.get_time() - start_time;
+  };
+  EXPECT_LT(measure_staging('y'), 10ms);
+  EXPECT_GT(measure_staging('z'), 30ms);
+}
+
 TEST_F(ParallelCommitTest, HeadListsAPackOfSeveralCommitsOnce) {
   stall_uploads();
   staged = stage_files(files);
