@@ -1,5 +1,7 @@
 #include "fuse/mount.h"
 
+#include <pwd.h>
+
 #include <boost/asio/system_executor.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_future.hpp>
@@ -143,6 +145,16 @@ class ThreadedMount final : public Mount, public HandoverListener {
 };
 
 }  // namespace
+
+Result<uid_t> find_user_id(const std::string& name) {
+  constexpr std::size_t kMaxEntrySize = 64 * kKiB;
+  std::string buffer(kMaxEntrySize, '\0');
+  passwd entry{};
+  passwd* user = nullptr;
+  ::getpwnam_r(name.c_str(), &entry, buffer.data(), buffer.size(), &user);
+  if (user != nullptr) return user->pw_uid;
+  return make_error(ErrorCode::invalid_argument, "mount_user={:?} does not exist", name);
+}
 
 Result<std::unique_ptr<Mount>> Mount::start(Member& member, MountOptions options) {
   RETURN_IF_ERROR(prepare_mount_point(options.directory));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -19,6 +21,9 @@ struct MountOptions {
   /// The name of a user who may use the mount besides this process's, or empty.
   std::string other_user;
 };
+
+/// Fails with `invalid_argument` if the user does not exist.
+Result<uid_t> find_user_id(const std::string& name);
 
 struct CallStatistics {
   std::uint64_t count = 0;

@@ -1,7 +1,5 @@
 #include "fuse/session.h"
 
-#include <pwd.h>
-
 #include <array>
 
 #include "fuse/mount_point.h"
@@ -39,10 +37,7 @@ Status Session::mount_directory() {
   std::string program = "blobpool";
   std::string mount_options = "-ofsname=blobpool,subtype=blobpool,noatime";
   if (const std::string& name = context_.options.other_user; !name.empty()) {
-    const passwd* user = ::getpwnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): the only call.
-    if (user == nullptr)
-      return make_error(ErrorCode::invalid_argument, "mount_user={:?} does not exist", name);
-    context_.other_user = user->pw_uid;
+    ASSIGN_OR_RETURN(context_.other_user, find_user_id(name));
     mount_options += ",allow_other";
   }
   std::array words{program.data(), mount_options.data()};

@@ -93,6 +93,7 @@ Status DaemonOptions::validate() const {
                       "TLS needs both --tls-certificate and --tls-key");
   }
   if (!member.advertised_url.empty()) RETURN_IF_ERROR(http::parse_origin(member.advertised_url));
+  if (!mount_user.empty()) RETURN_IF_ERROR(fuse::find_user_id(mount_user));
   if (!clickhouse.url.empty()) {
     RETURN_IF_ERROR(http::parse_origin(clickhouse.url));
     if (mount_directory.empty()) {

@@ -97,6 +97,7 @@ def test_flags_override_the_file(check_configuration):
         ('"dashboard-token"', "true-dashboard-token", "member.toml:10"),
         ("read-only = true", "readonly = true", 'member.toml:16: "readonly"'),
         ('secret-key = "reports-secret"', "", "secret key"),
+        ("no-gc = true", 'mount-user = "no such user"', 'mount_user="no such user" does not exist'),
         ("no-gc = true", 'tls-key = "key.pem"', "--tls-certificate"),
         ("# A replica.", "[serve]", '"serve"'),
     ],
