@@ -148,7 +148,10 @@ class Member {
   virtual Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) = 0;
 
   /// From the first call on, the member keeps a handle for every part in memory.
-  virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() = 0;
+  /// With `parse_table_id`, a feed omits the table of a dropped member while another table has its
+  /// name. The value of the first call applies to all feeds.
+  virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(TableIdParser parse_table_id) = 0;
+  Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() { return open_part_feed(nullptr); }
 
   /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
   /// bytes. Restoring it makes its tables equal to it: atomically, or above 100,000 differing parts

@@ -43,10 +43,11 @@ api::ClickHouseStatusDocument SchemaAgent::get_status() const {
 }
 
 Task<> SchemaAgent::follow_feed(Member& member) {
-  Result<std::shared_ptr<PartFeed>> feed = co_await member.open_part_feed();
+  Result<std::shared_ptr<PartFeed>> feed =
+      co_await member.open_part_feed(filesystem::parse_table_uuid);
   while (!feed) {
     co_await runtime_.sleep_for(kReconnectInterval);
-    feed = co_await member.open_part_feed();
+    feed = co_await member.open_part_feed(filesystem::parse_table_uuid);
   }
   while (!runtime_.is_stopped()) {
     const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);

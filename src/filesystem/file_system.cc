@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "filesystem/clickhouse/ref_names.h"
 #include "filesystem/content/retry.h"
 #include "filesystem/tree/part_layout.h"
 #include "gateway/object_mapping.h"
@@ -38,8 +39,9 @@ std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,
                               std::unique_ptr<FileSystem>& result) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartFeed> feed,
-                      co_await retry_while_transient(runtime, "mount_waits_for_member",
-                                                     [&] { return member.open_part_feed(); }));
+                      co_await retry_while_transient(runtime, "mount_waits_for_member", [&] {
+                        return member.open_part_feed(parse_table_uuid);
+                      }));
   const MemberStatus status = co_await member.get_status();
   result = std::make_unique<FileSystem>(runtime, member, status.name, feed, options);
   runtime.spawn(result->contents_.cache.serve_eviction_requests(feed));

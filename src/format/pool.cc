@@ -49,6 +49,11 @@ Bytes encode_pool_state(const PoolState& state) {
     entry.set_collected_sequence(registration.collected_sequence);
     entry.set_is_dropped(registration.is_dropped);
   }
+  for (const auto& [namespace_id, name] : state.former_members) {
+    proto::Registration& entry = *message.add_former_members();
+    entry.set_name(name);
+    entry.set_namespace_id(std::to_underlying(namespace_id));
+  }
   message.set_collector_state(state.collector_state.get_view());
   message.set_backup_state(state.backup_state.get_view());
   message.set_revision(state.revision);
@@ -71,6 +76,9 @@ Result<PoolState> decode_pool_state(const Bytes& object) {
     state.registrations.push_back({entry.name(), NamespaceId{entry.namespace_id()},
                                    entry.generation(), entry.collected_sequence(),
                                    entry.is_dropped()});
+  }
+  for (const proto::Registration& entry : message.former_members()) {
+    state.former_members.emplace(NamespaceId{entry.namespace_id()}, entry.name());
   }
   state.backup_state = Bytes(message.backup_state());
   state.gc_grace = Duration(message.gc_grace_ns());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,9 @@ struct PoolState {
   Duration gc_grace{};
   /// A BackupState. Empty unless the pool is a backup.
   Bytes backup_state;
+  /// The names of the removed registrations. Their refs can remain on followers, and a handover
+  /// covers those by name.
+  std::map<NamespaceId, std::string> former_members;
 
   /// Both return nullptr if there is no match. The first returns the newest registration.
   [[nodiscard]] const Registration* find_registration(std::string_view name) const;

@@ -222,9 +222,10 @@ Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Du
       call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout));
 }
 
-Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed() {
-  return call_services<std::shared_ptr<PartFeed>>([](Services& services) {
-    return blobpool::open_part_feed(*services.request_services, services.part_tracker);
+Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed(TableIdParser parse_table_id) {
+  return call_services<std::shared_ptr<PartFeed>>([=](Services& services) {
+    return blobpool::open_part_feed(*services.request_services, services.part_tracker,
+                                    parse_table_id);
   });
 }
 

@@ -30,7 +30,7 @@ class MemberCore : public Member {
   Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table, std::string part,
                                                             ReadOptions options) override;
   Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) override;
-  Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() override;
+  Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(TableIdParser parse_table_id) override;
   Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
                                              std::string idempotency_key) override;
   Task<Result<RestoreResult>> restore_snapshot(std::string name, std::string idempotency_key,

@@ -1,6 +1,7 @@
 #include "replication/handover_client.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "format/proto_conversion.h"
 #include "refs/head/fence.h"
@@ -116,7 +117,9 @@ Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, Handover
     if (current.head.state != HeadState::retired) {
       co_return co_await fence_with_handover(pool, std::move(current), request, options);
     }
-  } else if (!std::ranges::contains(request.known.handovers, request.old_writer,
+  } else if (!std::ranges::contains(state.former_members | std::views::values,
+                                    request.old_writer) &&
+             !std::ranges::contains(request.known.handovers, request.old_writer,
                                     &Handover::new_writer) &&
              !std::ranges::contains(request.known.handovers, request.old_writer,
                                     &Handover::old_writer)) {

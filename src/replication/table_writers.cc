@@ -11,6 +11,10 @@ std::string TableWriters::get_origin_name(NamespaceId origin) const {
   if (const Registration* registration = pool_state_->find_registration(origin)) {
     return registration->name;
   }
+  if (const auto former = pool_state_->former_members.find(origin);
+      former != pool_state_->former_members.end()) {
+    return former->second;
+  }
   for (const Handover& handover : summary_.get_handover_set().get_handovers()) {
     if (handover.old_namespace_id == origin) return handover.old_writer;
     if (handover.new_namespace_id == origin) return handover.new_writer;
@@ -42,6 +46,16 @@ bool TableWriters::is_live_origin(const std::string& table, NamespaceId origin) 
                                          : pool_state_->find_registration(*successor);
   return registration != nullptr && !registration->is_dropped &&
          registration == pool_state_->find_registration(registration->name);
+}
+
+std::optional<std::string> TableWriters::find_other_writer(const std::string& table) const {
+  const auto vector = summary_.get_version_vectors().find(table);
+  if (vector == summary_.get_version_vectors().end()) return std::nullopt;
+  for (const NamespaceId origin : vector->second | std::views::keys) {
+    std::string writer = get_writer(table, origin);
+    if (writer != own_name_ && is_live_origin(table, origin)) return writer;
+  }
+  return std::nullopt;
 }
 
 bool TableWriters::is_own_origin(const std::string& table, NamespaceId origin) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,13 +23,15 @@ class TableWriters {
                const std::string& own_name)
       : summary_(summary), pool_state_(std::move(pool_state)), own_name_(own_name) {}
 
-  /// The member's name, or the id as text if the pool has forgotten the name.
+  /// The member's name, or the id as text if the pool's state lacks it.
   [[nodiscard]] std::string get_origin_name(NamespaceId origin) const;
   /// The member that writes `table` in place of `origin`, or else `origin` itself.
   [[nodiscard]] std::string get_writer(const std::string& table, NamespaceId origin) const;
   [[nodiscard]] std::set<std::string> get_writers(const std::string& table) const;
   /// False if the member that get_writer() names has been dropped from the pool.
   [[nodiscard]] bool is_live_origin(const std::string& table, NamespaceId origin) const;
+  /// A writer of `table` that is in the pool, and is not this member.
+  [[nodiscard]] std::optional<std::string> find_other_writer(const std::string& table) const;
   /// True if this member counts as the origin of the refs that `origin` put in `table`.
   [[nodiscard]] bool is_own_origin(const std::string& table, NamespaceId origin) const;
   /// The known tables that `handover` covers, and that this member writes.

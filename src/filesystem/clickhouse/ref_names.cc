@@ -41,6 +41,10 @@ std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                        fields.size() > 3};
 }
 
+std::string parse_table_uuid(const PartHandle& part) {
+  return parse_clickhouse_ref(part.get_table(), part.get_info()).value_or(ClickHouseRef()).uuid;
+}
+
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file) {
   return fmt::format(
       "{}.{}", absl::StrReplaceAll(unescape_file_name(database_file), {{"%", "%25"}, {".", "%2E"}}),

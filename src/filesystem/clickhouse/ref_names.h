@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "blobpool/part.h"
+#include "blobpool/part_feed.h"
 #include "format/table_definition.h"
 
 // ClickHouse's table `t` in database `d` is the pool table `d.t`. Its refs are kDefinitionRef, and
@@ -42,6 +42,8 @@ struct ClickHouseRef {
 /// Returns nullopt unless ClickHouse wrote the ref through a mount.
 std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                                                   const PartInfo& part);
+/// A TableIdParser.
+std::string parse_table_uuid(const PartHandle& part);
 
 /// The inverses of parse_clickhouse_ref(). Both names are escaped as in ClickHouse's file names.
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file);

@@ -23,7 +23,8 @@ void trim_history(proto::CollectorState& collector) {
 
 /// Lets the heads trim what the index covers, and removes the members that it no longer covers.
 void update_registrations(const proto::PublishedIndex& index, const HeadSet& heads,
-                          std::vector<Registration>& registrations) {
+                          PoolState& state) {
+  std::vector<Registration>& registrations = state.registrations;
   for (const proto::LogCursor& cursor : index.cursors()) {
     const NamespaceId id{cursor.namespace_id()};
     const auto registration = std::ranges::find(registrations, id, &Registration::namespace_id);
@@ -33,7 +34,9 @@ void update_registrations(const proto::PublishedIndex& index, const HeadSet& hea
       return member.head.namespace_id == id &&
              !is_in_window(member.head.generation, index.generation());
     });
-    if (cursor.is_retired() && has_left_window) registrations.erase(registration);
+    if (!cursor.is_retired() || !has_left_window) continue;
+    state.former_members.emplace(id, registration->name);
+    registrations.erase(registration);
   }
 }
 
@@ -58,7 +61,7 @@ Status publish_round(const RoundOutcome& outcome, const HeadSet& heads, State& s
       pending.erase(std::ranges::remove_if(pending, is_refused).begin(), pending.end());
     }
     pending.Add(outcome.deletes.begin(), outcome.deletes.end());
-    update_registrations(*outcome.index, heads, state.pool.registrations);
+    update_registrations(*outcome.index, heads, state.pool);
     return {};
   }
   BLOBPOOL_ASSERT(outcome.deletes.empty());

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "format/table_definition.h"
 #include "member/catalog.h"
 #include "member/commit.h"
 #include "member/conflicts.h"
@@ -92,7 +93,8 @@ class PartTracker::Feed final : public PartFeed {
   Condition evictions_changed_{services_.runtime};
 };
 
-PartTracker::PartTracker(const CommitServices& services) : services_(services) {
+PartTracker::PartTracker(const CommitServices& services, TableIdParser parse_table_id)
+    : services_(services), definitions_(parse_table_id) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   memory.set_transaction_observer([this](const Transaction* transaction) {
     if (transaction != nullptr) {
@@ -143,7 +145,7 @@ void PartTracker::apply_transaction(const Transaction& transaction) {
     put_part(relocation.previous.get_name(), relocation.get_result().ref, changed);
   }
   if (!transaction.handovers.empty()) add_ownership_changes(changed);
-  publish_changes(changed);
+  publish_changes(std::move(changed));
 }
 
 Task<Status> PartTracker::reconcile_with_state() {
@@ -178,7 +180,7 @@ Status PartTracker::try_reconcile(RefReader& reader) {
   }
   evidence_ = services_.own_namespace.get_commit_queue()->get_lease().get_head().generation;
   add_ownership_changes(changed);
-  publish_changes(changed);
+  publish_changes(std::move(changed));
   return {};
 }
 
@@ -228,6 +230,21 @@ void PartTracker::add_ownership_changes(ChangedNames& changed) const {
   }
 }
 
+void PartTracker::add_definition_changes(ChangedNames& changed) {
+  for (const RefName& name : changed | std::views::keys) {
+    if (name.second != kTableDefinitionRef) continue;
+    const auto [begin, end] = parts_.equal_range(name);
+    if (!definitions_.update_table(services_.follower.get_table_writers(), name.first,
+                                   {begin, end}))
+      continue;
+    for (auto part = parts_.lower_bound(RefName(name.first, ""));
+         part != parts_.end() && (*part)->get_table() == name.first; ++part) {
+      if ((*part)->is_visible == definitions_.is_superseded(**part))
+        changed.try_emplace((*part)->get_name());
+    }
+  }
+}
+
 // The member's own ref hides any other. A conflict of others is a part without a version, which
 // cannot be opened.
 std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& name,
@@ -240,7 +257,7 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     const PartPointer part = *entry;
     if (std::exchange(part->is_visible, false)) previous = part;
     entry = part->get_info().is_conflicted ? parts_.erase(entry) : std::next(entry);
-    if (part->get_info().is_conflicted) continue;
+    if (part->get_info().is_conflicted || definitions_.is_superseded(*part)) continue;
     refs.push_back({.content_hash = part->get_info().content_hash, .version = part->get_version()});
     if (writers.is_own_origin(name.first, part->get_version().origin)) selected = part;
   }
@@ -262,7 +279,8 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
   return VisibleChange{selected, false, is_own};
 }
 
-void PartTracker::publish_changes(const ChangedNames& changed) {
+void PartTracker::publish_changes(ChangedNames changed) {
+  add_definition_changes(changed);
   VisibleTransaction transaction;
   for (const auto& [name, previous] : changed) {
     if (auto change = select_visible_part(name, previous))
@@ -291,9 +309,10 @@ Task<> PartTracker::maintain_pins() {
 }
 
 Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
-                                                       std::shared_ptr<PartTracker>& tracker) {
+                                                       std::shared_ptr<PartTracker>& tracker,
+                                                       TableIdParser parse_table_id) {
   CO_RETURN_IF_ERROR(services.own_namespace.get_live_state());
-  if (!tracker) tracker = std::make_shared<PartTracker>(services);
+  if (!tracker) tracker = std::make_shared<PartTracker>(services, parse_table_id);
   CO_RETURN_IF_ERROR(co_await tracker->reconcile_with_state());
   co_return tracker->open_feed();
 }

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "member/feed/tracked_part.h"
+#include "member/feed/current_definitions.h"
 
 namespace blobpool {
 
@@ -10,7 +10,7 @@ namespace blobpool {
 /// whose handles are still held. It exists from the first feed until the member stops.
 class PartTracker {
  public:
-  explicit PartTracker(const CommitServices& services);
+  PartTracker(const CommitServices& services, TableIdParser parse_table_id);
 
   /// The member must be live.
   std::shared_ptr<PartFeed> open_feed();
@@ -44,12 +44,14 @@ class PartTracker {
   PartPointer add_part(const std::string& table, PartInfo info, const Ref& ref);
   void drop_part(const PartPointer& part, ChangedNames& changed);
   void add_ownership_changes(ChangedNames& changed) const;
+  void add_definition_changes(ChangedNames& changed);
   std::optional<VisibleChange> select_visible_part(const RefName& name, PartPointer previous);
-  void publish_changes(const ChangedNames& changed);
+  void publish_changes(ChangedNames changed);
   Task<> maintain_pins();
 
   const CommitServices& services_;
   absl::btree_multiset<PartPointer, NameOrder> parts_;
+  CurrentDefinitions definitions_;
   std::vector<std::weak_ptr<TrackedPart>> dropped_parts_;
   std::vector<std::weak_ptr<Feed>> feeds_;
   /// Every ref of `parts_` was in the namespace in this generation or later.
@@ -59,6 +61,7 @@ class PartTracker {
 
 /// Creates the member's `tracker` if it is null.
 Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
-                                                       std::shared_ptr<PartTracker>& tracker);
+                                                       std::shared_ptr<PartTracker>& tracker,
+                                                       TableIdParser parse_table_id);
 
 }  // namespace blobpool

@@ -1,0 +1,45 @@
+#include "member/feed/current_definitions.h"
+
+#include <algorithm>
+
+namespace blobpool {
+namespace {
+
+bool supersedes_definition(const TableWriters& writers, const std::string& table, Version version,
+                           Version other) {
+  // Sequences follow the store's clock, so a re-created member's are above its predecessor's.
+  if (writers.get_writer(table, version.origin) == writers.get_writer(table, other.origin))
+    return version.sequence > other.sequence;
+  return writers.is_live_origin(table, version.origin) &&
+         !writers.is_live_origin(table, other.origin);
+}
+
+}  // namespace
+
+bool CurrentDefinitions::update_table(const TableWriters& writers, const std::string& table,
+                                      std::vector<std::shared_ptr<TrackedPart>> definitions) {
+  if (parse_table_id_ == nullptr) return false;
+  std::erase_if(definitions, [](const auto& part) { return part->get_info().is_conflicted; });
+  std::vector<Definition> current;
+  for (const auto& part : definitions) {
+    const auto is_successor = [&](const auto& other) {
+      return supersedes_definition(writers, table, other->get_version(), part->get_version());
+    };
+    if (std::ranges::none_of(definitions, is_successor))
+      current.emplace_back(part->get_version().origin, parse_table_id_(*part));
+  }
+  const auto previous = definitions_.extract(table);
+  if (current.size() != 1 || current.front().table_id.empty()) return !previous.empty();
+  definitions_.emplace(table, current.front());
+  return previous.empty() || previous.mapped() != current.front();
+}
+
+bool CurrentDefinitions::is_superseded(const TrackedPart& part) const {
+  const auto current = definitions_.find(part.get_table());
+  if (current == definitions_.end() || current->second.origin == part.get_version().origin)
+    return false;
+  const std::string table_id = parse_table_id_(part);
+  return !table_id.empty() && table_id != current->second.table_id;
+}
+
+}  // namespace blobpool
