@@ -73,6 +73,8 @@ Task<FileResult<NodeStatus>> FileSystem::create_entry(EntryName entry, NodeType 
     if (&node.get_unit() != &node) return Durability::deferred;
     if (node.is_directory()) {
       node.role = policy.get_directory_role(node.get_path());
+      // Only a rename discards a directory.
+      if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
       node.is_new = node.role == DirectoryRole::plain;
       invalidate_version(node);
     }
@@ -153,6 +155,7 @@ void FileSystem::convert_to_part(Node& directory) {
     if (inner.role != DirectoryRole::plain || inner.is_followed) directory.is_new = false;
     return directory.is_new;
   });
+  if (directory.is_new && contains_foreign_attributes(directory)) directory.is_new = false;
   if (directory.is_new) tree_.merge_subtree(directory, DirectoryRole::part);
 }
 

@@ -169,6 +169,8 @@ Task<FileStatus> FileSystem::sync_node(Inode inode) {
   Node& unit = node->get_unit();
   if (policy == nullptr || !node->is_linked()) co_return FileStatus();
   if (unit.write_error != 0) co_return make_errno(unit.write_error);
+  // Its directory was dropped from the pool, so the file cannot become durable.
+  if (unit.role == DirectoryRole::discarded && !node->is_directory()) co_return make_errno(ESTALE);
   flush_writes(*node);
   if (unit.role == DirectoryRole::plain || unit.role == DirectoryRole::part) {
     co_return co_await finish_call(policy->observe_sync(unit));

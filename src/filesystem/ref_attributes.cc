@@ -23,23 +23,45 @@ void decode_description(std::string_view description, RefAttributes& attributes)
   }
 }
 
+s3::ObjectInfo describe_without_own_fields(const PartInfo& part) {
+  s3::ObjectInfo object = gateway::describe_object(part).value_or(s3::ObjectInfo());
+  std::erase_if(object.metadata, [](const auto& field) {
+    return field.first == kDescriptionField || field.first == kContentField;
+  });
+  return object;
+}
+
 }  // namespace
 
-std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash) {
+bool has_foreign_attributes(const PartInfo& part) {
+  if (gateway::is_object_part(part)) return !describe_without_own_fields(part).metadata.empty();
+  return !part.attributes.empty() && !part.attributes.starts_with(kDescriptionPrefix);
+}
+
+std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash,
+                              const PartInfo* previous) {
+  // A tag must be stored, whatever else the attributes had.
+  if (!attributes.tag.empty()) previous = nullptr;
+  const bool was_object = previous != nullptr && gateway::is_object_part(*previous);
   const Metadata& metadata = attributes.metadata;
   std::string description =
       std::string(kDescriptionPrefix) + encode_metadata(metadata, attributes.tag);
-  if (metadata.type == NodeType::directory && !attributes.is_marker) return description;
+  if (metadata.type == NodeType::directory && !attributes.is_marker) {
+    const bool is_foreign = previous != nullptr && !was_object && has_foreign_attributes(*previous);
+    return is_foreign ? previous->attributes : description;
+  }
 
-  s3::ObjectInfo object;
-  object.etag = gateway::make_opaque_etag(content_hash);
+  s3::ObjectInfo object = was_object ? describe_without_own_fields(*previous) : s3::ObjectInfo();
+  if (object.etag.empty()) object.etag = gateway::make_opaque_etag(content_hash);
   object.last_modified =
       std::max(WallTime(), std::chrono::floor<WallTime::duration>(metadata.modified_at));
   object.metadata.emplace_back(kDescriptionField, std::move(description));
   if (attributes.inline_content) {
     object.metadata.emplace_back(kContentField, absl::Base64Escape(*attributes.inline_content));
   }
-  return gateway::encode_attributes(object);
+  const std::string encoded = gateway::encode_attributes(object);
+  // The header fields of a client can leave no space for the description.
+  return was_object && encoded.size() > kMaxAttributesSize ? previous->attributes : encoded;
 }
 
 RefAttributes decode_attributes(const PartInfo& part) {

@@ -27,7 +27,12 @@ struct RefAttributes {
   friend bool operator==(const RefAttributes&, const RefAttributes&) = default;
 };
 
-std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash);
+/// `previous` is null, or the ref that the same content had before a rename or a change of its mode
+/// or time. The result keeps what other interfaces have stored in its attributes.
+std::string encode_attributes(const RefAttributes& attributes, const Hash& content_hash,
+                              const PartInfo* previous);
+/// Whether another interface has stored a part's attributes, or an object's header fields.
+[[nodiscard]] bool has_foreign_attributes(const PartInfo& part);
 /// A part that was written through another interface gets default values.
 RefAttributes decode_attributes(const PartInfo& part);
 

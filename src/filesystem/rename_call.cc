@@ -81,8 +81,12 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   }
 
   for (const ChangedEntry& move : moves) {
-    // What was committed must stay so, inside a staging directory too.
     Node& unit = move.directory->get_unit();
+    if (unit.role == DirectoryRole::part && unit.is_new && unit.is_loaded &&
+        contains_foreign_attributes(*move.node)) {
+      tree_.split_part(unit);
+    }
+    // What was committed must stay so, inside a staging directory too.
     if (unit.role == DirectoryRole::staging && move.node->get_unit().role != unit.role &&
         get_policy(unit).keeps_abandoned_staging()) {
       unit.role = DirectoryRole::part;

@@ -144,7 +144,8 @@ Task<Status> CommitLog::try_commit(const RefUpdates& updates, std::string idempo
     commit.parts[name] = {value->version, part->get_content_hash()};
     request.operations.emplace_back(InsertOperation{
         name.first, name.second, part,
-        encode_attributes(value->attributes, part->get_content_hash()), /*is_overwrite=*/true});
+        encode_attributes(value->attributes, part->get_content_hash(), value->version->find_info()),
+        /*is_overwrite=*/true});
   }
   CO_RETURN_IF_ERROR(status_);
   CO_RETURN_IF_ERROR(co_await feed_.commit(std::move(request)));

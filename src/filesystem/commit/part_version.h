@@ -18,6 +18,10 @@ class PartVersion : public std::enable_shared_from_this<PartVersion> {
 
   /// Null until the part is committed.
   [[nodiscard]] const std::shared_ptr<StoredPart>& get_stored_part() const { return stored_; }
+  /// The last committed ref with this content, or null.
+  [[nodiscard]] const PartInfo* find_info() const {
+    return stored_ ? &stored_->handle->get_info() : nullptr;
+  }
 
   using Staging = Future<Result<std::shared_ptr<const StagedPart>>>;
   /// Stages the part in the background, unless that has begun. An error is permanent.

@@ -80,12 +80,7 @@ void TreeCommitter::split_large_parts() {
       parts.push_back(node.get());
     }
   }
-  for (Node* part : parts) {
-    part->role = DirectoryRole::plain;
-    part->is_new = false;
-    part->upload.reset();
-    state_.tree.mark_subtree_dirty(*part);
-  }
+  for (Node* part : parts) state_.tree.split_part(*part);
 }
 
 std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {

@@ -1,7 +1,6 @@
 #include "filesystem/policy/default_policy.h"
 
 #include <absl/strings/str_join.h>
-#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 
 namespace blobpool::filesystem {
@@ -9,15 +8,38 @@ namespace {
 
 // A table's directory has this in place of each "/" of its name.
 constexpr std::string_view kEscapedSlash = "%2F";
+// And this in place of a "%" that starts an escape sequence. Any other "%" is literal, so that each
+// directory name is also that of exactly one table.
+constexpr std::string_view kEscapedPercent = "%25";
+
+/// Matches "%2F", "%252F", "%25252F" and so on.
+bool starts_with_escape_sequence(std::string_view text) {
+  if (!absl::ConsumePrefix(&text, "%")) return false;
+  while (text.starts_with(kEscapedPercent.substr(1))) text.remove_prefix(2);
+  return text.starts_with(kEscapedSlash.substr(1));
+}
 
 }  // namespace
 
 std::string get_table_name(std::string_view directory_name) {
-  return absl::StrReplaceAll(directory_name, {{kEscapedSlash, "/"}});
+  std::string table;
+  for (std::string_view rest = directory_name; !rest.empty();) {
+    table += rest.starts_with(kEscapedSlash) ? '/' : rest.front();
+    rest.remove_prefix(starts_with_escape_sequence(rest) ? kEscapedSlash.size() : 1);
+  }
+  return table;
 }
 
 std::string get_directory_name(std::string_view table) {
-  return absl::StrReplaceAll(table, {{"/", kEscapedSlash}});
+  std::string name;
+  for (std::string_view rest = table; !rest.empty(); rest.remove_prefix(1)) {
+    if (starts_with_escape_sequence(rest)) {
+      name += kEscapedPercent;
+    } else {
+      name += rest.starts_with('/') ? kEscapedSlash : rest.substr(0, 1);
+    }
+  }
+  return name;
 }
 
 std::optional<RefLocation> DefaultPolicy::locate_ref(const Node& unit) const {
@@ -40,7 +62,6 @@ std::optional<RefPath> DefaultPolicy::find_ref_path(const VisibleChange& change)
   const std::string& table = change.part->get_table();
   const std::string_view name = absl::StripSuffix(change.part->get_info().name, "/");
   if (table.starts_with(kPrivateTablePrefix)) return RefPath{std::string(name)};
-  if (table.contains(kEscapedSlash)) return RefPath();
   return RefPath{fmt::format("{}/{}", get_directory_name(table), name)};
 }
 

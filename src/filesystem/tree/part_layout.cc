@@ -95,4 +95,14 @@ Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const Ref
   return node;
 }
 
+bool contains_foreign_attributes(Node& node) {
+  bool is_found = false;
+  node.visit_subtree([&](const Node& inner) {
+    const PartInfo* info = inner.version ? inner.version->find_info() : nullptr;
+    is_found = is_found || (info != nullptr && has_foreign_attributes(*info));
+    return !is_found;
+  });
+  return is_found;
+}
+
 }  // namespace blobpool::filesystem

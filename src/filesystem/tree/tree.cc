@@ -88,6 +88,14 @@ void Tree::mark_subtree_dirty(Node& node) {
   });
 }
 
+void Tree::split_part(Node& part) {
+  part.role = DirectoryRole::plain;
+  part.is_new = false;
+  part.version.reset();
+  part.upload.reset();
+  mark_subtree_dirty(part);
+}
+
 void Tree::merge_subtree(Node& node, DirectoryRole role) {
   node.visit_subtree([this](Node& inner) {
     BLOBPOOL_ASSERT(inner.is_loaded);

@@ -50,6 +50,8 @@ class Tree {
   /// Makes a directory one unit with `role`, or part of the enclosing unit if that is `plain`.
   /// Parts inside it must be loaded.
   void merge_subtree(Node& node, DirectoryRole role);
+  /// Makes each entry of a loaded part a unit.
+  void split_part(Node& part);
 
   /// By inode.
   using DirtyNodes = std::map<Inode, NodePointer>;

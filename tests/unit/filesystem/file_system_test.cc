@@ -261,6 +261,18 @@ TEST_F(FileSystemTest, ConflictedPartIsAnErrorUntilOneOriginDropsIt) {
   EXPECT_EQ(fixture.read_tree(reader, "t/p"), (Files{{"a", "second"}}));
 }
 
+TEST_F(FileSystemTest, RenameKeepsTheAttributesOfAnotherInterface) {
+  Member& member = *writer.process.member;
+  const auto content = fixture.time.run(testing::stage_part(member, {{"a", "1"}})).value();
+  ASSERT_TRUE(fixture.commit(writer.process, {InsertOperation{"t", "p", content, "rows=1"}}));
+  fixture.time.run_for(1s);
+
+  run(writer.rename_path("t/p", "t/q"));
+  run(writer.rename_path("t/q", "t/r"));
+
+  EXPECT_EQ(fixture.time.run(member.find_part("t", "r", {})).value().attributes, "rows=1");
+}
+
 TEST(FileContentTest, RandomChangesEqualThoseToAString) {
   SeededRandomGenerator random(1);
   FileContent content;
