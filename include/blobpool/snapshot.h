@@ -28,6 +28,10 @@ struct RestoreOptions {
   bool is_dry_run = false;
   /// Tables of the snapshot that are not restored.
   std::set<std::string> excluded_tables;
+  /// Also restores the tables that another member of the pool writes. If that member follows this
+  /// one, it loses its newer parts. Otherwise they are skipped, and the error is `conflict` if no
+  /// table remains.
+  bool includes_followed_tables = false;
 };
 
 /// A part that gets other content counts as added and as dropped.
@@ -45,6 +49,8 @@ struct RestoredTable {
 struct RestoreResult : CommitResult {
   /// Those that change, sorted by name. Empty if the request repeats an idempotency key.
   std::vector<RestoredTable> tables;
+  /// Those that are not restored because another member writes them, sorted by name.
+  std::vector<std::string> skipped_tables;
 };
 
 }  // namespace blobpool

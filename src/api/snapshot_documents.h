@@ -32,10 +32,11 @@ struct RestoreDocument {
   /// Empty after a dry run.
   std::string position;
   std::vector<RestoredTable> tables;
+  std::vector<std::string> skipped_tables;
   /// ClickHouse loads the restored tables only at its next start.
   bool needs_clickhouse_start = false;
 };
 BOOST_DESCRIBE_STRUCT(RestoreDocument, (),
-                      (name, is_dry_run, position, tables, needs_clickhouse_start))
+                      (name, is_dry_run, position, tables, skipped_tables, needs_clickhouse_start))
 
 }  // namespace blobpool::api

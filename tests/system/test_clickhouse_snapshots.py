@@ -200,7 +200,9 @@ def test_restore_that_clickhouse_cannot_load_is_refused(servers):
             writer.member.client.restore_snapshot("s", table="d.t", to_table=to_table)
     with pytest.raises(ConflictError, match="written by member=writer-0"):
         reader.member.client.restore_snapshot("replica", table="d.t")
-    assert reader.member.client.restore_snapshot("replica").tables == []
+    with pytest.raises(ConflictError, match="is written by member"):
+        reader.member.client.restore_snapshot("replica")
+    assert reader.member.client.restore_snapshot("replica", include_followed=True).tables == []
     check_tables(servers, t=20)
 
 

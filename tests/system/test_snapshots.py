@@ -6,6 +6,7 @@ import pytest
 
 from blobpool import ConflictError, InvalidArgumentError, NotFoundError, RestoredTable
 from blobpool.filesystem import BlobpoolFileSystem
+from harness import wait_until
 from raw_api import write_directory
 
 OLD_FILES = {"a": b"old", "nested/é b": b"0123456789"}
@@ -170,3 +171,37 @@ def test_drop_reports_an_absent_table_or_part(cluster, client):
         "nothing to drop: table events has no part p",
     ]
     assert list_all_parts(client) == {**CURRENT_TABLES, "events": ["p1"]}
+
+
+def test_restore_changes_the_tables_of_another_writer_only_on_request(cluster):
+    first = cluster.start_member("first", follow=["second"])
+    second = cluster.start_member("second", follow=["first"])
+
+    def wait_for_parts(**expected):
+        for client in (first.client, second.client):
+            wait_until(lambda client=client: list_all_parts(client) == expected, "replication")
+
+    for part, shared_writer in [("p1", first), ("p2", second)]:
+        first.client.insert_part("own", part, OLD_FILES)
+        second.client.insert_part("other", part, OLD_FILES)
+        shared_writer.client.insert_part("shared", part, OLD_FILES)
+        if part == "p1":
+            wait_for_parts(own=["p1"], other=["p1"], shared=["p1"])
+            first.client.create_snapshot("s")
+    wait_for_parts(own=["p1", "p2"], other=["p1", "p2"], shared=["p1", "p2"])
+
+    for options in [{"table": "other"}, {"table": "shared"}, {"table": "own", "to_table": "other"}]:
+        with pytest.raises(ConflictError, match="is written by member=second"):
+            first.client.restore_snapshot("s", **options)
+    assert first.client.restore_snapshot("s", dry_run=True).skipped_tables == ["other", "shared"]
+    command = ["snapshot", "restore", "s", "--server", first.url]
+    assert "skipped other, which another member writes" in cluster.run_cli(*command).stdout
+    wait_for_parts(own=["p1"], other=["p1", "p2"], shared=["p1", "p2"])
+
+    cluster.run_cli(*command, "--table", "shared", "--include-followed")
+    wait_for_parts(own=["p1"], other=["p1", "p2"], shared=["p1"])
+
+    second.terminate()
+    assert first.client.restore_snapshot("s").tables == []
+    cluster.run_cli("member", "drop", "second", "--server", first.url)
+    assert [table.name for table in first.client.restore_snapshot("s").tables] == ["other"]

@@ -16,6 +16,7 @@ struct SnapshotArguments {
   std::string table;
   std::string to_table;
   std::string origin;
+  bool includes_followed_tables = false;
   bool is_clickhouse_stopped = false;
   Confirmation confirmation;
 };
@@ -61,6 +62,9 @@ std::string format_restore(const api::RestoreDocument& restore) {
                     format_parts(table.dropped_part_count, table.dropped_bytes)});
   }
   text += restore.tables.empty() ? "no table changes\n" : format_table(rows);
+  for (const std::string& table : restore.skipped_tables) {
+    text += fmt::format("skipped {}, which another member writes\n", escape_name(table));
+  }
   if (restore.needs_clickhouse_start) text += "start or restart ClickHouse to load the tables\n";
   return text;
 }
@@ -74,6 +78,7 @@ Task<Status> restore_snapshot(const CommandContext& context, const api::Client& 
         .query = {{"table", arguments.table},
                   {"to_table", arguments.to_table},
                   {"origin", arguments.origin},
+                  {"include_followed", arguments.includes_followed_tables ? "true" : ""},
                   {"clickhouse_stopped", arguments.is_clickhouse_stopped ? "true" : ""},
                   {"dry_run", is_dry_run ? "true" : ""}}};
     request.headers.add(api::kIdempotencyKeyHeader, api::make_idempotency_key());
@@ -149,6 +154,8 @@ void add_snapshot_commands(CommandLine& command_line) {
       .add_option("--origin", arguments->origin,
                   "Restore the content that this member gave each conflicted part")
       ->type_name("MEMBER");
+  restore.add_flag("--include-followed", arguments->includes_followed_tables,
+                   "Also roll back the tables that other members write");
   restore.add_flag("--clickhouse-stopped", arguments->is_clickhouse_stopped,
                    "State that the ClickHouse on the mount is stopped");
   arguments->confirmation.add_flags(restore);

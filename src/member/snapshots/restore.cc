@@ -34,10 +34,26 @@ Result<std::vector<std::string>> select_tables(TransactionBuilder& builder, cons
                       "to_table={} requires a table, because snapshot={} has table_count={}",
                       options.to_table, name, tables.size());
   }
-  std::erase_if(tables, [&](const std::string& table) {
-    return options.excluded_tables.contains(get_source_table(table));
-  });
   return tables;
+}
+
+/// Removes the hidden tables whose target another member writes, and returns those targets.
+Result<std::vector<std::string>> remove_followed_tables(std::vector<std::string>& tables,
+                                                        const TableWriters& writers,
+                                                        const RestoreOptions& options) {
+  std::vector<std::string> followed_tables;
+  std::erase_if(tables, [&](const std::string& table) {
+    std::string target = options.to_table.empty() ? get_source_table(table) : options.to_table;
+    if (!writers.find_other_writer(target)) return false;
+    followed_tables.push_back(std::move(target));
+    return true;
+  });
+  if (!tables.empty()) return followed_tables;
+  return make_error(ErrorCode::conflict,
+                    "table={} is written by member={}; restore it there, under another name with "
+                    "--to-table, or roll that member's writes back with --include-followed",
+                    followed_tables.front(),
+                    writers.find_other_writer(followed_tables.front()).value_or(""));
 }
 
 RestoredTables count_changes(const Transaction& transaction) {
@@ -114,15 +130,22 @@ struct RestoreStep {
   /// The first hidden table. Empty for the first step.
   std::string first_table;
 
-  /// Both are set by build(). `next_table` is empty after the last step.
+  /// These are set by build(). `next_table` is empty after the last step.
   RestoredTables changes;
+  std::vector<std::string> skipped_tables;
   std::string next_table;
 
   Status build(TransactionBuilder& builder, const TableWriters& writers) {
     next_table.clear();
-    ASSIGN_OR_RETURN(const std::vector<std::string> tables,
-                     select_tables(builder, snapshot, options));
+    ASSIGN_OR_RETURN(std::vector<std::string> tables, select_tables(builder, snapshot, options));
     const bool is_void = snapshot.starts_with(kVoidSnapshotPrefix);
+    // A void snapshot holds only this member's own writes.
+    if (!is_void && !options.includes_followed_tables) {
+      ASSIGN_OR_RETURN(skipped_tables, remove_followed_tables(tables, writers, options));
+    }
+    std::erase_if(tables, [&](const std::string& table) {
+      return options.excluded_tables.contains(get_source_table(table));
+    });
     for (auto table = std::ranges::lower_bound(tables, first_table); table != tables.end();
          ++table) {
       if (!options.to_table.empty()) {
@@ -173,15 +196,17 @@ Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<Restor
   co_return Status();
 }
 
-Task<Result<RestoredTables>> run_steps(const CatalogServices& services, RestoreStep whole_restore,
-                                       StepFunction run_step) {
+/// The result has no position.
+Task<Result<RestoreResult>> run_steps(const CatalogServices& services, RestoreStep whole_restore,
+                                      StepFunction run_step) {
   const auto step = std::make_shared<RestoreStep>(std::move(whole_restore));
   step->max_part_count /= kStepSizeDivisor;
   RestoredTables changes;
   while (true) {
     CO_RETURN_IF_ERROR(co_await run_step(services, step));
     changes.append_range(step->changes);
-    if (step->next_table.empty()) co_return changes;
+    if (step->next_table.empty())
+      co_return RestoreResult{{}, std::move(changes), step->skipped_tables};
     step->first_table = step->next_table;
     co_await services.runtime.sleep_for(kStepPause);
   }
@@ -194,14 +219,15 @@ Task<Result<RestoreResult>> restore_in_steps(const CatalogServices& services,
                                              std::optional<IdempotencyRecord> idempotency) {
   CO_RETURN_IF_ERROR(co_await run_steps(services, whole_restore, preview_step));
   const auto commit_steps = [&]() -> Task<Result<RestoreResult>> {
-    CO_ASSIGN_OR_RETURN(RestoredTables changes,
+    CO_ASSIGN_OR_RETURN(RestoreResult restored,
                         co_await run_steps(services, whole_restore, commit_step));
     CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
     const auto build_nothing = [](TransactionBuilder&) { return Status(); };
     CO_ASSIGN_OR_RETURN(
         const CommitOutcome outcome,
         co_await commit_queue->commit({.build = build_nothing, .idempotency = idempotency}));
-    co_return RestoreResult{{format_position(services, outcome.sequence)}, std::move(changes)};
+    restored.position = format_position(services, outcome.sequence);
+    co_return restored;
   };
   Result<RestoreResult> result = co_await commit_steps();
   if (result) co_return result;
@@ -218,10 +244,11 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   const auto step = std::make_shared<RestoreStep>(
       name, options, commit_queue->get_limits().max_atomic_restore_part_count);
-  if (options.is_dry_run) {
-    CO_ASSIGN_OR_RETURN(RestoredTables changes, co_await run_steps(services, *step, preview_step));
-    co_return RestoreResult{{}, std::move(changes)};
+  if (!options.includes_followed_tables) {
+    // The cached state can lack a new writer whose parts have arrived through a third member.
+    CO_RETURN_IF_ERROR(co_await services.pool.read_state(services.pool.make_request_options()));
   }
+  if (options.is_dry_run) co_return co_await run_steps(services, *step, preview_step);
   const auto build = [step, &services](TransactionBuilder& builder) -> Status {
     RETURN_IF_ERROR(step->build(builder, services.follower.get_table_writers()));
     if (step->next_table.empty()) return {};
@@ -230,14 +257,17 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   };
   const auto idempotency = make_idempotency_record(
       idempotency_key,
-      compute_request_checksum({"restore", name, options.table, options.to_table, options.origin}));
+      compute_request_checksum({options.includes_followed_tables ? "restore_followed" : "restore",
+                                name, options.table, options.to_table, options.origin}));
   const Result<CommitOutcome> outcome =
       co_await commit_queue->commit({.build = build, .idempotency = idempotency});
   if (has_error(outcome, ErrorCode::too_large))
     co_return co_await restore_in_steps(services, *step, idempotency);
   CO_RETURN_IF_ERROR(outcome);
   if (outcome->is_repeated) step->changes.clear();
-  co_return RestoreResult{{format_position(services, outcome->sequence)}, std::move(step->changes)};
+  co_return RestoreResult{{format_position(services, outcome->sequence)},
+                          std::move(step->changes),
+                          std::move(step->skipped_tables)};
 }
 
 }  // namespace blobpool

@@ -38,6 +38,7 @@ Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& reque
                          .to_table = request.get_parameter("to_table"),
                          .origin = request.get_parameter("origin")};
   ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
+  ASSIGN_OR_RETURN(options.includes_followed_tables, request.get_flag("include_followed"));
   return clickhouse::RestoreRequest{request.variables.at("name"),
                                     request.get_header(api::kIdempotencyKeyHeader),
                                     std::move(options)};
@@ -48,8 +49,9 @@ ApiResult make_restore_response(const clickhouse::RestoreRequest& restore,
                                 bool needs_clickhouse_start = false) {
   RETURN_IF_ERROR(result);
   const bool is_dry_run = restore.options.is_dry_run;
-  const json::value document = json::value_from(api::RestoreDocument{
-      restore.snapshot, is_dry_run, result->position, result->tables, needs_clickhouse_start});
+  const json::value document = json::value_from(
+      api::RestoreDocument{restore.snapshot, is_dry_run, result->position, result->tables,
+                           result->skipped_tables, needs_clickhouse_start});
   return is_dry_run ? make_json_response(document)
                     : make_commit_response(*result, 200, document.as_object());
 }
@@ -106,7 +108,7 @@ void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentTh
       {"POST",
        "/v1/snapshots/{name}/restore",
        [=](const ApiRequest& request) { return restore_snapshot(request, mount, agent); },
-       {"table", "to_table", "origin", "dry_run", "clickhouse_stopped"}});
+       {"table", "to_table", "origin", "dry_run", "include_followed", "clickhouse_stopped"}});
   router.add_route({"DELETE", "/v1/snapshots/{name}", delete_snapshot});
 }
 

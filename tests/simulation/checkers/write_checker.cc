@@ -72,6 +72,26 @@ std::vector<PartRefs> list_provable_refs(const PoolHistory& history, const Names
   return versions;
 }
 
+bool has_part_of_other_writer(const PoolHistory& history, const NamespaceHistory& own,
+                              const Parts& parts, const std::string& table) {
+  const auto is_of_other_writer = [&](const PartRef& ref) {
+    return !history.list_writers(ref.origin, table).contains(own.member) &&
+           !history.may_be_ignored(ref.origin, table);
+  };
+  return std::ranges::any_of(parts, [&](const auto& entry) {
+    return entry.first.first == table && std::ranges::any_of(entry.second, is_of_other_writer);
+  });
+}
+
+bool may_have_other_writer(const PoolHistory& history, const NamespaceHistory& own,
+                           const std::string& table) {
+  const RefCatalog& catalog = history.catalog;
+  return std::ranges::any_of(catalog.list_ids(catalog.get_table_refs(table)), [&](RefId id) {
+    return history.list_writers(catalog.get_ref(id).ref.version.origin, table) !=
+           std::set{own.member};
+  });
+}
+
 }  // namespace
 
 TrackedWrite& WriteChecker::add_write(CallStart start) {
@@ -178,7 +198,8 @@ std::vector<PartRefs> WriteChecker::list_source_refs(const TrackedWrite& write) 
   return versions;
 }
 
-std::vector<OriginRoles> WriteChecker::list_origin_roles(const NamespaceHistory& own,
+std::vector<OriginRoles> WriteChecker::list_origin_roles(const TrackedWrite& write,
+                                                         const NamespaceHistory& own,
                                                          const Parts& parts) const {
   std::vector<OriginRoles> subsets(1);
   const auto add_role = [&](const OriginRoles::value_type& role) {
@@ -199,6 +220,18 @@ std::vector<OriginRoles> WriteChecker::list_origin_roles(const NamespaceHistory&
       }
     }
   }
+  const auto* step = std::get_if<SnapshotStep>(&write.attempted_steps.front().front());
+  if (step == nullptr || step->kind != SnapshotStep::Kind::restore ||
+      step->includes_followed_tables)
+    return subsets;
+  for (const std::string& table : kTables) {
+    const OriginRoles::value_type role{OriginRole::followed, NamespaceId{}, table};
+    if (has_part_of_other_writer(history_, own, parts, table)) {
+      for (OriginRoles& subset : subsets) subset.insert(role);
+    } else if (may_have_other_writer(history_, own, table)) {
+      add_role(role);
+    }
+  }
   return subsets;
 }
 
@@ -212,7 +245,7 @@ bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory
   for (const PartRefs& source_refs : list_source_refs(write)) {
     Parts read_parts = parts;
     if (!source_refs.empty()) read_parts[relink->name].append_range(source_refs);
-    for (const OriginRoles& roles : list_origin_roles(own, read_parts)) {
+    for (const OriginRoles& roles : list_origin_roles(write, own, read_parts)) {
       for (const std::vector<Step>& steps : write.attempted_steps) {
         if (sort_refs(apply_steps(parts, steps, source_refs, roles)) == expected) return true;
       }
@@ -237,7 +270,7 @@ bool WriteChecker::has_outcome(const TrackedWrite& write, const NamespaceHistory
     return remaining;
   };
   const Outcome remaining = expected.transform(omit_dropped_parts);
-  return std::ranges::any_of(list_origin_roles(own, parts), [&](const OriginRoles& roles) {
+  return std::ranges::any_of(list_origin_roles(write, own, parts), [&](const OriginRoles& roles) {
     const auto apply_to = [&](const Parts& shown) {
       return sort_refs(apply_steps(shown, steps, {}, roles)).transform(omit_dropped_parts);
     };

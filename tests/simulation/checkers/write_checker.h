@@ -56,7 +56,8 @@ class WriteChecker {
   [[nodiscard]] std::vector<PartRefs> list_source_refs(const TrackedWrite& write) const;
   /// For the conflicts in `parts`. There are several sets, because the member learns of drops and
   /// handovers with a delay.
-  [[nodiscard]] std::vector<OriginRoles> list_origin_roles(const NamespaceHistory& own,
+  [[nodiscard]] std::vector<OriginRoles> list_origin_roles(const TrackedWrite& write,
+                                                           const NamespaceHistory& own,
                                                            const Parts& parts) const;
   /// True if the write turns the state at `index` into `outcome`.
   [[nodiscard]] bool has_outcome(const TrackedWrite& write, const NamespaceHistory& own,

@@ -113,12 +113,15 @@ class StepApplier {
     if (saved.empty()) return std::unexpected(ErrorCode::not_found);
     std::set<std::string> tables;
     for (const auto& [name, refs] : saved) {
-      const std::string& table = *tables.insert(name.first.substr(prefix.size())).first;
+      const std::string table = name.first.substr(prefix.size());
+      if (roles_.contains({OriginRole::followed, NamespaceId{}, table})) continue;
+      tables.insert(table);
       const RefName target(table, name.second);
       const auto value = read_value(name, refs);
       if (!value) return std::unexpected(value.error());
       if (read_value(target, get_refs(target)) != value) parts_[target] = {{*value}};
     }
+    if (tables.empty()) return std::unexpected(ErrorCode::conflict);
     std::erase_if(parts_, [&](const auto& entry) {
       const auto& [table, part] = entry.first;
       return tables.contains(table) && !saved.contains({prefix + table, part});

@@ -43,6 +43,7 @@ struct SnapshotStep {
   std::string snapshot;
   /// Empty for all tables.
   std::string table;
+  bool includes_followed_tables = false;
 };
 
 using Step = std::variant<InsertStep, DropStep, RenameStep, RelinkStep, SnapshotStep>;
@@ -51,6 +52,7 @@ using Step = std::variant<InsertStep, DropStep, RenameStep, RelinkStep, Snapshot
 enum class OriginRole : std::uint8_t {
   ignored,    ///< The origin has been dropped from the pool.
   inherited,  ///< The member writes the table in the origin's place.
+  followed,   ///< Another member writes the table. Has no origin, and affects only a restore.
 };
 /// Each with an origin and a table.
 using OriginRoles = std::set<std::tuple<OriginRole, NamespaceId, std::string>>;

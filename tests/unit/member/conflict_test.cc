@@ -129,7 +129,8 @@ TEST(EqualContentTest, RestoreComparesTheAttributesOfTheVisibleRef) {
     ASSERT_TRUE(fixture.time.run(member.set_follow_rules({{other, name}})));
     fixture.time.run_for(6s);
     ASSERT_EQ(get_attributes(), other);
-    ASSERT_TRUE(fixture.time.run(member.restore_snapshot("saved", "")));
+    ASSERT_TRUE(
+        fixture.time.run(member.restore_snapshot("saved", "", {.includes_followed_tables = true})));
     EXPECT_EQ(get_attributes(), name);
   }
 }

@@ -85,9 +85,12 @@ TEST_F(SnapshotScheduleTest, SnapshotKeepsBothContentsOfAConflictedPart) {
   EXPECT_TRUE(has_error(read_part(""), ErrorCode::conflict));
   EXPECT_EQ(read_part("writer"), make_files("a"));
   EXPECT_EQ(read_part("other"), make_files("b"));
-  EXPECT_TRUE(
-      has_error(fixture.time.run(writer.member->restore_snapshot(name, "")), ErrorCode::conflict));
-  EXPECT_THAT(fixture.time.run(writer.member->restore_snapshot(name, "", {.origin = "other"}))
+  EXPECT_TRUE(has_error(fixture.time.run(writer.member->restore_snapshot(
+                            name, "", {.includes_followed_tables = true})),
+                        ErrorCode::conflict));
+  EXPECT_THAT(fixture.time
+                  .run(writer.member->restore_snapshot(
+                      name, "", {.origin = "other", .includes_followed_tables = true}))
                   .value()
                   .tables,
               SizeIs(1));

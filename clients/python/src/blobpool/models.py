@@ -89,6 +89,8 @@ class RestoreResult:
     """Empty after a dry run."""
     tables: list[RestoredTable]
     """Those that change."""
+    skipped_tables: list[str]
+    """Those that are not restored because another member writes them."""
     needs_clickhouse_start: bool
     """ClickHouse loads the restored tables only at its next start."""
 
