@@ -1,5 +1,6 @@
 // The calls of FileSystem on one node.
 
+#include "filesystem/content/retry.h"
 #include "filesystem/file_system.h"
 #include "filesystem/tree/part_layout.h"
 
@@ -99,7 +100,7 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range) 
     co_await runtime_.sleep_for(kDamagedReadRetryInterval);
     bytes = co_await contents_.read_extents(node->content->get_extents(range));
   }
-  co_return std::move(bytes).transform_error([](const Error& /*error*/) { return EIO; });
+  co_return std::move(bytes).transform_error(get_read_errno);
 }
 
 std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {

@@ -218,6 +218,15 @@ def test_snapshot_is_a_fixed_read_only_directory(cluster, writer):
     assert list(snapshot.parent.iterdir()) == []
 
 
+def test_open_file_of_a_deleted_snapshot_is_stale_and_not_damaged(writer):
+    writer.client.insert_part("events", "p", make_part_files("seed", size=3 * MIB))
+    writer.client.create_snapshot("daily")
+    with (writer.mount / ".snapshots/daily/events/p/c0.bin").open("rb") as stream:
+        writer.client.delete_snapshot("daily")
+        with expect_errno(errno.ESTALE):
+            stream.read()
+
+
 def test_concurrent_processes_get_every_reply_and_leave_no_file_open(writer):
     files = {f"f{index:03}": f"content-{index}".encode() for index in range(200)}
     directories = [writer.mount / f"events/p{index}" for index in range(32)]

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cerrno>
+
 #include "base/concurrency.h"
 #include "base/log.h"
 
@@ -19,6 +21,11 @@ std::invoke_result_t<Attempt> retry_while_transient(Runtime& runtime, std::strin
     // An attempt without the lease makes no request, and should succeed soon after the remount.
     if (result.error().code == ErrorCode::not_mounted) backoff.reset();
   }
+}
+
+/// The errno of a read's permanent error. `not_found` means a drop, and all others damage.
+inline int get_read_errno(const Error& error) {
+  return error.code == ErrorCode::not_found ? ESTALE : EIO;
 }
 
 }  // namespace blobpool::filesystem

@@ -57,7 +57,7 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
   const Result<PartListing> listing = co_await retry_while_transient(
       runtime_, "mount_read_failed", [&] { return read_listing(cache_, stored); });
   if (!part.is_linked()) co_return make_errno(ESTALE);
-  if (!listing) co_return make_errno(EIO);
+  if (!listing) co_return make_errno(get_read_errno(listing.error()));
   if (part.is_loaded) co_return FileStatus();
   if (part.version->get_stored_part() != stored) co_return co_await load_part(std::move(node));
   add_part_entries(tree_, part, listing->files, listing->metadata_text.get_view());

@@ -26,7 +26,7 @@ TEST(MountErasureTest, ErasureEvictsUnreadBlocksFromTheReadCache) {
   const auto result = time.run(maintenance->collect_garbage({.is_erasure = true}));
   ASSERT_TRUE(result) << format_as(result.error());
 
-  EXPECT_EQ(time.run(mount.file_system->read_file(inode, {2 * kKiB, kKiB})).error_or(0), EIO);
+  EXPECT_EQ(time.run(mount.file_system->read_file(inode, {2 * kKiB, kKiB})).error_or(0), ESTALE);
 }
 
 }  // namespace
