@@ -78,9 +78,74 @@ are in the `writev` of replies, mostly waking the caller, and 11% in the `read` 
 
 | Option | Result |
 |---|---|
-| Two workers write batches of replies while requests are queued (1bc9468, reverted) | The thread's CPU time in four alternating starts: 832, 707, 775 and 793 ms before; 514, 546, 568 and 592 ms after, plus 300 ms in the workers. The machine was overloaded, and the start took 2.4 to 2.6 s with both. |
+| Two workers write batches of replies while requests are queued (1bc9468, reverted, and restored once `pread` had made this thread the limit) | The thread's CPU time in four alternating starts: 832, 707, 775 and 793 ms before; 514, 546, 568 and 592 ms after, plus 300 ms in the workers. The machine was overloaded, and the start took 2.4 to 2.6 s with both. |
+| The same with `pread` and 1,000 tables | The thread's CPU time falls from 3.07-3.11 s to 1.81-1.94 s. ClickHouse's start: 4.0, 5.1 and 5.7 s before; 3.3, 5.0 and 4.9 s after, under rising load. |
+| Reading up to eight requests per turn of the event loop | 1.74-1.79 s of the thread instead of 1.81-1.94, and no faster start. Not kept. |
+| 16, 64 (the default) or 128 threads that load parts | 4.0, 2.7-3.0 and 3.0 s. On a local disk ClickHouse starts in 0.8 s. |
 | Caching negative lookups | Not built. ClickHouse repeats one per part, under 3% of the calls. |
 | No `open` or `opendir` calls | Not built. They detect a replaced part, and keep a dropped one readable. |
+
+## The read method
+
+FUSE refuses `preadv2(RWF_NOWAIT)`, so ClickHouse sends each read to a thread pool: 4,000 in a scan of
+520 MB, and over 60,000 in a start with 4,000 parts. With `pread`, ten warm scans take 6.7 s of its CPU time instead
+of 28, and the start 16 s instead of 29; by itself it shortened ClickHouse's start from 7.3-7.8 s to 5.0-5.4.
+
+| Way to select it | Result |
+|---|---|
+| A profile or a top-level setting in `config.d` | Ignored. |
+| A pool of 2 to 16 threads instead of 100 | No faster. |
+| `users_config` in `config.d` | Not built: it would replace the operator's users and passwords. |
+| The same file in `config.d` and `users.d` (chosen) | One command installs both. With only `config.d`, answers are right but slower. |
+
+## Cold scan
+
+32 threads read 10 columns of 13 parts. Each row adds to the previous one; four scans each, on a busy machine.
+
+| Change | ms | Observation |
+|---|---|---|
+| None | 1,145-1,429 (three scans) | About 16 GETs in flight. With four times the memory, 823-1,020. |
+| A stream's first read counts as a miss even inside another stream's read-ahead; the read-ahead shrinks with the free memory; a scan bypasses the block cache | 682-909 | The first 200 MB are requested in 100 ms. With four times the memory, 586-635. The member's thread took 140 ms instead of 300. |
+| The kernel reads ahead 1 MiB | 514-680 | Blocks leave the mount's cache sooner. 4 MiB gave 509-778. |
+
+Not built: `load_marks_asynchronously` would reveal a query's columns at once, and save two round trips, but
+it adds a thread pool to warm queries.
+
+## Memory per ref
+
+A part took 1,617-1,628 bytes, and takes 1,121-1,141. A committed ref reads its name and attributes from
+its handle, handles share their table's name, and the state of an upload, a drop or a read is allocated when
+it is used. The handle and the node remain, at about 320 and 256 bytes. A bound needs a feed that tracks
+only the tables in use, and is not built; ClickHouse would load every table anyway.
+
+## Recovery of 24 servers
+
+Timelines showed that the writers' pending transactions, with their repeated uploads, are committed about
+2.5 s after the fault. On a saturated machine the servers then need 4 to 9 s more, and on a quiet one under 2.
+A commit is now retried
+every 50 ms during a lapse instead of every 500, and the agent prefetches a table's whole backlog. Alternating
+runs of 84c165d and e9f2eb3 on a quiet machine, with faults of 22 s, show no gain beyond the noise:
+
+| Seconds until every table is current | Before | After |
+|---|---|---|
+| Storm | 5.4, 3.1, 5.0 | 3.9, 3.5, 2.9 |
+| Outage | 3.8, 3.0, 3.1 | 4.0, 3.3, 3.0 |
+
+## Before and after
+
+Three alternating runs of dc9db10 and of the changes in the four sections above, on a busy machine. The last
+three rows include other changes of the commit queue.
+
+| Figure | Before | After |
+|---|---|---|
+| Cold scan, ms | 1,373, 1,093, 887 | 626, 495, 599 |
+| Cold read of 10,000 rows | 276, 334, 289 | 207, 168, 177 |
+| Warm scan | 335, 321, 244 | 93, 59, 77 |
+| Start, s | 6.5, 6.7, 6.5 | 3.2, 3.6, 6.0 |
+| A reader's start | 7.8, 7.5, 6.5 | 5.0, 4.3, 7.8 |
+| 16 clients, inserts a second | 58, 67, 63 | 67, 82, 71 |
+| INSERT of 2 MB, p50 ms | 150, 165, 170 | 151, 148, 157 |
+| INSERT of 39 MB | 503, 550, 528 | 502, 514, 485 |
 
 ## Erasure
 
@@ -98,3 +163,9 @@ may be stopping. Evicting a part's blocks with its handle would miss snapshots, 
   last part's rename now waits. The first rule for "last" counted empty parts, which are never mutated.
 - ClickHouse does not always remove a covering part after the parts that it covers. The mount orders
   those drops itself.
+- "Every write but a file's last is a full buffer" holds for ClickHouse, but the kernel splits a write of
+  1 MiB from an unaligned buffer. The mount took the first piece for the end, uploaded a useless tail, and so
+  gave the manifest a blob of its own. The fix took a part of ten 4 MB columns from 7.4 PUTs to 6.5, and
+  its small files again arrive with the manifest. The insert is no faster.
+- A documented restart is no protection. A ClickHouse that kept running through a failback reused a block
+  number, and replaced another writer's part. The mount now refuses changes until it has loaded the table again.
