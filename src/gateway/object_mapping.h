@@ -4,6 +4,7 @@
 #include <string>
 
 #include "blobpool/member.h"
+#include "format/object_part.h"
 #include "s3/server/backend.h"
 
 // How keys map to parts. An *object part* is named by its key, has the one file kObjectPath, and
@@ -12,7 +13,7 @@
 
 namespace blobpool::gateway {
 
-inline constexpr std::string_view kObjectPath = "object";
+using blobpool::kObjectPath;
 
 [[nodiscard]] bool is_object_part(const PartInfo& part);
 std::string encode_attributes(const s3::ObjectInfo& info);

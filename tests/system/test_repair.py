@@ -2,7 +2,8 @@
 
 import pytest
 
-from harness import make_part_files
+from clickhouse_checks import run_statements
+from harness import BLOB_PREFIX, make_part_files
 from pool_checks import assert_members_hold, list_all_parts, wait_for_parts
 from pool_objects import delete_object, flip_bit, get_head_key, insert_and_list_blobs
 
@@ -65,3 +66,21 @@ def test_repair_rebuilds_a_damaged_head_from_a_follower(cluster, writer, reader)
     writer.client.collect_garbage()
     wait_for_parts(reader, [("t", "old"), ("t", "new")])
     assert_members_hold([writer, reader], {("t", "old"): FILES, ("t", "new"): FILES})
+
+
+def test_repair_rebuilds_a_clickhouse_definition_from_its_ref(fleet):
+    cluster = fleet.cluster
+    [server] = fleet.start_servers({"writer": []}, arguments=["--no-gc"])
+    run_statements(server, "CREATE DATABASE d", "CREATE TABLE d.t (id UInt64) ORDER BY id")
+    server.stop_with_member()
+    for key in cluster.store.list_objects(BLOB_PREFIX):
+        delete_object(cluster, key)
+    server.restart_with_member(empty_disk=True)
+    server.run_query("INSERT INTO d.t VALUES (1)")
+
+    report = server.member.client.repair_pool()
+
+    assert report["rebuilt_blobs"] and not report["lost_parts"]
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+    server.restart_with_member()
+    assert server.run_query("SELECT id FROM d.t") == [[1]]

@@ -1,9 +1,14 @@
 #include "maintenance/repair/damaged_parts.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include "base/hashing.h"
+#include "blobs/checksums.h"
 #include "blobs/read/fetch.h"
+#include "format/object_part.h"
 #include "gc/round/manifest_reader.h"
 #include "maintenance/reachability.h"
 
@@ -12,6 +17,26 @@ namespace {
 
 // Each holds up to one chunk.
 constexpr std::size_t kPartConcurrency = 64;
+
+/// Returns the content and the manifest that `ref` has if its attributes hold a copy of its file.
+std::vector<Bytes> rebuild_inline_file(const Ref& ref) {
+  for (std::string_view line : absl::StrSplit(ref.attributes, '\n')) {
+    std::string content;
+    if (!absl::ConsumePrefix(&line, kInlineContentField) || !absl::ConsumePrefix(&line, ":") ||
+        !absl::Base64Unescape(line, &content)) {
+      continue;
+    }
+    ManifestFile file{std::string(kObjectPath), content.size()};
+    if (!content.empty()) {
+      file.chunks.push_back({compute_hash(content),
+                             static_cast<std::uint32_t>(content.size()),
+                             {},
+                             {compute_crc32c(content)}});
+    }
+    return {Bytes(std::move(content)), encode_manifest({{file}})};
+  }
+  return {};
+}
 
 class DamageSearch {
  public:
@@ -52,7 +77,7 @@ class DamageSearch {
       if (!is_damage_error(manifest.error())) co_return std::unexpected(manifest.error());
       // A part that is dropped and collected during the search is no damage.
       if (!suspect_blobs_.contains(id.blob)) co_return Status();
-      CO_ASSIGN_OR_RETURN(const std::optional<Bytes> encoded, co_await search_caches(id, nullptr));
+      CO_ASSIGN_OR_RETURN(const std::optional<Bytes> encoded, co_await search_caches(ref, nullptr));
       if (encoded) manifest = decode_manifest(id, *encoded);
     }
     std::set<std::string> incomplete_files;
@@ -61,7 +86,8 @@ class DamageSearch {
         if (!was_unreadable && !suspect_blobs_.contains(chunk.location.blob)) continue;
         CO_ASSIGN_OR_RETURN(const bool is_intact, co_await is_chunk_intact(job_, carriers, chunk));
         if (is_intact) continue;
-        CO_ASSIGN_OR_RETURN(const std::optional<Bytes> content, co_await search_caches(id, &chunk));
+        CO_ASSIGN_OR_RETURN(const std::optional<Bytes> content,
+                            co_await search_caches(ref, &chunk));
         if (!content) incomplete_files.insert(file.path);
       }
     }
@@ -74,7 +100,8 @@ class DamageSearch {
   }
 
   /// Records an unreadable manifest, or a chunk of it, and returns its verified content, if any.
-  Task<Result<std::optional<Bytes>>> search_caches(const ManifestId& id, const Chunk* chunk) {
+  Task<Result<std::optional<Bytes>>> search_caches(const Ref& ref, const Chunk* chunk) {
+    const ManifestId& id = ref.manifest;
     const ChunkLocation location =
         chunk != nullptr ? chunk->location : ChunkLocation{id.blob, id.offset, id.blob_size};
     damage_.blob_sizes[location.blob] = location.blob_size;
@@ -88,12 +115,17 @@ class DamageSearch {
       request.mutable_block_checksums()->Assign(chunk->block_checksums.begin(),
                                                 chunk->block_checksums.end());
     }
-    CO_ASSIGN_OR_RETURN(
-        const std::optional<Bytes> content,
-        co_await members_.search_caches(heads_, request, [&](const Bytes& candidate) {
-          return chunk != nullptr ? compute_hash(candidate.get_view()) == chunk->hash
-                                  : verify_manifest(id, candidate).has_value();
-        }));
+    const auto is_intact = [&](const Bytes& candidate) {
+      return chunk != nullptr ? compute_hash(candidate.get_view()) == chunk->hash
+                              : verify_manifest(id, candidate).has_value();
+    };
+    std::optional<Bytes> content;
+    for (const Bytes& candidate : rebuild_inline_file(ref)) {
+      if (is_intact(candidate)) content = candidate;
+    }
+    if (!content) {
+      CO_ASSIGN_OR_RETURN(content, co_await members_.search_caches(heads_, request, is_intact));
+    }
     if (content) {
       CO_ASSIGN_OR_RETURN(saved_key, co_await store_.write_object(*content));
     }
