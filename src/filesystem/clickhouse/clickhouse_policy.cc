@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "filesystem/clickhouse/file_engines.h"
 #include "filesystem/clickhouse/table_directory.h"
 
 namespace blobpool::filesystem {
@@ -133,12 +134,12 @@ Durability ClickHousePolicy::observe_creation(Node& unit, ThreadId thread) {
 Durability ClickHousePolicy::observe_removal(Node& unit) {
   if (&unit == layout_.find_uuid_directory(unit.name)) layout_.unbind_directory(unit);
   layout_.unbind_definition(unit);
-  return to_durability(unit.ref && (unit.name.contains(".sql") || unit.is_committed_early));
+  return to_durability(unit.ref && (unit.name.contains(".sql") || is_engine_file_name(unit.name) ||
+                                    unit.is_committed_early));
 }
 
 void ClickHousePolicy::observe_open(Node& node) {
-  // ClickHouse reads this file only when it loads the table, so no statement is in progress.
-  if (node.name != "format_version.txt") return;
+  if (!is_read_at_table_load(node.name)) return;
   layout_.record_table_load(*node.parent);
   held_files_.roll_back_files(*node.parent);
   covering_drops_.complete_drops(*node.parent);
@@ -158,9 +159,10 @@ Durability ClickHousePolicy::observe_sync(Node& unit) {
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
                                                   std::string new_name) {
-  if (node->is_directory() && node->is_linked()) {
-    CO_RETURN_IF_ERROR(layout_.check_table_loaded(*node->parent));
-    co_return layout_.check_table_loaded(*new_parent);
+  // An ALTER or a DROP moves the table's definition.
+  for (const Node* directory :
+       {node->parent, new_parent.get(), layout_.find_uuid_directory(node->label)}) {
+    if (directory != nullptr) CO_RETURN_IF_ERROR(layout_.check_table_loaded(*directory));
   }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
@@ -172,7 +174,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
                       co_await contents_.read_text(*node->content, kMaxStatementSize));
   if (!is_mutation) node->label = parse_definition_uuid(text);
   if (is_mutation && is_schema_mutation(text)) node->label = kSchemaMutationLabel;
-  co_return FileStatus();
+  if (is_mutation) co_return FileStatus();
+  const auto location = layout_.locate_definition(*new_parent, new_name, node->label);
+  co_return location ? check_engine_disk(location->name.first, text) : FileStatus();
 }
 
 Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
@@ -186,6 +190,8 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
     held_files_.hold_file(node, std::nullopt);
     return Durability::deferred;
   }
+  // The files that it describes may still be open.
+  if (node.name == kLogSizesFile) tree_.mark_subtree_dirty(*node.parent);
   if (!node.label.empty()) {
     layout_.rebind_definition(node);
     held_files_.release_entries(layout_.find_uuid_directory(node.label));

@@ -6,8 +6,10 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "filesystem/clickhouse/file_engines.h"
 #include "filesystem/clickhouse/table_directory.h"
 #include "filesystem/policy/default_policy.h"
+#include "filesystem/ref_attributes.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -88,7 +90,8 @@ bool DiskLayout::is_in_default_database(std::string_view table_uuid) const {
 
 FileStatus DiskLayout::check_table_loaded(const Node& directory) const {
   if (!unloaded_uuids_.contains(directory.name) ||
-      &directory != find_uuid_directory(directory.name))
+      &directory != find_uuid_directory(directory.name) ||
+      std::ranges::none_of(std::views::keys(directory.children), is_read_at_table_load))
     return {};
   log_event(
       LogLevel::error, "clickhouse_write_refused",
@@ -202,6 +205,20 @@ void DiskLayout::rebind_definition(Node& definition) {
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
 }
 
+bool DiskLayout::has_definition(const std::string& pool_table, std::string_view uuid) const {
+  const Node* definition = refs_.find_node({pool_table, std::string(kDefinitionRef)});
+  return definition != nullptr && definition->label == uuid;
+}
+
+// TRUNCATE of a Set or Join table removes the directory, and creates it again.
+void DiskLayout::unbind_directory(const Node& directory) {
+  unloaded_uuids_.erase(directory.name);
+  const auto binding = bindings_.find(directory.name);
+  if (binding == bindings_.end()) return;
+  const std::optional<std::string>& table = binding->second;
+  if (!table || !has_definition(*table, directory.name)) bindings_.erase(binding);
+}
+
 void DiskLayout::unbind_definition(const Node& definition) {
   const auto binding = bindings_.find(definition.label);
   if (binding != bindings_.end() && !binding->second &&
@@ -216,10 +233,8 @@ std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string 
   while (true) {
     const auto binding = bindings_.find(uuid);
     if (binding == bindings_.end() || binding->second == pool_table) break;
-    if (const std::optional<std::string>& table = binding->second) {
-      const Node* definition = refs_.find_node({*table, std::string(kDefinitionRef)});
-      if (definition == nullptr || definition->label != uuid) break;
-    }
+    const std::optional<std::string>& table = binding->second;
+    if (table && !has_definition(*table, uuid)) break;
     uuid = derive_uuid(uuid + pool_table);
   }
   return uuid;
@@ -242,11 +257,25 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
   if (!is_metadata && !name.contains('/')) unloaded_uuids_.insert(uuid);
+  add_engine_directories(change.part->get_info(), uuid);
   if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
   const std::string label = name == kDefinitionRef ? uuid : "";
   return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
                              escape_file_name(ref.table), name.substr(name.find('.'))),
                  label};
+}
+
+void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view uuid) {
+  std::string path;
+  if (is_set_file_name(part.name)) {
+    path = fmt::format("{}/{}", format_uuid_path(uuid), kSetStagingDirectory);
+  } else if (part.name == kDefinitionRef &&
+             decode_attributes(part).inline_content.transform(has_file_engine).value_or(true)) {
+    path = format_uuid_path(uuid);
+  } else {
+    return;
+  }
+  tree_.add_directories(tree_.get_root(), split_path(path), tree_.get_time());
 }
 
 std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) {

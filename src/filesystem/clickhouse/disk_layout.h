@@ -51,10 +51,8 @@ class DiskLayout {
   /// would reuse their block numbers, and remove the parts that have them.
   [[nodiscard]] FileStatus check_table_loaded(const Node& directory) const;
   void record_table_load(const Node& directory) { unloaded_uuids_.erase(directory.name); }
-  void unbind_directory(const Node& directory) {
-    bindings_.erase(directory.name);
-    unloaded_uuids_.erase(directory.name);
-  }
+  /// Call it before a table's directory is removed.
+  void unbind_directory(const Node& directory);
   /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
   void unbind_definition(const Node& definition);
 
@@ -62,6 +60,9 @@ class DiskLayout {
   /// Returns the definition of the database with that UUID, or nullptr.
   [[nodiscard]] const Node* find_database(std::string_view uuid) const;
   [[nodiscard]] bool is_in_default_database(std::string_view table_uuid) const;
+  [[nodiscard]] bool has_definition(const std::string& pool_table, std::string_view uuid) const;
+  /// Adds the directories that the engine of a ref's table needs, and does not create at its load.
+  void add_engine_directories(const PartInfo& part, std::string_view uuid);
   /// The UUID under which the refs of `pool_table` are shown, if they were written under `uuid`.
   [[nodiscard]] std::string resolve_uuid(const std::string& pool_table, std::string uuid) const;
   /// Returns the database's UUID. Its definition is a local one if the pool has none.

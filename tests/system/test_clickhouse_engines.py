@@ -1,0 +1,57 @@
+"""Tables of the Log family, Set and Join, which keep their rows in files and not in parts."""
+
+import pytest
+
+from clickhouse_checks import run_statements
+from harness.clickhouse import ClickHouseError
+
+ENGINES = {
+    "d.log": "Log",
+    "d.tiny_log": "TinyLog",
+    "d.stripe_log": "StripeLog",
+    "d.set": "Set",
+    "d.join": "Join(ANY, LEFT, id)",
+}
+
+
+def list_ids(server, table):
+    return server.fetch_value(f"SELECT groupArray(number) FROM numbers(10) WHERE number IN {table}")
+
+
+@pytest.mark.parametrize("table", ["d.log", "d.stripe_log", "d.join"])
+def test_statements_survive_kills_and_a_promotion(fleet, table):
+    old, new = fleet.start_servers({"old": [], "new": []})
+    run_statements(
+        old,
+        "CREATE DATABASE d",
+        f"CREATE TABLE {table} (id UInt64) ENGINE = {ENGINES[table]} SETTINGS disk = 'blobpool'",
+        f"INSERT INTO {table} VALUES (1)",
+        f"INSERT INTO {table} VALUES (2)",
+    )
+    old.restart_with_member()
+    old.run_query(f"INSERT INTO {table} VALUES (3)")
+    assert list_ids(old, table) == [1, 2, 3]
+
+    old.run_query(f"TRUNCATE {table}")
+    old.restart_with_member()
+    assert list_ids(old, table) == []
+
+    run_statements(old, f"TRUNCATE {table}", f"INSERT INTO {table} VALUES (4)")
+    new.member.client.promote("old")
+    new.restart()
+    new.run_query(f"INSERT INTO {table} VALUES (5)")
+    assert list_ids(new, table) == [4, 5]
+
+
+def test_rows_stay_on_the_local_disk_only_if_the_definition_names_it(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    writer.run_query("CREATE DATABASE d")
+    for table, engine in ENGINES.items():
+        statement = f"CREATE TABLE {table} (id UInt64) ENGINE = {engine}"
+        with pytest.raises(ClickHouseError, match="Operation not permitted"):
+            writer.run_query(statement)
+        assert (
+            f"table={table} would have its rows only on the local disk" in writer.member.read_log()
+        )
+        writer.run_query(f"{statement} SETTINGS disk = 'default'")
+    writer.run_query("CREATE TABLE d.volatile (id UInt64) ENGINE = Set SETTINGS persistent = 0")
