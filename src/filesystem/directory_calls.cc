@@ -59,33 +59,34 @@ Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode i
 Task<FileResult<NodeStatus>> FileSystem::create_entry(EntryName entry, NodeType type,
                                                       std::uint16_t mode, ThreadId thread,
                                                       std::string target) {
-  co_return co_await add_entry(std::move(entry), {type, mode, tree_.get_time()}, [&](Node& node) {
-    Policy& policy = get_policy(node);
-    const std::uint16_t default_mode =
-        node.is_directory() ? kDefaultDirectoryMode : kDefaultFileMode;
-    node.has_explicit_metadata = mode != default_mode && policy.stores_entry_metadata();
-    if (type == NodeType::symlink) *node.content = FileContent(std::move(target));
-    if (type == NodeType::file) {
-      node.open_count = 1;
-      node.has_unflushed_writes = true;
-      open_nodes_.emplace(node.inode, node.shared_from_this());
-    }
-    if (&node.get_unit() != &node) return Durability::deferred;
-    if (node.is_directory()) {
-      node.role = policy.get_directory_role(node.get_path());
-      // Only a rename discards a directory.
-      if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
-      node.is_new = node.role == DirectoryRole::plain;
-      invalidate_version(node);
-    }
-    return policy.observe_creation(node, thread);
-  });
+  co_return co_await add_entry(
+      std::move(entry), {type, mode, tree_.get_time()}, thread, [&](Node& node) {
+        Policy& policy = get_policy(node);
+        const std::uint16_t default_mode =
+            node.is_directory() ? kDefaultDirectoryMode : kDefaultFileMode;
+        node.has_explicit_metadata = mode != default_mode && policy.stores_entry_metadata();
+        if (type == NodeType::symlink) *node.content = FileContent(std::move(target));
+        if (type == NodeType::file) {
+          node.open_count = 1;
+          node.has_unflushed_writes = true;
+          open_nodes_.emplace(node.inode, node.shared_from_this());
+        }
+        if (&node.get_unit() != &node) return Durability::deferred;
+        if (node.is_directory()) {
+          node.role = policy.get_directory_role(node.get_path());
+          // Only a rename discards a directory.
+          if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
+          node.is_new = node.role == DirectoryRole::plain;
+          invalidate_version(node);
+        }
+        return policy.observe_creation(node, thread);
+      });
 }
 
 Task<FileResult<NodeStatus>> FileSystem::link_entry(Inode source, EntryName entry) {
   CO_ASSIGN_OR_RETURN(const NodePointer original, tree_.find_node(source));
   if (original->is_directory()) co_return make_errno(EPERM);
-  co_return co_await add_entry(std::move(entry), original->metadata, [&](Node& node) {
+  co_return co_await add_entry(std::move(entry), original->metadata, /*thread=*/0, [&](Node& node) {
     *node.content = *original->content;
     node.has_explicit_metadata =
         original->has_explicit_metadata && get_policy(node).stores_entry_metadata();
@@ -97,6 +98,7 @@ Task<FileResult<NodeStatus>> FileSystem::link_entry(Inode source, EntryName entr
 }
 
 Task<FileResult<NodeStatus>> FileSystem::add_entry(EntryName entry, Metadata metadata,
+                                                   ThreadId thread,
                                                    std::function<Durability(Node&)> initialize) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await load_directory(entry.directory));
   const Policy* policy = state_.policies.find_policy(*directory);
@@ -107,7 +109,7 @@ Task<FileResult<NodeStatus>> FileSystem::add_entry(EntryName entry, Metadata met
   CO_RETURN_IF_ERROR(co_await check_writable({{directory, entry.name}}));
   if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(*directory, entry.name, 0));
-  CO_RETURN_IF_ERROR(get_policy(*directory).check_new_entry(*directory, entry.name));
+  CO_RETURN_IF_ERROR(get_policy(*directory).check_new_entry(*directory, entry.name, thread));
 
   Node& node = tree_.add_node(*directory, entry.name, metadata);
   Durability durability = record_entry_change(*directory);

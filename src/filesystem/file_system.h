@@ -20,6 +20,7 @@ struct FileSystemOptions {
   std::uint64_t memory_limit = 512 * kMiB;
   /// For the spool. Close it when the runtime stops.
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
+  ProcessFinder find_process = [](ThreadId /*thread*/) { return ProcessId(); };
 };
 
 struct NodeStatus {
@@ -84,7 +85,7 @@ class FileSystem {
   /// Fails with EROFS unless the node, or a directory's entries, can be changed.
   Task<FileStatus> check_write_access(Inode inode);
   /// An open node stays readable after its removal.
-  Task<FileResult<NodeStatus>> open_node(Inode inode, OpenMode mode);
+  Task<FileResult<NodeStatus>> open_node(Inode inode, OpenMode mode, ThreadId thread = 0);
   void close_node(Inode inode, OpenMode mode);
   Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range);
   /// Returns all of a small committed file that is open once, if that needs no wait.
@@ -125,7 +126,7 @@ class FileSystem {
   Task<FileStatus> check_writable(std::vector<ChangedEntry> entries);
   Task<FileStatus> check_node_writable(NodePointer node);
   Policy& get_policy(const Node& node) { return *state_.policies.find_policy(node); }
-  Task<FileResult<NodeStatus>> add_entry(EntryName entry, Metadata metadata,
+  Task<FileResult<NodeStatus>> add_entry(EntryName entry, Metadata metadata, ThreadId thread,
                                          std::function<Durability(Node&)> initialize);
   /// Records that the content of the unit of `node` has changed.
   Durability invalidate_version(Node& node);
@@ -140,7 +141,8 @@ class FileSystem {
   Task<FileStatus> finish_call(Durability durability);
 
   /// `move` is where its node goes. Adds the entries that this changes to `entries`.
-  Task<FileStatus> prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries);
+  Task<FileStatus> prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries,
+                                ThreadId thread);
   DirectoryRole get_role_at(const ChangedEntry& entry);
   /// Whether the units in the node's subtree become one, or part of another.
   bool is_merged_by_move(const ChangedEntry& move);

@@ -65,12 +65,12 @@ Task<FileResult<NodeStatus>> FileSystem::set_attributes(Inode inode, AttributeCh
   co_return describe_node(*node);
 }
 
-Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode) {
+Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await check_node_writable(node));
   // The kernel may have resolved the path from its cache, and now looks it up again.
   if (!node->is_linked()) co_return make_errno(ESTALE);
-  state_.policies.observe_open(*node);
+  state_.policies.observe_open(*node, thread);
   ++node->open_count;
   open_nodes_.emplace(inode, node);
   co_return describe_node(*node);

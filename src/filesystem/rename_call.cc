@@ -63,7 +63,8 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   if (mode == RenameMode::exchange) moves.emplace_back(old_parent, source.name, replaced);
   std::vector<ChangedEntry> entries;
   if (replaced) entries.emplace_back(new_parent, target.name, replaced);
-  for (const ChangedEntry& move : moves) CO_RETURN_IF_ERROR(co_await prepare_move(move, entries));
+  for (const ChangedEntry& move : moves)
+    CO_RETURN_IF_ERROR(co_await prepare_move(move, entries, thread));
   CO_RETURN_IF_ERROR(co_await check_writable(std::move(entries)));
   if (node != find_entry_node(*old_parent, source.name) ||
       replaced != find_entry_node(*new_parent, target.name)) {
@@ -110,7 +111,8 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   co_return FileStatus();
 }
 
-Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries) {
+Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries,
+                                          ThreadId thread) {
   const auto& [directory, name, node] = move;
   if (!node->is_linked()) co_return make_errno(ESTALE);
   Policy* policy = state_.policies.find_policy(*directory);
@@ -126,7 +128,7 @@ Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<Changed
     // The commit needs the manifest, and cannot report that it is damaged.
     CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));
   }
-  co_return co_await policy->prepare_rename(node, directory, name);
+  co_return co_await policy->prepare_rename(node, directory, name, thread);
 }
 
 DirectoryRole FileSystem::get_role_at(const ChangedEntry& entry) {

@@ -15,6 +15,9 @@ inline constexpr Inode kRootInode = 1;
 
 /// The calling thread.
 using ThreadId = std::int64_t;
+using ProcessId = std::int64_t;
+/// Returns 0 if the process is unknown.
+using ProcessFinder = ProcessId (*)(ThreadId);
 
 using FileTime = std::chrono::sys_time<std::chrono::nanoseconds>;
 

@@ -11,12 +11,17 @@
 #include "base/stop_runtime.h"
 #include "fuse/mount_point.h"
 #include "fuse/session.h"
+#include "fuse/thread_status.h"
 
 namespace blobpool::fuse {
 namespace {
 
 // Each copies about 2 GB/s to the page cache or the spool.
 constexpr std::size_t kWorkerCount = 6;
+
+filesystem::ProcessId find_process(filesystem::ThreadId thread) {
+  return read_thread_status(static_cast<pid_t>(thread)).process;
+}
 
 class ThreadedMount final : public Mount, public HandoverListener {
  public:
@@ -104,7 +109,8 @@ class ThreadedMount final : public Mount, public HandoverListener {
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
-        runtime_, member_, {options_.spool_directory, options_.memory_limit, disk_}, file_system_));
+        runtime_, member_, {options_.spool_directory, options_.memory_limit, disk_, find_process},
+        file_system_));
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
     session_ = std::make_unique<Session>(runtime_, *file_system_, options_);
     CO_RETURN_IF_ERROR(session_->mount_directory());

@@ -81,7 +81,7 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
   FileSystem& file_system = get_file_system(request);
   const bool is_truncated = (file.flags & O_TRUNC) != 0;
   const OpenMode mode = is_truncated ? OpenMode::write : get_open_mode(file);
-  auto status = co_await file_system.open_node(inode, mode);
+  auto status = co_await file_system.open_node(inode, mode, get_thread(request));
   if (status && is_truncated) {
     status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true});
     if (!status) file_system.close_node(inode, mode);

@@ -43,13 +43,23 @@ def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_re
     first.run_query("INSERT INTO d.t VALUES (1)")
     fleet.cluster.run_cli("promote", "--from", "first", "--server", second.member.url)
     second.restart()
-    second.run_query("INSERT INTO d.t VALUES (2)")
+    run_statements(
+        second, "ALTER TABLE d.t ADD COLUMN value UInt8", "INSERT INTO d.t VALUES (2, 2)"
+    )
     fleet.cluster.run_cli("promote", "--from", "second", "--server", first.member.url)
-    with pytest.raises(ClickHouseError, match="Read-only file system"):
-        first.run_query("INSERT INTO d.t VALUES (3)")
+    # Another program's read of this file is no load of the table.
+    [version_file] = first.mount_directory.glob(".clickhouse/store/*/*/format_version.txt")
+    assert version_file.read_text() == "1"
+    for statement in [
+        "INSERT INTO d.t VALUES (3)",
+        "ALTER TABLE d.t MODIFY COMMENT ''",
+        "DROP TABLE d.t",
+    ]:
+        with pytest.raises(ClickHouseError, match="Read-only file system"):
+            first.run_query(statement)
     first.restart()
-    first.run_query("INSERT INTO d.t VALUES (4)")
-    assert first.run_query("SELECT id FROM d.t ORDER BY id") == [[1], [2], [4]]
+    first.run_query("INSERT INTO d.t VALUES (4, 4)")
+    assert first.run_query("SELECT * FROM d.t ORDER BY id") == [[1, 0], [2, 2], [4, 4]]
 
 
 def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):

@@ -111,6 +111,13 @@ bool ClickHousePolicy::is_refused_in_outage(std::string_view name) const {
   return name.starts_with(kInsertPrefix);
 }
 
+FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
+                                             ThreadId thread) {
+  if (!name.starts_with("tmp_")) return {};
+  RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
+  return layout_.check_table_directory(directory);
+}
+
 // The block number of a patch part is in its data, and a deduplication log names the part.
 bool ClickHousePolicy::is_committed_at_sync(const Node& staging) const {
   const Node* checksums = staging.find_child("checksums.txt");
@@ -138,9 +145,9 @@ Durability ClickHousePolicy::observe_removal(Node& unit) {
                                     unit.is_committed_early));
 }
 
-void ClickHousePolicy::observe_open(Node& node) {
+void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
   if (!is_read_at_table_load(node.name)) return;
-  layout_.record_table_load(*node.parent);
+  loads_.record_load(*node.parent, thread);
   held_files_.roll_back_files(*node.parent);
   covering_drops_.complete_drops(*node.parent);
 }
@@ -158,16 +165,17 @@ Durability ClickHousePolicy::observe_sync(Node& unit) {
 }
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
-                                                  std::string new_name) {
-  // An ALTER or a DROP moves the table's definition.
-  for (const Node* directory :
-       {node->parent, new_parent.get(), layout_.find_uuid_directory(node->label)}) {
-    if (directory != nullptr) CO_RETURN_IF_ERROR(layout_.check_table_loaded(*directory));
+                                                  std::string new_name, ThreadId thread) {
+  // An ALTER or a DROP retires the table's definition. A RENAME needs no load.
+  const bool is_definition = layout_.is_definition(*new_parent, new_name);
+  Node* defined_directory = is_definition ? nullptr : layout_.find_uuid_directory(node->label);
+  for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
+    if (directory != nullptr) CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
   }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");
-  if (!node->label.empty() || !(is_mutation || layout_.is_definition(*new_parent, new_name))) {
+  if (!node->label.empty() || !(is_mutation || is_definition)) {
     co_return FileStatus();
   }
   CO_ASSIGN_OR_RETURN(const std::string text,

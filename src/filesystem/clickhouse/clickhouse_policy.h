@@ -20,11 +20,12 @@ namespace blobpool::filesystem {
 class ClickHousePolicy final : public Policy {
  public:
   ClickHousePolicy(Runtime& runtime, Tree& tree, RefIndex& refs, ContentStore& contents,
-                   const std::string& private_table)
+                   const std::string& private_table, ProcessFinder find_process)
       : runtime_(runtime),
         tree_(tree),
         contents_(contents),
-        layout_(runtime, tree, refs, private_table) {}
+        loads_(find_process),
+        layout_(runtime, tree, refs, loads_, private_table) {}
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const override {
     return layout_.locate_ref(unit);
@@ -45,20 +46,18 @@ class ClickHousePolicy final : public Policy {
   [[nodiscard]] bool prefetches_parts() const override { return true; }
   [[nodiscard]] bool is_final_size(std::uint64_t size) const override;
   [[nodiscard]] bool is_refused_in_outage(std::string_view name) const override;
-  [[nodiscard]] FileStatus check_new_entry(const Node& directory,
-                                           std::string_view name) const override {
-    return name.starts_with("tmp_") ? layout_.check_table_directory(directory) : FileStatus();
-  }
+  [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
+                                           ThreadId thread) override;
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
   [[nodiscard]] bool is_uploaded_at_set_time(const Node& staging) const override;
 
   Durability observe_creation(Node& unit, ThreadId thread) override;
   Durability observe_removal(Node& unit) override;
-  void observe_open(Node& node) override;
+  void observe_open(Node& node, ThreadId thread) override;
   void observe_write(Node& unit, std::uint64_t offset, std::string_view bytes) override;
   Durability observe_sync(Node& unit) override;
-  Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent,
-                                  std::string new_name) override;
+  Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent, std::string new_name,
+                                  ThreadId thread) override;
   Durability observe_rename(const CompletedRename& rename) override;
   void observe_durable_rename(Node& node) override;
 
@@ -79,6 +78,7 @@ class ClickHousePolicy final : public Policy {
   Runtime& runtime_;
   Tree& tree_;
   ContentStore& contents_;
+  TableLoads loads_;
   DiskLayout layout_;
   CoveringDrops covering_drops_{runtime_, tree_};
   HeldFiles held_files_{runtime_, tree_};

@@ -52,11 +52,12 @@ std::string parse_definition_uuid(std::string_view statement) {
   return std::string(line.substr(position + kKeyword.size(), kUuidSize));
 }
 
-DiskLayout::DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs,
+DiskLayout::DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
                        const std::string& private_table)
     : runtime_(runtime),
       tree_(tree),
       refs_(refs),
+      loads_(loads),
       private_table_(private_table),
       disk_(*tree.add_directories(tree.get_root(), {&kClickHouseDisk, 1}, tree.get_time())) {}
 
@@ -88,21 +89,8 @@ bool DiskLayout::is_in_default_database(std::string_view table_uuid) const {
          });
 }
 
-FileStatus DiskLayout::check_table_loaded(const Node& directory) const {
-  if (!unloaded_uuids_.contains(directory.name) ||
-      &directory != find_uuid_directory(directory.name) ||
-      std::ranges::none_of(std::views::keys(directory.children), is_read_at_table_load))
-    return {};
-  log_event(
-      LogLevel::error, "clickhouse_write_refused",
-      "ClickHouse has not loaded the current parts of the table with uuid={}; restart ClickHouse",
-      directory.name);
-  return make_errno(EROFS);
-}
-
 FileStatus DiskLayout::check_table_directory(const Node& directory) const {
   if (&directory != find_uuid_directory(directory.name)) return {};
-  RETURN_IF_ERROR(check_table_loaded(directory));
   const auto binding = bindings_.find(directory.name);
   if (binding == bindings_.end()) {
     if (!is_in_default_database(directory.name)) return {};
@@ -212,7 +200,7 @@ bool DiskLayout::has_definition(const std::string& pool_table, std::string_view 
 
 // TRUNCATE of a Set or Join table removes the directory, and creates it again.
 void DiskLayout::unbind_directory(const Node& directory) {
-  unloaded_uuids_.erase(directory.name);
+  loads_.remove_table(directory.name);
   const auto binding = bindings_.find(directory.name);
   if (binding == bindings_.end()) return;
   const std::optional<std::string>& table = binding->second;
@@ -256,7 +244,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
-  if (!is_metadata && !name.contains('/')) unloaded_uuids_.insert(uuid);
+  if (!name.contains('/')) loads_.require_load(uuid);
   add_engine_directories(change.part->get_info(), uuid);
   if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
   const std::string label = name == kDefinitionRef ? uuid : "";

@@ -2,10 +2,10 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "filesystem/clickhouse/ref_names.h"
+#include "filesystem/clickhouse/table_loads.h"
 #include "filesystem/policy/policy.h"
 #include "filesystem/tree/ref_index.h"
 #include "filesystem/tree/tree.h"
@@ -26,7 +26,8 @@ inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
 /// directory to its pool table, so that one transaction renames or drops both.
 class DiskLayout {
  public:
-  DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, const std::string& private_table);
+  DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
+             const std::string& private_table);
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const;
   [[nodiscard]] std::optional<std::string> find_table(const Path& path) const;
@@ -47,10 +48,6 @@ class DiskLayout {
   /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part
   /// that ClickHouse did not write.
   [[nodiscard]] FileStatus check_table_directory(const Node& directory) const;
-  /// The same if refs of the table have come from the pool since ClickHouse last loaded it. It
-  /// would reuse their block numbers, and remove the parts that have them.
-  [[nodiscard]] FileStatus check_table_loaded(const Node& directory) const;
-  void record_table_load(const Node& directory) { unloaded_uuids_.erase(directory.name); }
   /// Call it before a table's directory is removed.
   void unbind_directory(const Node& directory);
   /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
@@ -72,11 +69,11 @@ class DiskLayout {
   Runtime& runtime_;
   Tree& tree_;
   RefIndex& refs_;
+  TableLoads& loads_;
   const std::string& private_table_;
   Node& disk_;
   /// The pool table of each UUID. nullopt keeps the directory in memory.
   std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
-  std::set<std::string> unloaded_uuids_;
 };
 
 /// Returns the UUID in the first line of a definition, or an empty string.

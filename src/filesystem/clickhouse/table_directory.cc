@@ -4,7 +4,6 @@
 #include <absl/strings/strip.h>
 
 #include "base/log.h"
-#include "filesystem/clickhouse/file_engines.h"
 #include "http/fields.h"
 
 namespace blobpool::filesystem {
@@ -51,10 +50,6 @@ bool is_part_name(std::string_view name) {
     return http::parse_decimal(field).has_value();
   };
   return !std::ranges::search_n(std::span(fields).subspan(1), 3, true, {}, is_number).empty();
-}
-
-bool is_read_at_table_load(std::string_view name) {
-  return name == "format_version.txt" || name == kLogSizesFile || is_set_file_name(name);
 }
 
 bool has_rows(const Node& part) {

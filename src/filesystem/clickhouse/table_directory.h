@@ -12,9 +12,6 @@ inline constexpr std::string_view kInsertPrefix = "tmp_insert_";
 /// [PREFIX_]PARTITION_MIN_MAX_LEVEL[_MUTATION], or a name that ClickHouse derives from that.
 bool is_part_name(std::string_view name);
 
-/// Whether ClickHouse reads this entry of a table's directory only when it loads the table.
-bool is_read_at_table_load(std::string_view name);
-
 /// Publishes the committed `tmp_insert_*` parts of a table's directory, in their order, with block
 /// numbers above every block and mutation. Their INSERTs may have been acknowledged.
 void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts);

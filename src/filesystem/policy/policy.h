@@ -69,7 +69,7 @@ class Policy {
   [[nodiscard]] virtual bool is_refused_in_outage(std::string_view /*name*/) const { return false; }
   /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.
   [[nodiscard]] virtual FileStatus check_new_entry(const Node& /*directory*/,
-                                                   std::string_view /*name*/) const {
+                                                   std::string_view /*name*/, ThreadId /*thread*/) {
     return {};
   }
   /// Whether the fsync of a staging directory commits it under its staging name.
@@ -84,13 +84,13 @@ class Policy {
   }
   /// Called before `unit` is removed.
   virtual Durability observe_removal(Node& /*unit*/) { return Durability::deferred; }
-  virtual void observe_open(Node& /*node*/) {}
+  virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
   virtual void observe_write(Node& /*unit*/, std::uint64_t /*offset*/, std::string_view /*bytes*/) {
   }
   virtual Durability observe_sync(Node& /*unit*/) { return Durability::immediate; }
   /// May read `node`, and refuse its rename.
   virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,
-                                          std::string /*new_name*/) {
+                                          std::string /*new_name*/, ThreadId /*thread*/) {
     co_return FileStatus();
   }
   virtual Durability observe_rename(const CompletedRename& /*rename*/) {

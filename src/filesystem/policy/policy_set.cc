@@ -29,11 +29,11 @@ Policy* PolicySet::find_policy(const Node& node) {
   return top_name == kClickHouseDisk ? &clickhouse_ : nullptr;
 }
 
-void PolicySet::observe_open(Node& node) {
+void PolicySet::observe_open(Node& node, ThreadId thread) {
   // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a
   // query would return default values, and a merge would store them.
   if (is_wide_column(node)) node.retries_failed_reads = true;
-  if (Policy* policy = find_policy(node)) policy->observe_open(node);
+  if (Policy* policy = find_policy(node)) policy->observe_open(node, thread);
 }
 
 std::optional<RefPath> PolicySet::find_ref_path(const VisibleChange& change) {

@@ -9,12 +9,13 @@ namespace blobpool::filesystem {
 class PolicySet {
  public:
   PolicySet(Runtime& runtime, Tree& tree, RefIndex& refs, ContentStore& contents,
-            const std::string& private_table)
-      : default_(private_table), clickhouse_(runtime, tree, refs, contents, private_table) {}
+            const std::string& private_table, ProcessFinder find_process)
+      : default_(private_table),
+        clickhouse_(runtime, tree, refs, contents, private_table, find_process) {}
 
   /// Returns nullptr inside the read-only directories of views and snapshots.
   Policy* find_policy(const Node& node);
-  void observe_open(Node& node);
+  void observe_open(Node& node, ThreadId thread);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
 

@@ -189,6 +189,7 @@ TEST_F(ClickHousePolicyTest, PoolTableFollowsRenamesAndTheDrop) {
   EXPECT_THAT(list_refs("e.a b"), ElementsAre("all_1_1_0"));
   EXPECT_EQ(fixture.get_status(mount->process).table_count, 2);
 
+  load_table();
   run(mount->make_directories(".clickhouse/metadata_dropped"));
   run(mount->rename_path(make_database_path("a%20b.sql"), ".clickhouse/metadata_dropped/x.sql"));
   EXPECT_EQ(fixture.get_status(mount->process).table_count, 1);
