@@ -150,7 +150,9 @@ Task<Status> Catalog::drop_unused_database(std::string database) {
   CO_ASSIGN_OR_RETURN(const std::uint64_t unused_count,
                       co_await fetch_number(fmt::format(
                           "SELECT count() FROM system.databases WHERE name = {0} AND {1} AND "
-                          "(SELECT count() FROM system.tables WHERE database = {0}) = 0",
+                          "(SELECT count() FROM system.tables WHERE database = {0}) = 0 AND "
+                          "(SELECT count() FROM system.detached_tables WHERE database = {0} AND "
+                          "is_permanently) = 0",
                           quote_string(database), format_local_uuid_condition())));
   if (unused_count > 0) {
     CO_RETURN_IF_ERROR(co_await run_command("DROP DATABASE " + quote_identifier(database)));

@@ -122,7 +122,7 @@ Task<FileResult<NodeStatus>> FileSystem::add_entry(EntryName entry, Metadata met
   co_return committed.transform([&] { return status; });
 }
 
-Task<FileStatus> FileSystem::remove_entry(EntryName entry, bool is_directory) {
+Task<FileStatus> FileSystem::remove_entry(EntryName entry, bool is_directory, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await load_directory(entry.directory));
   if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);
   const NodePointer node = directory->find_child(entry.name)->shared_from_this();
@@ -134,6 +134,7 @@ Task<FileStatus> FileSystem::remove_entry(EntryName entry, bool is_directory) {
   CO_RETURN_IF_ERROR(co_await check_writable({{directory, entry.name, node}}));
   if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);
   if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
+  CO_RETURN_IF_ERROR(get_policy(*node).check_removal(*node, thread));
 
   const Durability durability = &node->get_unit() == node.get()
                                     ? get_policy(*node).observe_removal(*node)

@@ -76,7 +76,7 @@ class FileSystem {
                                             ThreadId thread, std::string target = {});
   /// The link is a copy that shares the bytes.
   Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry);
-  Task<FileStatus> remove_entry(EntryName entry, bool is_directory);
+  Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread = 0);
   Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode,
                                 ThreadId thread);
 

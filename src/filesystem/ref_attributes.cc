@@ -12,7 +12,6 @@ namespace {
 // set, because only standard and x-amz-meta-* fields are stored.
 constexpr std::string_view kDescriptionPrefix = "fs1 ";
 constexpr std::string_view kDescriptionField = "Blobpool-File";
-constexpr std::string_view kContentField = "Blobpool-Content";
 
 void decode_description(std::string_view description, RefAttributes& attributes) {
   if (!absl::ConsumePrefix(&description, kDescriptionPrefix)) return;
@@ -26,7 +25,7 @@ void decode_description(std::string_view description, RefAttributes& attributes)
 s3::ObjectInfo describe_without_own_fields(const PartInfo& part) {
   s3::ObjectInfo object = gateway::describe_object(part).value_or(s3::ObjectInfo());
   std::erase_if(object.metadata, [](const auto& field) {
-    return field.first == kDescriptionField || field.first == kContentField;
+    return field.first == kDescriptionField || field.first == kInlineContentField;
   });
   return object;
 }
@@ -57,7 +56,8 @@ std::string encode_attributes(const RefAttributes& attributes, const Hash& conte
       std::max(WallTime(), std::chrono::floor<WallTime::duration>(metadata.modified_at));
   object.metadata.emplace_back(kDescriptionField, std::move(description));
   if (attributes.inline_content) {
-    object.metadata.emplace_back(kContentField, absl::Base64Escape(*attributes.inline_content));
+    object.metadata.emplace_back(kInlineContentField,
+                                 absl::Base64Escape(*attributes.inline_content));
   }
   const std::string encoded = gateway::encode_attributes(object);
   // The header fields of a client can leave no space for the description.
@@ -76,7 +76,8 @@ RefAttributes decode_attributes(const PartInfo& part) {
        gateway::describe_object(part).value_or(s3::ObjectInfo()).metadata) {
     std::string content;
     if (name == kDescriptionField) decode_description(value, attributes);
-    if (name == kContentField && !part.is_conflicted && absl::Base64Unescape(value, &content)) {
+    if (name == kInlineContentField && !part.is_conflicted &&
+        absl::Base64Unescape(value, &content)) {
       attributes.inline_content = std::move(content);
     }
   }

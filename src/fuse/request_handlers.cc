@@ -236,7 +236,8 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
                reply_entry);
   };
   handlers.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
-    start_call(request, "unlink", get_file_system(request).remove_entry({directory, name}, false),
+    start_call(request, "unlink",
+               get_file_system(request).remove_entry({directory, name}, false, get_thread(request)),
                reply_success);
   };
   handlers.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {

@@ -62,6 +62,21 @@ def test_server_that_has_missed_another_writers_inserts_writes_only_after_its_re
     assert first.run_query("SELECT * FROM d.t ORDER BY id") == [[1, 0], [2, 2], [4, 4]]
 
 
+def test_database_that_looks_empty_keeps_its_promoted_tables(fleet):
+    old = start_writer(fleet)
+    [new] = fleet.start_servers({"new": []}, has_agent=False)
+    new.run_query("CREATE DATABASE d")
+    new.member.client.promote(old.name)
+    with pytest.raises(ClickHouseError, match="filesystem error"):
+        new.run_query("DROP DATABASE d")
+    assert "restart ClickHouse" in new.member.read_log()
+    new.restart()
+    assert new.fetch_value("SELECT count() FROM d.t") == 100000
+
+    run_statements(new, "DETACH TABLE d.t", "DROP DATABASE d")
+    assert "d.t" not in [table.name for table in new.member.client.list_tables()]
+
+
 def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     writer = start_writer(fleet)
     expected = summarize_table(writer, "d.t")

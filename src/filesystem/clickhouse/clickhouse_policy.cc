@@ -141,11 +141,13 @@ Durability ClickHousePolicy::observe_creation(Node& unit, ThreadId thread) {
 Durability ClickHousePolicy::observe_removal(Node& unit) {
   if (&unit == layout_.find_uuid_directory(unit.name)) layout_.unbind_directory(unit);
   layout_.unbind_definition(unit);
+  layout_.drop_detached_tables(unit);
   return to_durability(unit.ref && (unit.name.contains(".sql") || is_engine_file_name(unit.name) ||
                                     unit.is_committed_early));
 }
 
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
+  if (node.name.ends_with(".sql")) loads_.record_definition_read(node, thread);
   if (!is_read_at_table_load(node.name)) return;
   loads_.record_load(*node.parent, thread);
   held_files_.roll_back_files(*node.parent);

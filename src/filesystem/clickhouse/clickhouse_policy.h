@@ -48,6 +48,9 @@ class ClickHousePolicy final : public Policy {
   [[nodiscard]] bool is_refused_in_outage(std::string_view name) const override;
   [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
                                            ThreadId thread) override;
+  [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override {
+    return loads_.check_definition_read(node, thread);
+  }
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
   [[nodiscard]] bool is_uploaded_at_set_time(const Node& staging) const override;
 

@@ -211,7 +211,24 @@ void DiskLayout::unbind_definition(const Node& definition) {
   const auto binding = bindings_.find(definition.label);
   if (binding != bindings_.end() && !binding->second &&
       find_uuid_directory(definition.label) == nullptr) {
+    loads_.remove_table(definition.label);
     bindings_.erase(binding);
+  }
+}
+
+void DiskLayout::drop_detached_tables(const Node& node) {
+  if (node.parent != disk_.find_child(kMetadataDirectory) ||
+      !node.name.ends_with(kDefinitionSuffix))
+    return;
+  const std::string prefix = make_pool_table_name(get_stem(node.name), "");
+  for (const auto& [uuid, table] : auto(bindings_)) {
+    if (!table || !table->starts_with(prefix) || has_definition(*table, uuid)) continue;
+    Node* directory = find_uuid_directory(uuid);
+    if (directory == nullptr ||
+        std::ranges::any_of(std::views::values(directory->children), &Node::is_followed))
+      continue;
+    unbind_directory(*directory);
+    tree_.remove_node(*directory);
   }
 }
 

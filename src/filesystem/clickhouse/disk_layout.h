@@ -52,6 +52,9 @@ class DiskLayout {
   void unbind_directory(const Node& directory);
   /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
   void unbind_definition(const Node& definition);
+  /// Call it before `node` is removed. DROP DATABASE removes the definitions of its detached
+  /// tables, and then its own, but not their directories.
+  void drop_detached_tables(const Node& node);
 
  private:
   /// Returns the definition of the database with that UUID, or nullptr.

@@ -37,6 +37,8 @@ bool is_engine_file_name(std::string_view name) {
 
 bool has_file_engine(std::string_view statement) {
   const std::string_view engine_clause = find_clause(statement, "\nENGINE = ");
+  // A second argument of File is its path.
+  if (engine_clause.starts_with("File(")) return !engine_clause.contains(',');
   return std::ranges::contains(kFileEngines, engine_clause.substr(0, engine_clause.find('(')));
 }
 

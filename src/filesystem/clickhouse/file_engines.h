@@ -18,7 +18,7 @@ bool is_set_file_name(std::string_view name);
 /// True for every file of these engines.
 bool is_engine_file_name(std::string_view name);
 
-/// Whether the definition `statement` has one of these engines, or EmbeddedRocksDB.
+/// Whether the definition `statement` has one of these engines, File or EmbeddedRocksDB.
 bool has_file_engine(std::string_view statement);
 /// Logs the cause and fails if the table of the definition `statement` would keep its rows on the
 /// local disk without naming that disk. On another machine it would be empty, or fail the start.

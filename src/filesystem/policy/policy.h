@@ -72,6 +72,10 @@ class Policy {
                                                    std::string_view /*name*/, ThreadId /*thread*/) {
     return {};
   }
+  /// Fails if the engine does not know what it would remove with `node`.
+  [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
+    return {};
+  }
   /// Whether the fsync of a staging directory commits it under its staging name.
   [[nodiscard]] virtual bool is_committed_at_sync(const Node& /*staging*/) const { return false; }
   /// Whether setting the time of a staging directory waits for its upload.
