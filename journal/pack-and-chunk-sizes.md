@@ -67,6 +67,10 @@ One writer with a quarter of the fleet's load, on real processes and a busy mach
 | from 2 waiters | 29.4 | 1.39 | 0.72 |
 | from 4 waiters, each of which then gets 17 MiB instead of 5 | not run | 1.45 | 1.02 |
 
+On the fleet, in three alternating runs of dc9db10 and f24a4de, data PUTs fell from 133 to 119 a second, and the strict
+bill from $2,470-2,481 to $2,286-2,293. The ceiling rose from 4.1 and 4.2 to 6.1 GB/s on a quiet host, and from 3.8 to
+4.3 and 4.4 on a contended one.
+
 The expected size raised the p50 of a 326 MB part from 0.79 to 0.87 s. Its first files now also share packs of
 36 MiB; the dead space after a mutation was not measured. The mount and the gateway pass no size.
 

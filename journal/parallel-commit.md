@@ -75,3 +75,20 @@ parallel commits, so the attribution of the losses to them is a guess.
 | `ingest`, 44 KB: p50; p99, ms | 90 to 101; 221 to 291 | 105 to 113; 285 to 477 |
 | `ceiling`, GB/s | 3.71, 4.82, 4.83 | 3.97, 4.06, 4.29 |
 | `ceiling`, p99 of 60 MB, s | 1.5 to 2.4 | 5.4 to 6.3 |
+
+## With the backlog rule
+
+Three alternating runs on 32 cores, with one emulator version and a second fleet on the machine. The host was
+contended in one run of dc9db10, and in two of f24a4de. The pack sizes differ too.
+
+| p50; p99, ms | dc9db10 | f24a4de |
+|---|---|---|
+| `ingest`, 44 KB | 103, 112, 122; 302 to 321 | 96, 108, 120; 289 to 327 |
+| The same, strict | 114, 119, 143; 316, 332, 668 | 109, 120, 127; 291, 297, 480 |
+| `ingest`, 60 MB | 383, 390, 435; 575 to 761 | 415, 430, 443; 705 to 866 |
+| A lone 2 MB, p50 | 136 to 148 | 127 to 129 |
+| A lone 60 MB, p50 | 339 to 374 | 329 to 342 |
+
+The gain of small inserts is within the noise, and large ones lose about 40 ms at 2 GB/s. A limit above 32 MiB
+may be the better bargain; it needs quiet runs with more than 290 small inserts each. A third of dc9db10's lone
+inserts fell in its suspension at the start of a lease.

@@ -135,6 +135,22 @@ slowest, so it shows no loss. The changes within a row were not timed separately
 Over TLS, 80% 503s then still took 2.3 to 4.9 s, and 40 to 60% of the emulator's threads waited for a mutex. So TLS
 records moved from glibc's heaps to the buffer pool, and the HTTP server destroys a session outside its lock.
 
+The final comparison gives both programs the new emulator, which by then also kept no part's bytes. Four
+machines per column ran both programs, two in each order. Seconds:
+
+| Members | Stall | Strict | 80% 503s | Strict |
+|---|---|---|---|---|
+| dc9db10 | 1.0, 1.1, 1.3, 1.3 | 1.1, 1.7, 1.9, 3.0 | 1.6, 1.9, 2.1, 2.1 | 3.6, 3.8, 4.5, 6.8 |
+| f24a4de | 1.2, 1.4, 1.6, 2.0 | 1.1, 1.2, 1.3, 2.3 | 1.3, 1.5, 1.5, 2.1 | 3.0, 3.4, 4.6, 5.0 |
+
+So the gain is the emulator's, and that of the members' changes is within the noise. On a machine that was
+busy with other work, the new members were slower in 8 of 12 pairs, and took up to 7.1 s against 4.1.
+
+The strict 80% 503s still miss the target. The emulator's threads then wait for its own read-write lock and
+mutexes, and for OpenSSL's random generator, which each thread seeds at its first handshake. With 32 threads
+instead of 256, four runs took 3.0 to 4.7 s, against 3.5 to 4.6 in nine. Not built: a request that waits for a
+new connection could take one that becomes idle meanwhile.
+
 ## Rejected
 
 | Option | Why |

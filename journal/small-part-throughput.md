@@ -60,6 +60,12 @@ What remains is 20% to resolve and apply relinks, 11% to replay the log for chec
 the kernel. Caching decoded leaves, which looked promising in the code, was not built: decoding stayed under
 1.2% in a run of 70 s.
 
+Three later changes were timed only together, with every other change between dc9db10 and f24a4de. A shared pack returns
+its parts' small memory when its PUT starts, a head lists that pack once instead of once per part, and coroutine
+frames avoid mimalloc's aligned path. In three alternating runs, one writer went from 7,040, 8,270 and 8,350 parts/s
+to 8,630, 8,810 and 9,110. Its member thread's profile was flat before them: 19% in the allocator, 10% in waking other
+threads, and 8% in looking up each new name.
+
 ## Fairness
 
 A hot table's backlog stood in four queues: the generator's connection pool, the budget for request bodies,
