@@ -60,6 +60,8 @@ struct MemberStatus {
   bool has_successor = false;
   /// Why the last attempt to create or delete a scheduled snapshot failed.
   std::optional<Error> snapshot_error;
+  /// See Member::set_engine_error().
+  std::optional<Error> engine_error;
 };
 
 struct ReadOptions {
@@ -180,6 +182,8 @@ class Member {
   virtual Task<Result<TableAccess>> get_table_access(std::string table) = 0;
   /// Replaces the listener; nullptr removes it. Works in any state once the pool has been opened.
   virtual Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) = 0;
+  /// Publishes in the status why the database beside this member is not current, or clears that.
+  virtual Task<Status> set_engine_error(std::optional<Error> error) = 0;
 
   /// The pool-wide operations. They work in any state once the pool has been opened.
   virtual Task<Result<Maintenance*>> get_maintenance() = 0;

@@ -60,6 +60,7 @@ struct StatusDocument {
   StoreDocument store;
   std::optional<ErrorDocument> mount_error;
   std::optional<ErrorDocument> snapshot_error;
+  std::optional<ErrorDocument> engine_error;
   std::string version;
   std::vector<ProblemDocument> problems;
 };
@@ -68,7 +69,7 @@ BOOST_DESCRIBE_STRUCT(StatusDocument, (),
                        is_gc_leader, bytes, lease_margin_seconds, follows, sources,
                        uncommitted_relink_age_seconds, has_successor, void_snapshots,
                        unknown_sources, conflicted_part_count, conflicted_tables, store,
-                       mount_error, snapshot_error, version, problems))
+                       mount_error, snapshot_error, engine_error, version, problems))
 
 struct MemberDocument {
   std::string name;

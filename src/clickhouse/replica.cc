@@ -11,7 +11,12 @@ Replica::Replica(Context& context, TableName name, std::string source_uuid)
 
 void Replica::start_update() {
   if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
+  lag_start_time_ = context_.runtime.get_time();
   context_.runtime.spawn(run_update());
+}
+
+Duration Replica::get_lag() const {
+  return is_updating_ ? context_.runtime.get_time() - lag_start_time_ : Duration();
 }
 
 void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
@@ -36,6 +41,7 @@ Task<> Replica::run_update() {
   Backoff permanent_backoff(context_.runtime, 20ms, 10s);
   while (source_.has_changes()) {
     co_await context_.catalog.wait_until_connected();
+    const TimePoint start_time = context_.runtime.get_time();
     Status status;
     if (source_.needs_reload() || view_uuid_.empty()) {
       status = co_await reload_table();
@@ -43,7 +49,10 @@ Task<> Replica::run_update() {
       status = co_await context_.views.apply_step(view_uuid_, source_.take_step());
     }
     if (status || !status.error().is_transient()) end_first_attempt();
-    if (status) continue;
+    if (status) {
+      lag_start_time_ = start_time;
+      continue;
+    }
     report_error(status.error());
     source_.require_reload();
     co_await (status.error().is_transient() ? transient_backoff : permanent_backoff).wait();

@@ -38,6 +38,8 @@ class Replica {
   /// parts.
   void check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
                      TimePoint listing_time);
+  /// How long the changes that ClickHouse lacks have waited without progress.
+  [[nodiscard]] Duration get_lag() const;
   /// The replica may be destroyed only while this is false.
   [[nodiscard]] bool is_updating() const { return is_updating_; }
 
@@ -59,6 +61,7 @@ class Replica {
   std::string view_uuid_;
   /// Where a user's RENAME has moved that view. It would never change again under this name.
   std::optional<TableName> renamed_view_name_;
+  TimePoint lag_start_time_;
   TimePoint update_end_time_;
   std::optional<Error> error_;
   bool is_new_ = true;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "base/units.h"
 #include "filesystem/clickhouse/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -12,6 +13,7 @@ constexpr Duration kFeedTimeout = 250ms;
 constexpr Duration kReconnectInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAuditInterval = 5s;
+constexpr Duration kMaxHealthyLag = 5s;
 // Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
 constexpr Duration kEmptyDatabaseDelay = 2s;
 
@@ -27,6 +29,7 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
 void SchemaAgent::start(Member& member) {
   runtime_.spawn(follow_feed(member));
   runtime_.spawn(maintain_server());
+  runtime_.spawn(publish_errors(member));
 }
 
 api::ClickHouseStatusDocument SchemaAgent::get_status() const {
@@ -96,6 +99,33 @@ void SchemaAgent::apply_database_change(const std::string& name, const VisibleCh
     refs.insert(change.part->get_info().name);
   }
   if (refs.empty()) databases_.erase(name);
+}
+
+// The maintenance cannot do this, because it waits for a ClickHouse that does not answer.
+Task<> SchemaAgent::publish_errors(Member& member) {
+  bool is_published = false;
+  while (true) {
+    co_await runtime_.sleep_for(kMaintenanceInterval);
+    const std::optional<Error> error = find_table_error();
+    if (!error && !is_published) continue;
+    if (co_await member.set_engine_error(error)) is_published = error.has_value();
+  }
+}
+
+std::optional<Error> SchemaAgent::find_table_error() const {
+  for (const auto& [name, replica] : replicas_) {
+    const std::optional<Error>& error = replica.get_error();
+    if (error && error->code == ErrorCode::conflict) {
+      return Error{error->code, fmt::format("ClickHouse lacks table={}: {}", name, error->message)};
+    }
+    if (const Duration lag = replica.get_lag(); lag > kMaxHealthyLag) {
+      return Error{
+          ErrorCode::overloaded,
+          fmt::format("ClickHouse is {} behind in table={}; see blobpool clickhouse-status",
+                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name)};
+    }
+  }
+  return std::nullopt;
 }
 
 Task<> SchemaAgent::maintain_server() {

@@ -36,6 +36,9 @@ class SchemaAgent {
   void apply_transaction(const VisibleTransaction& transaction);
   void apply_database_change(const std::string& name, const VisibleChange& change);
 
+  Task<> publish_errors(Member& member);
+  [[nodiscard]] std::optional<Error> find_table_error() const;
+
   Task<> maintain_server();
   Task<Status> run_maintenance();
   /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has

@@ -115,6 +115,7 @@ MemberStatus MemberCore::describe_status() const {
   describe_conflicts(services_->follower.get_table_writers(),
                      services_->own_namespace.get_memory().get_state().refs, status);
   if (snapshot_scheduler_) status.snapshot_error = snapshot_scheduler_->get_error();
+  status.engine_error = engine_error_;
   status.is_gc_leader = services_->collector->is_leader();
   status.statistics.blobs = services_->blobs->get_statistics();
   return status;
@@ -284,6 +285,13 @@ Task<Result<TableAccess>> MemberCore::get_table_access(std::string table) {
 Task<Status> MemberCore::set_handover_listener(std::shared_ptr<HandoverListener> listener) {
   return call_services<void>([listener = std::move(listener)](Services& services) {
     services.promoter.set_listener(listener);
+    return Status();
+  });
+}
+
+Task<Status> MemberCore::set_engine_error(std::optional<Error> error) {
+  return call_services<void>([this, error = std::move(error)](Services& /*services*/) {
+    engine_error_ = error;
     return Status();
   });
 }

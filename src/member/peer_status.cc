@@ -20,7 +20,8 @@ BOOST_DESCRIBE_STRUCT(MemberStatus, (),
                       (name, state, epoch, generation, lease_lapse_count, table_count, part_count,
                        byte_count, is_gc_leader, follow_rules, unknown_sources,
                        conflicted_part_count, conflicted_tables, mount_error, has_failed,
-                       statistics, void_snapshots, has_successor, version, snapshot_error))
+                       statistics, void_snapshots, has_successor, version, snapshot_error,
+                       engine_error))
 
 namespace {
 

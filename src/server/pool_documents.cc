@@ -63,6 +63,7 @@ api::StatusDocument describe_status(const MemberStatus& status) {
                 .last_error = store.last_error},
       .mount_error = status.mount_error.transform(describe_error),
       .snapshot_error = status.snapshot_error.transform(describe_error),
+      .engine_error = status.engine_error.transform(describe_error),
       .version = status.version};
   document.problems = find_member_problems(document);
   return document;

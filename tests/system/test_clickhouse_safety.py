@@ -77,6 +77,20 @@ def test_database_that_looks_empty_keeps_its_promoted_tables(fleet):
     assert "d.t" not in [table.name for table in new.member.client.list_tables()]
 
 
+def test_status_reports_a_clickhouse_that_does_not_apply_changes(fleet):
+    writer = start_writer(fleet)
+    [reader] = fleet.start_servers({"reader": ["writer"]})
+
+    def get_status():
+        return fleet.cluster.run_cli("status", "--server", writer.member.url, check=False).stdout
+
+    reader.pause()
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    wait_until(lambda: "on reader, ClickHouse is" in get_status(), "a warning", interval=0.5)
+    reader.resume()
+    wait_until(lambda: "the pool is healthy" in get_status(), "no warning", interval=0.5)
+
+
 def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
     writer = start_writer(fleet)
     expected = summarize_table(writer, "d.t")

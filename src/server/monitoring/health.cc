@@ -99,6 +99,7 @@ std::vector<api::ProblemDocument> find_member_problems(const api::StatusDocument
     writer.add_warning("{} has name conflicts: part_count={} tables={}", name,
                        status.conflicted_part_count, status.conflicted_tables);
   }
+  if (status.engine_error) writer.add_warning("on {}, {}", name, status.engine_error->message);
   if (status.snapshot_error) {
     writer.add_warning("the scheduled snapshot of {} failed: {}", name,
                        status.snapshot_error->message);
