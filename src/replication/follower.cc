@@ -177,13 +177,23 @@ Task<Status> Follower::change_rules(std::shared_ptr<CommitQueue> commit_queue,
                                   [this, commit_queue] { update_sources(commit_queue); });
 }
 
+bool Follower::is_reading_dropped_source(const std::string& member) const {
+  return std::ranges::any_of(sources_, [&](const auto& entry) {
+    const auto& [id, source] = entry;
+    const Registration* registration = applied_pool_state_->find_registration(id);
+    return registration->name == member &&
+           registration != applied_pool_state_->find_registration(member) &&
+           !source->is_stopped() && !source->is_damaged();
+  });
+}
+
 bool Follower::has_handed_over_state(const Handover& handover) const {
   const auto is_applied = [&](const Handover& prerequisite) {
+    if (!runtime_.is_enforced(SafetyRule::acceptance_needs_old_state)) return true;
+    if (is_reading_dropped_source(prerequisite.old_writer)) return false;
     const NamespaceId id = prerequisite.old_namespace_id;
     const auto source = sources_.find(id);
-    if (source == sources_.end() || !runtime_.is_enforced(SafetyRule::acceptance_needs_old_state)) {
-      return true;
-    }
+    if (source == sources_.end()) return true;
     // The log of a dropped member may end earlier.
     return get_applied_sequence(id) >= prerequisite.sequence ||
            (applied_pool_state_->find_registration(id)->is_dropped && source->second->is_stopped());

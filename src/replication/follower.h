@@ -34,6 +34,8 @@ class Follower {
   [[nodiscard]] bool has_unknown_sources() const { return !unknown_sources_.empty(); }
   /// True if the sources reflect the pool's cached state and every known handover.
   [[nodiscard]] bool are_sources_current() const;
+  /// True while the log of an earlier member with this name is neither finished nor damaged.
+  [[nodiscard]] bool is_reading_dropped_source(const std::string& member) const;
   /// During a change, the sources of removed rules have stopped, and the added ones do not run yet.
   [[nodiscard]] bool is_changing_rules() const { return rule_store_.is_changing(); }
   /// Fails if the member may have lost shown changes of `table`, because their source is

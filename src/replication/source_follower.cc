@@ -72,6 +72,10 @@ bool SourceFollower::is_unreadable() const {
   return !has_caught_up() && failure_count_ >= kMaxFailureCount;
 }
 
+bool SourceFollower::is_damaged() const {
+  return is_unreadable() && error_ && !error_->is_transient();
+}
+
 Task<Status> SourceFollower::poll_peer() {
   const std::chrono::milliseconds wait = is_peer_connected_ ? kPeerWait : 0ms;
   proto::ReadLogRequest request;

@@ -25,6 +25,8 @@ class SourceFollower {
   [[nodiscard]] bool has_caught_up() const;
   /// True if it keeps failing to catch up. The member then refuses only this source's tables.
   [[nodiscard]] bool is_unreadable() const;
+  /// True if it is unreadable with a permanent error.
+  [[nodiscard]] bool is_damaged() const;
   /// Empty if the source has no live holder that can be reached.
   [[nodiscard]] const std::string& get_address() const { return address_; }
   /// Absent if the cursor was made with another filter.

@@ -251,7 +251,7 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
                                                               PartPointer previous) {
   const TableWriters writers = services_.follower.get_table_writers();
   RefList refs;
-  PartPointer selected;
+  RefList own_refs;
   for (auto entry = parts_.lower_bound(name);
        entry != parts_.end() && !NameOrder()(name, *entry);) {
     const PartPointer part = *entry;
@@ -259,14 +259,15 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     entry = part->get_info().is_conflicted ? parts_.erase(entry) : std::next(entry);
     if (part->get_info().is_conflicted || definitions_.is_superseded(*part)) continue;
     refs.push_back({.content_hash = part->get_info().content_hash, .version = part->get_version()});
-    if (writers.is_own_origin(name.first, part->get_version().origin)) selected = part;
+    if (writers.is_own_origin(name.first, part->get_version().origin))
+      own_refs.push_back(refs.back());
   }
   if (refs.empty()) {
     return previous ? std::optional(VisibleChange{previous, true, previous->is_own}) : std::nullopt;
   }
-  const bool is_own = selected != nullptr;
-  refs = select_live_refs(writers, name.first, std::move(refs));
-  if (!is_own) selected = find_part(name, get_visible_ref(refs).version);
+  const bool is_own = !own_refs.empty();
+  refs = select_live_refs(writers, name.first, std::move(is_own ? own_refs : refs));
+  PartPointer selected = find_part(name, (is_own ? refs.back() : get_visible_ref(refs)).version);
   if (!is_own && is_divergent(refs)) {
     PartInfo info = selected->get_info();
     info.is_conflicted = true;

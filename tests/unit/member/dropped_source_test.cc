@@ -97,5 +97,35 @@ TEST_F(DroppedSourceTest, RuleAddedBeforeTheDropRecoversWhatItHasShown) {
   EXPECT_THAT(fixture.list_part_names(restarted, "other"), ElementsAre("p"));
 }
 
+TEST_F(DroppedSourceTest, PromotionFromARecreatedMemberWaitsForItsPreviousLog) {
+  const emulator::FaultId fault = drop_unreadable_writer();
+  ASSERT_TRUE(
+      fixture.insert_part(fixture.start_live_member("writer"), "later", "p", make_files("p")));
+
+  EXPECT_TRUE(has_error(fixture.time.run(follower.member->promote("writer", "*")),
+                        ErrorCode::outcome_unknown));
+  fixture.bucket.remove_fault(fault);
+
+  EXPECT_THAT(fixture.time.run(follower.member->promote("writer", "*")).value().tables,
+              ElementsAre("later", "t"));
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("p"));
+}
+
+TEST_F(DroppedSourceTest, PartOfThePreviousLogDoesNotHideThatOfTheRecreatedMember) {
+  const emulator::FaultId fault = drop_unreadable_writer();
+  ASSERT_TRUE(fixture.time.run(follower.member->open_part_feed()));
+  const Process& recreated = fixture.start_live_member("writer");
+  ASSERT_TRUE(fixture.commit(
+      recreated, {InsertOperation{"t", "p", stage_content(fixture, recreated, "new"), "new"}}));
+  fixture.time.run_for(6s);
+  fixture.bucket.remove_fault(fault);
+  ASSERT_TRUE(fixture.time.run(follower.member->promote("writer", "*")));
+
+  const auto feed = fixture.time.run(follower.member->open_part_feed()).value();
+  EXPECT_EQ(
+      fixture.time.run(feed->read_transactions(0s)).value().at(0).at(0).part->get_info().attributes,
+      "new");
+}
+
 }  // namespace
 }  // namespace blobpool
