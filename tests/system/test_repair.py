@@ -3,12 +3,13 @@
 import pytest
 
 from clickhouse_checks import run_statements
-from harness import BLOB_PREFIX, make_part_files
+from harness import BLOB_PREFIX, make_part_files, wait_until
 from pool_checks import assert_members_hold, list_all_parts, wait_for_parts
 from pool_objects import delete_object, flip_bit, get_head_key, insert_and_list_blobs
 
 # One large file: small ones are fetched with the manifest, and cached only in memory.
 FILES = {"c0.bin": make_part_files("cached", size=3_000_000)["c0.bin"]}
+CACHE_TAG_SIZE = 8
 
 
 @pytest.fixture
@@ -21,6 +22,15 @@ def reader(cluster, writer):
     return cluster.start_member("reader", follow=["writer"], arguments=["--no-gc"])
 
 
+def is_cached_on_disk(member, chunk):
+    """A cache file has the chunk, a marker byte per block, and a tag. Markers are written last."""
+    contents = (path.read_bytes() for path in member.state_directory.glob("cache/*/*"))
+    return any(
+        content.startswith(chunk) and all(content[len(chunk) : -CACHE_TAG_SIZE])
+        for content in contents
+    )
+
+
 def test_repair_restores_cached_bytes_and_drops_only_the_lost_part(cluster, writer, reader):
     (cached_key,) = insert_and_list_blobs(cluster, writer, "cached", FILES)
     (lost_key,) = insert_and_list_blobs(
@@ -28,8 +38,11 @@ def test_repair_restores_cached_bytes_and_drops_only_the_lost_part(cluster, writ
     )
     wait_for_parts(reader, [("t", "cached"), ("t", "lost")])
     assert reader.client.read_part("t", "cached") == FILES
+    wait_until(lambda: is_cached_on_disk(reader, FILES["c0.bin"]), "the background write ends")
     assert reader.terminate() == 0
     reader.restart()
+    # A periodic eviction during the insert removes the manifest, which has no ref yet.
+    writer.client.get_part("t", "cached")
     delete_object(cluster, cached_key)
     delete_object(cluster, lost_key)
 
