@@ -34,6 +34,17 @@ The simulator found three more orders that lost a merge or reissued without need
 the reissue was in flight, the echo of a lost merge after a newer own write, and a fence's transaction
 numbered inside the gap of a mount.
 
+A restored source ignores a follower's drops in a table where a newer version may hide the output of a lost
+merge. That rule was wrong in both directions:
+
+| Fault | Fix |
+|---|---|
+| A version recovered from a second follower counted as newer, so the reissue undid the first one's own drop (seed 5313406). | Recovered versions count only if the comparison omits a lost ref. Without that condition, two restores of one head lose a merge's inputs and output. |
+| A lost move's output was hidden in one table, and its input was dropped in another. | A drop is also ignored if a hidden ref in the same step has its content. |
+
+A source that does not follow back still undoes a follower's own drop. A version vector does not say who
+dropped a ref, so the follower would need tombstones, and the reissued ref its previous version.
+
 ## Telling copies apart
 
 A copy has the same secret, ids and addresses. Its location may be equal, and endpoint names differ

@@ -7,6 +7,42 @@
 #include "replication/table_adoption.h"
 
 namespace blobpool {
+namespace {
+
+bool has_version_after(const NamespaceSummary& summary, const Version& version) {
+  return std::ranges::any_of(
+      summary.get_version_vectors() | std::views::keys, [&](const std::string& table) {
+        return summary.get_seen_sequence(table, version.origin) > version.sequence;
+      });
+}
+
+/// As in apply_transaction(): once a newer version hides the output of a lost transaction, its
+/// inputs must stay. The reissue replaces them. `lost` is the last lost transaction that the source
+/// has applied, and `gap` is the load gap if it contains the source's cursor, and otherwise empty.
+void keep_inputs_of_hidden_refs(Comparison& step, const NamespaceSummary& own, const Version& lost,
+                                const SequenceGap& gap) {
+  // Versions in `gap` were recovered from another follower, and hide only refs that `step` omits.
+  const auto is_in_gap = [&](const NamedRef& named) {
+    return gap.contains(named.ref.version.sequence);
+  };
+  if (!has_version_after(own, {lost.origin, gap.last_sequence}) &&
+      std::ranges::none_of(step.omitted_refs, is_in_gap)) {
+    return;
+  }
+  const auto has_newer_version = [&](const NamedRef& named) {
+    return own.get_seen_sequence(named.table, lost.origin) > lost.sequence;
+  };
+  // The input of a move is in another table.
+  std::set<Hash> hidden_contents;
+  for (const NamedRef& named : step.omitted_refs | std::views::filter(has_newer_version))
+    hidden_contents.insert(named.ref.content_hash);
+  std::erase_if(step.transaction.drops, [&](const NamedRef& drop) {
+    return drop.ref.version.origin == lost.origin &&
+           (has_newer_version(drop) || hidden_contents.contains(drop.ref.content_hash));
+  });
+}
+
+}  // namespace
 
 Task<Result<bool>> RelinkApplier::inherit_cursor(const Head& head) {
   const auto is_usable = [&](const FollowCursor& cursor) {
@@ -79,18 +115,16 @@ Task<Status> RelinkApplier::merge_state(const Head& head) {
 
   const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
   const FollowCursor reverse = source.summary.find_cursor(own_id).value_or({});
-  const Sequence lost_sequence = context_.memory.get_load_gap().contains(reverse.sequence)
-                                     ? reverse.sequence
-                                     : reverse.lost_sequence;
+  const SequenceGap gap = context_.memory.get_load_gap();
+  const Sequence lost_sequence =
+      gap.contains(reverse.sequence) ? reverse.sequence : reverse.lost_sequence;
   const bool has_lost_transactions = lost_sequence > own.summary.get_reissued_sequence();
   const auto apply_step = [&](Comparison step, std::size_t table_count) -> Task<Status> {
     cursor.is_partial = table_count < tables.size();
     if (cursor.is_partial) runtime_.record_probe("resynchronized_in_steps");
-    // As in apply_transaction(). The reissue replaces these refs.
-    std::erase_if(step.transaction.drops, [&](const NamedRef& drop) {
-      return has_lost_transactions && drop.ref.version.origin == own_id &&
-             own.summary.get_seen_sequence(drop.table, own_id) > lost_sequence;
-    });
+    if (has_lost_transactions)
+      keep_inputs_of_hidden_refs(step, own.summary, {own_id, lost_sequence},
+                                 gap.contains(reverse.sequence) ? gap : SequenceGap());
     step.transaction.handovers = source.summary.get_handover_set().get_handovers();
     CO_RETURN_IF_ERROR(co_await apply_relink(step, cursor, head.generation));
     tables.erase(tables.begin(), tables.begin() + static_cast<std::ptrdiff_t>(table_count));
@@ -98,7 +132,7 @@ Task<Status> RelinkApplier::merge_state(const Head& head) {
   };
   while (true) {
     const Status status =
-        co_await compare_tables(tables, source_, source, own,
+        co_await compare_tables(tables, source_, source, own_id, own,
                                 commit_queue_->get_limits().max_atomic_change_count, apply_step);
     if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
   }

@@ -17,8 +17,9 @@ void record_seen_version(const std::string& table, const Version& last, const Na
 
 /// `records` are the source's refs minus this member's.
 void add_differences(const std::string& table, std::vector<RefRecord> records,
-                     const auto& is_seen_by_source, const NamespaceSummary& own,
-                     Transaction& transaction) {
+                     const auto& is_seen_by_source, NamespaceId own_id, const NamespaceSummary& own,
+                     Comparison& comparison) {
+  Transaction& transaction = comparison.transaction;
   const auto is_same_version = [](const RefRecord& left, const RefRecord& right) {
     return left.named.part == right.named.part && left.named.ref.version == right.named.ref.version;
   };
@@ -27,6 +28,8 @@ void add_differences(const std::string& table, std::vector<RefRecord> records,
     const auto& [named, weight] = *std::ranges::max_element(group, {}, &RefRecord::weight);
     if (weight > 0 && (is_relocated || !own.has_seen(table, named.ref.version))) {
       transaction.puts.push_back({table, named.part, named.ref});
+    } else if (weight > 0 && named.ref.version.origin == own_id) {
+      comparison.omitted_refs.push_back({table, named.part, named.ref});
     } else if (weight < 0 && is_seen_by_source(named.ref.version)) {
       transaction.drops.push_back({table, named.part, named.ref});
     }
@@ -78,8 +81,9 @@ Task<Result<Comparison>> expand_skipped_versions(Transaction transaction, const 
 }
 
 Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_id,
-                            const NamespaceState& source, const NamespaceState& own,
-                            std::size_t max_change_count, ComparisonVisitor visit) {
+                            const NamespaceState& source, NamespaceId own_id,
+                            const NamespaceState& own, std::size_t max_change_count,
+                            ComparisonVisitor visit) {
   const Version reissued{source_id, source.summary.get_reissued_sequence()};
   std::vector<Comparison> versions(tables.size());
   std::vector<RecordSum> sums;
@@ -107,8 +111,8 @@ Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_
         };
         while (scanner.has_next_page()) {
           CO_ASSIGN_OR_RETURN(auto records, co_await scanner.read_page(kOptions));
-          add_differences(tables[index], std::move(records), is_seen_by_source, own.summary,
-                          step.transaction);
+          add_differences(tables[index], std::move(records), is_seen_by_source, own_id, own.summary,
+                          step);
         }
         step.transaction.skipped_versions.append_range(
             versions[index].transaction.skipped_versions);

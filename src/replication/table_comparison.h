@@ -12,6 +12,8 @@ struct Comparison {
   Transaction transaction;
   /// The versions that this member had seen, wherever the source had seen later ones.
   std::vector<TableVersion> seen_versions;
+  /// The source's replicas of this member's refs that this member lacks and counts as seen.
+  std::vector<NamedRef> omitted_refs;
 
   /// False if the member may since have got, from elsewhere, a ref that the source has dropped.
   [[nodiscard]] bool is_current(const NamespaceSummary& own) const;
@@ -27,7 +29,8 @@ using ComparisonVisitor = std::function<Task<Status>(Comparison, std::size_t tab
 /// Compares `tables` in steps, each of which ends once it has `max_change_count` changes. There is
 /// at least one step. Runs that both namespaces name are not read.
 Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_id,
-                            const NamespaceState& source, const NamespaceState& own,
-                            std::size_t max_change_count, ComparisonVisitor visit);
+                            const NamespaceState& source, NamespaceId own_id,
+                            const NamespaceState& own, std::size_t max_change_count,
+                            ComparisonVisitor visit);
 
 }  // namespace blobpool

@@ -49,6 +49,23 @@ struct HistoryTest : ::testing::Test {
     fixture.bucket.put_body(get_head_key("writer"), saved_head);
     return fixture.start_live_member("writer", std::move(rules));
   }
+  /// The writer catches up with "relay" first, and then with "lagging", before its reissue.
+  Process& restore_writer_with_lagging_source() {
+    const auto fault =
+        fixture.bucket.add_fault({.access_key = "writer", .key_prefix = get_head_key("lagging")});
+    Process& writer = restore_writer({{"relay"}, {"lagging"}});
+    fixture.bucket.remove_fault(fault);
+    fixture.time.run_for(2s);
+    return writer;
+  }
+  /// Inserts the parts a and b, and saves the head once no log is replayable from its start.
+  void save_head_after_collections(const Process& writer) {
+    insert_part(writer, "a", "a");
+    insert_part(writer, "b", "b");
+    wait_for_convergence();
+    collect_garbage(fixture, writer, 8);
+    saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  }
   void expect_restored_parts(const Process& process) {
     EXPECT_THAT(fixture.list_part_names(process, "t"), ElementsAre("a", "b"));
     EXPECT_THAT(fixture.list_part_names(process, "lost_table"), IsEmpty());
@@ -155,6 +172,64 @@ TEST_F(HistoryTest, RestoredWriterRecoversLostTransactionsFromMutualFollower) {
     EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("c"));
   }
   EXPECT_EQ(read_part(other, "d", insert_part(writer, "d", "d")), make_files("d"));
+}
+
+TEST_F(HistoryTest, RestoredWriterAppliesTheOwnDropOfALaggingMutualFollower) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& lagging = fixture.start_live_member("lagging", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  save_head_after_collections(writer);
+  ASSERT_TRUE(read_part(lagging, "c", insert_part(writer, "c", "c")));
+  ASSERT_TRUE(fixture.commit(lagging, {DropOperation{"t", "a"}}));
+  stop_member(lagging);
+  ASSERT_TRUE(read_part(relay, "d", insert_part(writer, "d", "d")));
+  stop_member(relay);
+  stop_member(writer);
+
+  const auto& restored = restore_writer_with_lagging_source();
+  const auto& restarted = fixture.start_live_member("lagging", {{"writer"}});
+  wait_for_convergence();
+  for (const Process* process : {&restored, &restarted})
+    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(HistoryTest, InputsOfALostMergeStayIfAnotherLostHistoryHidesItsOutput) {
+  const auto& lagging = fixture.start_live_member("lagging", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  save_head_after_collections(writer);
+  const auto merged = stage_content(fixture, writer, "c");
+  const auto merge = fixture.commit(writer, {DropOperation{"t", "a"}, DropOperation{"t", "b"},
+                                             InsertOperation{"t", "c", merged}});
+  ASSERT_TRUE(read_part(lagging, "c", merge.value().position));
+  stop_member(lagging);
+  stop_member(writer);
+  const auto& second_writer = restore_writer();
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  ASSERT_TRUE(read_part(relay, "d", insert_part(second_writer, "d", "d")));
+  stop_member(relay);
+  stop_member(second_writer);
+
+  const auto& restored = restore_writer_with_lagging_source();
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(restored, "t"), ElementsAre("a", "b", "d"));
+}
+
+TEST_F(HistoryTest, InputOfALostMoveStaysIfANewInsertHidesItsOutputInAnotherTable) {
+  const auto& other = fixture.start_live_member("other", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  save_head_after_collections(writer);
+  const auto staged = stage_content(fixture, writer, "a");
+  const auto moved =
+      fixture.commit(writer, {DropOperation{"t", "a"}, InsertOperation{"u", "a", staged}});
+  ASSERT_TRUE(read_part(other, "a", moved.value().position, "u"));
+  stop_member(other);
+  stop_member(writer);
+  const auto& restored = restore_writer();
+  insert_part(restored, "d", "d", "u");
+  ASSERT_TRUE(fixture.time.run(restored.member->set_follow_rules({{"other"}})));
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(restored, "t"), ElementsAre("a", "b"));
+  EXPECT_THAT(fixture.list_part_names(restored, "u"), ElementsAre("d"));
 }
 
 TEST_F(HistoryTest, RecreatedMemberReplacesThePartOfItsPredecessor) {
