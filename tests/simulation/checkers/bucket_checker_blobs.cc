@@ -5,9 +5,22 @@
 
 #include "format/manifest.h"
 #include "format/pool.h"
+#include "refs/head/void_snapshot.h"
 #include "simulation/checkers/bucket_checker.h"
 
 namespace blobpool::simulation {
+namespace {
+
+/// True if `named` is a void snapshot's copy of one of `history.refs_before_loss`.
+bool is_void_copy_of_earlier_ref(const PoolHistory& history, const NamedRef& named) {
+  return find_void_snapshot(named.table) &&
+         std::ranges::any_of(history.catalog.list_ids(history.refs_before_loss), [&](RefId id) {
+           const NamedRef& earlier = history.catalog.get_ref(id);
+           return earlier.part == named.part && earlier.ref.content_hash == named.ref.content_hash;
+         });
+}
+
+}  // namespace
 
 bool BucketChecker::is_reachable(const std::string& key) const {
   return std::ranges::any_of(history_.namespaces | std::views::values,
@@ -96,8 +109,9 @@ void BucketChecker::check_blobs_exist(const NamespaceHistory& history,
   for (const std::string& key : keys) {
     RefSet naming_refs = find_naming_refs(history, key);
     if (history_.lost_keys.contains(key)) {
-      // The snapshot of a void batch has copies of the refs that it dropped.
-      naming_refs &= ~history_.refs_before_loss & ~history_.catalog.select_tables(is_hidden_table);
+      naming_refs &= ~history_.refs_before_loss;
+      for (const RefId id : history_.catalog.list_ids(naming_refs))
+        naming_refs[id] = !is_void_copy_of_earlier_ref(history_, history_.catalog.get_ref(id));
     }
     const auto is_carried = [&](const CarriedBlob& blob) { return make_blob_key(blob.key) == key; };
     if (naming_refs.none() || bucket_.find_body(key) ||

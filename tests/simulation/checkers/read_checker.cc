@@ -105,12 +105,16 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
                        const CallStart& start, Observation observation) {
   if (!check_lease(recorder, process, start)) return;
   NamespaceHistory& own = *process.mounted_namespace;
-  if (start.time < own.rebuilt_at) return;
+  // A call that spans a repair must show the rebuilt state, which has index 1, or a later one.
+  const bool spans_rebuild = start.time < own.rebuilt_at;
   const RefSet mask = get_observed_refs(history, observation);
   for (const std::string& part : history.rolled_back_parts) observation.parts.erase(part);
-  const RefState required = start.observed.merge_with(observation.required, mask);
+  const RefState required =
+      (spans_rebuild ? RefState() : start.observed).merge_with(observation.required, mask);
 
-  const auto committed_states = own.get_visible_states() | std::views::drop(start.get_index(own));
+  const auto committed_states =
+      own.get_visible_states() |
+      std::views::drop(spans_rebuild ? StateIndex{1} : start.get_index(own));
   const std::vector<Handover> handovers = history.list_handovers();
   std::set<std::string> sources;
   for (const CommittedState& committed : committed_states) {

@@ -91,6 +91,8 @@ Task<> Incidents::restore_earlier_head() {
         }
         co_return "";
       });
+  co_await liveness_.wait_until_converged();
+  history_.rolled_back_parts.clear();
 }
 
 // The new stamp makes an acknowledged batch look late. A follower can tell that it was not. In a

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "refs/head/void_snapshot.h"
 #include "simulation/faults/incidents.h"
 #include "simulation/random_choice.h"
 
@@ -68,7 +69,10 @@ Task<> Incidents::erase_part() {
   co_await run_maintenance("erasure_failed", [this](Maintenance& maintenance) -> Task<Status> {
     const auto result = co_await maintenance.collect_garbage({.is_erasure = true});
     // A fault can stop a member, and can leave the snapshot of a void batch.
-    if (has_faults_ && has_error(result, ErrorCode::conflict)) {
+    if (has_faults_ && has_error(result, ErrorCode::conflict) &&
+        (result.error().message.contains("stopped member ") ||
+         result.error().message.contains(kVoidSnapshotPrefix))) {
+      recorder_.record_probe("operator", "erasure_conflict_retried");
       co_await liveness_.delete_snapshots();
       co_return make_error(ErrorCode::not_mounted, "{}", result.error().message);
     }
