@@ -3,6 +3,7 @@
 #include "gc/leader/shared_state.h"
 #include "gc/round/head_set.h"
 #include "maintenance/dropped_member_records.h"
+#include "maintenance/repair/log_recovery.h"
 #include "refs/head/fence.h"
 
 namespace blobpool::gc {
@@ -85,12 +86,23 @@ Task<Status> retire_member(Job& job, Registration registration, bool is_dry_run,
   Pool& pool = job.get_pool();
   const Result<EffectiveHead> current =
       co_await read_head(pool, registration.namespace_id, make_request_options(pool));
-  const Generation generation = pool.get_cached_state()->generation;
   if (has_error(current, ErrorCode::corrupt)) {
     dropped = {.name = registration.name, .was_damaged = true};
+    if (!is_dry_run) co_await wait_for_damaged_lease(job);
+    CO_ASSIGN_OR_RETURN(const bool was_running,
+                        co_await has_saved_head(
+                            job, {registration.name, {.namespace_id = registration.namespace_id}}));
+    if (was_running) {
+      co_return make_error(ErrorCode::conflict,
+                           "member={} was live when its head was damaged, and may still be "
+                           "running; run `blobpool repair` first",
+                           registration.name);
+    }
     if (is_dry_run) co_return Status();
-    co_return co_await retire_damaged_head(pool, registration.namespace_id, generation);
+    co_return co_await retire_damaged_head(pool, registration.namespace_id,
+                                           pool.get_cached_state()->generation);
   }
+  const Generation generation = pool.get_cached_state()->generation;
   if (!current) co_return std::unexpected(current.error());
   if (current->head.state == HeadState::retired) co_return Status();
   if (current->has_live_lease()) {

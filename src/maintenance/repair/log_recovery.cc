@@ -64,6 +64,11 @@ class LogRecovery {
     co_return std::move(log_);
   }
 
+  Task<Result<bool>> has_saved_head() {
+    CO_ASSIGN_OR_RETURN(const auto objects, co_await read_all_objects());
+    co_return objects.contains(ObjectType::head);
+  }
+
  private:
   static std::vector<Bytes> select_objects(const std::multimap<ObjectType, Bytes>& objects,
                                            ObjectType type) {
@@ -171,6 +176,7 @@ class LogRecovery {
   void close_gap(const std::string& next_name) {
     if (!std::exchange(has_gap_, false)) return;
     starts_range_ = true;
+    log_.has_lost_range = true;
     log_.losses.push_back(fmt::format("the refs between {} and {}", previous_name_, next_name));
   }
 
@@ -225,6 +231,14 @@ class LogRecovery {
     }
     log_.intact_sequence = newest_directory.sequence;
     CO_RETURN_IF_ERROR(co_await read_tables(std::move(newest_directory)));
+    // The summary may belong to a later checkpoint than the directory.
+    SummaryRecords covered;
+    for (auto& [table, version] : log_.state.summary.to_records().table_versions) {
+      version.sequence = std::min(version.sequence, log_.intact_sequence);
+      if (version.origin == member_.head.namespace_id)
+        covered.table_versions.push_back({table, version});
+    }
+    log_.checkpoint_summary = NamespaceSummary(covered);
     for (const auto& [sequence, batch] :
          select_committed_batches(select_objects(objects, ObjectType::log_segment))) {
       if (sequence <= log_.intact_sequence) continue;
@@ -249,16 +263,27 @@ class LogRecovery {
 }  // namespace
 
 bool RecoveredLog::is_covered_by_checkpoint(const NamedRef& named) const {
+  if (!checkpoint_summary.has_seen(named.table, named.ref.version)) return false;
+  if (!has_lost_range) return true;
   const RefName name = named.get_name();
   const auto range =
       std::ranges::lower_bound(intact_ranges, name, {}, &std::pair<RefName, RefName>::second);
-  return range != intact_ranges.end() && range->first <= name &&
-         checkpoint_summary.has_seen(named.table, named.ref.version);
+  return range != intact_ranges.end() && range->first <= name;
 }
 
 Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member) {
   LogRecovery recovery(job, member);
   co_return co_await recovery.recover();
+}
+
+Task<> wait_for_damaged_lease(Job& job) {
+  job.begin_phase("waiting for the lease of a damaged head");
+  co_await job.get_runtime().sleep_for(job.get_pool().get_config().lease_ttl * 3 / 2);
+}
+
+Task<Result<bool>> has_saved_head(Job& job, const MemberHead& member) {
+  LogRecovery recovery(job, member);
+  co_return co_await recovery.has_saved_head();
 }
 
 }  // namespace blobpool::gc

@@ -21,6 +21,8 @@ struct RecoveredLog {
   /// The first and last name of each readable shard of the checkpoint, and its summary.
   std::vector<std::pair<RefName, RefName>> intact_ranges;
   NamespaceSummary checkpoint_summary;
+  /// If false, the checkpoint also covers the names outside `intact_ranges`.
+  bool has_lost_range = false;
   /// Those of the heads from which `state` has taken refs.
   std::vector<CarriedBlob> carried_blobs;
   /// See RepairedNamespace.
@@ -33,5 +35,11 @@ struct RecoveredLog {
 /// Reads the objects that the member's head names. Without a readable head, it reads every object
 /// of the namespace.
 Task<Result<RecoveredLog>> recover_log(Job& job, const MemberHead& member);
+
+/// A holder stops serving within one TTL of damage to its head, and has saved a copy by then.
+Task<> wait_for_damaged_lease(Job& job);
+
+/// True if a process of `member` has noticed damage to its head, and saved a copy.
+Task<Result<bool>> has_saved_head(Job& job, const MemberHead& member);
 
 }  // namespace blobpool::gc

@@ -104,11 +104,7 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
         member, PeerMethod::rewrite_checkpoint, proto::EmptyRequest()));
     co_return Status();
   }
-  if (member.damage) {
-    // A holder stops serving within one TTL of the damage, and has saved its head by then.
-    job.begin_phase("waiting for the lease of a damaged head");
-    co_await job.get_runtime().sleep_for(job.get_pool().get_config().lease_ttl * 3 / 2);
-  }
+  if (member.damage) co_await wait_for_damaged_lease(job);
   CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await recover_log(job, member));
   report.sources = {member.damage && log.head ? "the head that its process saved" : "its log"};
   report.losses = log.losses;

@@ -36,11 +36,23 @@ class ReplicaMerge {
           [&](const MemberHead& current) { return merge_member(current); });
       if (!status && !is_damage_error(status.error())) co_return status;
     }
+    for (const OwnRefReplicas& replicas : own_ref_replicas_) {
+      if (co_await job_.offload([&] { return restore_own_refs(replicas.refs); })) {
+        add_source(replicas.member);
+      }
+    }
+    co_await job_.free_buffer(std::move(own_ref_replicas_));
     report_.replicated_tables.assign_range(replicated_tables_ | std::views::keys);
     co_return Status();
   }
 
  private:
+  /// Refs of `member` whose origin is the damaged namespace.
+  struct OwnRefReplicas {
+    MemberHead member;
+    std::vector<NamedRef> refs;
+  };
+
   Task<Status> merge_member(const MemberHead& member) {
     const FollowCursor* cursor = member.head.find_cursor(id_);
     // Followers that are equally far all count, because each may have dropped parts by itself.
@@ -50,12 +62,14 @@ class ReplicaMerge {
              (cursor == nullptr || cursor->sequence < entry->second);
     };
     RecoveredState other;
+    std::vector<NamedRef> own_refs;
     CO_ASSIGN_OR_RETURN(
         const SummaryRecords records,
         co_await scan_member_refs(job_, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
           co_await job_.offload([&] {
             for (const NamedRef& named : refs) {
               if (!is_decided(named.table)) other.refs.put_ref(named);
+              if (is_unknown_own_ref(named)) own_refs.push_back(named);
             }
           });
           co_return Status();
@@ -80,12 +94,40 @@ class ReplicaMerge {
       }
       return has_contributed;
     });
-    if (is_source) {
-      report_.sources.push_back("member " + member.name);
-      log_.carried_blobs.append_range(member.head.carried_blobs);
-    }
+    if (is_source) add_source(member);
+    if (!member.is_retired()) own_ref_replicas_.push_back({member, std::move(own_refs)});
     co_await job_.free_buffer(std::move(other));
     co_return Status();
+  }
+
+  void add_source(const MemberHead& member) {
+    std::string source = "member " + member.name;
+    if (std::ranges::contains(report_.sources, source)) return;
+    report_.sources.push_back(std::move(source));
+    log_.carried_blobs.append_range(member.head.carried_blobs);
+  }
+
+  /// True if the damaged namespace is the origin of `named`, and neither its log nor a merged
+  /// follower has the ref or shows that it was dropped.
+  [[nodiscard]] bool is_unknown_own_ref(const NamedRef& named) const {
+    const Version& version = named.ref.version;
+    return version.origin == id_ && !is_hidden_table(named.table) &&
+           (version.sequence > log_.intact_sequence || !log_.losses.empty()) &&
+           !follower_versions_.has_seen(named.table, version) &&
+           !log_.is_covered_by_checkpoint(named) && !log_.state.refs.find_version(named) &&
+           !log_.state.drops.find_version(named);
+  }
+
+  /// A former or indirect follower proves that its refs were committed. A ref that it lacks proves
+  /// nothing, because no cursor relates its state to the damaged log.
+  bool restore_own_refs(const std::vector<NamedRef>& refs) {
+    bool has_restored = false;
+    for (const NamedRef& named : refs) {
+      if (!is_unknown_own_ref(named)) continue;
+      log_.state.put_ref(named);
+      has_restored = true;
+    }
+    return has_restored;
   }
 
   [[nodiscard]] bool is_followed(const std::string& table, const RecoveredState& follower,
@@ -130,6 +172,7 @@ class ReplicaMerge {
       }
     }
     log_.state.summary.apply_transaction(versions);
+    follower_versions_.apply_transaction(versions);
   }
 
   /// A ref that the namespace has seen and lacks counts as dropped, which its origin might apply.
@@ -156,6 +199,9 @@ class ReplicaMerge {
   std::map<std::string, Sequence> replicated_tables_;
   /// The recovered refs that one of these followers has dropped.
   RefTable uncertain_drops_;
+  /// The versions that these followers have seen.
+  NamespaceSummary follower_versions_;
+  std::vector<OwnRefReplicas> own_ref_replicas_;
 };
 
 }  // namespace

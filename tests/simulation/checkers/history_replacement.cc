@@ -27,6 +27,9 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
                    .confirmed_index = 1,
                    .rebuilt_at = get_time()});
   history_.lost_keys.erase(make_head_key(history.id));
+  for (const auto& [id, other] : history_.namespaces) {
+    history.states_at_rebuild[id] = static_cast<const RefState&>(other.states.back());
+  }
 
   CommittedState& state = history.states.emplace_back();
   state.sequence = head.get_sequence();

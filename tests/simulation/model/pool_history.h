@@ -73,6 +73,8 @@ struct NamespaceHistory {
   RefState observed;
   /// When a repair replaced `states`.
   WallTime rebuilt_at;
+  /// The state of every namespace at that time.
+  std::map<NamespaceId, RefState> states_at_rebuild;
 
   [[nodiscard]] StateIndex get_last_index() const { return states.size() - 1; }
   [[nodiscard]] Sequence get_sequence() const { return states.back().sequence; }
