@@ -8,6 +8,18 @@
 #include "replication/relink_resolution.h"
 
 namespace blobpool {
+namespace {
+
+/// True if `source` has applied some of the log of `own_id`, which is the origin of some version.
+bool may_have_own_versions(const Head& source, NamespaceId own_id, const NamespaceSummary& own) {
+  const FollowCursor* reverse = source.find_cursor(own_id);
+  return reverse != nullptr && reverse->sequence > 0 &&
+         std::ranges::any_of(
+             own.get_version_vectors() | std::views::keys,
+             [&](const std::string& table) { return own.get_seen_sequence(table, own_id) > 0; });
+}
+
+}  // namespace
 
 RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
                              NamespaceId source, TableFilter filter, Sequence rule_sequence)
@@ -42,7 +54,12 @@ Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
   const bool can_adopt_runs =
       cursor.sequence == 0 &&
       head.checkpoint.ref_count >= commit_queue_->get_limits().min_shared_ref_count;
-  if (!can_adopt_runs && is_cursor_valid() && cursor.lost_sequence == 0 &&
+  // A replay skips the source's replicas of own transactions, whose drops a rebuilt head may lack.
+  const bool may_skip_drops =
+      cursor.sequence == 0 &&
+      may_have_own_versions(head, commit_queue_->get_lease().get_head().namespace_id,
+                            get_own_state().summary);
+  if (!can_adopt_runs && !may_skip_drops && is_cursor_valid() && cursor.lost_sequence == 0 &&
       is_replayable(head, cursor.sequence)) {
     const Status status =
         co_await read_batches(context_.pool, head, cursor.get_log_cursor(), options,

@@ -44,6 +44,10 @@ bool TableWriters::is_live_origin(const std::string& table, NamespaceId origin) 
   const Registration* registration = successor == nullptr
                                          ? pool_state_->find_registration(origin)
                                          : pool_state_->find_registration(*successor);
+  if (successor != nullptr && registration == nullptr) {
+    // The successor may have registered after `pool_state_` was read.
+    return !std::ranges::contains(pool_state_->former_members | std::views::values, *successor);
+  }
   return registration != nullptr && !registration->is_dropped &&
          registration == pool_state_->find_registration(registration->name);
 }

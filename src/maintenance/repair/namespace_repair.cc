@@ -12,6 +12,7 @@ namespace {
 
 // The collector deletes no blob for this many generations after a repair begins to read replicas.
 constexpr Generation kMergeGenerationCount = 6;
+constexpr std::string_view kMemorySource = "its memory";
 
 /// Repeats `attempt` for long enough that the lease of a member that has just died ends.
 template <typename Attempt>
@@ -97,8 +98,16 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
                                const Registration& registration, bool is_dry_run,
                                RepairedNamespace& report) {
   CO_ASSIGN_OR_RETURN(const MemberHead member, co_await read_member_head(job, registration));
+  if (!member.damage) {
+    const Status status = co_await read_whole_namespace(job, member);
+    if (!status && !is_damage_error(status.error())) co_return status;
+    if (status) {
+      co_return make_error(ErrorCode::precondition_failed, "member={} has been repaired",
+                           member.name);
+    }
+  }
   if (member.is_running) {
-    report.sources = {"its memory"};
+    report.sources = {std::string(kMemorySource)};
     if (is_dry_run) co_return Status();
     CO_RETURN_IF_ERROR(co_await members.call_member<proto::EmptyReply>(
         member, PeerMethod::rewrite_checkpoint, proto::EmptyRequest()));
@@ -116,7 +125,8 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
       CO_ASSIGN_OR_RETURN(quarantine_end,
                           co_await request_quarantine(shared, kMergeGenerationCount));
     }
-    CO_RETURN_IF_ERROR(co_await merge_replicas(job, registration.namespace_id, log, report));
+    CO_RETURN_IF_ERROR(
+        co_await merge_replicas(job, registration.namespace_id, is_dry_run, log, report));
   }
   if (is_dry_run) co_return Status();
   co_return co_await write_recovered_head(job.get_pool(), member, registration.is_dropped,
@@ -176,6 +186,9 @@ Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, Shared
     const Status status = co_await scan_current_head(
         job, registration,
         [&](const MemberHead& member) { return read_whole_namespace(job, member); });
+    if (status && report && !std::ranges::contains(report->sources, kMemorySource)) {
+      report->losses.emplace_back("whatever a concurrent repair has lost, if it replaced the head");
+    }
     if (status || !is_damage_error(status.error())) co_return status;
     if (!is_dry_run) CO_RETURN_IF_ERROR(co_await request_quarantine(shared, 1));
     co_return make_conflict_transient(

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "maintenance/reachability.h"
+#include "refs/head/fence.h"
 #include "replication/table_writers.h"
 
 namespace blobpool::gc {
@@ -23,7 +24,7 @@ class ReplicaMerge {
   ReplicaMerge(Job& job, NamespaceId id, RecoveredLog& log, RepairedNamespace& report)
       : job_(job), id_(id), log_(log), report_(report) {}
 
-  Task<Status> merge_all() {
+  Task<Status> merge_all(bool is_dry_run) {
     CO_ASSIGN_OR_RETURN(HeadSet heads, co_await read_heads(job_, *pool_state_));
     std::ranges::stable_sort(heads, std::greater(), [&](const MemberHead& member) {
       const FollowCursor* cursor = member.head.find_cursor(id_);
@@ -32,8 +33,9 @@ class ReplicaMerge {
     for (const MemberHead& member : heads) {
       if (member.head.namespace_id == id_) continue;
       const Status status = co_await scan_current_head(
-          job_, {member.name, member.head.namespace_id},
-          [&](const MemberHead& current) { return merge_member(current); });
+          job_, {member.name, member.head.namespace_id}, [&](const MemberHead& current) {
+            return is_dry_run ? merge_member(current) : merge_confirmed_state(current);
+          });
       if (!status && !is_damage_error(status.error())) co_return status;
     }
     for (const OwnRefReplicas& replicas : own_ref_replicas_) {
@@ -52,6 +54,20 @@ class ReplicaMerge {
     MemberHead member;
     std::vector<NamedRef> refs;
   };
+
+  /// The last batch of `presumed` may still become void. Its resolution can write the head.
+  Task<Status> merge_confirmed_state(const MemberHead& presumed) {
+    Pool& pool = job_.get_pool();
+    const auto read_resolved_head = [&](RequestOptions options) -> Task<Result<EffectiveHead>> {
+      CO_ASSIGN_OR_RETURN(EffectiveHead current,
+                          co_await read_head(pool, presumed.head.namespace_id, options));
+      co_return co_await resolve_last_batch(pool, std::move(current), options);
+    };
+    CO_ASSIGN_OR_RETURN(EffectiveHead resolved, co_await job_.send_request(read_resolved_head));
+    const MemberHead member{presumed.name, std::move(resolved.head)};
+    if (member.is_retired()) co_return Status();
+    co_return co_await merge_member(member);
+  }
 
   Task<Status> merge_member(const MemberHead& member) {
     const FollowCursor* cursor = member.head.find_cursor(id_);
@@ -95,7 +111,7 @@ class ReplicaMerge {
       return has_contributed;
     });
     if (is_source) add_source(member);
-    if (!member.is_retired()) own_ref_replicas_.push_back({member, std::move(own_refs)});
+    own_ref_replicas_.push_back({member, std::move(own_refs)});
     co_await job_.free_buffer(std::move(other));
     co_return Status();
   }
@@ -206,10 +222,10 @@ class ReplicaMerge {
 
 }  // namespace
 
-Task<Status> merge_replicas(Job& job, NamespaceId id, RecoveredLog& log,
+Task<Status> merge_replicas(Job& job, NamespaceId id, bool is_dry_run, RecoveredLog& log,
                             RepairedNamespace& report) {
   ReplicaMerge merge(job, id, log, report);
-  co_return co_await merge.merge_all();
+  co_return co_await merge.merge_all(is_dry_run);
 }
 
 }  // namespace blobpool::gc

@@ -301,6 +301,7 @@ Status BucketChecker::release_manifest(NamespaceHistory& history, const NamedRef
   }
   for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
     evidence_[key] = std::max(evidence_[key], generation);
+    history.release_generations[key] = generation;
     grace_ends_[key] = get_time() + std::chrono::floor<WallTime::duration>(
                                         *history_.grace_windows.begin() * (1 - kMaxClockDrift));
   }

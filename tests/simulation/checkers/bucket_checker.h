@@ -65,6 +65,7 @@ class BucketChecker {
   Status relocate_ref(NamespaceHistory& history, const Relocation& relocation,
                       Generation generation);
   Status name_manifest(NamespaceHistory& history, const NamedRef& named, Generation generation);
+  void release_lost_refs(const NamespaceHistory& history);
   Status release_manifest(NamespaceHistory& history, const NamedRef& named, Generation generation);
   Status index_blobs(const Ref& ref);
   /// The live refs of `history` whose manifests reach the blob.

@@ -54,6 +54,8 @@ struct NamespaceHistory {
   std::map<Sequence, CommittedState> lost_states;
   /// Of the live refs. Replicas of one ref differ while a relocation spreads.
   std::map<RefId, ManifestId> manifests;
+  /// By blob key: the generation of the last drop or relocation of a ref that named the blob.
+  std::map<std::string, Generation> release_generations;
   std::uint64_t chain_checksum = 0;
   /// Includes the transactions of void batches.
   Sequence highest_sequence = 0;

@@ -13,6 +13,22 @@ struct DamagedHeadTest : RepairTest {
     return report;
   }
 
+  /// The writer has part "p", and has lost its head.
+  Future<Result<RepairReport>> begin_writer_repair(Collector& repairer) {
+    insert(*writer, "p", 1);
+    time.run_for(6s);
+    stop(*writer);
+    bucket.delete_key("heads/" + get_namespace_id("writer"));
+    return start_task(repairer.repair_pool({}));
+  }
+
+  Duration get_lease_wait() {
+    return decode_pool_config(bucket.find_body(std::string(kPoolConfigKey)).value())
+               .value()
+               .lease_ttl *
+           3 / 2;
+  }
+
   void set_rules(const Process& process, std::vector<FollowRule> rules) {
     time.run_for(6s);
     ASSERT_TRUE(time.run(process.member->set_follow_rules(std::move(rules))));
@@ -76,6 +92,53 @@ TEST_F(DamagedHeadTest, StaleReplicasDoNotUndoADropBeforeTheCheckpoint) {
   fill_writer();
   rebuild_writer();
   EXPECT_THAT(list_part_names(*writer, "t"), ::testing::AllOf(Contains("69"), Not(Contains("p"))));
+}
+
+TEST_F(DamagedHeadTest, RebuiltMemberAppliesItsLostDropFromAMutualFollower) {
+  set_rules(*writer, {{"follower"}});
+  ASSERT_TRUE(insert_part(follower, "u", "dropped", make_files(1)));
+  time.run_for(6s);
+  const auto staged = time.run(testing::stage_part(*writer->member, make_files(2))).value();
+  ASSERT_TRUE(commit(*writer, {InsertOperation{"t", "p", staged}, DropOperation{"u", "dropped"}}));
+  time.run_for(6s);
+  stop(*writer);
+  const std::string id = get_namespace_id("writer");
+  for (const std::string& key : bucket.list_keys("logs/" + id)) bucket.delete_key(key);
+  bucket.delete_key("heads/" + id);
+  repair();
+  writer = &start_live_member("writer", {{"follower"}});
+  time.run_for(6s);
+  expect_part(*writer, "p", 2);
+  EXPECT_THAT(list_part_names(*writer, "u"), IsEmpty());
+}
+
+TEST_F(DamagedHeadTest, BatchThatAFollowerRetractsIsNotRecovered) {
+  const auto report = begin_writer_repair(*collector);
+  time.run_for(get_lease_wait() - 400ms);
+  bucket.add_fault({.kind = FaultKind::stall_reply,
+                    .access_key = "follower",
+                    .key_prefix = "blobs/",
+                    .operations = {FaultOperation::put},
+                    .delay = 30s});
+  const Files files{{"file", std::string(100 * kKiB, 'x')}};
+  CommitRequest request;
+  request.operations.emplace_back(InsertOperation{
+      "t", "retracted", time.run(testing::stage_part(*follower.member, files)).value()});
+  start_task(follower.member->commit(std::move(request)));
+  time.run_for(5s);
+  const Bytes head = bucket.find_body("heads/" + get_namespace_id("follower")).value();
+  ASSERT_EQ(decode_head(head).value().verdict.value().kind, VerdictKind::incomplete);
+  ASSERT_TRUE(report.is_ready());
+  EXPECT_THAT(list_part_names(start_live_member("writer"), "t"), ElementsAre("p"));
+}
+
+TEST_F(DamagedHeadTest, RepairThatAnotherHasPrecededReportsUnknownLosses) {
+  const auto first_report = begin_writer_repair(*start_collector("second").collector);
+  time.run_for(1s);
+  const RepairReport report = time.run(collector->repair_pool({})).value();
+  EXPECT_THAT(report.namespaces.at(0).losses, Contains(HasSubstr("concurrent repair")));
+  EXPECT_THAT(first_report.get_value().value().namespaces.at(0).losses,
+              Not(Contains(HasSubstr("concurrent repair"))));
 }
 
 TEST_F(DamagedHeadTest, DropOfARunningMemberIsRefused) {
