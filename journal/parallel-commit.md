@@ -89,6 +89,18 @@ contended in one run of dc9db10, and in two of f24a4de. The pack sizes differ to
 | A lone 2 MB, p50 | 136 to 148 | 127 to 129 |
 | A lone 60 MB, p50 | 339 to 374 | 329 to 342 |
 
-The gain of small inserts is within the noise, and large ones lose about 40 ms at 2 GB/s. A limit above 32 MiB
-may be the better bargain; it needs quiet runs with more than 290 small inserts each. A third of dc9db10's lone
+The gain of small inserts is within the noise, and large ones lose about 40 ms at 2 GB/s. A third of dc9db10's lone
 inserts fell in its suspension at the start of a lease.
+
+A higher limit on the other writes' bytes shortens the median of large inserts, but no p99, so it stays at
+32 MiB. These are three alternating runs of 337520a on a quiet machine, with only that constant changed:
+
+| `ingest-unsampled`, p50; p99, ms | 32 MiB | 192 MiB |
+|---|---|---|
+| 44 KB | 98 to 105; 249, 261, 278 | 95 to 99; 271, 272, 355 |
+| 3.7 MB | 231 to 237; 572 to 620 | 208 to 220; 636 to 783 |
+| 60 MB | 396 to 407; 758 to 801 | 368 to 381; 793 to 871 |
+| Recovery from four kinds of storm, s | 0.8 to 1.8 | 0.9 to 1.5 |
+
+So this limit did not raise the p99 of 60 MB above dc9db10's. The larger packs of large parts, which saved
+$190 a month, are the remaining suspect.
