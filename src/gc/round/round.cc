@@ -58,7 +58,8 @@ class Round {
     index_ = state_.index();
     index_.set_generation(generation_);
     index_.set_activity_checksum(compute_activity_checksum(heads_));
-    if (request_.is_full || index_.activity_checksum() != state_.index().activity_checksum()) {
+    if (request_.is_full || has_retention_ended() ||
+        index_.activity_checksum() != state_.index().activity_checksum()) {
       index_.set_changed_generation(generation_);
     }
     outcome_.record.set_generation(generation_);
@@ -87,6 +88,10 @@ class Round {
     return std::ranges::any_of(state_.pending_deletes(), [](const auto& deletes) {
       return deletes.key_count() > deletes.blob_count();
     });
+  }
+
+  [[nodiscard]] bool has_retention_ended() const {
+    return get_retained_bound(index_) < get_retained_bound(state_.index());
   }
 
   [[nodiscard]] bool is_idle() const {
@@ -188,8 +193,7 @@ class Round {
     const bool is_listing_small =
         is_small() && has_no_backlog &&
         root_.blobs.get_record_count() < job_.get_tuning().small_pool_blob_count;
-    const bool is_listing_complete =
-        request_.is_full || is_listing_small || retained_bound < get_retained_bound(state_.index());
+    const bool is_listing_complete = request_.is_full || is_listing_small || has_retention_ended();
     CO_RETURN_IF_ERROR(co_await sweep_.find_orphans(
         root_.blobs, is_listing_complete ? 0 : index_.unlisted_generation(), is_listing_small));
     index_.set_unlisted_generation(get_window_start(generation_));

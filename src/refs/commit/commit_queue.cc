@@ -1,6 +1,7 @@
 #include "refs/commit/commit_queue.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/errors.h"
 
@@ -172,6 +173,13 @@ bool CommitQueue::can_apply_relink(const Transaction& transaction) const {
     transaction.visit_refs([&](const NamedRef& ref) {
       can_apply = can_apply && !open_batch_->own_names.contains(ref.get_name());
     });
+    // Followers would skip a version that returns after a rollback, if it followed a newer one.
+    const auto is_superseded = [&](const NamedRef& put) {
+      return put.ref.version.origin == get_lease().get_head().namespace_id &&
+             std::ranges::contains(open_batch_->own_names | std::views::keys, put.table,
+                                   &RefName::first);
+    };
+    can_apply = can_apply && std::ranges::none_of(transaction.puts, is_superseded);
   }
   return can_apply;
 }

@@ -176,6 +176,27 @@ TEST(IdleRoundTest, CostsOneReadPerMemberAndTwoStateUpdates) {
   EXPECT_LE(count_requests() - request_count, 2 * (2 + 4 + 2));
 }
 
+TEST(GarbageAgeTest, IndexObjectsAreDeletedAfterAQuarantineThatOutlastsTheLastChange) {
+  CollectorFixture fixture(1, 1min);
+  fixture.insert(*fixture.writer, "p", 1);
+  Pool& pool = *fixture.start_collector("background", true).pool;
+  fixture.time.run_for(90s);
+  const auto request_quarantine = [](PoolState& state) -> Result<bool> {
+    proto::CollectorState collector;
+    EXPECT_TRUE(collector.ParseFromString(state.collector_state.get_view()));
+    collector.set_requested_quarantine_generation(state.generation + 6);
+    state.collector_state = Bytes(collector.SerializeAsString());
+    return true;
+  };
+  ASSERT_TRUE(fixture.time.run(pool.update_state(request_quarantine, {})));
+  fixture.drop(*fixture.writer, "p");
+  for (int count = 0; count < 30 && !fixture.list_blobs().empty(); ++count)
+    fixture.time.run_for(1min);
+  ASSERT_THAT(fixture.list_blobs(), IsEmpty());
+  fixture.time.run_for(3min);
+  EXPECT_THAT(fixture.bucket.list_keys("index/"), IsEmpty());
+}
+
 TEST(GarbageAgeTest, StaysBelowFourGraceWindows) {
   CollectorFixture fixture(1, 1min);
   fixture.start_collector("background", true);

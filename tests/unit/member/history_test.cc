@@ -77,6 +77,29 @@ struct HistoryTest : ::testing::Test {
   std::string lost_position;
 };
 
+TEST_F(HistoryTest, LostVersionIsNotLoggedAfterANewerOneThatWasInFlight) {
+  const Process& original = fixture.start_live_member("writer", {{"relay"}});
+  Process& relay = fixture.start_live_member("relay", {{"writer"}});
+  insert_part(original, "a", "a");
+  wait_for_convergence();
+  saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  insert_part(original, "lost", "lost");
+  wait_for_convergence();
+  stop_member(original);
+  relay.is_unreachable = true;
+  fixture.bucket.add_fault({.access_key = "writer", .key_prefix = get_head_key("relay")});
+  const Process& writer = restore_writer({{"relay"}});
+  fixture.bucket.remove_all_faults();
+  relay.is_unreachable = false;
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .duration = 4s,
+                            .key_prefix = get_head_key("writer"),
+                            .operations = {FaultOperation::put},
+                            .delay = 4s});
+  insert_part(writer, "new", "new");
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("a", "new"));
+}
+
 TEST_F(HistoryTest, ChainOfFollowersConvergesToRestoredHead) {
   const auto& relay = fixture.start_live_member("relay", {{"writer"}});
   const auto& sink = fixture.start_live_member("sink", {{"relay"}});
