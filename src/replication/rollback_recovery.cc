@@ -115,7 +115,9 @@ Task<std::optional<Sequence>> RollbackRecovery::check_cursor(NamespaceId member,
   const Result<EffectiveHead> current = co_await read_head(
       pool_, member,
       {RequestClass::background, runtime_.get_time() + pool_.get_config().lease_ttl});
-  if (!current && current.error().is_transient()) co_return Sequence();
+  // A denied or corrupted read can succeed later too.
+  if (!current && pool_.get_cached_state()->find_registration(member) != nullptr)
+    co_return Sequence();
   const FollowCursor* cursor = current ? current->head.find_cursor(own_id) : nullptr;
   if (cursor == nullptr) co_return std::nullopt;
   report_lost_sequence(gap.contains(cursor->sequence) ? cursor->sequence : cursor->lost_sequence);

@@ -77,6 +77,21 @@ struct HistoryTest : ::testing::Test {
   std::string lost_position;
 };
 
+TEST_F(HistoryTest, RestoredWriterReadsAFollowersHeadAgainAfterAPermanentError) {
+  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(follower);
+  const std::string key = get_head_key("follower");
+  const Bytes head = fixture.bucket.find_body(key).value();
+  fixture.bucket.put_body(key, Bytes("damage"));
+  restore_writer().is_unreachable = true;
+  wait_for_convergence();
+  fixture.bucket.put_body(key, head);
+  const Process& restarted = fixture.start_live_member("follower", {{"writer"}});
+  wait_for_convergence();
+  expect_restored_parts(restarted);
+}
+
 TEST_F(HistoryTest, LostVersionIsNotLoggedAfterANewerOneThatWasInFlight) {
   const Process& original = fixture.start_live_member("writer", {{"relay"}});
   Process& relay = fixture.start_live_member("relay", {{"writer"}});
