@@ -38,8 +38,8 @@ Task<Result<bool>> has_received_batch(Pool& pool, NamespaceId member, BatchId ba
       co_await pool.query_batch_status(current.head.holder, batch) == BatchStatus::confirmed) {
     co_return true;
   }
-  // A head of format version 1 records no cursors.
-  if (current.format_version > 1 && (cursor == nullptr || !has_newer_cursors)) co_return false;
+  // A head of format version 1 records no cursors, and a later one none for a former source.
+  if (cursor != nullptr && !has_newer_cursors) co_return false;
   co_return co_await has_logged_cursor(pool, std::move(current.head), batch, options);
 }
 
