@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <boost/json.hpp>
+#include <csignal>
 #include <cstdio>
 #include <fstream>
 
@@ -74,7 +75,11 @@ void run_seeds(std::uint64_t first_seed, std::uint64_t count, std::size_t job_co
     const auto finished = children.extract(wait(&wait_status));
     BLOBPOOL_ASSERT(!finished.empty());
     const Child& child = finished.mapped();
-    is_stopping = !observe(child.seed, read_result(child, wait_status)) || is_stopping;
+    if (!is_stopping && !observe(child.seed, read_result(child, wait_status))) {
+      is_stopping = true;
+      // Without a safety rule, a seed can run until its CPU limit.
+      for (const auto& [pid, running_child] : children) kill(pid, SIGKILL);
+    }
     close(child.result_descriptor);
   }
 }
