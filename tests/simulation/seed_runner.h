@@ -6,7 +6,7 @@
 
 namespace blobpool::simulation {
 
-/// Returns false to start no further run.
+/// Returns false to end the other runs, and to start no further one.
 using ResultObserver = std::function<bool(std::uint64_t seed, const RunResult& result)>;
 
 /// Calls `run` for `count` consecutive seeds, each in a child process, at most `job_count` at a
