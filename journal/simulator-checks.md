@@ -144,3 +144,31 @@ and 200 ms offload delays:
 | No head with a timely last batch was restamped near its deadline. | Too broad. It is now restamped if a follower has committed the batch. The rest cannot be decided. |
 | After damage, every blob had evidence. | Too broad. Now only a dropped blob has, below the bound that the published index records. |
 | A cold restart could take 60 s under 200 ms offload delays. | Removed with its cause. |
+
+## Repairs beside changing follow rules
+
+| Seed at 1ff20b6 | Cause |
+|---|---|
+| 5308892 | The only follower's rule was removed after the loss, and a repair read only current followers. It now takes unknown own refs from every member. |
+| 5311461 | After the loss, the follower gained a source and applied that source's drop, so no member had the ref at the rebuild. The checker was wrong. It now requires what a follower has at the loss and at the rebuild, and also what any member has in any table, if none has dropped it. |
+
+Then 80,000 seeds ran with `head_lost`, twice, 12,000 each with `blob_lost` and `manifest_lost`, and 24,000 with
+`earlier_head_restored`. The seeds are specific to their builds.
+
+| Seeds | Cause |
+|---|---|
+| 6041957 | A repair copied a follower's last batch, which was then retracted. Fixed. |
+| 6030642, 6069071 | A second repair rebuilt an intact head, or reported no loss for an attempt that had written nothing. Fixed. |
+| 6055146 | A rebuilt member replayed a mutual follower's log, and skipped its own lost drop there. Fixed: it compares the states. |
+| 6104760 | A successor that was newer than the cached pool state counted as dropped, which hid a conflict. Fixed. |
+| 6042835 | Rounds became idle around the end of a quarantine, and left index objects. Fixed. |
+| 6046872, 6079576 | The index counts the refs of a lost log until the rebuild, and a quarantine covers that evidence. The checker's model lacked it. |
+| 6303341 | A restored member logged a regained version after a newer one, so a follower skipped it. Fixed. The seed then fails later: a follower's head has no cursor for the source while its rules change, and the source reads it again only after 10 minutes. Not fixed. A failed read of that head was a wrong guess, but had the same effect, and is now repeated. |
+
+Three of the seeds 5,400,000 to 5,499,999 failed at 4240ec7. Each also fails at 1ff20b6.
+
+| Seed | Cause |
+|---|---|
+| 5402420 | A dead writer's head was copied in place, and the follower that had committed its last batch had removed its rule. The verdict read only the cursors in heads, and voided the batch. Fixed: it also reads the logs. |
+| 5443748 | A paused leader resumed after its round had been published, and advanced a retired head to that generation. The next incremental index differed from a full one. That this write is the cause is not verified, nor whether a blob can be lost. Not fixed. |
+| 5482339 | Up to 24 injected stalls overlap, and delay a request by up to 350 s. The simulator waits 180 s for it. Not fixed. |

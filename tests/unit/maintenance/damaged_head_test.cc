@@ -114,7 +114,8 @@ TEST_F(DamagedHeadTest, RebuiltMemberAppliesItsLostDropFromAMutualFollower) {
 
 TEST_F(DamagedHeadTest, BatchThatAFollowerRetractsIsNotRecovered) {
   const auto report = begin_writer_repair(*collector);
-  time.run_for(get_lease_wait() - 400ms);
+  // The repair then reads the head of the follower between the batch and its retraction.
+  time.run_for(get_lease_wait() + 250ms);
   bucket.add_fault({.kind = FaultKind::stall_reply,
                     .access_key = "follower",
                     .key_prefix = "blobs/",

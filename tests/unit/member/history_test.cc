@@ -94,24 +94,25 @@ TEST_F(HistoryTest, RestoredWriterReadsAFollowersHeadAgainAfterAPermanentError) 
 
 TEST_F(HistoryTest, LostVersionIsNotLoggedAfterANewerOneThatWasInFlight) {
   const Process& original = fixture.start_live_member("writer", {{"relay"}});
-  Process& relay = fixture.start_live_member("relay", {{"writer"}});
-  insert_part(original, "a", "a");
+  const Process& relay = fixture.start_live_member("relay");
+  const Process& former = fixture.start_live_member("former", {{"writer"}});
+  insert_part(relay, "a", "a");
   wait_for_convergence();
   saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
   insert_part(original, "lost", "lost");
   wait_for_convergence();
+  ASSERT_TRUE(fixture.time.run(former.member->set_follow_rules({})));
   stop_member(original);
-  relay.is_unreachable = true;
-  fixture.bucket.add_fault({.access_key = "writer", .key_prefix = get_head_key("relay")});
   const Process& writer = restore_writer({{"relay"}});
-  fixture.bucket.remove_all_faults();
-  relay.is_unreachable = false;
+  wait_for_convergence();
   fixture.bucket.add_fault({.kind = FaultKind::stall,
                             .duration = 4s,
                             .key_prefix = get_head_key("writer"),
                             .operations = {FaultOperation::put},
                             .delay = 4s});
+  ASSERT_TRUE(fixture.time.run(relay.member->set_follow_rules({{"former"}})));
   insert_part(writer, "new", "new");
+  EXPECT_THAT(fixture.list_part_names(relay, "t"), ElementsAre("a", "lost"));
   EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("a", "new"));
 }
 

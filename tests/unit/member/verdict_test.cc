@@ -150,6 +150,22 @@ TEST_F(VerdictTest, RestampedBatchIsKeptIfAStoppedFollowerHasCommittedIt) {
   EXPECT_THAT(fixture.list_part_names(start_follower(), "t"), ElementsAre("first", "second"));
 }
 
+TEST_F(VerdictTest, RestampedBatchIsKeptIfAFormerFollowerHasCommittedIt) {
+  auto& follower = start_follower();
+  refuse_fences();
+  ASSERT_TRUE(fixture.insert_part(*writer, "t", "first", make_files("a")));
+  fixture.time.run_for(200ms);
+  writer->kill();
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({})));
+  fixture.time.run_for(10s);
+  follower.kill();
+  fixture.time.run_for(21s);
+  copy_head_in_place();
+  ASSERT_TRUE(read_writer_head().unconfirmed.value().has_late_stamp);
+  restart_writer();
+  EXPECT_THAT(fixture.list_part_names(*writer, "t"), ElementsAre("first"));
+}
+
 TEST_F(VerdictTest, RestampedBatchIsKeptIfAFollowerHasItOnlyInMemory) {
   start_follower();
   fixture.bucket.add_fault({.kind = FaultKind::throttle, .access_key = "follower"});
