@@ -110,9 +110,11 @@ Task<bool> ServerSession::serve_request(MessageHeader header) {
   ServerResponse response = co_await call_handler(std::move(header), writer);
   if (response.is_dropped) co_return false;
 
+  // After a final reply in place of "100 Continue", botocore takes that status for the next reply's
+  // too, so the connection must end even if the body is empty.
   const bool can_discard_body =
-      reader_.is_body_complete() ||
-      (!is_continue_expected_ &&
+      !is_continue_expected_ &&
+      (reader_.is_body_complete() ||
        reader_.get_remaining_size().value_or(UINT64_MAX) <= kMaxDiscardedBodySize);
   const bool is_last = !is_keep_alive || is_draining_ || !can_discard_body;
   if (!co_await write_response(writer, std::move(response), is_head_request, is_last))

@@ -46,6 +46,16 @@ TEST_F(WireTest, FirstBodyReadAnswersExpectContinue) {
   EXPECT_THAT(read_to_end(), EndsWith("\r\n\r\nbody"));
 }
 
+TEST_F(WireTest, ReplyInPlaceOfContinueEndsTheConnectionAlsoForAnEmptyBody) {
+  connect_to_handler([](ServerRequest& /*request*/) -> Task<ServerResponse> {
+    co_return ServerResponse{.status = 403};
+  });
+  write_text("PUT / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 0\r\n\r\n");
+  const std::string response = read_to_end();
+  EXPECT_THAT(response, StartsWith("HTTP/1.1 403 "));
+  EXPECT_THAT(response, ::testing::HasSubstr("Connection: close\r\n"));
+}
+
 TEST_F(WireTest, BusyIoThreadsDoNotDelayAccepts) {
   start_server(echo_body);
   const auto is_accepted = std::make_shared<std::latch>(1);
