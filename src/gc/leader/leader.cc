@@ -190,7 +190,7 @@ Task<Status> Leader::run_round(State state) {
   Job job(pool_, options_.tuning, std::move(job_options));
   RoundRequest request{generation, is_full_round_due(state, generation, options_.tuning)};
 
-  const Result<HeadSet> heads = co_await pass_barrier(job, state.pool);
+  const Result<HeadSet> heads = co_await pass_barrier(job, state);
   if (!heads && !is_unreadable_error(heads.error())) co_return std::unexpected(heads.error());
   if (barrier_.generation != generation) barrier_ = {generation, runtime_.get_time()};
   const std::int64_t started_at_ms =

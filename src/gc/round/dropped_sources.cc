@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gc/index/index_cursors.h"
+
 namespace blobpool::gc {
 namespace {
 
@@ -27,22 +29,30 @@ Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generat
 
 }  // namespace
 
-Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, Generation generation) {
+Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state) {
   if (!job.get_runtime().is_enforced(SafetyRule::retain_dropped_sources)) co_return Status();
+  const Generation generation = state.pool.generation;
+  std::vector<Head*> advanced;
   std::vector<Head*> retained;
   for (MemberHead& member : heads) {
     // Outside the window, another leader of this round may have freed its blobs.
-    if (member.is_retired() && is_in_window(member.head.generation, generation) &&
-        has_lagging_follower(heads, member.head)) {
-      retained.push_back(&member.head);
-    }
+    if (!member.is_retired() || !is_in_window(member.head.generation, generation)) continue;
+    const bool is_retained = has_lagging_follower(heads, member.head);
+    const bool is_counted =
+        !member.is_lost() &&
+        !find_index_cursor(state.collector.index().cursors(), member.head.namespace_id)
+             .is_retired();
+    if (is_retained) retained.push_back(&member.head);
+    if (is_retained || is_counted) advanced.push_back(&member.head);
   }
-  for (Head* head : retained) {
-    job.get_runtime().record_probe("gc_dropped_source_retained");
+  for (Head* head : advanced) {
     CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions options) {
       return advance_retired_head(job.get_pool(), head->namespace_id, generation, options);
     }));
     head->generation = generation;
+  }
+  for (Head* head : retained) {
+    job.get_runtime().record_probe("gc_dropped_source_retained");
     head->state = HeadState::fenced;
   }
   co_return Status();

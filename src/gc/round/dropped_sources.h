@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gc/leader/shared_state.h"
 #include "gc/round/head_set.h"
 
 namespace blobpool::gc {
@@ -9,6 +10,9 @@ namespace blobpool::gc {
 ///
 /// Moves such a head to `generation` in the bucket, which renews the follower's evidence, and marks
 /// it as fenced in `heads`, so that the round counts its refs.
-Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, Generation generation);
+///
+/// Also moves the head of a member whose refs this round releases. Otherwise a replaced leader of
+/// the round could move it later, to an evidence that is newer than the last use in the index.
+Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state);
 
 }  // namespace blobpool::gc

@@ -115,7 +115,8 @@ Duration get_barrier_poll_interval(const PoolConfig& config) {
   return std::clamp(config.gc_grace / 40, renewal_interval / 4, renewal_interval * 9 / 4);
 }
 
-Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state) {
+Task<Result<HeadSet>> pass_barrier(Job& job, const State& shared_state) {
+  const PoolState& state = shared_state.pool;
   HeadSet heads(state.registrations.size());
   job.begin_phase("waiting for members", heads.size());
   CO_RETURN_IF_ERROR(co_await run_in_parallel(
@@ -129,7 +130,7 @@ Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state) {
         job.add_progress(1);
         co_return Status();
       }));
-  CO_RETURN_IF_ERROR(co_await retain_dropped_sources(job, heads, state.generation));
+  CO_RETURN_IF_ERROR(co_await retain_dropped_sources(job, heads, shared_state));
   co_return heads;
 }
 

@@ -10,6 +10,8 @@
 
 namespace blobpool::gc {
 
+struct State;
+
 /// Each scan reads up to 48 MiB ahead.
 inline constexpr std::size_t kNamespaceConcurrency = 4;
 inline constexpr std::size_t kHeadConcurrency = 32;
@@ -59,7 +61,7 @@ Duration get_barrier_poll_interval(const PoolConfig& config);
 /// Waits until every registered head has reached the state's generation, and fences the heads that
 /// have no live holder to do so. Every blob that the result names is in the bucket. A damaged
 /// head passes as it is, because no member can commit to it.
-Task<Result<HeadSet>> pass_barrier(Job& job, const PoolState& state);
+Task<Result<HeadSet>> pass_barrier(Job& job, const State& shared_state);
 
 /// Both prefix an error with the member's name.
 Task<Result<SummaryRecords>> scan_member_refs(

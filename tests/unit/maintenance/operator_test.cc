@@ -271,7 +271,9 @@ TEST_F(OperatorTest, DropRefusesLiveMemberAndFreesOnlyWhatNoReplicaHas) {
   EXPECT_EQ(time.run(collector->list_members()).value().front().state, "expired");
   EXPECT_EQ(time.run(collector->drop_member("writer", false)).value().part_count, 2);
 
-  EXPECT_GT(collect_repeatedly(kCollectionsUntilDeletion), 0);
+  // The refs are dropped in the generation of the first round that sees the retirement.
+  EXPECT_EQ(collect_repeatedly(kCollectionsUntilDeletion), 0);
+  EXPECT_GT(collect_repeatedly(1), 0);
   EXPECT_EQ(time.run(collector->list_members()).value().size(), 1);
   EXPECT_THAT(check_pool().problems, IsEmpty());
   EXPECT_THAT(list_part_names(start_live_member("writer"), "t"), IsEmpty());
