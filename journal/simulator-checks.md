@@ -170,5 +170,5 @@ Three of the seeds 5,400,000 to 5,499,999 failed at 4240ec7. Each also fails at 
 | Seed | Cause |
 |---|---|
 | 5402420 | A dead writer's head was copied in place, and the follower that had committed its last batch had removed its rule. The verdict read only the cursors in heads, and voided the batch. Fixed: it also reads the logs. |
-| 5443748 | A paused leader resumed after its round had been published, and advanced a retired head to that generation. The next incremental index differed from a full one. That this write is the cause is not verified, nor whether a blob can be lost. Not fixed. |
+| 5443748 | A paused leader resumed after its round had been published, and advanced a retired head to that generation. The next incremental index differed from a full one. The head then gave evidence one generation newer than the last use of its blobs in the index. Fixed: the round that releases a retired head's refs first moves that head to its own generation, which frees them one round later. |
 | 5482339 | Up to 24 injected stalls overlap, and delay a request by up to 350 s. The simulator waits 180 s for it. Not fixed. |

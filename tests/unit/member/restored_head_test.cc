@@ -1,0 +1,204 @@
+// Followers of a source whose history is rolled back.
+
+#include "history_fixture.h"
+#include "member/position.h"
+
+namespace blobpool {
+namespace {
+
+TEST_F(HistoryTest, RestoredWriterReadsAFollowersHeadAgainAfterAPermanentError) {
+  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(follower);
+  const std::string key = get_head_key("follower");
+  const Bytes head = fixture.bucket.find_body(key).value();
+  fixture.bucket.put_body(key, Bytes("damage"));
+  restore_writer().is_unreachable = true;
+  wait_for_convergence();
+  fixture.bucket.put_body(key, head);
+  const Process& restarted = fixture.start_live_member("follower", {{"writer"}});
+  wait_for_convergence();
+  expect_restored_parts(restarted);
+}
+
+TEST_F(HistoryTest, LostVersionIsNotLoggedAfterANewerOneThatWasInFlight) {
+  const Process& original = fixture.start_live_member("writer", {{"relay"}});
+  const Process& relay = fixture.start_live_member("relay");
+  const Process& former = fixture.start_live_member("former", {{"writer"}});
+  insert_part(relay, "a", "a");
+  wait_for_convergence();
+  saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  insert_part(original, "lost", "lost");
+  wait_for_convergence();
+  ASSERT_TRUE(fixture.time.run(former.member->set_follow_rules({})));
+  stop_member(original);
+  const Process& writer = restore_writer({{"relay"}});
+  wait_for_convergence();
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .duration = 4s,
+                            .key_prefix = get_head_key("writer"),
+                            .operations = {FaultOperation::put},
+                            .delay = 4s});
+  ASSERT_TRUE(fixture.time.run(relay.member->set_follow_rules({{"former"}})));
+  insert_part(writer, "new", "new");
+  EXPECT_THAT(fixture.list_part_names(relay, "t"), ElementsAre("a", "lost"));
+  EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("a", "new"));
+}
+
+TEST_F(HistoryTest, ChainOfFollowersConvergesToRestoredHead) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  const auto& writer = restore_writer();
+  wait_for_convergence();
+  for (const Process* process : {&writer, &relay, &sink}) expect_restored_parts(*process);
+}
+
+TEST_F(HistoryTest, FollowerThatWasStoppedAndReachesNoPeerConvergesToRestoredHead) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(follower);
+  restore_writer().is_unreachable = true;
+  wait_for_convergence();
+  expect_restored_parts(fixture.start_live_member("follower", {{"writer"}}));
+}
+
+TEST_F(HistoryTest, RestoredWriterThatStopsBeforeItsReissueCausesNoPartialListing) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  auto& restored = restore_writer();
+  restored.is_unreachable = true;
+  const std::string position = insert_part(restored, "d", "d");
+  stop_member(restored);
+  wait_for_convergence();
+  EXPECT_EQ(read_part(follower, "d", position), make_files("d"));
+  EXPECT_TRUE(has_error(fixture.time.run(follower.member->list_parts("t", {})),
+                        ErrorCode::storage_unavailable));
+  EXPECT_TRUE(has_error(fixture.time.run(follower.member->promote("writer", "*")),
+                        ErrorCode::storage_unavailable));
+  const auto count_resynchronizations = [&] {
+    return fixture.get_status(follower).statistics.replication.resynchronization_count;
+  };
+  const std::uint64_t resynchronization_count = count_resynchronizations();
+  wait_for_convergence();
+  EXPECT_EQ(count_resynchronizations(), resynchronization_count);
+
+  fixture.start_live_member("writer");
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b", "d"));
+}
+
+TEST_F(HistoryTest, FollowerThatRecordsItsLostCursorLateConvergesToRestoredHead) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  auto& writer = fixture.start_live_member("writer", {}, "disk");
+  insert_part(writer, "a", "a");
+  wait_for_convergence();
+  saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  fixture.bucket.add_fault(
+      {.duration = 12s, .access_key = "follower", .operations = {FaultOperation::put}});
+  ASSERT_TRUE(read_part(follower, "lost", insert_part(writer, "lost", "lost")));
+  writer.kill();
+  fixture.bucket.put_body(get_head_key("writer"), saved_head);
+  Process& restored = fixture.start_process({.name = "writer", .is_gc_enabled = false}, "disk");
+  restored.is_unreachable = true;
+  ASSERT_TRUE(fixture.time.run(restored.member->wait_until_live(30s)));
+  insert_part(restored, "b", "b");
+  fixture.time.run_for(30s);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b"));
+}
+
+TEST_F(HistoryTest, PositionAfterRestoreNeverSelectsLostBytes) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  const auto& writer = restore_writer();
+  const std::string position = insert_part(writer, "c", "new");
+  EXPECT_GT(parse_position(position).value(), parse_position(lost_position).value());
+  EXPECT_EQ(read_part(follower, "c", position), make_files("new"));
+  EXPECT_TRUE(has_error(fixture.time.run(writer.member->read_changes(lost_position, 1s)),
+                        ErrorCode::not_found));
+}
+
+TEST_F(HistoryTest, MountThroughASlowerStoreNodeReusesNoLostSequence) {
+  auto& writer = fixture.start_live_member("writer", {}, "disk");
+  insert_part(writer, "a", "a");
+  saved_head = fixture.bucket.find_body(get_head_key("writer")).value();
+  lost_position = insert_part(writer, "b", "lost");
+  writer.kill();
+  fixture.bucket.put_body(get_head_key("writer"), saved_head);
+  fixture.time.shift_wall_time(-3s);
+  const auto& restored = fixture.start_live_member("writer", {}, "disk");
+  EXPECT_GT(parse_position(insert_part(restored, "b", "new")).value(),
+            parse_position(lost_position).value());
+}
+
+TEST_F(HistoryTest, RestoredWriterRecoversLostTransactionsFromMutualFollower) {
+  const auto& other = fixture.start_live_member("other", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer", {{"other"}}));
+  const auto& writer = restore_writer({{"other"}});
+  wait_for_convergence();
+  for (const Process* process : {&writer, &other}) {
+    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("c"));
+  }
+  EXPECT_EQ(read_part(other, "d", insert_part(writer, "d", "d")), make_files("d"));
+}
+
+TEST_F(HistoryTest, RestoredWriterAppliesTheOwnDropOfALaggingMutualFollower) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& lagging = fixture.start_live_member("lagging", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  save_head_after_collections(writer);
+  ASSERT_TRUE(read_part(lagging, "c", insert_part(writer, "c", "c")));
+  ASSERT_TRUE(fixture.commit(lagging, {DropOperation{"t", "a"}}));
+  stop_member(lagging);
+  ASSERT_TRUE(read_part(relay, "d", insert_part(writer, "d", "d")));
+  stop_member(relay);
+  stop_member(writer);
+
+  const auto& restored = restore_writer_with_lagging_source();
+  const auto& restarted = fixture.start_live_member("lagging", {{"writer"}});
+  wait_for_convergence();
+  for (const Process* process : {&restored, &restarted})
+    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("b", "c", "d"));
+}
+
+TEST_F(HistoryTest, InputsOfALostMergeStayIfAnotherLostHistoryHidesItsOutput) {
+  const auto& lagging = fixture.start_live_member("lagging", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  save_head_after_collections(writer);
+  const auto merged = stage_content(fixture, writer, "c");
+  const auto merge = fixture.commit(writer, {DropOperation{"t", "a"}, DropOperation{"t", "b"},
+                                             InsertOperation{"t", "c", merged}});
+  ASSERT_TRUE(read_part(lagging, "c", merge.value().position));
+  stop_member(lagging);
+  stop_member(writer);
+  const auto& second_writer = restore_writer();
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  ASSERT_TRUE(read_part(relay, "d", insert_part(second_writer, "d", "d")));
+  stop_member(relay);
+  stop_member(second_writer);
+
+  const auto& restored = restore_writer_with_lagging_source();
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(restored, "t"), ElementsAre("a", "b", "d"));
+}
+
+TEST_F(HistoryTest, InputOfALostMoveStaysIfANewInsertHidesItsOutputInAnotherTable) {
+  const auto& other = fixture.start_live_member("other", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  save_head_after_collections(writer);
+  const auto staged = stage_content(fixture, writer, "a");
+  const auto moved =
+      fixture.commit(writer, {DropOperation{"t", "a"}, InsertOperation{"u", "a", staged}});
+  ASSERT_TRUE(read_part(other, "a", moved.value().position, "u"));
+  stop_member(other);
+  stop_member(writer);
+  const auto& restored = restore_writer();
+  insert_part(restored, "d", "d", "u");
+  ASSERT_TRUE(fixture.time.run(restored.member->set_follow_rules({{"other"}})));
+  wait_for_convergence();
+  EXPECT_THAT(fixture.list_part_names(restored, "t"), ElementsAre("a", "b"));
+  EXPECT_THAT(fixture.list_part_names(restored, "u"), ElementsAre("d"));
+}
+
+}  // namespace
+}  // namespace blobpool
