@@ -121,6 +121,7 @@ def encode_crc32c(content):
 
 
 def test_damaged_blob_does_not_replace_a_copy_that_the_listing_omits(cluster, member):
+    emulator = cluster.emulator
     (key,) = insert_and_list_blobs(cluster, member, "a", make_part_files("a", size=300_000))
     assert back_up(cluster, COPY_URL)["downloaded_bytes"] == 0
     # Unlike flip_bit(), this leaves the object with a stored CRC-32C.
@@ -128,7 +129,7 @@ def test_damaged_blob_does_not_replace_a_copy_that_the_listing_omits(cluster, me
     cluster.store.make_s3_client().put_object(
         Bucket=BUCKET, Key=key, Body=content, ChecksumCRC32C=encode_crc32c(content)
     )
-    with cluster.emulator.inject_fault("omit_list_keys", key_prefix="copy/blobs/"):
+    with emulator.inject_fault("omit_list_keys", key_prefix="copy/blobs/"):
         assert back_up(cluster, COPY_URL, check=False)["error"]["code"] == "corrupt"
     cluster.run_cli("fsck", "--deep", "--pool", COPY_URL, "--endpoint", cluster.store.url)
 
