@@ -26,6 +26,7 @@ violations, among them 54 of `MUTATION_ISOLATION`, 35 of `DURABILITY`, 28 of `NA
 | A stale `GET /v1/tables?min_position` | A relay skipped a source that the reader asked itself, but followed only with a pattern. |
 | A stale part listing with `min_position` | A relay that was replacing a rule had no source, and its head no cursor, so it counted as following nobody. |
 | 409 instead of 403 for a conditional PUT | A promotion came between the gateway's admission and the commit. |
+| A gateway PUT that hung, and one with a 403 without a body | An empty PUT with `Expect: 100-continue` was refused on a connection that stayed open. botocore applies such an early status to the connection's next PUT too. |
 | 74 problems in `fsck`, and negative counts in the index | A full round took two shared runs with equal part names for one. 2663a1c had fixed that meanwhile. |
 
 Two violations were the checker's own. A copy without blobs rightly voids an unconfirmed batch. And a
@@ -90,6 +91,10 @@ All on `s3-strict`. [Testing](../docs/testing.md#results) has the later ones.
 | b3c2b78 | The same | 32 | 7,053 | 60,165 | 0 | 7.2 s |
 
 At 9d0de5b, the ClickHouse seeds 412 to 414 passed, and 411 failed at a kill of the writer's member: the
-writer returned zeros for one column of a partition. Nothing has fixed that; the seed passed later by
-chance. Runs with only that fault reproduced it once in 331 kills. Three seconds later all servers
+writer returned zeros for one column of a partition. The seed passed later by chance; the mount's
+watchdog came afterwards. Runs with only that fault reproduced it once in 331 kills. Three seconds later all servers
 equalled the model, so the zeros had not been stored.
+
+At 350a6be, seeds 502 and 505 passed. Seed 503 violated `EXPLICIT_REPLIES` once, and 504 `EXPLICIT_ERRORS`, each
+just after a refused empty PUT. afb15da fixed that, and all four were repeated. In 330 kills of a ClickHouse's member,
+the watchdog killed ClickHouse 114 times.
