@@ -32,7 +32,6 @@ Task<Status> advance_retired_head(Pool& pool, NamespaceId id, Generation generat
 Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state) {
   if (!job.get_runtime().is_enforced(SafetyRule::retain_dropped_sources)) co_return Status();
   const Generation generation = state.pool.generation;
-  std::vector<Head*> advanced;
   std::vector<Head*> retained;
   for (MemberHead& member : heads) {
     // Outside the window, another leader of this round may have freed its blobs.
@@ -43,14 +42,13 @@ Task<Status> retain_dropped_sources(Job& job, HeadSet& heads, const State& state
         !find_index_cursor(state.collector.index().cursors(), member.head.namespace_id)
              .is_retired();
     if (is_retained) retained.push_back(&member.head);
-    if (is_retained || is_counted) advanced.push_back(&member.head);
-  }
-  for (Head* head : advanced) {
+    if (!is_retained && !is_counted) continue;
     CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions options) {
-      return advance_retired_head(job.get_pool(), head->namespace_id, generation, options);
+      return advance_retired_head(job.get_pool(), member.head.namespace_id, generation, options);
     }));
-    head->generation = generation;
+    member.head.generation = generation;
   }
+  // Only now, because a head that is no longer retired would count as a lagging follower.
   for (Head* head : retained) {
     job.get_runtime().record_probe("gc_dropped_source_retained");
     head->state = HeadState::fenced;
