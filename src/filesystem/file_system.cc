@@ -138,7 +138,7 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
 Task<Result<Bytes>> read_file_ref(std::shared_ptr<PartHandle> part) {
   const PartInfo& info = part->get_info();
   if (auto content = decode_attributes(info).inline_content) co_return Bytes(*std::move(content));
-  co_return (co_await part->read_file(std::string(gateway::kObjectPath), {0, info.byte_count}))
+  co_return (co_await part->read_file(std::string(kObjectPath), {0, info.byte_count}))
       .transform(&ByteChain::flatten);
 }
 

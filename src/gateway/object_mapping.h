@@ -13,8 +13,6 @@
 
 namespace blobpool::gateway {
 
-using blobpool::kObjectPath;
-
 [[nodiscard]] bool is_object_part(const PartInfo& part);
 std::string encode_attributes(const s3::ObjectInfo& info);
 /// Fails with `unsupported` for a newer format.

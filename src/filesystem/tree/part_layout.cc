@@ -42,7 +42,7 @@ std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& u
   BLOBPOOL_ASSERT(unit.is_loaded);
   std::vector<PartFile> files;
   if (unit.role == DirectoryRole::plain) {
-    files.emplace_back(std::string(gateway::kObjectPath),
+    files.emplace_back(std::string(kObjectPath),
                        unit.content ? unit.content : std::make_shared<FileContent>());
   } else {
     std::string metadata_text;
@@ -89,7 +89,7 @@ Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const Ref
     const std::shared_ptr<StoredPart>& part = value.version->get_stored_part();
     *node.content = attributes.inline_content
                         ? FileContent(*attributes.inline_content)
-                        : FileContent(StoredFile{part, std::string(gateway::kObjectPath),
+                        : FileContent(StoredFile{part, std::string(kObjectPath),
                                                  part->handle->get_info().byte_count});
   }
   return node;
