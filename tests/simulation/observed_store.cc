@@ -5,9 +5,10 @@
 namespace blobpool::simulation {
 
 Task<Result<GetReply>> ObservedStore::get_object(GetRequest request, RequestOptions options) {
-  if (!request.key.starts_with("heads/")) co_return co_await store_.get_object(request, options);
+  if (!request.key.starts_with("heads/"))
+    co_return co_await ForwardingStore::get_object(request, options);
   const WallTime earlier_date = dates_[request.key];
-  Result<GetReply> reply = co_await store_.get_object(request, options);
+  Result<GetReply> reply = co_await ForwardingStore::get_object(request, options);
   if (!reply) co_return reply;
   if (const Result<Head> head = decode_head(reply->body)) {
     dates_[request.key] = reply->store_date.date;

@@ -161,9 +161,7 @@ def test_query_fails_if_its_member_stops_during_a_read(fleet, role, stop_method)
     emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
 
     def has_opened_column():
-        descriptors = Path(f"/proc/{server.pid}/fd").iterdir()
-        with contextlib.suppress(FileNotFoundError):
-            return any(path.readlink().name == "value.bin" for path in descriptors)
+        return any(path.name == "value.bin" for path in server.list_open_paths())
 
     with ThreadPoolExecutor() as executor:
         query = executor.submit(server.run_query, f"{WIDE_QUERY} SETTINGS max_threads = 1")

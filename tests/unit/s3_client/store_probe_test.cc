@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/concurrency.h"
+#include "support/forwarding_store.h"
 #include "support/store_fixture.h"
 
 namespace blobpool {
@@ -11,28 +12,17 @@ namespace {
 using ::testing::HasSubstr;
 
 /// Passes PUTs to a sound store after `modify` has changed them.
-class ModifyingStore : public ObjectStore {
+class ModifyingStore : public testing::ForwardingStore {
  public:
   ModifyingStore(ObjectStore& store, std::function<void(PutRequest&)> modify)
-      : store_(store), modify_(std::move(modify)) {}
+      : ForwardingStore(store), modify_(std::move(modify)) {}
 
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
     modify_(request);
-    return store_.put_object(std::move(request), options);
-  }
-  Task<Result<GetReply>> get_object(GetRequest request, RequestOptions options) override {
-    return store_.get_object(std::move(request), options);
-  }
-  Task<Result<ListReply>> list_objects(ListRequest request, RequestOptions options) override {
-    return store_.list_objects(std::move(request), options);
-  }
-  Task<Result<DeleteReply>> delete_objects(std::vector<std::string> keys,
-                                           RequestOptions options) override {
-    return store_.delete_objects(std::move(keys), options);
+    return ForwardingStore::put_object(std::move(request), options);
   }
 
  private:
-  ObjectStore& store_;
   std::function<void(PutRequest&)> modify_;
 };
 
