@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "filesystem/clickhouse/ref_names.h"
+#include "clickhouse/disk/ref_names.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
@@ -81,8 +81,7 @@ std::string format_configuration(const std::filesystem::path& mount_directory) {
     view_disks += format_disk(make_view_disk_name(shard),
                               mount_directory / filesystem::kViewDirectory / fmt::to_string(shard));
   }
-  const std::string pool_disk =
-      format_disk(kPoolDiskName, mount_directory / filesystem::kClickHouseDisk);
+  const std::string pool_disk = format_disk(kPoolDiskName, mount_directory / kClickHouseDisk);
   return fmt::format(kTemplate, fmt::arg("pool", kPoolDiskName), fmt::arg("logs", logs),
                      fmt::arg("pool_disk", pool_disk), fmt::arg("view_disks", view_disks));
 }

@@ -1,1 +1,1 @@
-blobpool_add_module(filesystem blobpool_gateway blobpool_member)
+blobpool_add_module(filesystem blobpool_member blobpool_s3)

@@ -8,7 +8,8 @@
 
 namespace blobpool::filesystem {
 
-FileStatus check_entry_name(const Node& directory, std::string_view name, std::size_t suffix_size) {
+FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,
+                            std::size_t suffix_size) {
   // One more byte is for the "/" of a marker.
   std::size_t path_size = name.size() + suffix_size + 1;
   for (const std::string_view component : directory.get_path()) path_size += component.size() + 1;
@@ -16,7 +17,7 @@ FileStatus check_entry_name(const Node& directory, std::string_view name, std::s
   if (!check_name("file", name)) return make_errno(EILSEQ);
   if (name == kMetadataFileName ||
       (directory.inode == kRootInode &&
-       (PolicySet::is_reserved_name(name) || name.starts_with(kPrivateTablePrefix)))) {
+       (policies.is_reserved_name(name) || name.starts_with(kPrivateTablePrefix)))) {
     return make_errno(EPERM);
   }
   return {};
@@ -108,7 +109,7 @@ Task<FileResult<NodeStatus>> FileSystem::add_entry(EntryName entry, Metadata met
   }
   CO_RETURN_IF_ERROR(co_await check_writable({{directory, entry.name}}));
   if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
-  CO_RETURN_IF_ERROR(check_entry_name(*directory, entry.name, 0));
+  CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
   CO_RETURN_IF_ERROR(get_policy(*directory).check_new_entry(*directory, entry.name, thread));
 
   Node& node = tree_.add_node(*directory, entry.name, metadata);
@@ -127,7 +128,7 @@ Task<FileStatus> FileSystem::remove_entry(EntryName entry, bool is_directory, Th
   if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);
   const NodePointer node = directory->find_child(entry.name)->shared_from_this();
   if (node->is_directory() != is_directory) co_return make_errno(is_directory ? ENOTDIR : EISDIR);
-  if (directory->inode == kRootInode && PolicySet::is_reserved_name(entry.name)) {
+  if (directory->inode == kRootInode && state_.policies.is_reserved_name(entry.name)) {
     co_return make_errno(EPERM);
   }
   CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));

@@ -4,10 +4,9 @@
 
 #include <set>
 
-#include "filesystem/clickhouse/ref_names.h"
 #include "filesystem/content/retry.h"
 #include "filesystem/tree/part_layout.h"
-#include "gateway/object_mapping.h"
+#include "format/object_part.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -40,7 +39,7 @@ Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOption
                               std::unique_ptr<FileSystem>& result) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartFeed> feed,
                       co_await retry_while_transient(runtime, "mount_waits_for_member", [&] {
-                        return member.open_part_feed(parse_table_uuid);
+                        return member.open_part_feed(options.parse_table_id);
                       }));
   const MemberStatus status = co_await member.get_status();
   result = std::make_unique<FileSystem>(runtime, member, status.name, feed, options);
@@ -63,7 +62,7 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
                Semaphore(runtime, kMaxStagingCount),
                Semaphore(runtime, get_memory_share(options, kSpoolMemoryShare))},
       state_(uploads_, member_name, get_memory_share(options, kNodeMemoryShare),
-             options.find_process),
+             options.find_process, options.policies),
       feed_(uploads_, state_, feed),
       log_(runtime, member, *feed,
            [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); }),

@@ -21,6 +21,8 @@ struct FileSystemOptions {
   /// For the spool. Close it when the runtime stops.
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
   ProcessFinder find_process = [](ThreadId /*thread*/) { return ProcessId(); };
+  std::vector<PolicyRegistration> policies;
+  TableIdParser parse_table_id = [](const PartHandle& /*part*/) { return std::string(); };
 };
 
 struct NodeStatus {
@@ -165,6 +167,7 @@ class FileSystem {
 
 /// Fails with ENAMETOOLONG, EILSEQ or EPERM if `directory` cannot have an entry `name`, with paths
 /// of up to `suffix_size` bytes under it.
-FileStatus check_entry_name(const Node& directory, std::string_view name, std::size_t suffix_size);
+FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,
+                            std::size_t suffix_size);
 
 }  // namespace blobpool::filesystem

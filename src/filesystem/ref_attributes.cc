@@ -3,7 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/strip.h>
 
-#include "gateway/object_mapping.h"
+#include "format/object_part.h"
+#include "s3/object_attributes.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -23,7 +24,7 @@ void decode_description(std::string_view description, RefAttributes& attributes)
 }
 
 s3::ObjectInfo describe_without_own_fields(const PartInfo& part) {
-  s3::ObjectInfo object = gateway::describe_object(part).value_or(s3::ObjectInfo());
+  s3::ObjectInfo object = s3::describe_object(part).value_or(s3::ObjectInfo());
   std::erase_if(object.metadata, [](const auto& field) {
     return field.first == kDescriptionField || field.first == kInlineContentField;
   });
@@ -33,7 +34,7 @@ s3::ObjectInfo describe_without_own_fields(const PartInfo& part) {
 }  // namespace
 
 bool has_foreign_attributes(const PartInfo& part) {
-  if (gateway::is_object_part(part)) return !describe_without_own_fields(part).metadata.empty();
+  if (s3::is_object_part(part)) return !describe_without_own_fields(part).metadata.empty();
   return !part.attributes.empty() && !part.attributes.starts_with(kDescriptionPrefix);
 }
 
@@ -41,7 +42,7 @@ std::string encode_attributes(const RefAttributes& attributes, const Hash& conte
                               const PartInfo* previous) {
   // A tag must be stored, whatever else the attributes had.
   if (!attributes.tag.empty()) previous = nullptr;
-  const bool was_object = previous != nullptr && gateway::is_object_part(*previous);
+  const bool was_object = previous != nullptr && s3::is_object_part(*previous);
   const Metadata& metadata = attributes.metadata;
   std::string description =
       std::string(kDescriptionPrefix) + encode_metadata(metadata, attributes.tag);
@@ -51,7 +52,7 @@ std::string encode_attributes(const RefAttributes& attributes, const Hash& conte
   }
 
   s3::ObjectInfo object = was_object ? describe_without_own_fields(*previous) : s3::ObjectInfo();
-  if (object.etag.empty()) object.etag = gateway::make_opaque_etag(content_hash);
+  if (object.etag.empty()) object.etag = s3::make_opaque_etag(content_hash);
   object.last_modified =
       std::max(WallTime(), std::chrono::floor<WallTime::duration>(metadata.modified_at));
   object.metadata.emplace_back(kDescriptionField, std::move(description));
@@ -59,21 +60,20 @@ std::string encode_attributes(const RefAttributes& attributes, const Hash& conte
     object.metadata.emplace_back(kInlineContentField,
                                  absl::Base64Escape(*attributes.inline_content));
   }
-  const std::string encoded = gateway::encode_attributes(object);
+  const std::string encoded = s3::encode_attributes(object);
   // The header fields of a client can leave no space for the description.
   return was_object && encoded.size() > kMaxAttributesSize ? previous->attributes : encoded;
 }
 
 RefAttributes decode_attributes(const PartInfo& part) {
   RefAttributes attributes{{NodeType::directory, kDefaultDirectoryMode, part.modified_at}};
-  if (!gateway::is_object_part(part)) {
+  if (!s3::is_object_part(part)) {
     decode_description(part.attributes, attributes);
     return attributes;
   }
   attributes.is_marker = part.name.ends_with('/');
   if (!attributes.is_marker) attributes.metadata = {.modified_at = part.modified_at};
-  for (const auto& [name, value] :
-       gateway::describe_object(part).value_or(s3::ObjectInfo()).metadata) {
+  for (const auto& [name, value] : s3::describe_object(part).value_or(s3::ObjectInfo()).metadata) {
     std::string content;
     if (name == kDescriptionField) decode_description(value, attributes);
     if (name == kInlineContentField && !part.is_conflicted &&

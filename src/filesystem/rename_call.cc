@@ -20,11 +20,12 @@ std::size_t get_suffix_size(const Node& node) {
   return size;
 }
 
-FileStatus check_move(Node& node, const Node& directory, std::string_view name) {
+FileStatus check_move(const PolicySet& policies, Node& node, const Node& directory,
+                      std::string_view name) {
   for (const Node* ancestor = &directory; ancestor != nullptr; ancestor = ancestor->parent) {
     if (ancestor == &node) return make_errno(EINVAL);
   }
-  if (node.parent->inode == kRootInode && PolicySet::is_reserved_name(node.name)) {
+  if (node.parent->inode == kRootInode && policies.is_reserved_name(node.name)) {
     return make_errno(EPERM);
   }
   bool is_followed = false;
@@ -33,7 +34,7 @@ FileStatus check_move(Node& node, const Node& directory, std::string_view name) 
     return inner.is_plain_directory();
   });
   if (is_followed) return make_errno(EROFS);
-  return check_entry_name(directory, name, get_suffix_size(node));
+  return check_entry_name(policies, directory, name, get_suffix_size(node));
 }
 
 FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode mode) {
@@ -72,7 +73,7 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   }
   CO_RETURN_IF_ERROR(check_replacement(*node, replaced.get(), mode));
   for (const ChangedEntry& move : moves) {
-    CO_RETURN_IF_ERROR(check_move(*move.node, *move.directory, move.name));
+    CO_RETURN_IF_ERROR(check_move(state_.policies, *move.node, *move.directory, move.name));
     if (move.node->write_error != 0 && get_role_at(move) != DirectoryRole::discarded) {
       co_return make_errno(move.node->write_error);
     }

@@ -10,12 +10,13 @@ namespace blobpool::filesystem {
 /// The tree, and how it corresponds to the pool. Calls and the feed both change it.
 struct TreeState {
   TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit,
-            ProcessFinder find_process)
+            ProcessFinder find_process, std::span<const PolicyRegistration> registrations)
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
         tree(context.runtime),
         loader(context.runtime, tree, context.contents.cache, node_memory_limit),
         access(context.runtime, context.member),
-        policies(context.runtime, tree, refs, context.contents, private_table, find_process) {}
+        policies({context.runtime, tree, refs, context.contents, private_table, find_process},
+                 registrations) {}
 
   std::string private_table;
   Tree tree;

@@ -109,7 +109,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
-        runtime_, member_, {options_.spool_directory, options_.memory_limit, disk_, find_process},
+        runtime_, member_,
+        {options_.spool_directory, options_.memory_limit, disk_, find_process, options_.policies,
+         options_.parse_table_id},
         file_system_));
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
     session_ = std::make_unique<Session>(runtime_, *file_system_, options_);
@@ -163,7 +165,9 @@ Result<uid_t> find_user_id(const std::string& name) {
 }
 
 Result<std::unique_ptr<Mount>> Mount::start(Member& member, MountOptions options) {
-  RETURN_IF_ERROR(prepare_mount_point(options.directory));
+  std::vector blocked_names{filesystem::kViewDirectory};
+  for (const auto& policy : options.policies) blocked_names.emplace_back(policy.root_name);
+  RETURN_IF_ERROR(prepare_mount_point(options.directory, blocked_names));
   return std::make_unique<ThreadedMount>(member, std::move(options));
 }
 

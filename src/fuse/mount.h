@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "blobpool/member.h"
+#include "filesystem/policy/policy_registration.h"
 #include "filesystem/statistics.h"
 #include "filesystem/view_host.h"
 
@@ -20,6 +21,8 @@ struct MountOptions {
   std::uint64_t memory_limit = 0;
   /// The name of a user who may use the mount besides this process's, or empty.
   std::string other_user;
+  std::vector<filesystem::PolicyRegistration> policies;
+  TableIdParser parse_table_id = nullptr;
 };
 
 /// Fails with `invalid_argument` if the user does not exist.

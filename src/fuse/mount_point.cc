@@ -13,8 +13,7 @@
 
 #include "base/errors.h"
 #include "base/log.h"
-#include "filesystem/clickhouse/ref_names.h"
-#include "filesystem/view_host.h"
+#include "blobpool/bytes.h"
 
 namespace blobpool::fuse {
 namespace {
@@ -52,7 +51,8 @@ Status detach_stale_mounts(const std::filesystem::path& directory) {
 
 }  // namespace
 
-Status prepare_mount_point(const std::filesystem::path& directory) {
+Status prepare_mount_point(const std::filesystem::path& directory,
+                           std::span<const std::string_view> blocked_names) {
   if (::access("/dev/fuse", F_OK) != 0) {
     return make_error(ErrorCode::unsupported,
                       "--mount needs /dev/fuse: run `modprobe fuse`, or give the container "
@@ -61,7 +61,6 @@ Status prepare_mount_point(const std::filesystem::path& directory) {
   RETURN_IF_ERROR(detach_stale_mounts(directory));
   std::error_code error;
   std::filesystem::create_directories(directory, error);
-  const std::array blocked_names{filesystem::kClickHouseDisk, filesystem::kViewDirectory};
   for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
        entry.increment(error)) {
     const std::string name = entry->path().filename();

@@ -1,15 +1,17 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 
 #include "blobpool/result.h"
 
 namespace blobpool::fuse {
 
 /// Makes `directory` ready for a mount: detaches that of a process that has died, creates the
-/// directory, and blocks the paths under it that an engine would write to while nothing is mounted.
-/// Fails if another file system is mounted there, or if FUSE is not available.
-Status prepare_mount_point(const std::filesystem::path& directory);
+/// directory, and blocks its entries `blocked_names`, which an engine would write to while nothing
+/// is mounted. Fails if another file system is mounted there, or if FUSE is not available.
+Status prepare_mount_point(const std::filesystem::path& directory,
+                           std::span<const std::string_view> blocked_names);
 
 /// Raises the kernel's read-ahead for the mount at `directory` from 128 KiB, which FUSE_INIT can
 /// only lower. Has no effect without write access to /sys.

@@ -58,7 +58,7 @@ class KeyLister {
         continue;
       CO_ASSIGN_OR_RETURN(auto part,
                           co_await find_part_if_present(member_, table_, bound.substr(0, size)));
-      if (part && !is_object_part(*part)) parts.push_back(*std::move(part));
+      if (part && !s3::is_object_part(*part)) parts.push_back(*std::move(part));
     }
     co_return co_await add_parts(parts);
   }
@@ -66,8 +66,8 @@ class KeyLister {
   Task<Status> add_parts(std::span<const PartInfo> parts) {
     std::vector<Task<Status>> manifest_reads;
     for (const PartInfo& part : parts) {
-      if (is_object_part(part)) {
-        CO_ASSIGN_OR_RETURN(pending_[part.name], describe_object(part));
+      if (s3::is_object_part(part)) {
+        CO_ASSIGN_OR_RETURN(pending_[part.name], s3::describe_object(part));
       } else if (is_inside_common_prefix(part.name + '/')) {
         pending_.try_emplace(part.name + '/');
       } else if (part.is_conflicted) {

@@ -1,18 +1,9 @@
 #include "gateway/object_mapping.h"
 
-#include <absl/strings/str_split.h>
-
 #include "base/hashing.h"
-#include "http/fields.h"
 
 namespace blobpool::gateway {
 namespace {
-
-// The attributes are lines: the tag with the format version, the ETag, the time in milliseconds,
-// and one NAME:VALUE per metadata field. A header field cannot contain a line break.
-constexpr std::string_view kAttributesTag = "s3v";
-constexpr std::string_view kCurrentVersion = "s3v1";
-constexpr std::size_t kFixedLineCount = 3;
 
 Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3::ObjectName name,
                                                              bool needs_reader,
@@ -22,7 +13,7 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3:
   if (part && (part->is_conflicted || !options.origin.empty())) {
     CO_ASSIGN_OR_RETURN(part, co_await member.find_part(name.bucket, name.key, options));
   }
-  if (!part || !is_object_part(*part)) co_return nullptr;
+  if (!part || !s3::is_object_part(*part)) co_return nullptr;
   const auto file = std::make_shared<StoredFile>();
   if (needs_reader) {
     CO_ASSIGN_OR_RETURN(file->reader, co_await member.open_part(name.bucket, name.key, options));
@@ -30,8 +21,8 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_object_key(Member& member, s3:
   file->table = name.bucket;
   file->part = needs_reader ? file->reader->get_info() : *part;
   file->path = kObjectPath;
-  if (!is_object_part(file->part)) co_return nullptr;
-  CO_ASSIGN_OR_RETURN(file->info, describe_object(file->part));
+  if (!s3::is_object_part(file->part)) co_return nullptr;
+  CO_ASSIGN_OR_RETURN(file->info, s3::describe_object(file->part));
   co_return file;
 }
 
@@ -42,7 +33,7 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::O
        slash = key.find('/', slash + 1)) {
     CO_ASSIGN_OR_RETURN(const auto part,
                         co_await find_part_if_present(member, name.bucket, key.substr(0, slash)));
-    if (!part || is_object_part(*part)) continue;
+    if (!part || s3::is_object_part(*part)) continue;
     const auto reader = co_await member.open_part(name.bucket, part->name, options);
     if (has_error(reader, ErrorCode::not_found)) continue;
     CO_RETURN_IF_ERROR(reader);
@@ -61,39 +52,9 @@ Task<Result<std::shared_ptr<StoredFile>>> resolve_file_key(Member& member, s3::O
 
 }  // namespace
 
-bool is_object_part(const PartInfo& part) { return part.attributes.starts_with(kAttributesTag); }
-
-std::string encode_attributes(const s3::ObjectInfo& info) {
-  std::string text = fmt::format("{}\n{}\n{}", kCurrentVersion, info.etag,
-                                 info.last_modified.time_since_epoch().count());
-  for (const auto& [name, value] : info.metadata) text += fmt::format("\n{}:{}", name, value);
-  return text;
-}
-
-Result<s3::ObjectInfo> describe_object(const PartInfo& part) {
-  const std::vector<std::string_view> lines = absl::StrSplit(part.attributes, '\n');
-  if (lines.size() < kFixedLineCount || lines[0] != kCurrentVersion) {
-    return make_error(ErrorCode::unsupported,
-                      "key={} has attributes of format={:?}; this build reads {}", part.name,
-                      lines[0], kCurrentVersion);
-  }
-  const WallTime time(WallTime::duration(http::parse_decimal(lines[2]).value_or(0)));
-  s3::ObjectInfo info{part.byte_count, std::string(lines[1]), time};
-  for (const std::string_view line : std::span(lines).subspan(kFixedLineCount)) {
-    const std::pair<std::string, std::string> field = absl::StrSplit(line, absl::MaxSplits(':', 1));
-    info.metadata.push_back(field);
-  }
-  return info;
-}
-
-// The suffix of a multipart ETag tells clients that it is not an MD5.
-std::string make_opaque_etag(const Hash& hash) {
-  return fmt::format("\"{:.32}-1\"", hash.to_hex());
-}
-
 s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file) {
   const Hash hash = compute_hash(std::string(part.content_hash.get_view()) + file.path);
-  return {file.size, make_opaque_etag(hash), part.modified_at};
+  return {file.size, s3::make_opaque_etag(hash), part.modified_at};
 }
 
 Task<Result<std::optional<PartInfo>>> find_part_if_present(Member& member, std::string table,

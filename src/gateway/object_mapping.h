@@ -5,20 +5,14 @@
 
 #include "blobpool/member.h"
 #include "format/object_part.h"
+#include "s3/object_attributes.h"
 #include "s3/server/backend.h"
 
-// How keys map to parts. An *object part* is named by its key, has the one file kObjectPath, and
-// keeps its ETag, time and metadata in its attributes. Each file of any other part has the key
-// PART/FILE.
+// How keys map to parts. An object part is named by its key. Each file of any other part has the
+// key PART/FILE.
 
 namespace blobpool::gateway {
 
-[[nodiscard]] bool is_object_part(const PartInfo& part);
-std::string encode_attributes(const s3::ObjectInfo& info);
-/// Fails with `unsupported` for a newer format.
-Result<s3::ObjectInfo> describe_object(const PartInfo& part);
-/// An ETag that clients do not take for an MD5.
-std::string make_opaque_etag(const Hash& hash);
 s3::ObjectInfo describe_file(const PartInfo& part, const FileInfo& file);
 
 /// One version of the file behind a key.

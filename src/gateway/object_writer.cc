@@ -19,12 +19,12 @@ Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
                    const WriteOrder::Ticket& ticket) {
   std::optional<s3::ObjectInfo> info;
   if (current != nullptr) {
-    if (!is_object_part(*current)) return make_foreign_part_error(current->name);
+    if (!s3::is_object_part(*current)) return make_foreign_part_error(current->name);
     if (current->is_conflicted && condition.is_present()) {
       return make_error(ErrorCode::conflict, "key={} is conflicted, so it has no ETag",
                         current->name);
     }
-    ASSIGN_OR_RETURN(info, describe_object(*current));
+    ASSIGN_OR_RETURN(info, s3::describe_object(*current));
   }
   RETURN_IF_ERROR(condition.evaluate(info ? &*info : nullptr));
   if (ticket.try_apply()) return {};
@@ -52,7 +52,7 @@ Task<Reply<WallTime>> ObjectWriter::put_object(const s3::ObjectWrite& write,
   CO_ASSIGN_OR_RETURN(insert.content, co_await join_pieces(write.pieces));
   s3::ObjectInfo info = write.info;
   info.last_modified = get_system_wall_time();
-  insert.attributes = encode_attributes(info);
+  insert.attributes = s3::encode_attributes(info);
   if (insert.attributes.size() > kMaxAttributesSize) {
     co_return s3::make_service_error(
         400, "MetadataTooLarge", "the stored header fields exceed {} bytes", kMaxAttributesSize);
@@ -120,7 +120,7 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
     CO_ASSIGN_OR_RETURN(
         const auto file,
         co_await resolve_key(member_, {operation.table, operation.part}, /*needs_reader=*/false));
-    if (file && !is_object_part(file->part)) co_return make_foreign_part_error(file->part.name);
+    if (file && !s3::is_object_part(file->part)) co_return make_foreign_part_error(file->part.name);
   }
   // Requests that queued while the process was paused are read in any order, so the arrival number
   // alone does not tell a timed-out request from its successor.

@@ -7,7 +7,9 @@
 #include "base/clock.h"
 #include "base/log.h"
 #include "blobpool/names.h"
-#include "clickhouse/agent_thread.h"
+#include "clickhouse/agent/agent_thread.h"
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/registration.h"
 #include "fuse/mount.h"
 #include "gateway/gateway.h"
 #include "http/slow_clients/client_budget.h"
@@ -161,10 +163,13 @@ Status Daemon::start_services() {
 Status Daemon::start_member() {
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   if (options_.mount_directory.empty()) return {};
-  ASSIGN_OR_RETURN(mount_, fuse::Mount::start(
-                               *member_, {options_.mount_directory, options_.member.state_directory,
-                                          options_.member.memory_limit / kMountMemoryDivisor,
-                                          options_.mount_user}));
+  ASSIGN_OR_RETURN(mount_,
+                   fuse::Mount::start(*member_, {options_.mount_directory,
+                                                 options_.member.state_directory,
+                                                 options_.member.memory_limit / kMountMemoryDivisor,
+                                                 options_.mount_user,
+                                                 {clickhouse::make_policy_registration()},
+                                                 clickhouse::parse_table_uuid}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,

@@ -7,7 +7,7 @@
 
 #include "base/io_threads.h"
 #include "blobpool/member.h"
-#include "clickhouse/connection.h"
+#include "clickhouse/agent/connection.h"
 #include "gateway/gateway_key.h"
 #include "http/server.h"
 #include "http/url.h"

@@ -4,7 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "filesystem/tree/node.h"
+#include "filesystem/content/content_store.h"
+#include "filesystem/tree/ref_index.h"
+#include "filesystem/tree/tree.h"
 
 namespace blobpool::filesystem {
 
@@ -32,6 +34,16 @@ struct CompletedRename {
   ThreadId thread = 0;
 };
 
+/// The parts of the file system that a policy works on. They outlive it.
+struct PolicyContext {
+  Runtime& runtime;
+  Tree& tree;
+  RefIndex& refs;
+  ContentStore& contents;
+  const std::string& private_table;
+  ProcessFinder find_process;
+};
+
 /// The rules that depend on what an engine means by its names. One policy covers one subtree of
 /// the mount. The defaults of the hooks suit any program.
 class Policy {
@@ -44,6 +56,8 @@ class Policy {
   [[nodiscard]] virtual std::optional<std::string> find_table(const Node& directory,
                                                               std::string_view name,
                                                               std::string_view label) const = 0;
+  /// Whether this policy's engine wrote the ref.
+  [[nodiscard]] virtual bool owns_ref(const PartHandle& /*part*/) const { return false; }
   /// Returns the path of a ref from the pool, or nullopt if it is not shown.
   virtual std::optional<RefPath> find_ref_path(const VisibleChange& change) = 0;
   /// `units` are own refs that have appeared other than through this mount: at its start, or by a
@@ -61,6 +75,9 @@ class Policy {
   /// Whether a staging directory is committed as it is, once it has been idle for long.
   [[nodiscard]] virtual bool keeps_abandoned_staging() const { return true; }
 
+  /// Whether the engine would take a failed read of `file` for valid data. `file` is in the
+  /// policy's directory or in a view.
+  [[nodiscard]] virtual bool ignores_failed_reads(const Node& /*file*/) const { return false; }
   /// Whether the engine opens every own part when it starts.
   [[nodiscard]] virtual bool prefetches_parts() const { return false; }
   /// Whether a file inside a part that has reached `size` bytes is probably complete.

@@ -1,6 +1,7 @@
 #include "filesystem/policy/policy_set.h"
 
-#include "filesystem/clickhouse/ref_names.h"
+#include <ranges>
+
 #include "filesystem/view_host.h"
 
 namespace blobpool::filesystem {
@@ -13,43 +14,48 @@ std::string_view get_top_name(const Node& node) {
   return top->parent == nullptr ? std::string_view() : top->name;
 }
 
-// Only a compact part has the mark file data.cmrk4.
-bool is_wide_column(const Node& node) {
-  if (!node.name.ends_with(".bin")) return false;
-  const std::string_view top_name = get_top_name(node);
-  return (top_name == kClickHouseDisk || top_name == kViewDirectory) &&
-         node.parent->find_child("data.cmrk4") == nullptr;
-}
-
 }  // namespace
+
+PolicySet::PolicySet(const PolicyContext& context,
+                     std::span<const PolicyRegistration> registrations)
+    : default_(context.private_table) {
+  for (const auto& [root_name, create_policy] : registrations) {
+    registered_.emplace(root_name, create_policy(context));
+  }
+}
 
 Policy* PolicySet::find_policy(const Node& node) {
   const std::string_view top_name = get_top_name(node);
   if (!is_reserved_name(top_name)) return &default_;
-  return top_name == kClickHouseDisk ? &clickhouse_ : nullptr;
+  const auto policy = registered_.find(top_name);
+  return policy == registered_.end() ? nullptr : policy->second.get();
 }
 
 void PolicySet::observe_open(Node& node, ThreadId thread) {
-  // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a
-  // query would return default values, and a merge would store them.
-  if (is_wide_column(node)) node.retries_failed_reads = true;
+  const std::string_view top_name = get_top_name(node);
+  for (const auto& [root_name, policy] : registered_) {
+    if ((top_name == root_name || top_name == kViewDirectory) &&
+        policy->ignores_failed_reads(node)) {
+      node.retries_failed_reads = true;
+    }
+  }
   if (Policy* policy = find_policy(node)) policy->observe_open(node, thread);
 }
 
 std::optional<RefPath> PolicySet::find_ref_path(const VisibleChange& change) {
-  if (parse_clickhouse_ref(change.part->get_table(), change.part->get_info())) {
-    return clickhouse_.find_ref_path(change);
+  for (const auto& policy : std::views::values(registered_)) {
+    if (policy->owns_ref(*change.part)) return policy->find_ref_path(change);
   }
   std::optional<RefPath> path = default_.find_ref_path(change);
   if (!path) return path;
   const std::string_view top_name = std::string_view(path->path).substr(0, path->path.find('/'));
-  const bool is_own_disk = top_name == kClickHouseDisk && change.is_own &&
+  const bool is_own_disk = registered_.contains(top_name) && change.is_own &&
                            change.part->get_table().starts_with(kPrivateTablePrefix);
   return is_own_disk || !is_reserved_name(top_name) ? path : std::nullopt;
 }
 
-bool PolicySet::is_reserved_name(std::string_view name) {
-  return name == kClickHouseDisk || name == kViewDirectory || name == kSnapshotDirectory;
+bool PolicySet::is_reserved_name(std::string_view name) const {
+  return registered_.contains(name) || name == kViewDirectory || name == kSnapshotDirectory;
 }
 
 }  // namespace blobpool::filesystem

@@ -1,17 +1,17 @@
 #pragma once
 
-#include "filesystem/clickhouse/clickhouse_policy.h"
+#include <map>
+#include <span>
+
 #include "filesystem/policy/default_policy.h"
+#include "filesystem/policy/policy_registration.h"
 
 namespace blobpool::filesystem {
 
 /// Selects the policy of a node or a ref.
 class PolicySet {
  public:
-  PolicySet(Runtime& runtime, Tree& tree, RefIndex& refs, ContentStore& contents,
-            const std::string& private_table, ProcessFinder find_process)
-      : default_(private_table),
-        clickhouse_(runtime, tree, refs, contents, private_table, find_process) {}
+  PolicySet(const PolicyContext& context, std::span<const PolicyRegistration> registrations);
 
   /// Returns nullptr inside the read-only directories of views and snapshots.
   Policy* find_policy(const Node& node);
@@ -20,11 +20,12 @@ class PolicySet {
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
 
   /// Whether an entry of the root with this name belongs to the file system itself.
-  static bool is_reserved_name(std::string_view name);
+  [[nodiscard]] bool is_reserved_name(std::string_view name) const;
 
  private:
   DefaultPolicy default_;
-  ClickHousePolicy clickhouse_;
+  /// By the name of their directory in the root.
+  std::map<std::string, std::unique_ptr<Policy>, std::less<>> registered_;
 };
 
 }  // namespace blobpool::filesystem

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "gateway/object_mapping.h"
+#include "format/object_part.h"
 
 namespace blobpool::filesystem {
 namespace {

@@ -3,7 +3,7 @@
 #include "server/routes/clickhouse_routes.h"
 
 #include "api/clickhouse_documents.h"
-#include "clickhouse/agent_thread.h"
+#include "clickhouse/agent/agent_thread.h"
 #include "clickhouse/configuration.h"
 
 namespace blobpool::server {

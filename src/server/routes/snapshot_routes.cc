@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "api/snapshot_documents.h"
-#include "clickhouse/agent_thread.h"
+#include "clickhouse/agent/agent_thread.h"
 #include "server/routes/clickhouse_routes.h"
 
 namespace blobpool::server {

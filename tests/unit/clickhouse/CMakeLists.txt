@@ -1,1 +1,1 @@
-blobpool_add_unit_test(clickhouse blobpool_clickhouse)
+blobpool_add_unit_test(clickhouse blobpool_clickhouse blobpool_mount_support)

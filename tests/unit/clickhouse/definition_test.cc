@@ -1,4 +1,4 @@
-#include "clickhouse/definition.h"
+#include "clickhouse/agent/definition.h"
 
 #include <gmock/gmock.h>
 

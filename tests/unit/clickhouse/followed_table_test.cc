@@ -1,4 +1,4 @@
-#include "clickhouse/followed_table.h"
+#include "clickhouse/agent/followed_table.h"
 
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>

@@ -1,1 +1,1 @@
-blobpool_add_unit_test(filesystem blobpool_filesystem)
+blobpool_add_unit_test(filesystem blobpool_mount_support)

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "file_system_fixture.h"
+#include "mount_support/file_system_fixture.h"
 
 namespace blobpool::filesystem {
 namespace {

@@ -1,4 +1,4 @@
-#include "file_system_fixture.h"
+#include "mount_support/file_system_fixture.h"
 
 namespace blobpool::filesystem {
 namespace {

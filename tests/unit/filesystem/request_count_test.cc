@@ -1,6 +1,6 @@
 // The requests and round trips that calls cost, in virtual time.
 
-#include "file_system_fixture.h"
+#include "mount_support/file_system_fixture.h"
 
 namespace blobpool::filesystem {
 namespace {

@@ -14,8 +14,8 @@ class KeyListerTest : public ::testing::Test, public testing::MemberFixture {
   void put_object(const std::string& key) {
     const auto content =
         time.run(testing::stage_part(*writer->member, {{std::string(kObjectPath), ""}}));
-    ASSERT_TRUE(
-        commit(*writer, {InsertOperation{"table", key, content.value(), encode_attributes({})}}));
+    ASSERT_TRUE(commit(
+        *writer, {InsertOperation{"table", key, content.value(), s3::encode_attributes({})}}));
   }
   s3::ListPage list_page(const s3::ListQuery& query) {
     return time.run(list_keys(*writer->member, "table", query)).value();
@@ -92,8 +92,8 @@ TEST_F(KeyListerTest, ShowsMergeOutputIfInputIsDroppedDuringListing) {
 
 TEST(ObjectMappingTest, RefusesAttributesOfNewerVersion) {
   const PartInfo part{.attributes = "s3v2\n\"etag\"\n0"};
-  EXPECT_TRUE(is_object_part(part));
-  EXPECT_TRUE(has_error(describe_object(part), ErrorCode::unsupported));
+  EXPECT_TRUE(s3::is_object_part(part));
+  EXPECT_TRUE(has_error(s3::describe_object(part), ErrorCode::unsupported));
 }
 
 }  // namespace

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/io_threads.h"
+#include "clickhouse/agent/schema_agent.h"
+#include "clickhouse/agent/table_restorer.h"
+
+namespace blobpool::clickhouse {
+
+/// Runs a SchemaAgent on its own thread, until it is stopped.
+class AgentThread {
+ public:
+  /// `view_host` must exist until stop(), and `member` must outlive the result.
+  static Result<std::unique_ptr<AgentThread>> start(const ConnectionOptions& options,
+                                                    const std::filesystem::path& mount_directory,
+                                                    filesystem::ViewHost& view_host,
+                                                    Member& member);
+
+  AgentThread() = default;
+  AgentThread(const AgentThread&) = delete;
+  AgentThread& operator=(const AgentThread&) = delete;
+  ~AgentThread() { stop(); }
+
+  /// Ends the agent and its thread. The threads that it has called can still use its executor, so
+  /// destroy this object only after each of them has ended or has completed a later call.
+  void stop();
+
+  /// Thread-safe.
+  Task<Result<api::ClickHouseStatusDocument>> get_status();
+  TableRestorer& get_restorer() { return *restorer_; }
+
+ private:
+  IoThreads thread_{1, "clickhouse"};
+  std::unique_ptr<Clock> clock_ = make_system_clock(thread_.get_next_executor());
+  SystemRandomGenerator random_;
+  Runtime runtime_{thread_.get_next_executor(), *clock_, random_};
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<SchemaAgent> agent_;
+  std::unique_ptr<TableRestorer> restorer_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace blobpool::clickhouse

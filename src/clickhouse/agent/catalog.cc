@@ -1,0 +1,198 @@
+#include "clickhouse/agent/catalog.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/log.h"
+#include "clickhouse/configuration.h"
+#include "clickhouse/disk/ref_names.h"
+#include "filesystem/view_host.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+// Loading a table mostly waits for the store, and ClickHouse admits 1,000 queries by default.
+constexpr std::size_t kMaxConcurrentStatementCount = 48;
+
+// A followed table must be replaceable whatever its size, and whatever depends on it.
+constexpr std::string_view kDdlSettings =
+    "SETTINGS check_table_dependencies = 0, check_referential_table_dependencies = 0, "
+    "max_table_size_to_drop = 0";
+
+std::string_view get_keyword(TableKind kind) {
+  return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
+}
+
+std::string format_local_uuid_condition() {
+  return fmt::format("startsWith(toString(uuid), '{}')", kLocalUuidPrefix);
+}
+
+std::unexpected<Error> make_reply_error(std::string_view reply) {
+  return make_error(ErrorCode::internal, "ClickHouse sent the unexpected reply {:.100?}", reply);
+}
+
+}  // namespace
+
+std::string generate_local_uuid(RandomGenerator& random) {
+  const std::uint64_t bits = random.generate_bits();
+  return fmt::format("{}{:04x}-4{:03x}-8{:03x}-{:012x}", kLocalUuidPrefix, bits & 0xffffU,
+                     (bits >> 16U) & 0xfffU, (bits >> 32U) & 0xfffU, random.generate_bits() >> 16U);
+}
+
+bool is_local_uuid(std::string_view uuid) { return uuid.starts_with(kLocalUuidPrefix); }
+
+TableName make_scratch_name(std::string_view uuid) {
+  return {std::string(kScratchDatabase), fmt::format(".{}", uuid)};
+}
+
+Catalog::Catalog(Runtime& runtime, Connection& connection)
+    : runtime_(runtime),
+      connection_(connection),
+      statement_slots_(runtime, kMaxConcurrentStatementCount) {}
+
+Task<Result<std::string>> Catalog::run_statement(std::string statement) {
+  const auto slot = co_await statement_slots_.acquire(1);
+  log_event(LogLevel::debug, "clickhouse_statement", "{}", statement);
+  Result<std::string> output = co_await connection_.run_statement(std::move(statement));
+  if (!output && output.error().is_transient()) is_connected_ = false;
+  co_return output;
+}
+
+Task<Status> Catalog::run_command(std::string statement) {
+  CO_RETURN_IF_ERROR(co_await run_statement(std::move(statement)));
+  co_return Status();
+}
+
+Task<Result<std::uint64_t>> Catalog::fetch_number(std::string query) {
+  CO_ASSIGN_OR_RETURN(const std::string output, co_await run_statement(query + " FORMAT TSV"));
+  std::uint64_t number = 0;
+  if (!absl::SimpleAtoi(output, &number)) co_return make_reply_error(output);
+  co_return number;
+}
+
+Task<Status> Catalog::connect(std::string view_directory) {
+  CO_ASSIGN_OR_RETURN(const std::uint64_t disk_count,
+                      co_await fetch_number(fmt::format(
+                          "SELECT countIf(is_read_only AND startsWith(path, {})) FROM system.disks",
+                          quote_string(view_directory))));
+  if (disk_count != filesystem::kViewShardCount) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "ClickHouse lacks the read-only disks under {:?}; restart it with the "
+                         "output of `blobpool clickhouse-config` in config.d",
+                         view_directory);
+  }
+  is_connected_ = true;
+  connected_.notify_all();
+  co_return Status();
+}
+
+Task<> Catalog::wait_until_connected() {
+  while (!is_connected_) co_await connected_.wait();
+}
+
+Task<Result<TimePoint>> Catalog::fetch_query_horizon() {
+  const TimePoint start_time = runtime_.get_time();
+  CO_ASSIGN_OR_RETURN(
+      const std::uint64_t max_age,
+      co_await fetch_number("SELECT toUInt64(ceil(max(elapsed))) FROM system.processes"));
+  co_return start_time - std::chrono::seconds(max_age);
+}
+
+Task<Result<std::map<std::string, Catalog::LocalTable>>> Catalog::list_local_tables() {
+  CO_ASSIGN_OR_RETURN(
+      const std::string output,
+      co_await run_statement(
+          fmt::format("SELECT uuid, hex(database), hex(name), toString(ifNull(active_parts, 0)) "
+                      "FROM system.tables WHERE {0} AND {1} UNION ALL "
+                      "SELECT uuid, hex(database), hex(table), 'detached' "
+                      "FROM system.detached_tables WHERE {0} AND {1} FORMAT TSV",
+                      "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')",
+                      format_local_uuid_condition())));
+  std::map<std::string, LocalTable> tables;
+  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+    LocalTable table{.is_detached = fields.back() == "detached"};
+    if (fields.size() != 4 || !absl::HexStringToBytes(fields[1], &table.name.database) ||
+        !absl::HexStringToBytes(fields[2], &table.name.table) ||
+        !(table.is_detached || absl::SimpleAtoi(fields[3], &table.part_count))) {
+      co_return make_reply_error(line);
+    }
+    tables.emplace(fields[0], std::move(table));
+  }
+  co_return tables;
+}
+
+Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
+  return run_statement(
+      fmt::format("SELECT uuid FROM system.tables WHERE database = {} AND name = {} FORMAT TSV",
+                  quote_string(name.database), quote_string(name.table)));
+}
+
+Task<Status> Catalog::create_database(std::string database) {
+  const auto lock = co_await database_mutex_.acquire(1);
+  if (existing_databases_.contains(database)) co_return Status();
+  created_databases_.insert(database);
+  const std::string uuid = database == kScratchDatabase
+                               ? std::string(kScratchDatabaseUuid)
+                               : generate_local_uuid(runtime_.get_random());
+  CO_RETURN_IF_ERROR(
+      co_await run_command(fmt::format("CREATE DATABASE IF NOT EXISTS {} UUID '{}' ENGINE = Atomic",
+                                       quote_identifier(database), uuid)));
+  existing_databases_.insert(database);
+  co_return Status();
+}
+
+Task<Status> Catalog::drop_unused_database(std::string database) {
+  const auto lock = co_await database_mutex_.acquire(1);
+  existing_databases_.erase(database);
+  CO_ASSIGN_OR_RETURN(const std::uint64_t unused_count,
+                      co_await fetch_number(fmt::format(
+                          "SELECT count() FROM system.databases WHERE name = {0} AND {1} AND "
+                          "(SELECT count() FROM system.tables WHERE database = {0}) = 0 AND "
+                          "(SELECT count() FROM system.detached_tables WHERE database = {0} AND "
+                          "is_permanently) = 0",
+                          quote_string(database), format_local_uuid_condition())));
+  if (unused_count > 0) {
+    CO_RETURN_IF_ERROR(co_await run_command("DROP DATABASE " + quote_identifier(database)));
+  }
+  created_databases_.erase(database);
+  co_return Status();
+}
+
+Task<Status> Catalog::attach_table(Definition definition, TableName name, std::string uuid,
+                                   std::size_t shard) {
+  CO_RETURN_IF_ERROR(co_await create_database(name.database));
+  const Status status =
+      co_await run_command(definition.format_statement(name, uuid, make_view_disk_name(shard)));
+  if (!status) existing_databases_.erase(name.database);
+  co_return status;
+}
+
+Task<Status> Catalog::exchange_tables(TableName first, TableName second) {
+  return run_command(fmt::format("EXCHANGE TABLES {} AND {} {}", first, second, kDdlSettings));
+}
+
+Task<Status> Catalog::rename_table(TableName name, TableName new_name) {
+  CO_RETURN_IF_ERROR(co_await create_database(new_name.database));
+  const Status status =
+      co_await run_command(fmt::format("RENAME TABLE {} TO {} {}", name, new_name, kDdlSettings));
+  if (!status) existing_databases_.erase(new_name.database);
+  co_return status;
+}
+
+Task<Status> Catalog::detach_table(TableName name, TableKind kind) {
+  return run_command(fmt::format("DETACH {} {} {}", get_keyword(kind), name, kDdlSettings));
+}
+
+Task<Status> Catalog::drop_scratch_table(std::string table, TableKind kind) {
+  const TableName name{std::string(kScratchDatabase), std::move(table)};
+  return run_command(
+      fmt::format("DROP {} IF EXISTS {} SYNC {}", get_keyword(kind), name, kDdlSettings));
+}
+
+Task<Status> Catalog::refresh_tables(std::size_t shard) {
+  return run_command("SYSTEM RESTART DISK " + make_view_disk_name(shard));
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/concurrency.h"
+#include "clickhouse/agent/connection.h"
+#include "clickhouse/agent/definition.h"
+
+namespace blobpool::clickhouse {
+
+/// Holds a table while it loads, and after it has been replaced. The agent drops tables only here,
+/// and the mount lets no durable table in, so the agent cannot destroy a user's table.
+inline constexpr std::string_view kScratchDatabase = ".blobpool";
+
+/// Returns a UUID that keeps a table or database out of the pool.
+std::string generate_local_uuid(RandomGenerator& random);
+bool is_local_uuid(std::string_view uuid);
+TableName make_scratch_name(std::string_view uuid);
+
+/// The statements that the agent sends to ClickHouse.
+class Catalog {
+ public:
+  struct LocalTable {
+    TableName name;
+    bool is_detached = false;
+    std::size_t part_count = 0;
+  };
+
+  Catalog(Runtime& runtime, Connection& connection);
+
+  /// Succeeds if the server answers, and has the read-only disks under `view_directory`. From then
+  /// on it is connected, until it fails to answer a statement.
+  Task<Status> connect(std::string view_directory);
+  [[nodiscard]] bool is_connected() const { return is_connected_; }
+  Task<> wait_until_connected();
+
+  /// Returns a time before which no running query has started.
+  Task<Result<TimePoint>> fetch_query_horizon();
+  /// Returns the tables with a local UUID, by UUID. A table that is being moved can be missing.
+  Task<Result<std::map<std::string, LocalTable>>> list_local_tables();
+  /// Returns an empty string if there is no such table.
+  Task<Result<std::string>> find_table_uuid(TableName name);
+
+  /// Does nothing if the database exists.
+  Task<Status> create_database(std::string database);
+  /// Does nothing unless the agent has created the database, and it has no table.
+  Task<Status> drop_unused_database(std::string database);
+  /// The arguments of create_database() that have not been passed to drop_unused_database().
+  [[nodiscard]] const std::set<std::string>& get_created_databases() const {
+    return created_databases_;
+  }
+
+  /// Also creates the table's database.
+  Task<Status> attach_table(Definition definition, TableName name, std::string uuid,
+                            std::size_t shard);
+  Task<Status> exchange_tables(TableName first, TableName second);
+  Task<Status> rename_table(TableName name, TableName new_name);
+  Task<Status> detach_table(TableName name, TableKind kind);
+  Task<Status> drop_scratch_table(std::string table, TableKind kind);
+
+  /// Makes the tables of `shard` load their new parts. It skips those that it finds broken.
+  Task<Status> refresh_tables(std::size_t shard);
+
+ private:
+  Task<Result<std::string>> run_statement(std::string statement);
+  Task<Status> run_command(std::string statement);
+  Task<Result<std::uint64_t>> fetch_number(std::string query);
+
+  Runtime& runtime_;
+  Connection& connection_;
+  bool is_connected_ = false;
+  Condition connected_{runtime_};
+  Semaphore statement_slots_;
+  Semaphore database_mutex_{runtime_, 1};
+  std::set<std::string> created_databases_;
+  /// The databases that are known to exist.
+  std::set<std::string> existing_databases_;
+};
+
+}  // namespace blobpool::clickhouse

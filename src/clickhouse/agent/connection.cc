@@ -1,0 +1,54 @@
+#include "clickhouse/agent/connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include "base/clock.h"
+#include "base/errors.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+// A statement that loads parts blocks through an outage of the store.
+constexpr Duration kStatementTimeout = 10min;
+constexpr std::size_t kMaxReportedReplySize = 500;
+
+class HttpConnection final : public Connection {
+ public:
+  HttpConnection(std::shared_ptr<http::Client> client, const ConnectionOptions& options)
+      : client_(std::move(client)) {
+    if (options.user.empty() && options.password.empty()) return;
+    const std::string user = options.user.empty() ? "default" : options.user;
+    headers_.add("Authorization", "Basic " + absl::Base64Escape(user + ":" + options.password));
+  }
+
+  Task<Result<std::string>> run_statement(std::string statement) override {
+    http::ClientRequest request{.method = "POST",
+                                .target = "/",
+                                .headers = headers_,
+                                .body = {.bytes = Bytes(std::move(statement))},
+                                .deadline = get_boot_time() + kStatementTimeout};
+    CO_ASSIGN_OR_RETURN(const http::ClientResponse response,
+                        co_await client_->send(std::move(request)));
+    const std::string_view output = absl::StripTrailingAsciiWhitespace(response.body.get_view());
+    if (response.status == 200) co_return std::string(output);
+    co_return make_error(ErrorCode::internal, "ClickHouse answered status={}: {}", response.status,
+                         output.substr(0, kMaxReportedReplySize));
+  }
+
+  void close() override { client_->close(); }
+
+ private:
+  std::shared_ptr<http::Client> client_;
+  http::Headers headers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Connection>> open_connection(IoThreads& threads,
+                                                    const ConnectionOptions& options) {
+  ASSIGN_OR_RETURN(auto client, http::Client::create(threads, {.origin = options.url}));
+  return std::make_unique<HttpConnection>(std::move(client), options);
+}
+
+}  // namespace blobpool::clickhouse

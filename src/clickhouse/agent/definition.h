@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "clickhouse/sql/sql.h"
+
+namespace blobpool::clickhouse {
+
+enum class TableKind : std::uint8_t { merge_tree, dataless_table, view, dictionary };
+
+/// A writer's table, view or dictionary, as a follower defines it.
+///
+/// - A MergeTree table is on a read-only disk.
+/// - A materialized view reads the writer's target table. It has no source and no refresh schedule,
+///   because the target is read-only here.
+class Definition {
+ public:
+  /// Parses a `.sql` file of `database`. Fails with `unsupported` if the table's rows are not all
+  /// in the pool, and with `invalid_argument` if `statement` is no definition.
+  static Result<Definition> parse(std::string_view statement, std::string_view database);
+
+  [[nodiscard]] TableKind get_kind() const { return kind_; }
+
+  /// Returns the statement that adds the table to ClickHouse. Only a MergeTree table uses `disk`.
+  [[nodiscard]] std::string format_statement(const TableName& name, std::string_view uuid,
+                                             std::string_view disk) const;
+
+  friend bool operator==(const Definition&, const Definition&) = default;
+
+ private:
+  Definition(TableKind kind, std::string_view keywords, std::string clauses)
+      : kind_(kind), keywords_(keywords), clauses_(std::move(clauses)) {}
+
+  TableKind kind_;
+  std::string keywords_;
+  /// All that follows the UUID.
+  std::string clauses_;
+  /// The offset in `clauses_` of the disk's name.
+  std::size_t disk_offset_ = 0;
+};
+
+}  // namespace blobpool::clickhouse

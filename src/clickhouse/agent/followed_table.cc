@@ -1,0 +1,186 @@
+#include "clickhouse/agent/followed_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "base/errors.h"
+#include "clickhouse/disk/ref_names.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+// Beyond these, one reload catches up sooner than the refreshes, and fewer dropped parts are
+// pinned.
+constexpr std::size_t kMaxStepCount = 16;
+constexpr std::size_t kMaxPartsPerStep = 64;
+
+constexpr std::string_view kInsertPrefix = "tmp_insert_";
+
+}  // namespace
+
+/// Returns true unless the name has the same content as before.
+template <typename Key>
+bool FollowedTable::update_ref(std::map<Key, TableRef>& refs, const Key& key,
+                               const RefChange& change) {
+  const auto previous = refs.extract(key);
+  if (previous && --ref_counts_by_uuid_[previous.mapped().uuid] == 0) {
+    ref_counts_by_uuid_.erase(previous.mapped().uuid);
+  }
+  if (change.is_dropped) return !previous.empty();
+  refs.emplace(key, change.ref);
+  ++ref_counts_by_uuid_[change.ref.uuid];
+  return !previous || previous.mapped().uuid != change.ref.uuid ||
+         previous.mapped().handle->get_info().content_hash !=
+             change.ref.handle->get_info().content_hash;
+}
+
+void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
+  if (is_conflicted() || has_omitted_replacement_) require_reload();
+  std::vector<PartName> added_parts;
+  std::vector<PartName> dropped_parts;
+  std::vector<Hash> renamed_inserts;
+  for (const RefChange& change : changes) {
+    const PartInfo& info = change.ref.handle->get_info();
+    if (info.name.starts_with(kInsertPrefix)) {
+      if (change.is_dropped) renamed_inserts.push_back(info.content_hash);
+    } else if (info.name.starts_with(kDefinitionRef)) {
+      if (update_ref(metadata_files_, info.name, change)) require_reload();
+    } else if (const auto number = parse_mutation_number(info.name)) {
+      const bool is_obsolete = change.is_dropped && *number <= omitted_mutation_;
+      if (update_ref(mutations_, *number, change) && !is_obsolete) require_reload();
+    } else if (const auto part = PartName::parse(info.name)) {
+      if (!update_ref(parts_, *part, change)) continue;
+      if (change.ref.is_replacement && !change.is_dropped) require_reload();
+      (change.is_dropped ? dropped_parts : added_parts).push_back(*part);
+    }
+  }
+
+  // Inserts are independent of each other. Other parts of one transaction may be of one statement.
+  const auto is_not_insert = [&](const PartName& part) {
+    return !std::ranges::contains(renamed_inserts, parts_.at(part).handle->get_info().content_hash);
+  };
+  if (is_conflicted() || std::ranges::count_if(added_parts, is_not_insert) > 1) require_reload();
+  // The other part either was the last, because its statement waited for this commit, or is the
+  // result of a background job, which is concurrent with the inserts.
+  std::ranges::sort(added_parts, {}, [&](const PartName& part) {
+    return std::pair(is_not_insert(part), part.max_block);
+  });
+  for (const PartName& part : added_parts) add_step(part);
+  for (const PartName& part : dropped_parts) {
+    if (active_parts_.contains(part)) require_reload();
+  }
+}
+
+void FollowedTable::require_reload() {
+  needs_reload_ = true;
+  active_parts_.clear();
+  steps_.clear();
+}
+
+std::optional<std::vector<std::shared_ptr<PartHandle>>> FollowedTable::activate_part(
+    const PartName& part) {
+  auto other = active_parts_.lower_bound({part.partition, part.min_block});
+  if (other != active_parts_.begin() && std::prev(other)->first.covers(part)) return std::nullopt;
+  if (other != active_parts_.end() && other->first.covers(part)) return std::nullopt;
+  std::vector<std::shared_ptr<PartHandle>> covered_parts;
+  while (other != active_parts_.end() && part.covers(other->first)) {
+    covered_parts.push_back(other->second);
+    other = active_parts_.erase(other);
+  }
+  active_parts_.emplace(part, parts_.at(part).handle);
+  return covered_parts;
+}
+
+void FollowedTable::add_step(const PartName& part) {
+  if (active_parts_.contains(part) || part.get_data_version() < omitted_mutation_ ||
+      steps_.size() == kMaxStepCount) {
+    require_reload();
+  }
+  if (needs_reload_) return;
+  const auto covered_parts = activate_part(part);
+  if (!covered_parts) return;
+  // A refresh loads the parts of one partition in the order of their blocks.
+  const bool extends_last_step = !steps_.empty() &&
+                                 steps_.back().last_part.partition == part.partition &&
+                                 steps_.back().last_part.max_block < part.min_block &&
+                                 steps_.back().step.added_parts.size() < kMaxPartsPerStep;
+  PendingStep& pending = extends_last_step ? steps_.back() : steps_.emplace_back();
+  pending.last_part = part;
+  pending.step.added_parts.push_back(parts_.at(part).handle);
+  pending.step.covered_parts.append_range(*covered_parts);
+}
+
+bool FollowedTable::is_conflicted() const {
+  return ref_counts_by_uuid_.size() > 1 ||
+         std::ranges::any_of(std::views::values(metadata_files_), [](const TableRef& ref) {
+           return ref.handle->get_info().is_conflicted;
+         });
+}
+
+std::optional<std::uint64_t> FollowedTable::find_incomplete_replacement() const {
+  // REPLACE PARTITION, unlike ATTACH PARTITION FROM, reserves the block before its new parts. The
+  // covering part will end with that block.
+  const auto newest =
+      std::ranges::max_element(parts_, {}, [](const auto& entry) { return entry.first.max_block; });
+  if (newest == parts_.end() || !newest->second.is_replacement) return std::nullopt;
+  std::uint64_t reserved_block = newest->first.min_block - 1;
+  auto older = std::make_reverse_iterator(newest);
+  for (; older != parts_.rend() && older->second.is_replacement; ++older) {
+    if (older->first.min_block != reserved_block) break;
+    --reserved_block;
+  }
+  if (older == parts_.rend() || older->first.partition != newest->first.partition) {
+    return std::nullopt;
+  }
+  const auto has_reserved_block = [&](const PartName& part) {
+    return part.min_block <= reserved_block && reserved_block <= part.max_block;
+  };
+  const bool is_reserved = mutations_.lower_bound(reserved_block) == mutations_.end() &&
+                           std::ranges::none_of(std::views::keys(parts_), has_reserved_block);
+  return is_reserved ? std::optional(reserved_block) : std::nullopt;
+}
+
+std::optional<TableSnapshot> FollowedTable::take_snapshot() {
+  require_reload();
+  needs_reload_ = false;
+  const auto definition = metadata_files_.find(std::string(kDefinitionRef));
+  if (definition == metadata_files_.end() || is_conflicted() ||
+      metadata_files_.contains(std::string(kDetachedFlagRef))) {
+    return std::nullopt;
+  }
+  TableSnapshot snapshot{.definition = definition->second.handle};
+  const std::optional<std::uint64_t> reserved_block = find_incomplete_replacement();
+  has_omitted_replacement_ = reserved_block.has_value();
+  for (const PartName& part : std::views::keys(parts_)) {
+    if (!reserved_block || part.min_block < *reserved_block) activate_part(part);
+  }
+  std::uint64_t min_data_version = std::numeric_limits<std::uint64_t>::max();
+  for (const auto& [part, handle] : active_parts_) {
+    snapshot.entries.push_back(handle);
+    min_data_version = std::min(min_data_version, part.get_data_version());
+  }
+  omitted_mutation_ = 0;
+  for (const auto& [number, ref] : mutations_) {
+    if (number <= min_data_version) {
+      omitted_mutation_ = number;
+    } else {
+      snapshot.entries.push_back(ref.handle);
+    }
+  }
+  return snapshot;
+}
+
+RefreshStep FollowedTable::take_step() {
+  BLOBPOOL_ASSERT(!needs_reload_ && !steps_.empty());
+  RefreshStep step = std::move(steps_.front().step);
+  steps_.pop_front();
+  for (PendingStep& later : steps_) {
+    const auto& parts = later.step.added_parts;
+    step.later_parts.append_range(
+        std::span(parts).subspan(std::exchange(later.reported_part_count, parts.size())));
+  }
+  return step;
+}
+
+}  // namespace blobpool::clickhouse

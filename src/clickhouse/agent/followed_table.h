@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "blobpool/part_feed.h"
+#include "clickhouse/disk/part_name.h"
+
+namespace blobpool::clickhouse {
+
+/// One ref of a table.
+struct TableRef {
+  std::shared_ptr<PartHandle> handle;
+  /// The table's UUID on its writer.
+  std::string uuid;
+  /// A part from REPLACE PARTITION or ATTACH PARTITION FROM.
+  bool is_replacement = false;
+};
+
+struct RefChange {
+  TableRef ref;
+  bool is_dropped = false;
+};
+
+/// All that ClickHouse needs to load one state of a table.
+struct TableSnapshot {
+  std::shared_ptr<PartHandle> definition;
+  /// The active parts, and the mutations that some of them lack.
+  std::vector<std::shared_ptr<PartHandle>> entries;
+};
+
+/// Parts that one refresh can load.
+struct RefreshStep {
+  std::vector<std::shared_ptr<PartHandle>> added_parts;
+  std::vector<std::shared_ptr<PartHandle>> covered_parts;
+  /// The parts that later steps will add. Each is reported once.
+  std::vector<std::shared_ptr<PartHandle>> later_parts;
+};
+
+/// A writer's table, and the changes that the local ClickHouse has yet to load.
+///
+/// A refresh only adds parts, one at a time, and each replaces the parts that it covers. A change
+/// that cannot be cut into such steps, each ending in a state that the writer had, needs a reload.
+class FollowedTable {
+ public:
+  /// Applies this table's share of one transaction.
+  void apply_transaction(std::span<const RefChange> changes);
+  void require_reload();
+
+  [[nodiscard]] bool needs_reload() const { return needs_reload_; }
+  [[nodiscard]] bool has_changes() const { return needs_reload_ || !steps_.empty(); }
+  [[nodiscard]] bool has_refs() const { return !ref_counts_by_uuid_.empty(); }
+  /// The count of active parts once the steps have been loaded. Requires not needs_reload().
+  [[nodiscard]] std::size_t get_active_part_count() const { return active_parts_.size(); }
+  /// Several writers have a table of this name.
+  [[nodiscard]] bool is_conflicted() const;
+
+  /// Returns the current state, or nullopt if the table is dropped, detached or conflicted. Later
+  /// steps are relative to it.
+  std::optional<TableSnapshot> take_snapshot();
+  /// Requires has_changes() and not needs_reload().
+  RefreshStep take_step();
+
+ private:
+  struct PendingStep {
+    RefreshStep step;
+    PartName last_part;
+    /// How many of its added parts an earlier step has reported.
+    std::size_t reported_part_count = 0;
+  };
+
+  template <typename Key>
+  bool update_ref(std::map<Key, TableRef>& refs, const Key& key, const RefChange& change);
+  /// Returns the parts that `part` covers, or nullopt if it is covered itself.
+  std::optional<std::vector<std::shared_ptr<PartHandle>>> activate_part(const PartName& part);
+  void add_step(const PartName& part);
+  /// If the new parts of a REPLACE PARTITION have arrived, but not the part that covers the old
+  /// ones, returns the block that precedes them.
+  [[nodiscard]] std::optional<std::uint64_t> find_incomplete_replacement() const;
+
+  /// The definition and the flag of DETACH TABLE PERMANENTLY.
+  std::map<std::string, TableRef> metadata_files_;
+  std::map<std::uint64_t, TableRef> mutations_;
+  std::map<PartName, TableRef> parts_;
+  std::map<std::string, std::size_t> ref_counts_by_uuid_;
+
+  bool needs_reload_ = true;
+  // The remaining members are valid unless `needs_reload_`.
+  /// ClickHouse's parts after the last step.
+  std::map<PartName, std::shared_ptr<PartHandle>> active_parts_;
+  std::deque<PendingStep> steps_;
+  /// The highest mutation that the last snapshot has left out.
+  std::uint64_t omitted_mutation_ = 0;
+  bool has_omitted_replacement_ = false;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,160 @@
+#include "clickhouse/agent/replica.h"
+
+#include "base/log.h"
+
+namespace blobpool::clickhouse {
+
+Replica::Replica(Context& context, TableName name, std::string source_uuid)
+    : context_(context), name_(std::move(name)), source_uuid_(std::move(source_uuid)) {
+  ++context_.new_replica_count;
+}
+
+void Replica::start_update() {
+  if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
+  lag_start_time_ = context_.runtime.get_time();
+  context_.runtime.spawn(run_update());
+}
+
+Duration Replica::get_lag() const {
+  return is_updating_ ? context_.runtime.get_time() - lag_start_time_ : Duration();
+}
+
+void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
+                            TimePoint listing_time) {
+  if (is_updating_ || update_end_time_ >= listing_time || view_uuid_.empty()) return;
+  const auto table = tables.find(view_uuid_);
+  if (table != tables.end() && table->second.name == name_) {
+    const std::size_t part_count = source_.get_active_part_count();
+    if (table->second.is_detached || table->second.part_count >= part_count) return;
+    is_incomplete_ = true;
+    report_error({ErrorCode::corrupt, fmt::format("ClickHouse has loaded {} of {} parts",
+                                                  table->second.part_count, part_count)});
+  } else if (table != tables.end()) {
+    renamed_view_name_ = table->second.name;
+  }
+  source_.require_reload();
+  start_update();
+}
+
+Task<> Replica::run_update() {
+  Backoff transient_backoff = make_recovery_backoff(context_.runtime);
+  Backoff permanent_backoff(context_.runtime, 20ms, 10s);
+  while (source_.has_changes()) {
+    co_await context_.catalog.wait_until_connected();
+    const TimePoint start_time = context_.runtime.get_time();
+    Status status;
+    if (source_.needs_reload() || view_uuid_.empty()) {
+      status = co_await reload_table();
+    } else {
+      status = co_await context_.views.apply_step(view_uuid_, source_.take_step());
+    }
+    if (status || !status.error().is_transient()) end_first_attempt();
+    if (status) {
+      lag_start_time_ = start_time;
+      continue;
+    }
+    report_error(status.error());
+    source_.require_reload();
+    co_await (status.error().is_transient() ? transient_backoff : permanent_backoff).wait();
+  }
+  is_updating_ = false;
+  update_end_time_ = context_.runtime.get_time();
+}
+
+Task<Status> Replica::reload_table() {
+  if (renamed_view_name_) CO_RETURN_IF_ERROR(co_await hide_view(*renamed_view_name_));
+  renamed_view_name_.reset();
+  if (is_incomplete_) CO_RETURN_IF_ERROR(co_await remove_table());
+  is_incomplete_ = false;
+  const bool is_conflicted = source_.is_conflicted();
+  std::optional<TableSnapshot> snapshot = source_.take_snapshot();
+  if (!snapshot) {
+    CO_RETURN_IF_ERROR(co_await remove_table());
+    if (is_conflicted) report_error({ErrorCode::conflict, "several writers have this table"});
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(const Bytes statement,
+                      co_await filesystem::read_file_ref(snapshot->definition));
+  const Result<Definition> definition = Definition::parse(statement.get_view(), name_.database);
+  if (!definition) {
+    CO_RETURN_IF_ERROR(co_await remove_table());
+    report_error(definition.error());
+    co_return Status();
+  }
+  if (definition->get_kind() != TableKind::merge_tree) {
+    end_first_attempt();
+    while (context_.new_replica_count > 0) co_await context_.new_replicas_attached.wait();
+  }
+
+  Views& views = context_.views;
+  CO_ASSIGN_OR_RETURN(const std::string uuid,
+                      co_await views.create_view(definition->get_kind(), snapshot->entries));
+  const std::string previous_uuid = std::exchange(view_uuid_, "");
+  const Status status = co_await install_view(*definition, uuid);
+  views.retire_view(previous_uuid);
+  if (status) {
+    view_uuid_ = uuid;
+    error_.reset();
+  } else {
+    views.retire_view(uuid);
+  }
+  co_return status;
+}
+
+Task<Status> Replica::install_view(Definition definition, std::string uuid) {
+  Catalog& catalog = context_.catalog;
+  const std::size_t shard = context_.views.get_shard(uuid);
+  if (std::exchange(is_name_unused_, false) &&
+      co_await catalog.attach_table(definition, name_, uuid, shard)) {
+    co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(std::string current_uuid, co_await catalog.find_table_uuid(name_));
+  if (current_uuid == source_uuid_ && !is_promoted_) {
+    CO_RETURN_IF_ERROR(co_await catalog.detach_table(name_, definition.get_kind()));
+    current_uuid.clear();
+  }
+  if (current_uuid.empty()) co_return co_await catalog.attach_table(definition, name_, uuid, shard);
+  if (!is_local_uuid(current_uuid)) {
+    co_return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
+                         current_uuid);
+  }
+  const TableName scratch_name = make_scratch_name(uuid);
+  CO_RETURN_IF_ERROR(co_await catalog.attach_table(definition, scratch_name, uuid, shard));
+  context_.views.retain_view(current_uuid);
+  const Status status = co_await catalog.exchange_tables(name_, scratch_name);
+  context_.views.retire_view(current_uuid);
+  co_return status;
+}
+
+Task<Status> Replica::remove_table() {
+  context_.views.retire_view(std::exchange(view_uuid_, ""));
+  error_.reset();
+  if (is_promoted_ || is_name_unused_) co_return Status();
+  co_return co_await hide_view(name_);
+}
+
+Task<Status> Replica::hide_view(TableName name) {
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
+  if (!is_local_uuid(uuid)) co_return Status();
+  context_.views.retain_view(uuid);
+  const Status status = co_await context_.catalog.rename_table(
+      name, make_scratch_name(generate_local_uuid(context_.runtime.get_random())));
+  context_.views.retire_view(uuid);
+  co_return status;
+}
+
+void Replica::end_first_attempt() {
+  if (std::exchange(is_new_, false) && --context_.new_replica_count == 0) {
+    context_.new_replicas_attached.notify_all();
+  }
+}
+
+void Replica::report_error(const Error& error) {
+  if (!error_ || error_->message != error.message) {
+    log_event(error.is_transient() ? LogLevel::info : LogLevel::warning,
+              "clickhouse_table_not_current", "table={} error={}", name_, error);
+  }
+  error_ = error;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "clickhouse/agent/views.h"
+
+namespace blobpool::clickhouse {
+
+/// Keeps one name in the local ClickHouse at a state that the table's writer has had.
+class Replica {
+ public:
+  /// What all replicas share.
+  struct Context {
+    Runtime& runtime;
+    Catalog& catalog;
+    Views& views;
+    /// The replicas whose first attempt has not ended. A view or a Merge table waits for them,
+    /// because it would fail, or lack rows, without its tables.
+    std::size_t new_replica_count = 0;
+    Condition new_replicas_attached{runtime};
+  };
+
+  /// `source_uuid` is that of the table's first ref. If this member has handed the table over, its
+  /// ClickHouse still has the writable table with that UUID, which the replica replaces.
+  Replica(Context& context, TableName name, std::string source_uuid);
+
+  FollowedTable& get_source() { return source_; }
+  /// Why the table is absent or stale.
+  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+
+  /// This member now writes the table. The view stays as it is, until ClickHouse restarts.
+  void set_promoted(bool is_promoted) { is_promoted_ = is_promoted; }
+
+  /// Has ClickHouse load the source's changes, in the background. Retries until that succeeds.
+  void start_update();
+  /// Reloads the table if `tables`, which were listed after `listing_time`, lack it or some of its
+  /// parts.
+  void check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
+                     TimePoint listing_time);
+  /// How long the changes that ClickHouse lacks have waited without progress.
+  [[nodiscard]] Duration get_lag() const;
+  /// The replica may be destroyed only while this is false.
+  [[nodiscard]] bool is_updating() const { return is_updating_; }
+
+ private:
+  Task<> run_update();
+  Task<Status> reload_table();
+  Task<Status> install_view(Definition definition, std::string uuid);
+  Task<Status> remove_table();
+  /// Does nothing unless ClickHouse has a view under `name`.
+  Task<Status> hide_view(TableName name);
+  void end_first_attempt();
+  void report_error(const Error& error);
+
+  Context& context_;
+  TableName name_;
+  std::string source_uuid_;
+  FollowedTable source_;
+  /// The view that ClickHouse has under the name. Empty if there is none, or if that is unknown.
+  std::string view_uuid_;
+  /// Where a user's RENAME has moved that view. It would never change again under this name.
+  std::optional<TableName> renamed_view_name_;
+  TimePoint lag_start_time_;
+  TimePoint update_end_time_;
+  std::optional<Error> error_;
+  bool is_new_ = true;
+  /// No statement has been sent for the name, so ClickHouse probably has no such table.
+  bool is_name_unused_ = true;
+  /// ClickHouse has skipped a part, so its table gives wrong answers.
+  bool is_incomplete_ = false;
+  bool is_promoted_ = false;
+  bool is_updating_ = false;
+};
+
+}  // namespace blobpool::clickhouse

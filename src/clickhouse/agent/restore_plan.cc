@@ -1,0 +1,152 @@
+#include "clickhouse/agent/restore_plan.h"
+
+#include <ranges>
+
+#include "base/errors.h"
+#include "clickhouse/agent/catalog.h"
+#include "clickhouse/disk/ref_names.h"
+#include "format/private_table.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+struct TargetTable {
+  TableName name;
+  bool exists = false;
+};
+
+/// The copy of a materialized view would write to the original's target table.
+Task<Status> check_copy(Member& member, std::string snapshot, std::string table) {
+  constexpr std::string_view kViewKeywords = "ATTACH MATERIALIZED VIEW";
+  CO_ASSIGN_OR_RETURN(
+      const auto reader,
+      co_await member.open_part(table, std::string(kDefinitionRef), {.snapshot = snapshot}));
+  for (const FileInfo& file : reader->list_files()) {
+    CO_ASSIGN_OR_RETURN(
+        const auto stream,
+        reader->read_file(file.path, {0, std::min(file.size, kViewKeywords.size())}));
+    CO_ASSIGN_OR_RETURN(const ByteChain keywords, co_await read_all(*stream, kViewKeywords.size()));
+    if (keywords.flatten().get_view() != kViewKeywords) continue;
+    co_return make_error(ErrorCode::invalid_argument,
+                         "table={} is a materialized view, whose copy would duplicate its inserts; "
+                         "restore its target table under another name instead",
+                         table);
+  }
+  co_return Status();
+}
+
+Status check_copy_name(std::string_view pool_table, const ClickHouseRef& ref) {
+  // ClickHouse renames a dropped table's definition to DATABASE.TABLE.UUID.sql.
+  constexpr std::size_t kMaxEscapedNameSize = 213;
+  const std::string database_file = escape_file_name(ref.database);
+  const std::string table_file = escape_file_name(ref.table);
+  if (const std::size_t size = database_file.size() + table_file.size();
+      size > kMaxEscapedNameSize) {
+    return make_error(ErrorCode::invalid_argument,
+                      "to_table={} has {} bytes when percent-encoded, and ClickHouse's limit is {}",
+                      pool_table, size, kMaxEscapedNameSize);
+  }
+  if (is_system_database(ref.database) || ref.database == kScratchDatabase) {
+    return make_error(ErrorCode::invalid_argument, "to_table={} is in a reserved database",
+                      pool_table);
+  }
+  const std::string expected_name = make_pool_table_name(database_file, table_file);
+  if (pool_table == expected_name) return {};
+  return make_error(ErrorCode::invalid_argument, "to_table={} must be spelled {}", pool_table,
+                    expected_name);
+}
+
+Task<Result<std::optional<TargetTable>>> find_target(Member& member, std::string snapshot,
+                                                     std::string source, std::string target) {
+  CO_ASSIGN_OR_RETURN(const auto saved, co_await find_definition(member, source, snapshot));
+  CO_ASSIGN_OR_RETURN(const auto current, co_await find_definition(member, target, ""));
+  if (!saved && !current) co_return std::nullopt;
+  if (saved && source != target) CO_RETURN_IF_ERROR(co_await check_copy(member, snapshot, source));
+  if (const auto ref = parse_clickhouse_ref(target, saved ? *saved : *current);
+      ref && !ref->table.empty()) {
+    if (source != target) CO_RETURN_IF_ERROR(check_copy_name(target, *ref));
+    co_return TargetTable{{ref->database, ref->table}, current.has_value()};
+  }
+  co_return make_error(ErrorCode::invalid_argument,
+                       "table={} is ClickHouse's, so to_table={} must be DATABASE.TABLE", source,
+                       target);
+}
+
+Task<Result<std::vector<std::string>>> list_source_tables(Member& member,
+                                                          const RestoreRequest& request) {
+  if (!request.options.table.empty()) co_return std::vector{request.options.table};
+  CO_ASSIGN_OR_RETURN(const auto tables,
+                      co_await member.list_tables({.snapshot = request.snapshot}));
+  co_return tables | std::views::transform(&TableInfo::name) | std::ranges::to<std::vector>();
+}
+
+/// Returns the ClickHouse tables that the member may restore, by their names in the snapshot, and
+/// excludes the others from `request`.
+Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
+                                                                RestoreRequest& request) {
+  RestoreOptions& options = request.options;
+  const bool is_single_table = !options.table.empty() || !options.to_table.empty();
+  CO_ASSIGN_OR_RETURN(const auto sources, co_await list_source_tables(member, request));
+  std::map<std::string, TargetTable> targets;
+  for (const std::string& source : sources) {
+    const std::string& name = options.to_table.empty() ? source : options.to_table;
+    CO_ASSIGN_OR_RETURN(const auto target,
+                        co_await find_target(member, request.snapshot, source, name));
+    if (!target) continue;
+    CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member.get_table_access(name));
+    if (access.is_writable) {
+      targets.emplace(source, *target);
+    } else if (is_single_table) {
+      co_return make_error(ErrorCode::conflict,
+                           "table={} is written by member={}; restore it there, or under another "
+                           "name with --to-table",
+                           name, access.writer);
+    } else {
+      options.excluded_tables.insert(source);
+    }
+  }
+  // The private tables define ClickHouse's databases, including those created after the snapshot.
+  if (!targets.empty() || !options.excluded_tables.empty()) {
+    for (const std::string& source : sources) {
+      if (source.starts_with(kPrivateTablePrefix)) options.excluded_tables.insert(source);
+    }
+  }
+  co_return targets;
+}
+
+}  // namespace
+
+// A listing, unlike a read, also succeeds for a conflicted ref.
+Task<Result<std::optional<PartInfo>>> find_definition(Member& member, std::string table,
+                                                      std::string snapshot) {
+  const ListOptions options{
+      .prefix = std::string(kDefinitionRef), .limit = 1, .snapshot = snapshot};
+  CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts,
+                      co_await member.list_parts(table, options));
+  if (parts.empty() || !parse_clickhouse_ref(table, parts.front())) co_return std::nullopt;
+  co_return parts.front();
+}
+
+Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
+  if (!request.options.is_dry_run) {
+    const Result<CommitResult> first_commit = co_await member.find_commit(request.idempotency_key);
+    if (first_commit) co_return RestorePlan{std::move(request)};
+    if (!has_error(first_commit, ErrorCode::not_found)) CO_RETURN_IF_ERROR(first_commit);
+  }
+  CO_ASSIGN_OR_RETURN(auto targets, co_await select_targets(member, request));
+  RestorePlan plan{request};
+  if (targets.empty()) co_return plan;
+  request.options.is_dry_run = true;
+  CO_ASSIGN_OR_RETURN(const RestoreResult preview,
+                      co_await member.restore_snapshot(request.snapshot, "", request.options));
+  for (const RestoredTable& table : preview.tables) {
+    const auto target = targets.extract(table.source);
+    if (!target) continue;
+    plan.tables.emplace(table.name, target.mapped().name);
+    if (target.mapped().exists) plan.existing_tables.push_back(table.name);
+  }
+  plan.request.options.excluded_tables.insert_range(targets | std::views::keys);
+  co_return plan;
+}
+
+}  // namespace blobpool::clickhouse

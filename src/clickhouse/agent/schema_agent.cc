@@ -1,0 +1,181 @@
+#include "clickhouse/agent/schema_agent.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "clickhouse/disk/ref_names.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kFeedTimeout = 250ms;
+constexpr Duration kReconnectInterval = 50ms;
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kAuditInterval = 5s;
+constexpr Duration kMaxHealthyLag = 5s;
+// Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
+constexpr Duration kEmptyDatabaseDelay = 2s;
+
+}  // namespace
+
+SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::ViewHost& view_host,
+                         const std::filesystem::path& mount_directory)
+    : runtime_(runtime),
+      view_directory_(mount_directory / filesystem::kViewDirectory / ""),
+      catalog_(runtime, connection),
+      views_(runtime, view_host, catalog_) {}
+
+void SchemaAgent::start(Member& member) {
+  runtime_.spawn(follow_feed(member));
+  runtime_.spawn(maintain_server());
+  runtime_.spawn(publish_errors(member));
+}
+
+api::ClickHouseStatusDocument SchemaAgent::get_status() const {
+  api::ClickHouseStatusDocument status{.is_connected = catalog_.is_connected()};
+  if (error_) status.error = format_as(*error_);
+  for (const auto& [name, replica] : replicas_) {
+    ++status.table_count;
+    if (replica.is_updating()) ++status.pending_table_count;
+    if (const std::optional<Error>& error = replica.get_error()) {
+      status.table_errors.emplace(name.database + "." + name.table, format_as(*error));
+    }
+  }
+  return status;
+}
+
+Task<> SchemaAgent::follow_feed(Member& member) {
+  Result<std::shared_ptr<PartFeed>> feed = co_await member.open_part_feed(parse_table_uuid);
+  while (!feed) {
+    co_await runtime_.sleep_for(kReconnectInterval);
+    feed = co_await member.open_part_feed(parse_table_uuid);
+  }
+  while (!runtime_.is_stopped()) {
+    const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);
+    if (transactions) {
+      for (const VisibleTransaction& transaction : *transactions) apply_transaction(transaction);
+    } else if (transactions.error().is_transient()) {
+      co_await runtime_.sleep_for(kReconnectInterval);
+    } else {
+      log_event(LogLevel::error, "clickhouse_agent_stopped", "error={}", transactions.error());
+      co_return;
+    }
+  }
+}
+
+void SchemaAgent::apply_transaction(const VisibleTransaction& transaction) {
+  std::map<TableName, std::vector<RefChange>> changes_by_table;
+  for (const VisibleChange& change : transaction) {
+    const PartInfo& info = change.part->get_info();
+    const auto ref = parse_clickhouse_ref(change.part->get_table(), info);
+    if (!ref) continue;
+    if (ref->table.empty()) {
+      apply_database_change(ref->database, change);
+      continue;
+    }
+    const TableName name{ref->database, ref->table};
+    const bool is_followed = !change.is_dropped && !change.is_own;
+    if (!is_followed && !replicas_.contains(name)) continue;
+    Replica& replica = replicas_.try_emplace(name, replica_context_, name, ref->uuid).first->second;
+    if (info.name == kDefinitionRef) replica.set_promoted(change.is_own);
+    changes_by_table[name].push_back({{change.part, ref->uuid, ref->is_replacement}, !is_followed});
+  }
+  for (const auto& [name, changes] : changes_by_table) {
+    Replica& replica = replicas_.at(name);
+    replica.get_source().apply_transaction(changes);
+    replica.start_update();
+  }
+}
+
+void SchemaAgent::apply_database_change(const std::string& name, const VisibleChange& change) {
+  std::set<std::string>& refs =
+      databases_.try_emplace(name, Database{.arrival_time = runtime_.get_time()})
+          .first->second.definition_refs;
+  if (change.is_dropped) {
+    refs.erase(change.part->get_info().name);
+  } else if (!change.is_own) {
+    refs.insert(change.part->get_info().name);
+  }
+  if (refs.empty()) databases_.erase(name);
+}
+
+// The maintenance cannot do this, because it waits for a ClickHouse that does not answer.
+Task<> SchemaAgent::publish_errors(Member& member) {
+  bool is_published = false;
+  while (true) {
+    co_await runtime_.sleep_for(kMaintenanceInterval);
+    const std::optional<Error> error = find_table_error();
+    if (!error && !is_published) continue;
+    if (co_await member.set_engine_error(error)) is_published = error.has_value();
+  }
+}
+
+std::optional<Error> SchemaAgent::find_table_error() const {
+  for (const auto& [name, replica] : replicas_) {
+    const std::optional<Error>& error = replica.get_error();
+    if (error && error->code == ErrorCode::conflict) {
+      return Error{error->code, fmt::format("ClickHouse lacks table={}: {}", name, error->message)};
+    }
+    if (const Duration lag = replica.get_lag(); lag > kMaxHealthyLag) {
+      return Error{
+          ErrorCode::overloaded,
+          fmt::format("ClickHouse is {} behind in table={}; see blobpool clickhouse-status",
+                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name)};
+    }
+  }
+  return std::nullopt;
+}
+
+Task<> SchemaAgent::maintain_server() {
+  while (true) {
+    std::erase_if(replicas_, [](auto& entry) {
+      return !entry.second.is_updating() && !entry.second.get_source().has_refs();
+    });
+    const Status status = co_await run_maintenance();
+    if (!status && (!error_ || error_->code != status.error().code)) {
+      log_event(LogLevel::warning, "clickhouse_check_failed", "error={}", status.error());
+    }
+    error_ = status ? std::nullopt : std::optional(status.error());
+    co_await runtime_.sleep_for(error_ && error_->is_transient() ? kReconnectInterval
+                                                                 : kMaintenanceInterval);
+  }
+}
+
+Task<Status> SchemaAgent::run_maintenance() {
+  if (!catalog_.is_connected()) {
+    CO_RETURN_IF_ERROR(co_await catalog_.connect(view_directory_));
+    log_event(LogLevel::info, "clickhouse_connected", "table_count={}", replicas_.size());
+  }
+  CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
+  CO_RETURN_IF_ERROR(co_await views_.collect_parts(horizon));
+  if (runtime_.get_time() >= next_audit_time_ || views_.has_retired_view(horizon)) {
+    next_audit_time_ = runtime_.get_time() + kAuditInterval;
+    CO_RETURN_IF_ERROR(co_await audit_tables(horizon));
+  }
+  co_return co_await update_databases();
+}
+
+Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
+  const TimePoint listing_time = runtime_.get_time();
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
+  for (Replica& replica : std::views::values(replicas_))
+    replica.check_listing(tables, listing_time);
+  co_return co_await views_.collect_views(horizon, tables);
+}
+
+Task<Status> SchemaAgent::update_databases() {
+  for (const std::string& name : std::set(catalog_.get_created_databases())) {
+    const auto replica = replicas_.lower_bound({name, ""});
+    const bool has_replica = replica != replicas_.end() && replica->first.database == name;
+    if (has_replica || databases_.contains(name) || name == kScratchDatabase) continue;
+    CO_RETURN_IF_ERROR(co_await catalog_.drop_unused_database(name));
+  }
+  for (const auto& [name, database] : std::map(databases_)) {
+    if (runtime_.get_time() < database.arrival_time + kEmptyDatabaseDelay) continue;
+    CO_RETURN_IF_ERROR(co_await catalog_.create_database(name));
+  }
+  co_return Status();
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "api/clickhouse_documents.h"
+#include "blobpool/member.h"
+#include "clickhouse/agent/replica.h"
+
+namespace blobpool::clickhouse {
+
+/// Keeps the databases, tables and views that a member follows current in the ClickHouse beside it.
+/// Runs on one Runtime, which must stop before the agent is destroyed.
+class SchemaAgent {
+ public:
+  SchemaAgent(Runtime& runtime, Connection& connection, filesystem::ViewHost& view_host,
+              const std::filesystem::path& mount_directory);
+
+  /// Starts the agent's tasks.
+  void start(Member& member);
+
+  [[nodiscard]] api::ClickHouseStatusDocument get_status() const;
+
+ private:
+  struct Database {
+    /// One for each followed writer that has the database.
+    std::set<std::string> definition_refs;
+    TimePoint arrival_time;
+  };
+
+  Task<> follow_feed(Member& member);
+  void apply_transaction(const VisibleTransaction& transaction);
+  void apply_database_change(const std::string& name, const VisibleChange& change);
+
+  Task<> publish_errors(Member& member);
+  [[nodiscard]] std::optional<Error> find_table_error() const;
+
+  Task<> maintain_server();
+  Task<Status> run_maintenance();
+  /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has
+  /// released.
+  Task<Status> audit_tables(TimePoint horizon);
+  Task<Status> update_databases();
+
+  Runtime& runtime_;
+  std::string view_directory_;
+  Catalog catalog_;
+  Views views_;
+  Replica::Context replica_context_{runtime_, catalog_, views_};
+  std::map<TableName, Replica> replicas_;
+  std::map<std::string, Database> databases_;
+  TimePoint next_audit_time_;
+  /// The error of the last maintenance.
+  std::optional<Error> error_;
+};
+
+}  // namespace blobpool::clickhouse

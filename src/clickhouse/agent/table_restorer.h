@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "base/concurrency.h"
+#include "clickhouse/agent/connection.h"
+#include "clickhouse/agent/restore_plan.h"
+
+namespace blobpool::clickhouse {
+
+/// Commits the mount's changes, and makes it show the member's transactions.
+using MountSynchronizer = std::function<Task<Status>()>;
+
+/// Restores tables that ClickHouse does not use, and returns once the mount shows them.
+Task<Result<RestoreResult>> restore_detached_tables(Member& member,
+                                                    MountSynchronizer synchronize_mount,
+                                                    RestoreRequest request);
+
+/// Restores the tables of a running ClickHouse, which must not have one attached while its files
+/// change. Both methods are thread-safe.
+class TableRestorer {
+ public:
+  TableRestorer(Runtime& runtime, Connection& connection, Member& member)
+      : runtime_(runtime), connection_(connection), member_(member) {}
+
+  /// Returns false if ClickHouse accepts no connection.
+  Task<Result<bool>> probe_server() { return runtime_.call(send_probe()); }
+
+  /// Detaches, restores and attaches the tables. After an error they are attached again as soon as
+  /// the restore's outcome is settled.
+  Task<Result<RestoreResult>> restore_tables(RestorePlan plan,
+                                             MountSynchronizer synchronize_mount) {
+    return runtime_.call(run_restore(std::move(plan), std::move(synchronize_mount)),
+                         ErrorCode::outcome_unknown);
+  }
+
+ private:
+  Task<Result<bool>> send_probe();
+  Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
+  Task<Status> run_command(std::string statement);
+  /// Runs "VERB TABLE CLAUSES", and after a refusal the same for a dictionary.
+  Task<Status> run_table_command(std::string_view verb, std::string clauses);
+  Task<Status> check_dropped_views(const RestorePlan& plan);
+  Task<Status> detach_tables(const RestorePlan& plan);
+  Task<Status> reserve_uuid(std::string pool_table);
+  /// Tries every table, and returns the first error.
+  Task<Status> attach_tables(const RestorePlan& plan);
+  Task<> recover_tables(RestorePlan plan, MountSynchronizer synchronize_mount,
+                        Semaphore::Permit lock);
+
+  Runtime& runtime_;
+  Connection& connection_;
+  Member& member_;
+  /// Held while any table is detached.
+  Semaphore mutex_{runtime_, 1};
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,315 @@
+#include "clickhouse/disk/disk_layout.h"
+
+#include <absl/strings/str_join.h>
+#include <absl/strings/strip.h>
+
+#include <ranges>
+
+#include "base/log.h"
+#include "clickhouse/disk/file_engines.h"
+#include "clickhouse/disk/table_directory.h"
+#include "filesystem/policy/default_policy.h"
+#include "filesystem/ref_attributes.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr std::string_view kMetadataDirectory = "metadata";
+constexpr std::string_view kStoreDirectory = "store";
+constexpr std::string_view kDefinitionSuffix = ".sql";
+constexpr std::string_view kDetachedSuffix = ".detached";
+// .clickhouse/store/abc/UUID
+constexpr std::size_t kUuidPathSize = 4;
+constexpr std::size_t kUuidSize = 36;
+
+bool is_local_uuid(std::string_view uuid) { return uuid.starts_with(kLocalUuidPrefix); }
+
+bool is_in_uuid_directory(const Path& path) {
+  return path.size() > kUuidPathSize && path[1] == kStoreDirectory;
+}
+
+std::string format_uuid_path(std::string_view uuid) {
+  return fmt::format("{}/{}/{:.3}/{}", kClickHouseDisk, kStoreDirectory, uuid, uuid);
+}
+
+std::string format_database_path(std::string_view database) {
+  return fmt::format("{}/{}/{}{}", kClickHouseDisk, kMetadataDirectory, escape_file_name(database),
+                     kDefinitionSuffix);
+}
+
+/// Removes the extensions. A dot in a name is escaped.
+std::string_view get_stem(std::string_view file_name) {
+  return file_name.substr(0, file_name.find('.'));
+}
+
+}  // namespace
+
+std::string parse_definition_uuid(std::string_view statement) {
+  constexpr std::string_view kKeyword = " UUID '";
+  const std::string_view line = statement.substr(0, statement.find('\n'));
+  const std::size_t position = line.find(kKeyword);
+  if (position == std::string_view::npos) return {};
+  return std::string(line.substr(position + kKeyword.size(), kUuidSize));
+}
+
+DiskLayout::DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
+                       const std::string& private_table)
+    : runtime_(runtime),
+      tree_(tree),
+      refs_(refs),
+      loads_(loads),
+      private_table_(private_table),
+      disk_(*tree.add_directories(tree.get_root(), {&kClickHouseDisk, 1}, tree.get_time())) {}
+
+const Node* DiskLayout::find_database(std::string_view uuid) const {
+  const Node* directory = disk_.find_child(kMetadataDirectory);
+  if (directory == nullptr) return nullptr;
+  for (const auto& [name, node] : directory->children) {
+    if (node->label == uuid && name.ends_with(kDefinitionSuffix)) return node.get();
+  }
+  return nullptr;
+}
+
+Node* DiskLayout::find_uuid_directory(std::string_view uuid) const {
+  return tree_.find_path(Path{kClickHouseDisk, kStoreDirectory, uuid.substr(0, 3), uuid});
+}
+
+bool DiskLayout::is_in_table_directory(const Node& node) const {
+  const Path path = node.get_path();
+  return path.size() >= kUuidPathSize && bindings_.contains(path[kUuidPathSize - 1]);
+}
+
+// ClickHouse links data/DATABASE/TABLE to the table's directory.
+bool DiskLayout::is_in_default_database(std::string_view table_uuid) const {
+  const Node* links = tree_.find_path(Path{kClickHouseDisk, "data", "default"});
+  return links != nullptr && std::ranges::any_of(links->children, [&](const auto& entry) {
+           const auto target =
+               entry.second->content ? entry.second->content->find_in_memory() : std::nullopt;
+           return target && target->flatten().get_view().contains(table_uuid);
+         });
+}
+
+FileStatus DiskLayout::check_table_directory(const Node& directory) const {
+  if (&directory != find_uuid_directory(directory.name)) return {};
+  const auto binding = bindings_.find(directory.name);
+  if (binding == bindings_.end()) {
+    if (!is_in_default_database(directory.name)) return {};
+    log_event(LogLevel::error, "clickhouse_write_refused",
+              "embedded ClickHouse would lose the table with uuid={} at its next start, because it "
+              "is in database=default; use CREATE DATABASE",
+              directory.name);
+    return make_errno(EPERM);
+  }
+  const Node* other_parts =
+      binding->second
+          ? tree_.get_root().find_child(filesystem::get_directory_name(*binding->second))
+          : nullptr;
+  if (other_parts == nullptr ||
+      std::ranges::none_of(std::views::keys(other_parts->children), is_part_name))
+    return {};
+  log_event(LogLevel::error, "clickhouse_write_refused",
+            "table={} has parts that ClickHouse did not write; rename ClickHouse's table, or move "
+            "those parts",
+            *binding->second);
+  return make_errno(EPERM);
+}
+
+bool DiskLayout::is_definition(const Node& directory, std::string_view name) const {
+  return name.ends_with(kDefinitionSuffix) && (&directory == disk_.find_child(kMetadataDirectory) ||
+                                               find_database(directory.name) != nullptr);
+}
+
+std::optional<std::string> DiskLayout::find_table(const Path& path) const {
+  if (path.size() <= 2 || path[1] == "metadata_dropped") return std::nullopt;
+  if (path[1] == kMetadataDirectory && path.size() == 3) return std::nullopt;
+  if (path[1] != kStoreDirectory) {
+    return path.size() <= kUuidPathSize && path[1] == "data" ? std::nullopt
+                                                             : std::optional(private_table_);
+  }
+  if (!is_in_uuid_directory(path)) return std::nullopt;
+  const std::string_view uuid = path[kUuidPathSize - 1];
+  if (const auto binding = bindings_.find(uuid); binding != bindings_.end()) return binding->second;
+  if (is_local_uuid(uuid) || find_database(uuid) != nullptr) return std::nullopt;
+  // CREATE TABLE writes these before the definition, with which they are committed.
+  const bool is_being_created = path.back() == "format_version.txt" || path.back() == "detached";
+  if (is_being_created && disk_.find_child(kMetadataDirectory) != nullptr) return std::nullopt;
+  return private_table_;
+}
+
+std::optional<RefLocation> DiskLayout::locate_ref(const Node& unit) const {
+  // ClickHouse creates its directories and symlinks again when it loads a table.
+  if (unit.is_plain_directory() || unit.metadata.type == NodeType::symlink ||
+      unit.name.ends_with(".tmp") || unit.name.starts_with("tmp_mutation_")) {
+    return std::nullopt;
+  }
+  if (!unit.is_directory()) {
+    const std::string_view name = absl::StripSuffix(unit.name, kDetachedSuffix);
+    const Node* definition = unit.parent->find_child(name);
+    if (definition != nullptr && is_definition(*unit.parent, name)) {
+      return locate_definition(*unit.parent, unit.name, definition->label);
+    }
+  }
+  const Path path = unit.get_path();
+  const std::optional<std::string> table = find_table(path);
+  if (!table) return std::nullopt;
+  if (*table == private_table_) return RefLocation{{*table, absl::StrJoin(path, "/")}};
+  return RefLocation{
+      {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
+      make_clickhouse_tag(*table, path[kUuidPathSize - 1], unit.label == kReplacementPrefix),
+      unit.name == "format_version.txt"};
+}
+
+std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
+                                                         std::string_view name,
+                                                         std::string_view uuid) const {
+  const Node* database = find_database(directory.name);
+  const std::string_view database_name = get_stem(database != nullptr ? database->name : name);
+  if (is_local_uuid(uuid) || is_system_database(database_name)) return std::nullopt;
+  RefName ref_name;
+  if (database != nullptr) {
+    ref_name = {make_pool_table_name(database_name, get_stem(name)),
+                std::string(name.ends_with(kDetachedSuffix) ? kDetachedFlagRef : kDefinitionRef)};
+  } else if (database_name != "default") {
+    ref_name = {private_table_, fmt::format("{}.{}{}", database_name, uuid, kDefinitionSuffix)};
+  } else {
+    return std::nullopt;
+  }
+  return RefLocation{ref_name, make_clickhouse_tag(ref_name.first, uuid, false), true};
+}
+
+void DiskLayout::rebind_definition(Node& definition) {
+  Node* directory = find_uuid_directory(definition.label);
+  if (definition.parent == disk_.find_child(kMetadataDirectory)) {
+    if (directory == nullptr) return;
+    for (const auto& [name, child] : directory->children) {
+      if (is_definition(*directory, name)) rebind_definition(*child);
+    }
+  } else if (!definition.name.ends_with(kDefinitionSuffix) || is_local_uuid(definition.label)) {
+    return;
+  } else {
+    const std::optional<std::string> table =
+        locate_ref(definition).transform([](const RefLocation& ref) { return ref.name.first; });
+    const auto [binding, is_new] = bindings_.try_emplace(definition.label, table);
+    if (!is_new && std::exchange(binding->second, table) == table) return;
+  }
+  if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
+}
+
+bool DiskLayout::has_definition(const std::string& pool_table, std::string_view uuid) const {
+  const Node* definition = refs_.find_node({pool_table, std::string(kDefinitionRef)});
+  return definition != nullptr && definition->label == uuid;
+}
+
+// TRUNCATE of a Set or Join table removes the directory, and creates it again.
+void DiskLayout::unbind_directory(const Node& directory) {
+  loads_.remove_table(directory.name);
+  const auto binding = bindings_.find(directory.name);
+  if (binding == bindings_.end()) return;
+  const std::optional<std::string>& table = binding->second;
+  if (!table || !has_definition(*table, directory.name)) bindings_.erase(binding);
+}
+
+void DiskLayout::unbind_definition(const Node& definition) {
+  const auto binding = bindings_.find(definition.label);
+  if (binding != bindings_.end() && !binding->second &&
+      find_uuid_directory(definition.label) == nullptr) {
+    loads_.remove_table(definition.label);
+    bindings_.erase(binding);
+  }
+}
+
+void DiskLayout::drop_detached_tables(const Node& node) {
+  if (node.parent != disk_.find_child(kMetadataDirectory) ||
+      !node.name.ends_with(kDefinitionSuffix))
+    return;
+  const std::string prefix = make_pool_table_name(get_stem(node.name), "");
+  for (const auto& [uuid, table] : auto(bindings_)) {
+    if (!table || !table->starts_with(prefix) || has_definition(*table, uuid)) continue;
+    Node* directory = find_uuid_directory(uuid);
+    if (directory == nullptr ||
+        std::ranges::any_of(std::views::values(directory->children), &Node::is_followed))
+      continue;
+    unbind_directory(*directory);
+    tree_.remove_node(*directory);
+  }
+}
+
+// A restored table can have the UUID of a table that has been renamed since, or of a dropped one
+// whose directory ClickHouse is yet to remove.
+std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string uuid) const {
+  while (true) {
+    const auto binding = bindings_.find(uuid);
+    if (binding == bindings_.end() || binding->second == pool_table) break;
+    const std::optional<std::string>& table = binding->second;
+    if (table && !has_definition(*table, uuid)) break;
+    uuid = derive_uuid(uuid + pool_table);
+  }
+  return uuid;
+}
+
+std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
+  const std::string& pool_table = change.part->get_table();
+  const std::string& name = change.part->get_info().name;
+  const ClickHouseRef ref = parse_clickhouse_ref(pool_table, change.part->get_info()).value();
+  const bool is_metadata = name == kDefinitionRef || name == kDetachedFlagRef;
+  if (!change.is_own) {
+    // ClickHouse reads a followed table through a view. The parts of one that has just been handed
+    // over stay for its running queries.
+    const Node* node = refs_.find_node({pool_table, name});
+    if (node == nullptr || is_metadata) return std::nullopt;
+    return RefPath{absl::StrJoin(node->get_path(), "/")};
+  }
+  if (ref.table.empty()) return find_database_path(ref);
+
+  const std::string uuid = resolve_uuid(pool_table, ref.uuid);
+  bindings_[uuid] = pool_table;
+  if (!name.contains('/')) loads_.require_load(uuid);
+  add_engine_directories(change.part->get_info(), uuid);
+  if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
+  const std::string label = name == kDefinitionRef ? uuid : "";
+  return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
+                             escape_file_name(ref.table), name.substr(name.find('.'))),
+                 label};
+}
+
+void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view uuid) {
+  std::string path;
+  if (is_set_file_name(part.name)) {
+    path = fmt::format("{}/{}", format_uuid_path(uuid), kSetStagingDirectory);
+  } else if (part.name == kDefinitionRef && filesystem::decode_attributes(part)
+                                                .inline_content.transform(has_file_engine)
+                                                .value_or(true)) {
+    path = format_uuid_path(uuid);
+  } else {
+    return;
+  }
+  tree_.add_directories(tree_.get_root(), split_path(path), tree_.get_time());
+}
+
+std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) {
+  const std::string path = format_database_path(ref.database);
+  const Node* existing = tree_.find_path(split_path(path));
+  if (existing != nullptr && existing->label != ref.uuid) return std::nullopt;
+  if (!ref.uuid.empty()) {
+    const std::string directory = format_uuid_path(ref.uuid);
+    tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
+  }
+  return RefPath{path, ref.uuid};
+}
+
+std::string DiskLayout::ensure_database(const std::string& database) {
+  const std::string text = format_database_path(database);
+  const Path path = split_path(text);
+  if (path.empty()) return {};
+  if (const Node* existing = tree_.find_path(path)) return existing->label;
+  Node* directory = tree_.add_directories(disk_, {&kMetadataDirectory, 1}, tree_.get_time());
+  if (directory == nullptr) return {};
+  Node& definition = tree_.add_node(*directory, path.back(), {.modified_at = tree_.get_time()});
+  definition.label = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
+                         .replace(0, kLocalUuidPrefix.size(), kLocalUuidPrefix);
+  *definition.content =
+      FileContent(fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", definition.label));
+  return definition.label;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "clickhouse/disk/file_system_types.h"
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/table_loads.h"
+
+namespace blobpool::clickhouse {
+
+/// The label of a part whose tag says that it is a replacement.
+inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
+
+/// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
+/// in SQL.
+///
+///     metadata/d.sql                  the private table, d.DATABASE_UUID.sql
+///     store/abc/DATABASE_UUID/t.sql   d.t, table.sql
+///     store/def/TABLE_UUID/NAME       d.t, NAME
+///
+/// The label of a *definition*, a `.sql` file, is the UUID in it. A definition *binds* that UUID's
+/// directory to its pool table, so that one transaction renames or drops both.
+class DiskLayout {
+ public:
+  DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
+             const std::string& private_table);
+
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const;
+  [[nodiscard]] std::optional<std::string> find_table(const Path& path) const;
+  std::optional<RefPath> find_ref_path(const VisibleChange& change);
+
+  /// Whether the entry `name` of `directory` would be a definition.
+  [[nodiscard]] bool is_definition(const Node& directory, std::string_view name) const;
+  /// The ref of such an entry with `uuid` in it, or of its flag of DETACH PERMANENTLY.
+  [[nodiscard]] std::optional<RefLocation> locate_definition(const Node& directory,
+                                                             std::string_view name,
+                                                             std::string_view uuid) const;
+  /// Call it after a node with a UUID as its label has moved.
+  void rebind_definition(Node& definition);
+  /// Returns nullptr if there is none.
+  [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
+  /// True for a table's directory too.
+  [[nodiscard]] bool is_in_table_directory(const Node& node) const;
+  /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part
+  /// that ClickHouse did not write.
+  [[nodiscard]] FileStatus check_table_directory(const Node& directory) const;
+  /// Call it before a table's directory is removed.
+  void unbind_directory(const Node& directory);
+  /// Frees the UUID of a dropped view, which has no directory, when its definition is removed.
+  void unbind_definition(const Node& definition);
+  /// Call it before `node` is removed. DROP DATABASE removes the definitions of its detached
+  /// tables, and then its own, but not their directories.
+  void drop_detached_tables(const Node& node);
+
+ private:
+  /// Returns the definition of the database with that UUID, or nullptr.
+  [[nodiscard]] const Node* find_database(std::string_view uuid) const;
+  [[nodiscard]] bool is_in_default_database(std::string_view table_uuid) const;
+  [[nodiscard]] bool has_definition(const std::string& pool_table, std::string_view uuid) const;
+  /// Adds the directories that the engine of a ref's table needs, and does not create at its load.
+  void add_engine_directories(const PartInfo& part, std::string_view uuid);
+  /// The UUID under which the refs of `pool_table` are shown, if they were written under `uuid`.
+  [[nodiscard]] std::string resolve_uuid(const std::string& pool_table, std::string uuid) const;
+  /// Returns the database's UUID. Its definition is a local one if the pool has none.
+  std::string ensure_database(const std::string& database);
+  std::optional<RefPath> find_database_path(const ClickHouseRef& ref);
+
+  Runtime& runtime_;
+  Tree& tree_;
+  RefIndex& refs_;
+  TableLoads& loads_;
+  const std::string& private_table_;
+  Node& disk_;
+  /// The pool table of each UUID. nullopt keeps the directory in memory.
+  std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
+};
+
+/// Returns the UUID in the first line of a definition, or an empty string.
+std::string parse_definition_uuid(std::string_view statement);
+
+}  // namespace blobpool::clickhouse

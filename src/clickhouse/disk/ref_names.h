@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "blobpool/part_feed.h"
+#include "format/table_definition.h"
+
+// ClickHouse's table `t` in database `d` is the pool table `d.t`. Its refs are kDefinitionRef, and
+// the entries of the table's directory under their own names.
+
+namespace blobpool::clickhouse {
+
+/// ClickHouse's writable disk, relative to the mount: its own tables, and all its metadata.
+inline constexpr std::string_view kClickHouseDisk = ".clickhouse";
+
+/// The definition of a table or database whose UUID starts with this is never committed.
+inline constexpr std::string_view kLocalUuidPrefix = "b10b9001-";
+/// The schema agent drops tables only in this database, which no durable table can enter.
+inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
+/// A table of that database whose name starts with this only registers a restored table's UUID in
+/// ClickHouse's memory. Its definition is discarded, because the next start would load the UUID
+/// twice.
+inline constexpr std::string_view kUuidReservationPrefix = "uuid_reservation_";
+
+/// The table's `.sql` file, and the flag of DETACH TABLE PERMANENTLY.
+inline constexpr std::string_view kDefinitionRef = kTableDefinitionRef;
+inline constexpr std::string_view kDetachedFlagRef = "table.sql.detached";
+
+struct ClickHouseRef {
+  /// Neither is escaped. `table` is empty for the definition of a database.
+  std::string database;
+  std::string table;
+  /// Stays the same through RENAME TABLE. A table that was restored under another name has a new
+  /// one, which differs from that in its definition.
+  std::string uuid;
+  /// The part was published from `tmp_replace_from_*`.
+  bool is_replacement = false;
+};
+
+/// Returns nullopt unless ClickHouse wrote the ref through a mount.
+std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
+                                                  const PartInfo& part);
+/// A TableIdParser.
+std::string parse_table_uuid(const PartHandle& part);
+
+/// The inverses of parse_clickhouse_ref(). Both names are escaped as in ClickHouse's file names.
+std::string make_pool_table_name(std::string_view database_file, std::string_view table_file);
+std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid,
+                                bool is_replacement);
+
+/// Percent-encodes every byte but ASCII letters, digits and "_", as ClickHouse does.
+std::string escape_file_name(std::string_view name);
+std::string unescape_file_name(std::string_view file_name);
+
+/// Every server has its own.
+bool is_system_database(std::string_view name);
+
+std::string derive_uuid(std::string_view seed);
+
+}  // namespace blobpool::clickhouse

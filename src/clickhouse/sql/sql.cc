@@ -1,0 +1,73 @@
+#include "clickhouse/sql/sql.h"
+
+#include <absl/strings/ascii.h>
+
+#include "base/errors.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr std::string_view kQuotes = "'`\"";
+constexpr std::string_view kOpeningBrackets = "([{";
+constexpr std::string_view kClosingBrackets = ")]}";
+
+std::string quote_text(std::string_view text, char quote) {
+  std::string quoted(1, quote);
+  for (const char character : text) {
+    if (character == quote || character == '\\' || !absl::ascii_isprint(character)) {
+      quoted += fmt::format("\\x{:02X}", static_cast<unsigned char>(character));
+    } else {
+      quoted += character;
+    }
+  }
+  return quoted + quote;
+}
+
+bool is_word_character(char character) {
+  return absl::ascii_isalnum(character) || character == '_';
+}
+
+/// Returns the end of the word, quoted text or single character at `offset`. It is past the end of
+/// `text` if a quote is not closed.
+std::size_t find_lexeme_end(std::string_view text, std::size_t offset) {
+  const char first = text[offset++];
+  if (kQuotes.contains(first)) {
+    while (offset < text.size() && text[offset] != first) offset += text[offset] == '\\' ? 2 : 1;
+    return offset + 1;
+  }
+  if (!is_word_character(first)) return offset;
+  while (offset < text.size() && is_word_character(text[offset])) ++offset;
+  return offset;
+}
+
+}  // namespace
+
+std::string quote_identifier(std::string_view name) { return quote_text(name, '`'); }
+
+std::string quote_string(std::string_view text) { return quote_text(text, '\''); }
+
+std::string format_as(const TableName& name) {
+  return quote_identifier(name.database) + "." + quote_identifier(name.table);
+}
+
+Result<std::vector<std::string_view>> split_tokens(std::string_view statement) {
+  std::vector<std::string_view> tokens;
+  std::ptrdiff_t depth = 0;
+  std::size_t token_offset = 0;
+  std::size_t offset = 0;
+  while (offset < statement.size() && depth >= 0) {
+    const char first = statement[offset];
+    if (depth == 0) token_offset = offset;
+    if (kOpeningBrackets.contains(first)) ++depth;
+    if (kClosingBrackets.contains(first)) --depth;
+    offset = find_lexeme_end(statement, offset);
+    if (depth == 0 && !absl::ascii_isspace(first)) {
+      tokens.push_back(statement.substr(token_offset, offset - token_offset));
+    }
+  }
+  if (depth == 0 && offset == statement.size()) return tokens;
+  return make_error(ErrorCode::invalid_argument, "the quote or bracket at offset={} is unbalanced",
+                    token_offset);
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,1 @@
+blobpool_add_module(mount_support blobpool_clickhouse blobpool_test_support)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/registration.h"
+#include "filesystem/file_system.h"
+#include "support/member_fixture.h"
+
+namespace blobpool::filesystem {
+
+using emulator::FaultKind;
+using testing::Files;
+
+/// Calls a FileSystem by paths, as a kernel without caches would.
+class MountedMember {
+ public:
+  explicit MountedMember(testing::MemberFixture::Process& member_process)
+      : process(member_process) {}
+
+  Task<FileResult<NodeStatus>> find_path(std::string path);
+  /// Succeeds if the directory exists.
+  Task<FileStatus> make_directories(std::string path);
+  /// Opens the file for writing, and creates it if it is absent.
+  Task<FileResult<NodeStatus>> create_file(std::string path);
+  Task<FileStatus> write_file(std::string path, std::string content, bool is_append = false);
+  Task<FileStatus> write_directory(std::string path, Files files);
+  Task<FileResult<std::string>> read_node(Inode inode);
+  Task<FileStatus> link_path(std::string source, std::string target);
+  Task<FileStatus> rename_path(std::string source, std::string target,
+                               RenameMode mode = RenameMode::replace);
+  Task<FileStatus> remove_path(std::string path);
+  Task<FileStatus> sync_path(std::string path);
+  /// Maps each path under `path` to its content. That of a directory is "/".
+  Task<FileResult<Files>> read_tree(std::string path);
+
+  testing::MemberFixture::Process& process;
+  std::unique_ptr<FileSystem> file_system;
+
+ private:
+  Task<FileResult<EntryName>> find_parent(std::string path);
+};
+
+struct FileSystemFixture : testing::MemberFixture {
+  using MemberFixture::MemberFixture;
+  FileSystemFixture(const FileSystemFixture&) = delete;
+  FileSystemFixture& operator=(const FileSystemFixture&) = delete;
+  ~FileSystemFixture();
+
+  /// Starts a member with a file system. A restart of a killed one need not wait for the lease.
+  MountedMember& start_mount(const std::string& name, std::vector<FollowRule> follow_rules = {});
+
+  /// Runs `call` as a task of the mount's process, so that a kill ends it.
+  static Future<FileStatus> start_call(MountedMember& mount, Task<FileStatus> call);
+  Files read_tree(MountedMember& mount, std::string path) {
+    return time.run(mount.read_tree(std::move(path))).value();
+  }
+  void collect_garbage(MountedMember& mount, int generation_count);
+
+  FileSystemOptions options{.spool_directory = ::testing::TempDir(),
+                            .policies = {clickhouse::make_policy_registration()},
+                            .parse_table_id = clickhouse::parse_table_uuid};
+
+ private:
+  std::list<MountedMember> mounts_;
+};
+
+std::string make_random_text(std::uint64_t seed, std::size_t size);
+
+}  // namespace blobpool::filesystem

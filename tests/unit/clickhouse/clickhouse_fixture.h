@@ -1,0 +1,91 @@
+#pragma once
+
+#include "clickhouse/disk/file_system_types.h"
+#include "mount_support/file_system_fixture.h"
+
+namespace blobpool::clickhouse {
+
+using emulator::FaultKind;
+using filesystem::FileSystemFixture;
+using filesystem::MountedMember;
+using filesystem::OpenMode;
+using filesystem::RenameMode;
+using testing::Files;
+
+inline constexpr std::string_view kDatabaseUuid = "aaaaaaaa-0000-4000-8000-000000000000";
+inline constexpr std::string_view kTableUuid = "bbbbbbbb-0000-4000-8000-000000000000";
+
+inline std::string make_store_path(std::string_view uuid, std::string_view name) {
+  return fmt::format(".clickhouse/store/{:.3}/{}{}{}", uuid, uuid, name.empty() ? "" : "/", name);
+}
+inline std::string make_table_path(std::string_view name) {
+  return make_store_path(kTableUuid, name);
+}
+inline std::string make_database_path(std::string_view name) {
+  return make_store_path(kDatabaseUuid, name);
+}
+
+inline std::string make_definition(std::string_view columns, std::string_view uuid = kTableUuid) {
+  return fmt::format("ATTACH TABLE _ UUID '{}'\n({})\nENGINE = MergeTree\n", uuid, columns);
+}
+
+/// A writer with ClickHouse's empty table `d.t`.
+struct ClickHouseFixture {
+  ClickHouseFixture() {
+    run(mount->make_directories(".clickhouse/metadata"));
+    run(mount->make_directories(make_database_path("")));
+    publish_file(".clickhouse/metadata/d.sql",
+                 fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", kDatabaseUuid));
+    run(mount->write_directory(make_table_path(""), {{"format_version.txt", "1"}}));
+    publish_file(make_database_path("t.sql"), make_definition("a"));
+  }
+
+  void run(Task<FileStatus> call) { ASSERT_EQ(fixture.time.run(std::move(call)), FileStatus()); }
+
+  void publish_file(const std::string& path, std::string text,
+                    RenameMode mode = RenameMode::no_replace) {
+    run(mount->write_file(path + ".tmp", std::move(text)));
+    run(mount->sync_path(path + ".tmp"));
+    run(mount->rename_path(path + ".tmp", path, mode));
+  }
+
+  void stage_part(const std::string& name, int row_count = 100) {
+    run(mount->write_directory(make_table_path(name), {{"checksums.txt", name},
+                                                       {"count.txt", std::to_string(row_count)}}));
+    run(mount->sync_path(make_table_path(name)));
+  }
+
+  void rename_part(const std::string& old_name, const std::string& name) {
+    run(mount->rename_path(make_table_path(old_name), make_table_path(name)));
+    run(mount->sync_path(make_table_path(name)));
+  }
+
+  /// Commits something else, as another thread may at any time.
+  void commit_other_change() {
+    run(mount->write_file("other", "x", /*is_append=*/true));
+    run(mount->sync_path("other"));
+  }
+
+  void load_table() {
+    const Inode version_file =
+        fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
+    ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+  }
+
+  void crash_and_restart() {
+    mount->process.kill();
+    mount = &fixture.start_mount("writer");
+  }
+
+  /// Without the two that every table has.
+  std::set<std::string> list_refs(const std::string& table = "d.t") {
+    std::set<std::string> names = fixture.list_part_names(mount->process, table);
+    EXPECT_EQ(names.erase("table.sql") + names.erase("format_version.txt"), 2);
+    return names;
+  }
+
+  FileSystemFixture fixture{PoolSettings()};
+  MountedMember* mount = &fixture.start_mount("writer");
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,263 @@
+// Replays the calls that ClickHouse makes, with a crash where its statements are not atomic.
+
+#include "clickhouse/disk/disk_layout.h"
+#include "clickhouse_fixture.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+struct ClickHousePolicyTest : ClickHouseFixture, ::testing::Test {};
+
+TEST_F(ClickHousePolicyTest, InsertIsDurableAtItsSyncAndItsRenameDoesNotWait) {
+  publish_file(make_table_path("mutation_7.txt"), "commands: DELETE WHERE a = 'DROP COLUMN'");
+  stage_part("tmp_insert_all_9_9_0");
+  stage_part("tmp_insert_all_10_10_0");
+  const TimePoint start_time = fixture.time.get_time();
+  rename_part("tmp_insert_all_9_9_0", "all_8_8_0");
+  EXPECT_EQ(fixture.time.get_time(), start_time);
+
+  crash_and_restart();
+
+  EXPECT_THAT(list_refs(), ElementsAre("all_8_8_0", "all_9_9_0", "mutation_7.txt"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_9_9_0")).at("checksums.txt"),
+            "tmp_insert_all_10_10_0");
+  EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")),
+            (Files{{"t.sql", make_definition("a")}}));
+}
+
+TEST_F(ClickHousePolicyTest, RemovedInsertDoesNotReturn) {
+  stage_part("tmp_insert_all_1_1_0");
+  stage_part("tmp_insert_all_2_2_0");
+  run(mount->remove_path(make_table_path("tmp_insert_all_1_1_0/checksums.txt")));
+  EXPECT_THAT(list_refs(), ElementsAre("tmp_insert_all_2_2_0"));
+  rename_part("tmp_insert_all_2_2_0", "delete_tmp_tmp_insert_all_2_2_0");
+  EXPECT_THAT(list_refs(), IsEmpty());
+}
+
+TEST_F(ClickHousePolicyTest, DeduplicationRecordIsCommittedWithItsPart) {
+  run(mount->make_directories(make_table_path("deduplication_logs")));
+  stage_part("tmp_insert_all_1_1_0");
+  run(mount->write_file(make_table_path("deduplication_logs/1.txt"), "1\tall_1_1_0\tblock\n"));
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "deduplication_logs/1.txt"));
+}
+
+TEST_F(ClickHousePolicyTest, ColumnRenameIsCommittedWithTheDefinition) {
+  publish_file(make_table_path("mutation_1.txt"), "commands: (RENAME COLUMN a TO b)\n");
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+
+  publish_file(make_database_path("t.sql"), make_definition("b"), RenameMode::exchange);
+  crash_and_restart();
+
+  EXPECT_THAT(list_refs(), ElementsAre("mutation_1.txt"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_database_path("")).at("t.sql"), make_definition("b"));
+}
+
+TEST_F(ClickHousePolicyTest, TableLoadRollsBackWhatAKilledEngineLeftIncomplete) {
+  const std::string log_path = make_table_path("deduplication_logs/1.txt");
+  run(mount->make_directories(make_table_path("deduplication_logs")));
+  stage_part("tmp_insert_all_1_1_0");
+  run(mount->write_file(log_path, "1\tall_1_1_0\tfirst\n"));
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  const Files expected = fixture.read_tree(*mount, make_table_path(""));
+  run(mount->write_file(log_path, "1\tall_2_2_0\tsecond\n", /*is_append=*/true));
+  publish_file(make_table_path("mutation_3.txt"), "commands: (DROP COLUMN a)\n");
+  fixture.time.run_for(1s);
+
+  load_table();
+
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")), expected);
+}
+
+TEST_F(ClickHousePolicyTest, PartsOfOneStatementAreOneTransaction) {
+  stage_part("tmp_empty_1_1_1_1");
+  stage_part("tmp_empty_2_2_2_1");
+  rename_part("tmp_empty_1_1_1_1", "1_1_1_1");
+  commit_other_change();
+  EXPECT_THAT(list_refs(), IsEmpty());
+  rename_part("tmp_empty_2_2_2_1", "2_2_2_1");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_1"));
+}
+
+TEST_F(ClickHousePolicyTest, CoveringPartIsNotDroppedBeforeThePartsThatItCovers) {
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  stage_part("tmp_empty_all_1_1_1", 0);
+  rename_part("tmp_empty_all_1_1_1", "all_1_1_1");
+  rename_part("all_1_1_1", "delete_tmp_all_1_1_1");
+  for (const char* suffix : {"/checksums.txt", "/count.txt", ""}) {
+    run(mount->remove_path(make_table_path("delete_tmp_all_1_1_1") + suffix));
+  }
+  fixture.time.run_for(60s);
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "all_1_1_1"));
+
+  rename_part("all_1_1_0", "delete_tmp_all_1_1_0");
+  fixture.time.run_for(1s);
+  EXPECT_THAT(list_refs(), IsEmpty());
+}
+
+TEST_F(ClickHousePolicyTest, LoadOfTableRemovesThePartsOfRemovedCoveringPart) {
+  for (const std::string name : {"all_1_1_0", "all_2_2_0"}) {
+    stage_part("tmp_insert_" + name);
+    rename_part("tmp_insert_" + name, name);
+  }
+  stage_part("tmp_empty_all_1_1_1", 0);
+  rename_part("tmp_empty_all_1_1_1", "all_1_1_1");
+  rename_part("all_1_1_1", "delete_tmp_all_1_1_1");
+  load_table();
+  fixture.time.run_for(1s);
+  EXPECT_THAT(list_refs(), ElementsAre("all_2_2_0"));
+}
+
+TEST_F(ClickHousePolicyTest, MutationIsDurableWithItsLastPart) {
+  for (const std::string name : {"all_1_1_0", "all_2_2_0", "all_1_2_1", "all_3_3_0"}) {
+    stage_part("tmp_merge_" + name);
+    rename_part("tmp_merge_" + name, name);
+  }
+  stage_part("tmp_empty_other_0_0_1", 0);
+  rename_part("tmp_empty_other_0_0_1", "other_0_0_1");
+  publish_file(make_table_path("mutation_4.txt"), "commands: DELETE WHERE 1");
+  stage_part("tmp_mut_all_1_2_1_4");
+  rename_part("tmp_mut_all_1_2_1_4", "all_1_2_1_4");
+  EXPECT_EQ(list_refs().size(), 6);
+  stage_part("tmp_clone_all_3_3_0_4");
+  rename_part("tmp_clone_all_3_3_0_4", "all_3_3_0_4");
+  EXPECT_EQ(list_refs().size(), 8);
+}
+
+TEST_F(ClickHousePolicyTest, PartIsAReplacementOnlyWhileItsCoveringPartMayFollow) {
+  const auto is_replacement = [&](const std::string& name) {
+    const auto part = fixture.time.run(mount->process.member->find_part("d.t", name, {}));
+    return parse_clickhouse_ref("d.t", part.value()).value().is_replacement;
+  };
+  const auto publish_replacement = [&](const std::string& name) {
+    stage_part("tmp_replace_from_" + name);
+    rename_part("tmp_replace_from_" + name, name);
+    EXPECT_TRUE(is_replacement(name));
+  };
+  publish_replacement("1_2_2_0");
+  stage_part("tmp_empty_1_0_1_9");
+  fixture.time.run_for(5s);
+  EXPECT_TRUE(is_replacement("1_2_2_0"));
+  rename_part("tmp_empty_1_0_1_9", "1_0_1_9");
+  EXPECT_FALSE(is_replacement("1_2_2_0"));
+
+  publish_replacement("1_3_3_0");
+  fixture.time.run_for(2s);
+  EXPECT_FALSE(is_replacement("1_3_3_0"));
+
+  publish_replacement("1_4_4_0");
+  crash_and_restart();
+  EXPECT_FALSE(is_replacement("1_4_4_0"));
+}
+
+TEST_F(ClickHousePolicyTest, OldWriterKeepsItsDatabaseAndItsPrivateTable) {
+  const MountedMember& successor = fixture.start_mount("successor", {{"writer"}});
+  ASSERT_TRUE(fixture.time.run(successor.process.member->promote("writer", "*")));
+  mount->file_system->refresh_access();
+
+  EXPECT_THAT(fixture.read_tree(*mount, make_database_path("")), IsEmpty());
+  publish_file(make_database_path("t.sql"),
+               make_definition("a", "b10b9001-0000-4000-8000-000000000001"));
+  commit_other_change();
+}
+
+TEST_F(ClickHousePolicyTest, NewInsertIsRefusedOnlyDuringAnOutage) {
+  const std::string path = make_table_path("tmp_insert_all_1_1_0");
+  fixture.bucket.add_fault({.duration = 40s});
+  for (const Duration delay : {8s, 30s}) {
+    fixture.time.run_for(delay);
+    EXPECT_EQ(fixture.time.run(mount->make_directories(path)), make_errno(EAGAIN));
+  }
+  fixture.time.run_for(5s);
+  run(mount->make_directories(path));
+}
+
+TEST_F(ClickHousePolicyTest, PoolTableFollowsRenamesAndTheDrop) {
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  run(mount->rename_path(make_database_path("t.sql"), make_database_path("a%20b.sql")));
+  run(mount->rename_path(".clickhouse/metadata/d.sql", ".clickhouse/metadata/e.sql"));
+  crash_and_restart();
+  EXPECT_THAT(list_refs("e.a b"), ElementsAre("all_1_1_0"));
+  EXPECT_EQ(fixture.get_status(mount->process).table_count, 2);
+
+  load_table();
+  run(mount->make_directories(".clickhouse/metadata_dropped"));
+  run(mount->rename_path(make_database_path("a%20b.sql"), ".clickhouse/metadata_dropped/x.sql"));
+  EXPECT_EQ(fixture.get_status(mount->process).table_count, 1);
+  run(mount->rename_path(".clickhouse/metadata_dropped/x.sql", make_database_path("t.sql")));
+  EXPECT_THAT(list_refs("e.t"), ElementsAre("all_1_1_0"));
+}
+
+TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
+  stage_part("tmp_insert_all_1_1_0");
+  Member& member = *mount->process.member;
+  ASSERT_TRUE(fixture.time.run(member.create_snapshot("s", "d.t", "")));
+  rename_part("tmp_insert_all_1_1_0", "all_5_5_0");
+  run(mount->rename_path(make_database_path("t.sql"), make_database_path("u.sql")));
+  ASSERT_TRUE(fixture.time.run(member.restore_snapshot("s", {})));
+  fixture.time.run_for(1s);
+  crash_and_restart();
+
+  const Files definitions = fixture.read_tree(*mount, make_database_path(""));
+  const std::string uuid = parse_definition_uuid(definitions.at("t.sql"));
+  EXPECT_EQ(definitions,
+            (Files{{"t.sql", make_definition("a", uuid)}, {"u.sql", make_definition("a")}}));
+  EXPECT_TRUE(fixture.read_tree(*mount, make_store_path(uuid, "")).contains("all_1_1_0"));
+  EXPECT_FALSE(fixture.read_tree(*mount, make_table_path("")).contains("all_1_1_0"));
+}
+
+TEST_F(ClickHousePolicyTest, PartsCannotChangeUntilClickHouseHasLoadedTheTable) {
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  fixture.time.run_for(1s);
+  crash_and_restart();
+
+  EXPECT_EQ(fixture.time.run(mount->make_directories(make_table_path("tmp_insert_all_1_1_0"))),
+            make_errno(EROFS));
+  EXPECT_EQ(fixture.time.run(mount->rename_path(make_table_path("all_1_1_0"),
+                                                make_table_path("delete_tmp_all_1_1_0"))),
+            make_errno(EROFS));
+  load_table();
+  stage_part("tmp_insert_all_2_2_0");
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "tmp_insert_all_2_2_0"));
+}
+
+TEST_F(ClickHousePolicyTest, LocalDefinitionsAreNotCommitted) {
+  const std::uint64_t part_count = fixture.get_status(mount->process).part_count;
+  publish_file(make_database_path("view.sql"),
+               make_definition("a", "b10b9001-0000-4000-8000-000000000001"));
+  publish_file(".clickhouse/metadata/system.sql", "ATTACH DATABASE _\n");
+  fixture.time.run_for(1s);
+  EXPECT_EQ(fixture.get_status(mount->process).part_count, part_count);
+}
+
+TEST_F(ClickHousePolicyTest, PromotedMemberGetsTheDefinitionAndRecoversInserts) {
+  MountedMember& successor = fixture.start_mount("successor", {{"writer", "d.t"}});
+  stage_part("tmp_insert_all_1_1_0");
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  std::exchange(mount, &successor)->process.kill();
+  fixture.time.run_for(40s);
+  ASSERT_FALSE(fixture.time.run(mount->find_path(".clickhouse/metadata/d.sql")));
+
+  ASSERT_TRUE(fixture.time.run(mount->process.member->promote("writer", "d.t")));
+  ASSERT_TRUE(fixture.time.run(mount->file_system->recover_tables()));
+
+  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0"));
+  const std::string uuid =
+      parse_definition_uuid(fixture.read_tree(*mount, ".clickhouse/metadata").at("d.sql"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_store_path(uuid, "")),
+            (Files{{"t.sql", make_definition("a")}}));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
