@@ -1,6 +1,6 @@
 """Compares ClickHouse on the pool with ClickHouse directly on the emulator, with its `s3` profile.
 
-Verifies every table's rows, and prints one line per scenario and side.
+Verifies every table's rows, and prints one line per scenario and variant.
 """
 
 import argparse
@@ -25,8 +25,8 @@ def main() -> None:
             Cluster(Path(directory), latency="s3") as cluster,
             Fleet(cluster) as fleet,
         ):
-            for side, report in SCENARIOS[name](fleet, options.scale).items():
-                print_report(f"{name} {side}", report)
+            for variant, report in SCENARIOS[name](fleet, options.scale).items():
+                print_report(f"{name} {variant}", report)
 
 
 if __name__ == "__main__":

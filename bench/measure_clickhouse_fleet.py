@@ -17,7 +17,7 @@ import psutil
 from data_path.measurement import Report
 from database import phases
 from database.reports import print_report
-from database.sides import configure_direct_storage, suspend_latency, time_call
+from database.storage_variants import configure_direct_storage, suspend_latency, time_call
 from database.traffic import Traffic
 
 from harness import Cluster, EmulatorControl, ServerProcess, map_in_parallel

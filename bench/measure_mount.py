@@ -10,7 +10,7 @@ from pathlib import Path
 from data_path.measurement import Report, get_peak_memory_mib
 from database.reports import print_report
 from database.shapes import Shape
-from database.sides import time_call
+from database.storage_variants import time_call
 
 from harness import BLOB_PREFIX, Cluster, map_in_parallel
 from harness.clickhouse_fleet import Fleet

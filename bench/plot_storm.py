@@ -5,7 +5,7 @@ from pathlib import Path
 
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from recovery.storms import AFTERMATH_SECONDS, BASELINE_SECONDS, STORM_SECONDS
+from recovery.storms import BASELINE_SECONDS, POST_FAULT_SECONDS, STORM_SECONDS
 from recovery.timeline import TIMELINE_FILE_NAME, Timeline
 
 REQUEST_CLASSES = ("renewal", "metadata", "read", "upload")
@@ -13,7 +13,7 @@ ROW_LABELS = ("attempted requests/s", "smallest lease\nmargin (s)", "live member
 
 
 def plot_timeline(timeline: Timeline, requests: Axes, margins: Axes, members: Axes) -> None:
-    starts = range(-BASELINE_SECONDS, STORM_SECONDS + AFTERMATH_SECONDS)
+    starts = range(-BASELINE_SECONDS, STORM_SECONDS + POST_FAULT_SECONDS)
     intervals = [timeline.select_interval(start, start + 1) for start in starts]
     rates = [[one.get_rate(f"{name}_count") for one in intervals] for name in REQUEST_CLASSES]
     requests.stackplot(starts, rates, labels=REQUEST_CLASSES, step="post")

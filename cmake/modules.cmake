@@ -56,10 +56,10 @@ function(blobpool_add_unit_test name)
                        DISCOVERY_TIMEOUT 120)
 endfunction()
 
-# Adds the code generated from the current directory's .proto files to `target`. Include it by its
+# Adds the code generated from the .proto files under this directory to `target`. Include it by its
 # path under src/, as in "format/log.pb.h".
 function(blobpool_add_protos target)
-  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE protos CONFIGURE_DEPENDS *.proto)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${output_directory})
   foreach(proto ${protos})

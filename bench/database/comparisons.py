@@ -1,4 +1,4 @@
-"""Each scenario measures one figure on several sides, which take turns on one emulator."""
+"""Each scenario measures one figure on several variants, which take turns on one emulator."""
 
 import functools
 import random
@@ -10,60 +10,67 @@ from collections.abc import Callable
 from data_path.measurement import Report, run_closed_loop, summarize_latencies
 
 from database.shapes import SHAPES, Shape
-from database.sides import Side, start_sides, suspend_latency, time_call
+from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call
 from harness import BUCKET, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouse, format_s3_settings
 from harness.clickhouse_fleet import Fleet, Server
 from harness.s3_endpoint import S3Endpoint
 
 Reports = dict[str, Report]
-"""By side."""
+"""By variant."""
 
 # Long enough for the requests that follow an acknowledgement, which count towards its insert.
 SETTLING_SECONDS = 0.5
-WRITABLE_SIDES = ("pool", "s3", "s3_plain_rewritable")
+WRITABLE_VARIANTS = ("pool", "s3", "s3_plain_rewritable")
 
 
 def measure_inserts(fleet: Fleet, scale: float, shape: Shape, insert_count: int) -> Reports:
     insert_count = round(insert_count * scale)
     latencies = defaultdict(list)
-    with start_sides(fleet, *WRITABLE_SIDES) as sides:
-        for side in sides:
-            shape.create_table(side.server, "d.t")
-            side.server.run_query("SYSTEM STOP MERGES d.t")
+    with start_variants(fleet, *WRITABLE_VARIANTS) as variants:
+        for variant in variants:
+            shape.create_table(variant.server, "d.t")
+            variant.server.run_query("SYSTEM STOP MERGES d.t")
             # The first insert also opens the connections.
-            shape.insert_rows(side.server, "d.t", 0)
+            shape.insert_rows(variant.server, "d.t", 0)
         time.sleep(SETTLING_SECONDS)
-        initial_counts = {side.name: side.count_requests("PUT") for side in sides}
+        initial_counts = {variant.name: variant.count_requests("PUT") for variant in variants}
         for index in range(1, insert_count + 1):
-            for side in sides:
-                seconds = time_call(shape.insert_rows, side.server, "d.t", index * shape.row_count)
-                latencies[side.name].append(seconds)
+            for variant in variants:
+                seconds = time_call(
+                    shape.insert_rows, variant.server, "d.t", index * shape.row_count
+                )
+                latencies[variant.name].append(seconds)
         reports = {
-            side.name: summarize_latencies(latencies[side.name])
-            | {"put_count": (side.count_requests("PUT") - initial_counts[side.name]) / insert_count}
-            for side in sides
+            variant.name: summarize_latencies(latencies[variant.name])
+            | {
+                "put_count": (variant.count_requests("PUT") - initial_counts[variant.name])
+                / insert_count
+            }
+            for variant in variants
         }
-        map_in_parallel(lambda side: shape.verify_rows(side.server, "d.t", insert_count + 1), sides)
+        map_in_parallel(
+            lambda variant: shape.verify_rows(variant.server, "d.t", insert_count + 1), variants
+        )
     return reports
 
 
 def measure_concurrent_inserts(fleet: Fleet, scale: float) -> Reports:
     shape, client_count = SHAPES["44kb"], 16
 
-    def measure_side(side: Side) -> Report:
-        insert_count = round((64 if side.name == "s3_plain_rewritable" else 1000) * scale)
-        shape.create_table(side.server, "d.t")
+    def measure_variant(variant: StorageVariant) -> Report:
+        insert_count = round((64 if variant.name == "s3_plain_rewritable" else 1000) * scale)
+        shape.create_table(variant.server, "d.t")
 
         def insert_rows(index: int) -> None:
-            shape.insert_rows(side.server, "d.t", index * shape.row_count)
+            shape.insert_rows(variant.server, "d.t", index * shape.row_count)
 
         seconds = time_call(run_closed_loop, insert_rows, insert_count, client_count)
-        shape.verify_rows(side.server, "d.t", insert_count)
+        shape.verify_rows(variant.server, "d.t", insert_count)
         return {"inserts_per_second": insert_count / seconds}
 
-    with start_sides(fleet, *WRITABLE_SIDES) as sides:
-        return {side.name: measure_side(side) for side in sides}
+    with start_variants(fleet, *WRITABLE_VARIANTS) as variants:
+        return {variant.name: measure_variant(variant) for variant in variants}
 
 
 def measure_queries(fleet: Fleet, scale: float) -> Reports:
@@ -77,27 +84,31 @@ def measure_queries(fleet: Fleet, scale: float) -> Reports:
     }
     samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
 
-    def fill_table(side: Side) -> None:
-        shape.create_table(side.server, "d.t", "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1")
+    def fill_table(variant: StorageVariant) -> None:
+        shape.create_table(
+            variant.server, "d.t", "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1"
+        )
         for index in range(part_count):
-            shape.insert_rows(side.server, "d.t", index * shape.row_count)
+            shape.insert_rows(variant.server, "d.t", index * shape.row_count)
 
-    with start_sides(fleet, "pool", "s3", "s3_cached", "local") as sides:
-        map_in_parallel(fill_table, sides)
+    with start_variants(fleet, "pool", "s3", "s3_cached", "local") as variants:
+        map_in_parallel(fill_table, variants)
         for name, query in [*queries.items()] * max(1, round(3 * scale)):
-            expected = sides[-1].server.run_query(query)
-            for side in sides:
-                side.clear_caches()
-                side.server.run_query("SELECT sum(number) FROM numbers(10)")
-                for temperature in ["cold"] + ["warm"] * (1 if side.name == "s3" else 9):
+            expected = variants[-1].server.run_query(query)
+            for variant in variants:
+                variant.clear_caches()
+                variant.server.run_query("SELECT sum(number) FROM numbers(10)")
+                for temperature in ["cold"] + ["warm"] * (1 if variant.name == "s3" else 9):
                     start_time = time.monotonic()
-                    if side.server.run_query(query) != expected:
-                        raise AssertionError(f"side={side.name} answered query={name} wrongly")
+                    if variant.server.run_query(query) != expected:
+                        raise AssertionError(
+                            f"variant={variant.name} answered query={name} wrongly"
+                        )
                     milliseconds = 1e3 * (time.monotonic() - start_time)
-                    samples[side.name][f"{temperature}_{name}_ms"].append(milliseconds)
+                    samples[variant.name][f"{temperature}_{name}_ms"].append(milliseconds)
     return {
-        side: {figure: statistics.median(values) for figure, values in figures.items()}
-        for side, figures in samples.items()
+        variant: {figure: statistics.median(values) for figure, values in figures.items()}
+        for variant, figures in samples.items()
     }
 
 
@@ -144,33 +155,37 @@ def measure_startup(fleet: Fleet, scale: float) -> Reports:
     query = "SELECT sum(total_rows) FROM system.tables WHERE database = 'd'"
     row_count = table_count * part_count * shape.row_count
 
-    def fill_table(side: Side, index: int) -> None:
+    def fill_table(variant: StorageVariant, index: int) -> None:
         table = f"d.t{index}"
-        shape.create_table(side.server, table, "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1")
+        shape.create_table(
+            variant.server, table, "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1"
+        )
         for part_index in range(index * part_count, (index + 1) * part_count):
-            shape.insert_rows(side.server, table, part_index * shape.row_count)
+            shape.insert_rows(variant.server, table, part_index * shape.row_count)
 
-    def fill_tables(side: Side) -> None:
-        map_in_parallel(functools.partial(fill_table, side), range(table_count), thread_count=64)
+    def fill_tables(variant: StorageVariant) -> None:
+        map_in_parallel(functools.partial(fill_table, variant), range(table_count), thread_count=64)
 
-    def measure_side(side: Side) -> Report:
-        server = side.server
+    def measure_variant(variant: StorageVariant) -> Report:
+        server = variant.server
         if isinstance(server, Server):
             server.stop_with_member()
             server.member.erase_disk()
             server.erase_disk()
         server.kill()
-        initial_count, start_time = side.count_requests("GET"), time.monotonic()
+        initial_count, start_time = variant.count_requests("GET"), time.monotonic()
         (server.restart_with_member if isinstance(server, Server) else server.restart)()
         wait_until(lambda: server.fetch_value(query) == row_count, "every table is loaded")
         seconds = time.monotonic() - start_time
-        return {"seconds": seconds, "get_count": side.count_requests("GET") - initial_count}
+        return {"seconds": seconds, "get_count": variant.count_requests("GET") - initial_count}
 
-    with start_sides(fleet, *WRITABLE_SIDES) as sides:
+    with start_variants(fleet, *WRITABLE_VARIANTS) as variants:
         with suspend_latency(fleet.cluster.emulator):
-            map_in_parallel(fill_tables, sides)
-        reader = Side("pool_reader", fleet.create_server("pool_reader", follow=["pool"]), fleet)
-        return {side.name: measure_side(side) for side in [*sides, reader]}
+            map_in_parallel(fill_tables, variants)
+        reader = StorageVariant(
+            "pool_reader", fleet.create_server("pool_reader", follow=["pool"]), fleet
+        )
+        return {variant.name: measure_variant(variant) for variant in [*variants, reader]}
 
 
 SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {

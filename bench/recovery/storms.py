@@ -15,7 +15,7 @@ from recovery.timeline import TIMELINE_FILE_NAME, Timeline, record_timeline
 WARM_UP_SECONDS = 5
 BASELINE_SECONDS = 10
 STORM_SECONDS = 40
-AFTERMATH_SECONDS = 10
+POST_FAULT_SECONDS = 10
 
 Storm = Callable[[Fleet], AbstractContextManager[None]]
 
@@ -33,7 +33,7 @@ def restart_some_members(fleet: Fleet) -> None:
 def summarize_timeline(timeline: Timeline) -> Report:
     storm = timeline.select_interval(0, STORM_SECONDS)
     normal = timeline.select_interval(-BASELINE_SECONDS, 0)
-    recovery = timeline.select_interval(STORM_SECONDS, STORM_SECONDS + AFTERMATH_SECONDS)
+    recovery = timeline.select_interval(STORM_SECONDS, STORM_SECONDS + POST_FAULT_SECONDS)
     storm_seconds = [timeline.select_interval(start, start + 1) for start in range(STORM_SECONDS)]
     return {
         "normal_mb_per_second": normal.get_rate("written_bytes") / 1e6,
@@ -60,7 +60,7 @@ def measure_storm(
                         restart_some_members(fleet)
                     sleep_until(start_time + STORM_SECONDS)
                 report |= fleet.measure_recovery()
-                sleep_until(start_time + STORM_SECONDS + AFTERMATH_SECONDS)
+                sleep_until(start_time + STORM_SECONDS + POST_FAULT_SECONDS)
         timeline.save(directory / TIMELINE_FILE_NAME)
         return report | summarize_timeline(timeline) | fleet.summarize_health()
 

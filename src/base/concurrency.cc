@@ -73,7 +73,7 @@ void Semaphore::Permit::merge(Permit other) {
 }
 
 std::optional<Semaphore::Permit> Semaphore::try_acquire(std::uint64_t units) {
-  if (!waiters_.empty() || !has_room(units)) return std::nullopt;
+  if (!waiters_.empty() || !has_capacity(units)) return std::nullopt;
   return Permit(*this, units);
 }
 
@@ -95,7 +95,7 @@ Task<std::optional<Semaphore::Permit>> Semaphore::acquire(std::uint64_t units, T
 // If each waiter woke its successor instead, only one would be served per pass through the
 // executor's queue, which is longest when the most are waiting.
 void Semaphore::serve_waiters() {
-  while (!waiters_.empty() && has_room(waiters_.front()->units)) {
+  while (!waiters_.empty() && has_capacity(waiters_.front()->units)) {
     Waiter& waiter = *waiters_.front();
     waiters_.pop_front();
     waiter.permit = Permit(*this, waiter.units);

@@ -89,7 +89,7 @@ class Semaphore {
  private:
   struct Waiter;
 
-  [[nodiscard]] bool has_room(std::uint64_t units) const {
+  [[nodiscard]] bool has_capacity(std::uint64_t units) const {
     return used_units_ == 0 || used_units_ + units <= capacity_;
   }
   void serve_waiters();

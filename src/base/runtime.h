@@ -14,10 +14,24 @@
 #include "base/clock.h"
 #include "base/errors.h"
 #include "base/random.h"
-#include "base/safety_rule.h"
 #include "blobpool/task.h"
 
 namespace blobpool {
+
+enum class SafetyRule : std::uint8_t;
+
+/// Only the simulator compiles the source files that name a rule with BLOBPOOL_SAFETY_SWITCHES. The
+/// programs and libraries contain neither a switch nor the code behind it.
+#ifdef BLOBPOOL_SAFETY_SWITCHES
+constexpr bool kHasSafetySwitches = true;
+#else
+constexpr bool kHasSafetySwitches = false;
+#endif
+
+namespace simulation {
+/// Defined by the simulator.
+SafetyRule get_disabled_rule();
+}  // namespace simulation
 
 /// Thrown by every wait of a stopped Runtime, so that its tasks unwind. Only the code that starts
 /// a task catches it.

@@ -52,17 +52,4 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
 )
 // clang-format on
 
-/// Only the simulator compiles the source files that name a rule with BLOBPOOL_SAFETY_SWITCHES. The
-/// programs and libraries contain neither a switch nor the code behind it.
-#ifdef BLOBPOOL_SAFETY_SWITCHES
-constexpr bool kHasSafetySwitches = true;
-#else
-constexpr bool kHasSafetySwitches = false;
-#endif
-
-namespace simulation {
-/// Defined by the simulator.
-SafetyRule get_disabled_rule();
-}  // namespace simulation
-
 }  // namespace blobpool

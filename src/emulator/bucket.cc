@@ -116,7 +116,7 @@ std::shared_ptr<const StoredObject> Bucket::look_up_key(std::string_view key) co
 Status Bucket::evaluate_condition(std::string_view key, const s3::WriteCondition& condition) const {
   if (options_.is_ignoring_conditions || !condition.is_present()) return {};
   const std::shared_ptr<const StoredObject> current = look_up_key(key);
-  return condition.evaluate(current ? &current->info : nullptr);
+  return condition.evaluate_condition(current ? &current->info : nullptr);
 }
 
 bool Bucket::erase_key(const std::string& key, std::shared_ptr<const StoredObject>& erased) {

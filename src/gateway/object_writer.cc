@@ -26,7 +26,7 @@ Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
     }
     ASSIGN_OR_RETURN(info, s3::describe_object(*current));
   }
-  RETURN_IF_ERROR(condition.evaluate(info ? &*info : nullptr));
+  RETURN_IF_ERROR(condition.evaluate_condition(info ? &*info : nullptr));
   if (ticket.try_apply()) return {};
   return make_error(ErrorCode::conflict, "a later write to the key has overtaken this one");
 }

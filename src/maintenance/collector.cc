@@ -81,7 +81,8 @@ class PoolCollector final : public Collector {
     const auto get_generation = [this] {
       return shared_.get_cached()->collector.index().generation();
     };
-    co_await shared_.get_changed().wait_until([&] { return get_generation() > generation; });
+    co_await shared_.get_change_condition().wait_until(
+        [&] { return get_generation() > generation; });
     co_return get_generation();
   }
 
@@ -95,10 +96,10 @@ class PoolCollector final : public Collector {
     co_return co_await gc::select_sparse_blobs(store, shared_.get_cached()->collector);
   }
 
-  Task<> resign(TimePoint deadline) override {
-    leader_.resign();
-    co_await shared_.get_changed().wait_until([&] { return !leader_.is_stepping_down(); },
-                                              deadline);
+  Task<> resign_leadership(TimePoint deadline) override {
+    leader_.resign_leadership();
+    co_await shared_.get_change_condition().wait_until([&] { return !leader_.is_stepping_down(); },
+                                                       deadline);
   }
 
  private:

@@ -34,7 +34,7 @@ class Collector : public Maintenance {
   /// Returns the blobs to repack: see gc/index/sparse_blobs.h.
   virtual Task<Result<gc::SparseBlobs>> select_sparse_blobs() = 0;
   /// Stops competing for the collector's lease, and hands it over if this process holds it.
-  virtual Task<> resign(TimePoint deadline) = 0;
+  virtual Task<> resign_leadership(TimePoint deadline) = 0;
 };
 
 }  // namespace blobpool

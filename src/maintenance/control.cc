@@ -22,7 +22,7 @@ std::unexpected<Error> make_paused_error() {
 /// Returns after a change of the cached state, or after reading the state.
 Task<Status> poll_state(SharedState& shared) {
   const TimePoint poll_time = shared.get_pool().get_runtime().get_time() + kPollInterval;
-  if (!co_await shared.get_changed().wait(poll_time))
+  if (!co_await shared.get_change_condition().wait(poll_time))
     CO_RETURN_IF_ERROR(co_await shared.read_state());
   co_return Status();
 }
@@ -162,7 +162,7 @@ Task<Result<CollectionResult>> request_collection(SharedState& shared, Leader& l
   Result<CollectionResult> result =
       co_await wait_for_rounds(shared, leader, awaited, std::move(options.observe_progress));
   // The process may exit next, and should leave the lease free.
-  co_await shared.get_changed().wait_until(
+  co_await shared.get_change_condition().wait_until(
       [&] { return !leader.is_stepping_down(); },
       shared.get_pool().get_runtime().get_time() + shared.get_pool().get_config().lease_ttl / 2);
   co_return result;

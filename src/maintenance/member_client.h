@@ -5,7 +5,7 @@
 
 #include "gc/round/head_set.h"
 #include "maintenance/member_requests.pb.h"
-#include "replication/peer_messages.h"
+#include "replication/peer/peer_messages.h"
 
 namespace blobpool {
 

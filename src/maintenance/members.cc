@@ -117,8 +117,9 @@ Task<Status> retire_member(Job& job, Registration registration, bool is_dry_run,
   }
   if (is_dry_run) co_return Status();
   const auto prepare_retirement =
-      [&](const Head& judged) -> Task<Result<std::optional<Transaction>>> {
-    CO_RETURN_IF_ERROR(co_await preserve_handovers(pool, judged, make_request_options(pool)));
+      [&](const Head& resolved_head) -> Task<Result<std::optional<Transaction>>> {
+    CO_RETURN_IF_ERROR(
+        co_await preserve_handovers(pool, resolved_head, make_request_options(pool)));
     co_return std::nullopt;
   };
   co_return co_await fence_head(pool, *current, HeadState::retired, generation,

@@ -82,7 +82,7 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
   ChangeList changes;
   const auto has_new_batches = [&] { return !lease.is_valid() || state.sequence > sequence; };
   while (changes.transactions.empty() &&
-         co_await memory.get_changed().wait_until(has_new_batches, deadline)) {
+         co_await memory.get_change_condition().wait_until(has_new_batches, deadline)) {
     CO_RETURN_IF_ERROR(lease.check_validity());
     CO_ASSIGN_OR_RETURN(const auto batches, co_await read_next_batches(services, lease, sequence));
     for (const Bytes& encoded : batches) {

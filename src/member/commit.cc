@@ -2,13 +2,14 @@
 
 #include <map>
 
+#include "base/safety_rule.h"
 #include "blobpool/names.h"
 #include "member/catalog.h"
 #include "member/conflicts.h"
 #include "member/idempotency.h"
 #include "member/part_writer.h"
 #include "member/position.h"
-#include "replication/relink_prover.h"
+#include "replication/proof/relink_prover.h"
 
 namespace blobpool {
 namespace {
@@ -250,7 +251,7 @@ void publish_parts(const CommitServices& services, std::vector<UploadedPart> par
     return;
   }
   services.runtime.spawn([&memory, is_uploaded, publish = std::move(publish)]() -> Task<> {
-    co_await memory.get_changed().wait_until(is_uploaded);
+    co_await memory.get_change_condition().wait_until(is_uploaded);
     publish();
   });
 }

@@ -2,7 +2,7 @@
 
 #include "blobpool/member.h"
 #include "refs/state/layered_refs.h"
-#include "replication/table_writers.h"
+#include "replication/follow/table_writers.h"
 
 // A name is conflicted if live origins have given it different content. The ref of an origin that
 // has been dropped from the pool counts only while no live origin has the name.

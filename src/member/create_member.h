@@ -8,7 +8,7 @@
 #include "blobpool/member.h"
 #include "gc/tuning.h"
 #include "refs/limits.h"
-#include "replication/peer_transport.h"
+#include "replication/peer/peer_transport.h"
 #include "store/object_store.h"
 
 namespace blobpool {

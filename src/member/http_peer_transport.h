@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "http/client.h"
-#include "replication/peer_transport.h"
+#include "replication/peer/peer_transport.h"
 
 namespace blobpool {
 

@@ -314,7 +314,7 @@ Task<Status> MemberCore::release(Duration timeout) {
     Status status;
     if (services_) {
       status = co_await services_->own_namespace.release(deadline);
-      co_await services_->collector->resign(deadline);
+      co_await services_->collector->resign_leadership(deadline);
     }
     runtime_.stop();
     co_return status;

@@ -3,7 +3,7 @@
 #include "maintenance/member_client.h"
 #include "member/command_store.h"
 #include "member/http_peer_transport.h"
-#include "replication/batch_status.h"
+#include "replication/peer/batch_status.h"
 
 namespace blobpool {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "format/manifest.h"
 #include "refs/commit/transaction_builder.h"
-#include "replication/table_writers.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool {
 

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "blobpool/member.h"
-#include "replication/peer_channel.h"
+#include "replication/peer/peer_channel.h"
 
 namespace blobpool {
 

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
-#include "replication/position_tracker.h"
+#include "replication/follow/position_tracker.h"
 
 namespace blobpool {
 

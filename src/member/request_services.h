@@ -1,7 +1,7 @@
 #pragma once
 
 #include "blobs/blob_store.h"
-#include "replication/follower.h"
+#include "replication/follow/follower.h"
 
 // The modules that each kind of request may use, on the runtime's executor. A member has one object
 // of the last type, whose address identifies it.

@@ -2,9 +2,9 @@
 
 #include "member/feed/part_tracker.h"
 #include "member/maintenance/member_maintenance.h"
-#include "replication/batch_status.h"
-#include "replication/proof_server.h"
-#include "replication/succession.h"
+#include "replication/handover/succession.h"
+#include "replication/peer/batch_status.h"
+#include "replication/proof/proof_server.h"
 
 namespace blobpool {
 namespace {

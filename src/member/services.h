@@ -7,12 +7,12 @@
 #include "member/create_member.h"
 #include "member/request_services.h"
 #include "refs/namespace.h"
-#include "replication/follower.h"
-#include "replication/peer_chunk_locator.h"
-#include "replication/position_tracker.h"
-#include "replication/promoter.h"
-#include "replication/relink_prover.h"
-#include "replication/rollback_recovery.h"
+#include "replication/follow/follower.h"
+#include "replication/follow/position_tracker.h"
+#include "replication/follow/rollback_recovery.h"
+#include "replication/handover/promoter.h"
+#include "replication/peer/peer_chunk_locator.h"
+#include "replication/proof/relink_prover.h"
 
 namespace blobpool {
 

@@ -7,6 +7,7 @@
 #include "base/concurrency.h"
 #include "base/errors.h"
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "refs/head/verdict.h"
 #include "refs/head/void_snapshot.h"
 #include "refs/state/table_ranges.h"
@@ -74,8 +75,8 @@ BatchStatus Namespace::get_batch_status(const BatchId& batch) const {
 }
 
 void Namespace::describe_status(MemberStatus& status) const {
-  const bool has_lapsed_just_now = commit_queue_ && !get_commit_queue() && !release_deadline_;
-  status.lease_lapse_count = lapse_count_ + (has_lapsed_just_now ? 1 : 0);
+  const bool has_uncounted_expiry = commit_queue_ && !get_commit_queue() && !release_deadline_;
+  status.lease_lapse_count = lapse_count_ + (has_uncounted_expiry ? 1 : 0);
   if (is_live()) {
     status.state = MemberState::live;
   } else if (is_standby_) {
@@ -115,8 +116,8 @@ Task<Status> Namespace::release(TimePoint deadline) {
     // The other half of the time is for the write that releases the lease.
     if (commit_queue_) commit_queue_->begin_drain(deadline - (deadline - runtime_.get_time()) / 2);
   }
-  if (co_await memory_.get_changed().wait_until([&] { return release_status_.has_value(); },
-                                                deadline)) {
+  if (co_await memory_.get_change_condition().wait_until(
+          [&] { return release_status_.has_value(); }, deadline)) {
     co_return release_status_.value();
   }
   co_return make_error(ErrorCode::storage_unavailable, "the release of member={} timed out", name_);
@@ -128,7 +129,7 @@ Task<> Namespace::run_mount_loop() {
     const Result<std::shared_ptr<Lease>> lease = co_await try_mount();
     mount_error_ = lease ? std::nullopt : std::optional(lease.error());
     has_failed_ = has_failed_ || has_error(lease, ErrorCode::unsupported);
-    memory_.get_changed().notify_all();
+    memory_.get_change_condition().notify_all();
     if (!lease) {
       log_event(lease.error().is_transient() ? LogLevel::warning : LogLevel::error, "mount_failed",
                 "member={}: {}", name_, lease.error());
@@ -142,7 +143,7 @@ Task<> Namespace::run_mount_loop() {
   }
   standby_head_.reset();
   if (!release_status_) release_status_ = Status();
-  memory_.get_changed().notify_all();
+  memory_.get_change_condition().notify_all();
 }
 
 Task<> Namespace::poll_pool_state() {
@@ -157,7 +158,7 @@ Task<> Namespace::poll_pool_state() {
       }
     }
     if (commit_queue_) commit_queue_->notify_work();
-    memory_.get_changed().notify_all();
+    memory_.get_change_condition().notify_all();
   }
 }
 
@@ -169,7 +170,8 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
     has_failed_ = true;
     co_return make_error(ErrorCode::conflict, "member={} was dropped from the pool", name_);
   }
-  if (promise_grantor_.claim_succession(current.head, holder_.instance_id, runtime_.get_time()) ||
+  if (successor_lease_grantor_.claim_succession(current.head, holder_.instance_id,
+                                                runtime_.get_time()) ||
       has_holder_stopped(current.head)) {
     current.may_be_served = false;
   }
@@ -184,7 +186,7 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
         (mount_error_ && !mount_error_->is_transient())) {
       CO_RETURN_IF_ERROR(co_await pool_.read_state(options));
     }
-    CO_ASSIGN_OR_RETURN(head, co_await judge_head(pool_, current, options));
+    CO_ASSIGN_OR_RETURN(head, co_await resolve_batch_outcome(pool_, current, options));
   }
   generation_ = std::max(head.generation, pool_.get_cached_state()->generation);
   CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(head, generation_));
@@ -266,11 +268,11 @@ Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
   has_caught_up_ = false;
   commit_queue_ = std::make_shared<CommitQueue>(pool_, memory_, lease, limits_, statistics_);
   if (release_deadline_) commit_queue_->begin_drain(runtime_.get_time());
-  memory_.get_changed().notify_all();
+  memory_.get_change_condition().notify_all();
   const Status status = co_await commit_queue_->run();
   commit_queue_.reset();
   generation_ = lease->get_head().generation;
-  memory_.get_changed().notify_all();
+  memory_.get_change_condition().notify_all();
   if (status) {
     release_status_ = co_await lease->release(release_deadline_.value(),
                                               was_drained_ && memory_.get_relinks().is_empty());

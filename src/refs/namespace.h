@@ -6,7 +6,7 @@
 
 #include "blobpool/member.h"
 #include "refs/commit/commit_queue.h"
-#include "refs/head/promise_grantor.h"
+#include "refs/head/successor_lease_grantor.h"
 #include "refs/state/namespace_memory.h"
 
 namespace blobpool {
@@ -39,7 +39,7 @@ class Namespace {
   /// The head with which this process, as a standby, has last brought its memory up to date. Null
   /// unless it is a standby.
   [[nodiscard]] std::shared_ptr<const Head> get_standby_head() const { return standby_head_; }
-  PromiseGrantor& get_promise_grantor() { return promise_grantor_; }
+  SuccessorLeaseGrantor& get_successor_lease_grantor() { return successor_lease_grantor_; }
 
   /// Returns the commit queue of the current epoch, or nullptr if there is no valid lease. The
   /// memory may be read only while there is one.
@@ -86,7 +86,7 @@ class Namespace {
   NamespaceId unregistered_id_;
   /// Of the newest epoch that this process has mounted.
   std::shared_ptr<const Lease> newest_lease_;
-  PromiseGrantor promise_grantor_;
+  SuccessorLeaseGrantor successor_lease_grantor_;
   std::shared_ptr<const Head> standby_head_;
   std::shared_ptr<CommitQueue> commit_queue_;
   std::uint64_t epoch_ = 0;

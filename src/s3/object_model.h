@@ -48,7 +48,7 @@ struct WriteCondition {
   [[nodiscard]] bool is_present() const { return if_absent || if_match.has_value(); }
 
   /// `current` is null for an absent key. As on Amazon S3, If-Match then fails with `not_found`.
-  [[nodiscard]] Status evaluate(const ObjectInfo* current) const {
+  [[nodiscard]] Status evaluate_condition(const ObjectInfo* current) const {
     if (if_absent && current != nullptr) {
       return make_error(ErrorCode::precondition_failed, "If-None-Match: the key exists");
     }

@@ -8,7 +8,7 @@
 #include "format/manifest.h"
 #include "format/pool.h"
 #include "fuzzer.h"
-#include "replication/chunk_lookup_messages.h"
+#include "replication/peer/chunk_lookup_messages.h"
 
 namespace blobpool {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "base/concurrency.h"
 #include "blobpool/member.h"
-#include "replication/peer_transport.h"
+#include "replication/peer/peer_transport.h"
 #include "simulation/model/pool_history.h"
 #include "simulation/recorder.h"
 

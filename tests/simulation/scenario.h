@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/safety_rule.h"
 #include "emulator/simulated_bucket.h"
 #include "member/create_member.h"
 

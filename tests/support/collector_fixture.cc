@@ -1,7 +1,7 @@
 #include "support/collector_fixture.h"
 
 #include "base/log.h"
-#include "replication/batch_status.h"
+#include "replication/peer/batch_status.h"
 #include "store/scheduler/request_scheduler.h"
 #include "support/collector_tuning.h"
 #include "support/log_limits.h"

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/safety_rule.h"
+
 namespace blobpool {
 namespace {
 

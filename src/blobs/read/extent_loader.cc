@@ -1,5 +1,7 @@
 #include "blobs/read/extent_loader.h"
 
+#include "base/safety_rule.h"
+
 namespace blobpool {
 namespace {
 

@@ -71,7 +71,7 @@ Task<Status> run_cluster(const CommandContext& context, ClusterOptions options) 
                  format_shell_exports(description.at("environment").as_object()));
     publish_file(description_path, json::serialize(description) + '\n');
     context.print_result(description, format_summary(cluster, options));
-    status = co_await cluster.supervise();
+    status = co_await cluster.supervise_processes();
   }
   co_await cluster.stop();
   fs::remove(description_path);

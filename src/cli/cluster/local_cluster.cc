@@ -198,7 +198,7 @@ Task<Status> LocalCluster::start() {
   co_return Status();
 }
 
-Task<Status> LocalCluster::supervise() {
+Task<Status> LocalCluster::supervise_processes() {
   while (!co_await signals_.wait_for_signal(kSupervisionInterval)) {
     if (!store_.process->is_running()) co_return make_exit_error(store_);
     for (Node& node : members_) {

@@ -50,7 +50,7 @@ class LocalCluster {
   /// Returns once every member is live, or with `not_mounted` after a stop signal.
   Task<Status> start();
   /// Reports members that exit. Returns after a stop signal, and fails if the emulator exits.
-  Task<Status> supervise();
+  Task<Status> supervise_processes();
   /// Lets the members release their leases before the emulator stops.
   Task<> stop();
 

@@ -22,7 +22,7 @@ constexpr std::uint64_t kMaxRunLengthCount = 4096;
 constexpr std::uint64_t kBlockOverhead = 512;
 constexpr std::uint64_t kDemandMemoryDivisor = 4;
 // The read-ahead shrinks with the free memory, so unread blocks are evicted before that is zero.
-constexpr std::uint64_t kEvictionRoomDivisor = 4;
+constexpr std::uint64_t kEvictionThresholdDivisor = 4;
 constexpr Duration kMinBlockLifetime = 1s;
 constexpr Duration kEvictionInterval = 100ms;
 // An unread block is evicted within twice this time, and with it the bytes of a dropped part.
@@ -121,7 +121,7 @@ void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
   if (!file.part->columns) return;
   for (const auto& [column, column_offset] :
        file.part->columns->record_miss(file, offset, runtime_.get_time())) {
-    if (!has_prefetch_room()) return;
+    if (!has_prefetch_capacity()) return;
     const std::uint64_t index = column_offset / kBlockSize;
     if (is_absent(make_key(*column, index)))
       start_fetch(column, index, index + kMinFetchBlockCount);
@@ -129,16 +129,17 @@ void ReadCache::prefetch_columns(const StoredFile& file, std::uint64_t offset) {
 }
 
 // Prefetching must not evict blocks that are about to be read, but those of a stalled reader.
-bool ReadCache::has_prefetch_room() {
+bool ReadCache::has_prefetch_capacity() {
   const TimePoint now = runtime_.get_time();
-  if (get_prefetch_room() < memory_limit_ / kEvictionRoomDivisor && now >= next_eviction_time_) {
+  if (get_free_prefetch_bytes() < memory_limit_ / kEvictionThresholdDivisor &&
+      now >= next_eviction_time_) {
     next_eviction_time_ = now + kEvictionInterval;
     evict_blocks_before(now - kMinBlockLifetime);
   }
-  return get_prefetch_room() > 0;
+  return get_free_prefetch_bytes() > 0;
 }
 
-std::uint64_t ReadCache::get_prefetch_room() const {
+std::uint64_t ReadCache::get_free_prefetch_bytes() const {
   const std::uint64_t max_size = memory_limit_ - (memory_limit_ / kDemandMemoryDivisor);
   return max_size - std::min(max_size, blocks_.get_total_cost());
 }
@@ -181,7 +182,7 @@ std::uint64_t ReadCache::record_access(const StoredFile& file, std::uint64_t blo
   const std::uint64_t run_length = previous == nullptr ? 1 : *previous + 1;
   run_lengths_.insert_value(make_key(file, block_index), run_length, 1);
   if (run_length < kMinSequentialRunLength) return 0;
-  const std::uint64_t free_block_count = get_prefetch_room() / kBlockSize;
+  const std::uint64_t free_block_count = get_free_prefetch_bytes() / kBlockSize;
   return std::min({run_length * kReadAheadFactor, kMaxReadAheadBlockCount,
                    std::max(kMinFetchBlockCount, free_block_count / kReadAheadFactor)});
 }
@@ -204,7 +205,8 @@ void ReadCache::start_read_ahead(const std::shared_ptr<const StoredFile>& file, 
                                  std::uint64_t block_count, std::uint64_t blocks_per_fetch) {
   const std::uint64_t end = std::min(begin + block_count, get_block_count(*file));
   BlockKey key = make_key(*file, begin);
-  for (auto& index = std::get<std::uint64_t>(key); index < end && has_prefetch_room(); ++index) {
+  for (auto& index = std::get<std::uint64_t>(key); index < end && has_prefetch_capacity();
+       ++index) {
     if (is_absent(key)) start_fetch(file, index, index + blocks_per_fetch);
   }
 }

@@ -48,8 +48,8 @@ class ReadCache {
   void prefetch_columns(const StoredFile& file, std::uint64_t offset);
   bool is_absent(const BlockKey& key);
   bool is_stream_start(const StoredFile& file, std::uint64_t block_index);
-  bool has_prefetch_room();
-  [[nodiscard]] std::uint64_t get_prefetch_room() const;
+  bool has_prefetch_capacity();
+  [[nodiscard]] std::uint64_t get_free_prefetch_bytes() const;
   void evict_blocks_before(TimePoint time);
   Task<> evict_old_blocks();
   Task<> fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange range, BlockList blocks);

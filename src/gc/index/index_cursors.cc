@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "refs/log/log_reader.h"
 
 namespace blobpool::gc {

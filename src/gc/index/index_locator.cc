@@ -34,7 +34,7 @@ IndexLocator::IndexLocator(SharedState& shared, const CollectorTuning& tuning)
 
 Task<std::vector<std::optional<StoredChunk>>> IndexLocator::find_chunks(std::vector<Hash> hashes,
                                                                         TimePoint deadline) {
-  if (!std::exchange(is_used_, true)) shared_.get_changed().notify_all();
+  if (!std::exchange(is_used_, true)) shared_.get_change_condition().notify_all();
   std::vector<std::optional<StoredChunk>> chunks(hashes.size());
   const Generation evidence = evidence_;
   std::vector<std::pair<std::size_t, std::vector<GetRequest>>> matches;
@@ -98,7 +98,7 @@ bool IndexLocator::is_outdated() const {
 Task<> IndexLocator::follow_index() {
   Backoff backoff(runtime_, 1s, 10s);
   while (true) {
-    co_await shared_.get_changed().wait_until([&] { return is_outdated(); });
+    co_await shared_.get_change_condition().wait_until([&] { return is_outdated(); });
     const proto::PublishedIndex index = shared_.get_cached()->collector.index();
     const Status status = co_await load_filters(index);
     if (!status && status.error().is_transient()) {

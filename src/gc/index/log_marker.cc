@@ -1,5 +1,6 @@
 #include "gc/index/log_marker.h"
 
+#include "base/safety_rule.h"
 #include "refs/log/log_reader.h"
 #include "refs/runs/record_scanner.h"
 

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "format/proto_conversion.h"
 #include "gc/round/deleter.h"
 #include "gc/round/publication.h"
@@ -32,17 +33,17 @@ Leader::Leader(SharedState& shared, const CollectorOptions& options)
 
 void Leader::add_request() {
   ++request_count_;
-  shared_.get_changed().notify_all();
+  shared_.get_change_condition().notify_all();
 }
 
 void Leader::remove_request() {
   --request_count_;
-  shared_.get_changed().notify_all();
+  shared_.get_change_condition().notify_all();
 }
 
-void Leader::resign() {
+void Leader::resign_leadership() {
   has_resigned_ = true;
-  shared_.get_changed().notify_all();
+  shared_.get_change_condition().notify_all();
 }
 
 bool Leader::is_candidate() const {
@@ -60,7 +61,8 @@ JobOptions Leader::make_job_options() {
 Task<> Leader::run() {
   Backoff backoff = make_failure_backoff(runtime_);
   while (true) {
-    co_await shared_.get_changed().wait_until([&] { return is_candidate() || lease_.is_held(); });
+    co_await shared_.get_change_condition().wait_until(
+        [&] { return is_candidate() || lease_.is_held(); });
     if (lease_.is_held()) {
       co_await run_leader_term();
     } else {
@@ -76,7 +78,7 @@ Task<Status> Leader::try_acquire_lease() {
     lease_.set_progress({.phase = "waiting for members"});
     co_return co_await lease_.acquire();
   }
-  co_await shared_.get_changed().wait(takeover_time);
+  co_await shared_.get_change_condition().wait(takeover_time);
   co_return Status();
 }
 
@@ -91,7 +93,7 @@ Task<> Leader::run_leader_term() {
                                [&](std::size_t index) { return repeat_step(kSteps.at(index)); });
   const bool is_released = !lease_.is_held() || co_await lease_.release();
   is_leading_ = false;
-  shared_.get_changed().notify_all();
+  shared_.get_change_condition().notify_all();
   if (!is_released) co_await runtime_.sleep_for(pool_.get_config().get_renewal_interval());
 }
 
@@ -103,7 +105,7 @@ Task<Status> Leader::repeat_step(Task<Status> (Leader::*step)()) {
     if (is_active()) co_await handle_result(status, backoff);
   }
   is_term_over_ = true;
-  shared_.get_changed().notify_all();
+  shared_.get_change_condition().notify_all();
   co_return Status();
 }
 
@@ -121,7 +123,7 @@ void Leader::record_failure(const Error& error) {
   ++failure_count_;
   last_failure_ = error;
   lease_.set_progress({fmt::format("retrying after {}", get_error_code_name(error.code))});
-  shared_.get_changed().notify_all();
+  shared_.get_change_condition().notify_all();
 }
 
 Task<Status> Leader::renew_lease() {
@@ -135,7 +137,7 @@ Task<Status> Leader::renew_lease() {
 }
 
 Task<> Leader::wait_for_change(TimePoint deadline) {
-  if (is_active()) co_await shared_.get_changed().wait(deadline);
+  if (is_active()) co_await shared_.get_change_condition().wait(deadline);
 }
 
 Task<Status> Leader::run_next_round() {
@@ -168,7 +170,7 @@ Task<Status> Leader::advance_generation() {
     current.pool.generation = std::max(current.pool.generation, generation + 1);
     return Status();
   }));
-  co_await shared_.get_changed().wait_until(
+  co_await shared_.get_change_condition().wait_until(
       [&] { return !is_active(); },
       runtime_.get_time() + get_barrier_poll_interval(pool_.get_config()));
   co_return Status();

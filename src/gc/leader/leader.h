@@ -20,7 +20,7 @@ class Leader {
   /// A process that does not collect in the background competes only while it has requests.
   void add_request();
   void remove_request();
-  void resign();
+  void resign_leadership();
 
   [[nodiscard]] bool is_leading() const { return is_leading_ && lease_.is_held(); }
   /// True while this process holds the lease but is no longer a candidate for it.

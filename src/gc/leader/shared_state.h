@@ -45,7 +45,7 @@ class SharedState {
   /// The newest state that this process has seen.
   std::shared_ptr<const State> get_cached();
   /// Notified when the cached state changes, and by whoever changes what its waiters wait for.
-  Condition& get_changed() { return changed_; }
+  Condition& get_change_condition() { return changed_; }
 
   Task<Result<State>> read_state();
   /// As Pool::update_state(): `mutate` must be idempotent.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
 #include "gc/index/index_cursors.h"
 
 namespace blobpool::gc {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
 #include "gc/round/dropped_sources.h"
 #include "refs/head/fence.h"
 #include "refs/head/verdict.h"

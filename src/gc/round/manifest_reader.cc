@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/safety_rule.h"
 #include "blobs/read/fetch.h"
 #include "gc/index/chunk_runs.h"
 #include "gc/index/index_damage.h"

@@ -1,5 +1,6 @@
 #include "gc/round/named_packs.h"
 
+#include "base/safety_rule.h"
 #include "gc/index/mark_output.h"
 #include "refs/log/log_reader.h"
 

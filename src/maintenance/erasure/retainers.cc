@@ -4,7 +4,7 @@
 
 #include "gc/round/manifest_reader.h"
 #include "maintenance/reachability.h"
-#include "replication/table_writers.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool::gc {
 namespace {

@@ -218,9 +218,9 @@ Task<Status> replace_manifests(Job& job, MemberClient& members, Registration reg
     co_return make_conflict_transient(
         registration,
         co_await fence_head(pool, current, HeadState::fenced, pool.get_cached_state()->generation,
-                            {}, [&](const Head& judged) {
-                              return make_replacing_transaction(job, {registration.name, judged},
-                                                                replacements);
+                            {}, [&](const Head& resolved_head) {
+                              return make_replacing_transaction(
+                                  job, {registration.name, resolved_head}, replacements);
                             }));
   });
 }

@@ -4,7 +4,7 @@
 
 #include "maintenance/reachability.h"
 #include "refs/head/fence.h"
-#include "replication/table_writers.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool::gc {
 namespace {

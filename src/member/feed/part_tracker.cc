@@ -76,7 +76,7 @@ class PartTracker::Feed final : public PartFeed {
 
   Task<Result<std::vector<VisibleTransaction>>> take_transactions(Duration timeout) {
     if (timeout > 0s) {
-      co_await services_.own_namespace.get_memory().get_changed().wait_until(
+      co_await services_.own_namespace.get_memory().get_change_condition().wait_until(
           [this] { return !transactions_.empty() || !check_holder(); },
           services_.runtime.get_time() + timeout);
     }
@@ -103,11 +103,11 @@ PartTracker::PartTracker(const CommitServices& services, TableIdParser parse_tab
       services_.runtime.spawn([this]() -> Task<> {
         Namespace& own_namespace = services_.own_namespace;
         co_await retry_forever(services_.runtime, "part_listing_failed", [&]() -> Task<Status> {
-          co_await own_namespace.get_memory().get_changed().wait_until(
+          co_await own_namespace.get_memory().get_change_condition().wait_until(
               [&] { return services_.own_namespace.get_live_state().has_value(); });
           co_return co_await reconcile_with_state();
         });
-        own_namespace.get_memory().get_changed().notify_all();
+        own_namespace.get_memory().get_change_condition().notify_all();
       });
     }
   });

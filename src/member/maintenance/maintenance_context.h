@@ -5,7 +5,7 @@
 #include "blobs/blob_store.h"
 #include "maintenance/collector.h"
 #include "maintenance/member_client.h"
-#include "replication/follower.h"
+#include "replication/follow/follower.h"
 
 namespace blobpool {
 

@@ -114,7 +114,7 @@ Task<> save_head_after_damage(const MaintenanceContext& context) {
   std::shared_ptr<CommitQueue> last_queue;
   while (true) {
     co_await context.get_runtime().sleep_for(last_queue ? kHeadCheckInterval : 0s);
-    co_await context.own_namespace.get_memory().get_changed().wait_until(
+    co_await context.own_namespace.get_memory().get_change_condition().wait_until(
         [&] { return last_queue || context.own_namespace.get_commit_queue(); });
     if (auto commit_queue = context.own_namespace.get_commit_queue()) {
       last_queue = std::move(commit_queue);

@@ -68,14 +68,14 @@ UploadList CommitQueue::get_pending_uploads(const CommitList& commits) {
   return uploads;
 }
 
-bool CommitQueue::can_commit_beside(const UploadList& uploads) const {
-  return !is_generation_behind() && pins_->get_parallel_commit_policy().can_commit_beside(
+bool CommitQueue::can_commit_during_uploads(const UploadList& uploads) const {
+  return !is_generation_behind() && pins_->get_parallel_commit_policy().can_commit_during_uploads(
                                         uploads, pins_->get_pending_uploads());
 }
 
 void CommitQueue::retract_delayed_commits() {
   const UploadList uploads = get_pending_uploads(queue_);
-  if (uploads.empty() || can_commit_beside(uploads)) return;
+  if (uploads.empty() || can_commit_during_uploads(uploads)) return;
   CommitList retracted;
   for (auto commit = queue_.begin(); commit != queue_.end();) {
     const bool is_delayed = !get_pending_uploads((*commit)->request).empty();
@@ -89,7 +89,7 @@ void CommitQueue::retract_delayed_commits() {
 
 Task<Status> CommitQueue::wait_for_overdue_uploads(const QueuedRequest& request) {
   UploadList uploads = get_pending_uploads(request);
-  if (uploads.empty() || can_commit_beside(uploads)) co_return Status();
+  if (uploads.empty() || can_commit_during_uploads(uploads)) co_return Status();
   CO_RETURN_IF_ERROR(check_admission(request));
   TimePoint deadline = runtime_.get_time() + kCommitTimeout;
   for (const auto& upload : uploads) deadline = std::max(deadline, upload->deadline);

@@ -88,7 +88,7 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   static UploadList get_pending_uploads(const QueuedRequest& request);
   /// Lists the upload of a shared pack once. Skips the requests that a batch has rejected.
   static UploadList get_pending_uploads(const CommitList& commits);
-  [[nodiscard]] bool can_commit_beside(const UploadList& uploads) const;
+  [[nodiscard]] bool can_commit_during_uploads(const UploadList& uploads) const;
   /// Returns when the request's uploads are stored, or its commit may run beside them.
   Task<Status> wait_for_overdue_uploads(const QueuedRequest& request);
   Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<Commit> commit);

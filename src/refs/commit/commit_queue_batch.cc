@@ -152,7 +152,7 @@ Task<Status> CommitQueue::write_head() {
     CO_RETURN_IF_ERROR(lease_->check_validity());
     close_batch();
   }
-  if (has_other_sources) memory_.get_changed().notify_all();
+  if (has_other_sources) memory_.get_change_condition().notify_all();
   compactor_->start_jobs();
   co_return Status();
 }
@@ -167,7 +167,7 @@ void CommitQueue::retract_batch() {
   memory_.get_deferred_uploads().adopt_head(lease_->get_head());
   for (const auto& commit : open_batch_->commits) commit->is_retracted = true;
   close_batch();
-  memory_.get_changed().notify_all();
+  memory_.get_change_condition().notify_all();
 }
 
 // The open batch stays, because store_batch() may still be using it.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/concurrency.h"
+#include "base/safety_rule.h"
 
 namespace blobpool {
 

@@ -45,8 +45,8 @@ std::optional<Duration> ParallelCommitPolicy::get_commit_delay(std::uint64_t siz
   return is_alone && size < kMinMeasuredSize ? 0s : get_transfer_time(size);
 }
 
-bool ParallelCommitPolicy::can_commit_beside(const UploadList& own_uploads,
-                                             const UploadList& pending_uploads) const {
+bool ParallelCommitPolicy::can_commit_during_uploads(const UploadList& own_uploads,
+                                                     const UploadList& pending_uploads) const {
   if (is_suspended()) return false;
   const TimePoint now = runtime_.get_time();
   std::uint64_t other_size = 0;

@@ -27,8 +27,8 @@ class ParallelCommitPolicy {
   [[nodiscard]] std::optional<Duration> get_commit_delay(std::uint64_t size, bool is_alone) const;
   /// Whether a commit may run beside its `own_uploads`, which are among the member's
   /// `pending_uploads`. False if any of those is overdue, or if other writes have a backlog.
-  [[nodiscard]] bool can_commit_beside(const UploadList& own_uploads,
-                                       const UploadList& pending_uploads) const;
+  [[nodiscard]] bool can_commit_during_uploads(const UploadList& own_uploads,
+                                               const UploadList& pending_uploads) const;
 
   /// Adapts the estimate of the transfer rate to an upload of `size` bytes that starts now.
   Task<> measure_upload(std::uint64_t size, Future<Status> result);

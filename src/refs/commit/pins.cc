@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
 #include "refs/log/log_compactor.h"
 
 namespace blobpool {

@@ -17,7 +17,7 @@ Task<Status> put_head(Pool& pool, Head head, std::string etag, RequestOptions op
 }
 
 Task<Result<Head>> make_fenced_head(Pool& pool, EffectiveHead current, RequestOptions options) {
-  CO_ASSIGN_OR_RETURN(Head head, co_await judge_head(pool, current, options));
+  CO_ASSIGN_OR_RETURN(Head head, co_await resolve_batch_outcome(pool, current, options));
   CO_RETURN_IF_ERROR(
       co_await upload_carried_blobs(pool, std::exchange(head.carried_blobs, {}), options));
   head.begin_epoch(HeadState::fenced);

@@ -9,9 +9,9 @@
 
 namespace blobpool {
 
-/// Returns the transaction to append to the log of `judged`, which has no unconfirmed batch.
+/// Returns the transaction to append to the log of `resolved_head`, which has no unconfirmed batch.
 using FenceTransactionMaker =
-    std::function<Task<Result<std::optional<Transaction>>>(const Head& judged)>;
+    std::function<Task<Result<std::optional<Transaction>>>(const Head& resolved_head)>;
 
 /// Replaces a head by one of the next epoch, which records the verdict on its last batch and
 /// invalidates every delayed write of its holder. Uploads the carried blobs first. `state` is

@@ -2,6 +2,7 @@
 
 #include "base/concurrency.h"
 #include "base/errors.h"
+#include "base/safety_rule.h"
 #include "format/envelope.h"
 #include "store/verified_read.h"
 

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "refs/head/head_swap.h"
 
 namespace blobpool {
@@ -25,11 +26,11 @@ constexpr double kLatencyEstimateStep = 1.05;
 
 }  // namespace
 
-Lease::Lease(Pool& pool, Head judged, std::string etag, StoreClock clock,
+Lease::Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock,
              StampAgreement stamp_agreement)
     : pool_(pool),
       runtime_(pool.get_runtime()),
-      head_(std::move(judged)),
+      head_(std::move(resolved_head)),
       etag_(std::move(etag)),
       clock_(clock),
       stamp_agreement_(stamp_agreement) {}

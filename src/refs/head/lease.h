@@ -15,9 +15,10 @@ namespace blobpool {
 /// is invalid it never becomes valid again.
 class Lease {
  public:
-  /// `judged` is the result of judge_head() for the version with `etag`, and `clock` has a reading
-  /// no older than that. `stamp_agreement` is that of the process's previous lease.
-  Lease(Pool& pool, Head judged, std::string etag, StoreClock clock,
+  /// `resolved_head` is the result of resolve_batch_outcome() for the version with `etag`, and
+  /// `clock` has a reading no older than that. `stamp_agreement` is that of the process's previous
+  /// lease.
+  Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock,
         StampAgreement stamp_agreement);
 
   /// Mounts by writing a head of the next epoch. The caller has checked that a takeover is allowed.

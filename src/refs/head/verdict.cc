@@ -5,6 +5,7 @@
 #include "base/concurrency.h"
 #include "base/hashing.h"
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "refs/head/void_snapshot.h"
 #include "refs/limits.h"
 #include "refs/log/log_reader.h"
@@ -128,7 +129,8 @@ Task<Result<Transaction>> read_void_snapshot(Pool& pool, const Head& written,
 
 }  // namespace
 
-Task<Result<Head>> judge_head(Pool& pool, EffectiveHead current, RequestOptions options) {
+Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current,
+                                         RequestOptions options) {
   if (!current.unconfirmed) co_return std::move(current.head);
   const UnconfirmedBatch batch = *current.unconfirmed;
   const LogEntry& entry = batch.get_entry();

@@ -9,7 +9,7 @@ namespace blobpool {
 ///
 /// A batch is void only on evidence that its holder did not confirm it (spec/verdict.pml). Fails
 /// with a transient error while the holder may still do so.
-Task<Result<Head>> judge_head(Pool& pool, EffectiveHead current, RequestOptions options);
+Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current, RequestOptions options);
 
 /// True if every blob that was uploaded beside the head's last batch is in the bucket.
 Task<Result<bool>> has_required_blobs(Pool& pool, const Head& head, RequestOptions options);

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "refs/log/checkpoint_writer.h"
 #include "refs/log/log_writer.h"
 

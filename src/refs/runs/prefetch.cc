@@ -16,15 +16,17 @@ struct PrefetchPlan {
 };
 
 Task<Status> prefetch_pack(NodeCache& cache, NodeRange range, bool needs_file) {
-  const auto has_room = [&] { return cache.get_size() + range.pack_size <= cache.get_capacity(); };
-  if (!needs_file && !has_room()) co_return Status();
+  const auto has_capacity = [&] {
+    return cache.get_size() + range.pack_size <= cache.get_capacity();
+  };
+  if (!needs_file && !has_capacity()) co_return Status();
   Bytes payload;
   if (const std::shared_ptr<NodePack> cached = cache.find_pack(range.pack)) {
     payload = cached->payload;
   } else {
     CO_ASSIGN_OR_RETURN(payload,
                         co_await cache.fetch_payload(range.pack, {RequestClass::background}));
-    if (has_room()) cache.add_pack(range.pack, payload);
+    if (has_capacity()) cache.add_pack(range.pack, payload);
   }
   if (needs_file) co_await cache.get_files().write_payload(range.pack.hash, payload);
   co_return Status();

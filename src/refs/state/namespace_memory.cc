@@ -5,6 +5,7 @@
 
 #include "base/buffer_pool.h"
 #include "base/errors.h"
+#include "base/safety_rule.h"
 #include "refs/log/log_reader.h"
 #include "refs/runs/prefetch.h"
 
@@ -157,7 +158,8 @@ bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
   relinks_.pop_relinks(relink_count);
   state_.apply_batch(batch, encoded, relink_count);
   // Another process has won the mount.
-  if (get_load_gap().contains(state_.sequence)) load_gap_->previous_sequence = state_.sequence;
+  if (get_skipped_sequences().contains(state_.sequence))
+    load_gap_->previous_sequence = state_.sequence;
   for (const Transaction& transaction : batch.transactions | std::views::drop(relink_count)) {
     const auto& link = transaction.attached_tables;
     const bool adds_visible_tables =

@@ -39,7 +39,7 @@ class NamespaceMemory {
     return deferred_uploads_.get_uploaded_sequence(state_.sequence);
   }
   /// Notified after every change of the above, and by the users of this object.
-  Condition& get_changed() { return changed_; }
+  Condition& get_change_condition() { return changed_; }
 
   /// HandoverSet::check_write() for this namespace, whose id is `id`.
   [[nodiscard]] Status check_table_writer(const std::string& table, NamespaceId id) const;
@@ -66,7 +66,7 @@ class NamespaceMemory {
   [[nodiscard]] Sequence get_reserved_sequence() const { return reserved_sequence_; }
   /// What this process skipped at its first mount, or at the latest that found another history.
   [[nodiscard]] bool has_load_gap() const { return load_gap_.has_value(); }
-  [[nodiscard]] SequenceGap get_load_gap() const { return load_gap_.value_or({}); }
+  [[nodiscard]] SequenceGap get_skipped_sequences() const { return load_gap_.value_or({}); }
 
   /// Sets the sources for which heads record a cursor. Until the first call they keep theirs.
   void set_followed_sources(std::set<NamespaceId> sources) {

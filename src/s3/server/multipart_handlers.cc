@@ -118,7 +118,7 @@ Task<Reply<>> check_key_unchanged(RequestContext context, const MultipartUpload&
   if (!upload.has_key_changed || !request.condition.is_present()) co_return Reply<>();
   const Reply<OpenObject> current = co_await context.backend.open_object(request.name);
   if (!current && current.error().status != 404) co_return std::unexpected(current.error());
-  CO_RETURN_IF_ERROR(request.condition.evaluate(current ? &current->info : nullptr));
+  CO_RETURN_IF_ERROR(request.condition.evaluate_condition(current ? &current->info : nullptr));
   co_return make_error(ErrorCode::conflict, "key={} changed after the upload was created",
                        request.name.key);
 }

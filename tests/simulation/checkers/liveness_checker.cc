@@ -29,13 +29,13 @@ TimePoint get_scaled_time(SimulatedCluster& cluster) {
 
 }  // namespace
 
-Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
-                                         std::function<Task<std::string>()> find_obstacle,
-                                         TimeoutOptions options) {
+Task<> LivenessChecker::wait_until(std::string check, Duration timeout,
+                                   std::function<Task<std::string>()> find_unmet_condition,
+                                   TimeoutOptions options) {
   Runtime& runtime = cluster_.get_runtime();
-  // A watchdog, because `find_obstacle` itself may hang.
+  // A watchdog, because `find_unmet_condition` itself may hang.
   const Future<bool> is_clear(runtime);
-  const auto obstacle = std::make_shared<std::string>("a call does not return");
+  const auto unmet_condition = std::make_shared<std::string>("a call does not return");
   runtime.spawn([=, &cluster = cluster_, start_time = fault_end_time_]() -> Task<> {
     co_await cluster.get_runtime().sleep_until(start_time);
     const auto get_time = [&] {
@@ -47,18 +47,18 @@ Task<> LivenessChecker::wait_until_clear(std::string check, Duration timeout,
       }
       const bool is_deleting = cluster.get_delete_generation() + 1 >= cluster.get_generation();
       if (is_deleting && count < options.max_extension_count) continue;
-      cluster.get_recorder().report_violation(check, "{}", *obstacle);
+      cluster.get_recorder().report_violation(check, "{}", *unmet_condition);
     }
   });
-  while (!(*obstacle = co_await find_obstacle()).empty()) co_await runtime.sleep_for(kPollInterval);
+  while (!(*unmet_condition = co_await find_unmet_condition()).empty())
+    co_await runtime.sleep_for(kPollInterval);
   is_clear.set_value(true);
 }
 
-Task<> LivenessChecker::wait_for_collector(std::string check,
-                                           std::function<Task<std::string>()> find_obstacle) {
-  return wait_until_clear(
-      std::move(check), kGenerationTimeout, std::move(find_obstacle),
-      {.scales_offload_delays = true, .max_extension_count = kMaxExtensionCount});
+Task<> LivenessChecker::wait_for_collector(
+    std::string check, std::function<Task<std::string>()> find_unmet_condition) {
+  return wait_until(std::move(check), kGenerationTimeout, std::move(find_unmet_condition),
+                    {.scales_offload_delays = true, .max_extension_count = kMaxExtensionCount});
 }
 
 Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
@@ -79,7 +79,7 @@ Task<Server*> LivenessChecker::find_live_server(MemberScenario& member) {
 
 Task<> LivenessChecker::run_on_member(MemberScenario& member, std::string check, Duration timeout,
                                       std::function<Task<Status>(Server&)> operation) {
-  co_await wait_until_clear(check, timeout, [&]() -> Task<std::string> {
+  co_await wait_until(check, timeout, [&]() -> Task<std::string> {
     Server* server = co_await find_live_server(member);
     if (server == nullptr) co_return fmt::format("member={} is not live", member.name);
     const Status status = co_await server->get_runtime().call(operation(*server));
@@ -138,7 +138,7 @@ Task<> LivenessChecker::complete_promotions() {
 
 Task<> LivenessChecker::wait_until_converged() {
   const PoolHistory& history = cluster_.get_history();
-  co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
+  co_await wait_until("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
     std::vector<std::pair<const Server*, std::vector<FollowRule>>> followers;
     for (MemberScenario& member : cluster_.get_scenario().members) {
       const Server* server = co_await find_live_server(member);
@@ -167,7 +167,7 @@ Task<> LivenessChecker::check_convergence() {
 
 Task<> LivenessChecker::check_agreement() {
   const RefCatalog& catalog = cluster_.get_history().catalog;
-  return wait_until_clear("members_disagree", kConvergenceTimeout, [&]() -> Task<std::string> {
+  return wait_until("members_disagree", kConvergenceTimeout, [&]() -> Task<std::string> {
     std::map<std::vector<RefId>, std::pair<Hash, bool>> shown_contents;
     for (Server* server : cluster_.list_running_servers()) {
       for (const std::string& table : kTables) {
@@ -205,12 +205,11 @@ Task<> LivenessChecker::drop_member(MemberScenario& member) {
     if (!opened) opened = co_await server->member->get_maintenance();
   }
   Maintenance& maintenance = *opened.value();
-  co_await wait_until_clear("member_drop_refused",
-                            cluster_.get_scenario().lease_ttl + kRecoveryTimeout,
-                            [&]() -> Task<std::string> {
-                              const auto result = co_await maintenance.drop_member(member.name, {});
-                              co_return result ? "" : format_as(result.error());
-                            });
+  co_await wait_until("member_drop_refused", cluster_.get_scenario().lease_ttl + kRecoveryTimeout,
+                      [&]() -> Task<std::string> {
+                        const auto result = co_await maintenance.drop_member(member.name, {});
+                        co_return result ? "" : format_as(result.error());
+                      });
 }
 
 Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
@@ -227,8 +226,7 @@ Task<> LivenessChecker::check_cold_restart(bool has_empty_disks) {
     const Status status = co_await server.get_runtime().call(client.check_pool(/*is_deep=*/false));
     co_return status ? "" : format_as(status.error());
   };
-  co_await wait_until_clear("fsck_failed", kGenerationTimeout, run_fsck,
-                            {.scales_offload_delays = true});
+  co_await wait_until("fsck_failed", kGenerationTimeout, run_fsck, {.scales_offload_delays = true});
 }
 
 }  // namespace blobpool::simulation

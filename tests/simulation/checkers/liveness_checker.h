@@ -36,13 +36,15 @@ class LivenessChecker {
 
   /// Faults are injected until `time`, so no timeout starts earlier.
   void set_fault_end_time(TimePoint time) { fault_end_time_ = time; }
-  /// Polls until `find_obstacle` returns an empty string, or reports that string after `timeout`.
-  Task<> wait_until_clear(std::string check, Duration timeout,
-                          std::function<Task<std::string>()> find_obstacle,
-                          TimeoutOptions options = {});
+  /// Polls until `find_unmet_condition` returns an empty string, or reports that string after
+  /// `timeout`.
+  Task<> wait_until(std::string check, Duration timeout,
+                    std::function<Task<std::string>()> find_unmet_condition,
+                    TimeoutOptions options = {});
   /// The same for a wait that includes the collector's deletes. The timeout restarts while they
   /// make progress.
-  Task<> wait_for_collector(std::string check, std::function<Task<std::string>()> find_obstacle);
+  Task<> wait_for_collector(std::string check,
+                            std::function<Task<std::string>()> find_unmet_condition);
   /// Returns nullptr if no process of the member is live.
   Task<Server*> find_live_server(MemberScenario& member);
   /// Waits until `operation` has succeeded on the live process of each member.
@@ -51,9 +53,10 @@ class LivenessChecker {
   Task<> run_on_member(MemberScenario& member, std::string check, Duration timeout,
                        std::function<Task<Status>(Server&)> operation);
   Task<> wait_until_converged();
-  /// Reports the result of `find_obstacle` unless it is empty within `max_count` generations.
+  /// Reports the result of `find_unmet_condition` unless it is empty within `max_count`
+  /// generations.
   Task<> wait_for_generations(std::string check, Generation max_count,
-                              std::function<std::string()> find_obstacle);
+                              std::function<std::string()> find_unmet_condition);
   /// Kills every process of the member, and returns the disk of the one that was live.
   Task<std::string> kill_member(MemberScenario& member);
   /// Kills the member and drops it from the pool. Requires another member.

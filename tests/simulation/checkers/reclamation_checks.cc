@@ -65,17 +65,18 @@ Generation LivenessChecker::get_reclamation_bound() const {
 }
 
 Task<> LivenessChecker::wait_for_generations(std::string check, Generation max_count,
-                                             std::function<std::string()> find_obstacle) {
+                                             std::function<std::string()> find_unmet_condition) {
   const Generation last_generation = cluster_.get_generation() + max_count;
-  while (!find_obstacle().empty() && cluster_.get_generation() <= last_generation) {
+  while (!find_unmet_condition().empty() && cluster_.get_generation() <= last_generation) {
     const Generation generation = cluster_.get_generation();
     co_await wait_for_collector("collector_stuck", [&]() -> Task<std::string> {
-      if (cluster_.get_generation() > generation || find_obstacle().empty()) co_return "";
+      if (cluster_.get_generation() > generation || find_unmet_condition().empty()) co_return "";
       co_return fmt::format("generation={} does not end", generation);
     });
   }
-  if (const std::string obstacle = find_obstacle(); !obstacle.empty()) {
-    cluster_.get_recorder().report_violation(check, "{} after {} generations", obstacle, max_count);
+  if (const std::string unmet_condition = find_unmet_condition(); !unmet_condition.empty()) {
+    cluster_.get_recorder().report_violation(check, "{} after {} generations", unmet_condition,
+                                             max_count);
   }
 }
 
@@ -117,7 +118,7 @@ Task<> LivenessChecker::check_reclamation() {
     if (last_with_refs.size() > 1 && !source.is_retired())
       last_changes[id] = last_with_refs[1].sequence;
   }
-  co_await wait_until_clear("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
+  co_await wait_until("no_convergence", kConvergenceTimeout, [&]() -> Task<std::string> {
     for (const NamespaceHistory& follower : history.namespaces | std::views::values) {
       const auto is_behind = [&](const FollowCursor& cursor) {
         return cursor.sequence < last_changes[cursor.source];

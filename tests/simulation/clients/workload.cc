@@ -85,7 +85,7 @@ Task<> Workload::run_client(Server& server) {
   Runtime& runtime = server.get_runtime();
   while (!is_stopped_) {
     const WeightedAction& choice = kActions[draw_element(random_, action_mix_)];
-    const bool can_write = server.scenario.is_writer && has_room_for_refs(0);
+    const bool can_write = server.scenario.is_writer && has_capacity_for_refs(0);
     co_await (this->*(can_write || !choice.is_write ? choice.action : &Workload::read_part))(
         server);
     // Frequent listings catch a state that is wrong only briefly, as right after a mount.
@@ -207,7 +207,7 @@ Task<> Workload::relink_part(Server& server) {
 Task<> Workload::change_snapshot(Server& server) {
   using enum SnapshotStep::Kind;
   const NamespaceHistory* own = server.history.mounted_namespace;
-  if (own == nullptr || !has_room_for_refs(2 * own->states.back().seen.count())) co_return;
+  if (own == nullptr || !has_capacity_for_refs(2 * own->states.back().seen.count())) co_return;
   const std::uint64_t number = draw_integer(random_, 0, 1);
   co_await submit_write(
       server, {SnapshotStep{draw_value(random_, {create, create, restore, remove}),
@@ -331,7 +331,7 @@ PartPlan Workload::draw_plan() {
 }
 
 // Half of the model's capacity is left for the writes in progress.
-bool Workload::has_room_for_refs(std::size_t ref_count) const {
+bool Workload::has_capacity_for_refs(std::size_t ref_count) const {
   return cluster_.get_history().catalog.get_ref_count() + ref_count < kMaxRefCount / 2;
 }
 

@@ -74,7 +74,7 @@ class Workload {
   InsertStep make_insert(RefName name);
   RefName make_unique_name(const std::string& table);
   PartPlan draw_plan();
-  [[nodiscard]] bool has_room_for_refs(std::size_t ref_count) const;
+  [[nodiscard]] bool has_capacity_for_refs(std::size_t ref_count) const;
 
   SimulatedCluster& cluster_;
   RandomGenerator& random_;

@@ -75,10 +75,10 @@ Task<> Incidents::restore_earlier_head() {
     checker.restore_history(saved);
   }
   cluster_.start_server(member, disk);
-  co_await run_beside_faults(insert_parts());
+  co_await run_with_faults(insert_parts());
 
   const NamespaceHistory& own = history_.namespaces.at(saved.id);
-  co_await liveness_.wait_until_clear(
+  co_await liveness_.wait_until(
       "lost_refs_remain", kConvergenceTimeout, [&]() -> Task<std::string> {
         const RefSet lost =
             history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()}) &

@@ -31,11 +31,11 @@ Task<> Incidents::run_random_incident() {
   co_await liveness_.check_convergence();
 }
 
-Task<> Incidents::run_beside_faults(Task<> procedure) {
+Task<> Incidents::run_with_faults(Task<> procedure) {
   RandomGenerator& random = cluster_.get_random();
   has_faults_ = draw_boolean(random, 0.7);
   if (!has_faults_) co_return co_await std::move(procedure);
-  recorder_.record_probe("operator", "incident_beside_faults");
+  recorder_.record_probe("operator", "incident_with_faults");
   Runtime& runtime = cluster_.get_runtime();
   // The repair of a head first waits 1.5 TTLs.
   const Duration duration = draw_duration(random, 3s, 12s) +
@@ -267,10 +267,9 @@ Task<> Incidents::drop_part_everywhere(RefName name) {
 Task<ManifestId> Incidents::wait_for_upload(const MemberScenario& member, RefName name) {
   const NamespaceHistory& own = *history_.find_namespace(member.name);
   co_await liveness_.wait_until_converged();
-  co_await liveness_.wait_until_clear(
-      "blob_stays_carried", kRecoveryTimeout, [&]() -> Task<std::string> {
-        co_return own.head.carried_blobs.empty() ? "" : "member=" + member.name;
-      });
+  co_await liveness_.wait_until("blob_stays_carried", kRecoveryTimeout, [&]() -> Task<std::string> {
+    co_return own.head.carried_blobs.empty() ? "" : "member=" + member.name;
+  });
   co_await cluster_.get_runtime().sleep_for(1s);  // For a hedged PUT.
   co_return std::ranges::find(own.manifests, name, [&](const auto& entry) {
     return history_.catalog.get_ref(entry.first).get_name();

@@ -53,7 +53,7 @@ class Incidents {
   [[nodiscard]] bool has_all_endpoints() const;
   /// In most runs, runs clients and injects random transient faults while `procedure` runs, and
   /// checks the recovery from them.
-  Task<> run_beside_faults(Task<> procedure);
+  Task<> run_with_faults(Task<> procedure);
   /// Repeats `call` on a running member until it succeeds, beside faults.
   Task<> run_maintenance(std::string check, std::function<Task<Status>(Maintenance&)> call);
   Task<RepairReport> repair_pool();

@@ -122,7 +122,7 @@ bool Incidents::has_all_endpoints() const {
 
 Task<> Incidents::run_maintenance(std::string check,
                                   std::function<Task<Status>(Maintenance&)> call) {
-  return run_beside_faults(liveness_.wait_for_collector(
+  return run_with_faults(liveness_.wait_for_collector(
       std::move(check), [this, call = std::move(call)]() -> Task<std::string> {
         const std::vector<Server*> servers = cluster_.list_running_servers();
         if (servers.empty()) co_return "no process runs";

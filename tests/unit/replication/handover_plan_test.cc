@@ -1,4 +1,4 @@
-#include "replication/handover_plan.h"
+#include "replication/handover/handover_plan.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/peer_chunk_locator.h"
+#include "replication/peer/peer_chunk_locator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/table_writers.h"
+#include "replication/follow/table_writers.h"
 
 #include <gtest/gtest.h>
 

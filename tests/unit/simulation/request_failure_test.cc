@@ -157,11 +157,10 @@ class FailureRun {
   }
 
   Task<> retry_write(std::size_t member_index, Write& write) {
-    return liveness_.wait_until_clear(
-        "error_remembered", 10s, [=, this, &write]() -> Task<std::string> {
-          const auto result = co_await attempt_write(cluster_, get_server(member_index), write);
-          co_return result ? "" : format_as(result.error());
-        });
+    return liveness_.wait_until("error_remembered", 10s, [=, this, &write]() -> Task<std::string> {
+      const auto result = co_await attempt_write(cluster_, get_server(member_index), write);
+      co_return result ? "" : format_as(result.error());
+    });
   }
 
   Task<> insert_parts(std::size_t count) {
@@ -174,14 +173,14 @@ class FailureRun {
 
   Task<> wait_for_checkpoint() {
     const NamespaceHistory& history = *get_server(0).history.mounted_namespace;
-    return liveness_.wait_until_clear("no_checkpoint", 60s, [&history]() -> Task<std::string> {
+    return liveness_.wait_until("no_checkpoint", 60s, [&history]() -> Task<std::string> {
       co_return history.head.checkpoint.sequence == history.get_sequence() ? ""
                                                                            : "the log has a tail";
     });
   }
 
   Task<> wait_for_generation(Generation generation) {
-    return liveness_.wait_until_clear("collector_stuck", 60s, [=, this]() -> Task<std::string> {
+    return liveness_.wait_until("collector_stuck", 60s, [=, this]() -> Task<std::string> {
       co_return cluster_.get_generation() >= generation ? "" : "the generation does not advance";
     });
   }

@@ -1,0 +1,121 @@
+"""Measures every load at once, on a generated pool whose 24 members each have a ref to every part.
+
+The writers follow each other and ingest 2 GB/s, the readers serve 2,000 verified reads a second of
+parts of every size, and the collector runs a full round. The store then answers 80% of requests
+with 503 for 40 s. After the recovery, a writer is killed under full load and restarted. Each phase
+prints one JSON line. 100 million blobs need 70 GB of memory.
+"""
+
+import argparse
+import time
+
+from collector.fleet import print_report
+from common.compact_pool import start_compact_pool
+from common.fleet import READER_COUNT, WRITER_NAMES, Fleet, create_follower, sleep_until
+from recovery.load import FULL_LOAD, run_load
+from recovery.storms import (
+    BASELINE_SECONDS,
+    POST_FAULT_SECONDS,
+    STORM_SECONDS,
+    WARM_UP_SECONDS,
+    summarize_timeline,
+)
+from recovery.timeline import record_timeline
+
+from harness import Cluster, Member, wait_until
+
+ORPHAN_SHARE = 0.05
+# The 24 caches share one disk.
+MEMBER_ARGUMENTS = ("--follow", "loader", "--cache-size", "1GiB")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--blobs", type=float, default=1e8, help="reachable blobs")
+    parser.add_argument("--readers", type=int, default=READER_COUNT)
+    parser.add_argument("--part-rate", type=float, default=33.4, help="33.4 parts/s are 2 GB/s")
+    parser.add_argument("--read-rate", type=float, default=2000, help="reads per second")
+    return parser.parse_args()
+
+
+def start_members(cluster: Cluster, reader_count: int) -> Fleet:
+    """Returns when every member has the generated parts. Only writer-0 runs the collector."""
+
+    def create_member(name: str) -> Member:
+        collector_arguments = [] if name == WRITER_NAMES[0] else ["--no-gc"]
+        return create_follower(cluster, name, [*MEMBER_ARGUMENTS, *collector_arguments])
+
+    def count_min_parts() -> int:
+        return min(member.client.get_status().part_count for member in fleet.members)
+
+    start_time = time.monotonic()
+    readers = [create_member(f"reader-{index}") for index in range(reader_count)]
+    fleet = Fleet(cluster, [create_member(name) for name in WRITER_NAMES], readers)
+    fleet.start_members()
+    expected_count = readers[0].client.get_status().part_count
+    wait_until(lambda: count_min_parts() >= expected_count, "the writers catch up", timeout=600)
+    print_report("start", seconds=time.monotonic() - start_time, min_part_count=count_min_parts())
+    return fleet
+
+
+def report_collector(fleet: Fleet, phase: str) -> None:
+    status = fleet.writers[0].client.request_json("GET", "/v1/gc")
+    errors = [entry["error"] for entry in status["rounds"] if entry["error"]]
+    print_report(phase, progress=status["progress"], rounds=len(status["rounds"]), errors=errors)
+
+
+def start_full_round(fleet: Fleet) -> None:
+    fleet.cluster.run_cli("gc", "resume", *fleet.cluster.pool_arguments)
+    wait_until(lambda: fleet.writers[0].client.get_status().is_gc_leader, "writer-0 leads")
+
+
+def print_figures(phase: str, figures: dict[str, float]) -> None:
+    print_report(phase, **{name: round(value, 2) for name, value in figures.items()})
+
+
+def measure_storm(fleet: Fleet) -> None:
+    start_time = time.monotonic() + WARM_UP_SECONDS + BASELINE_SECONDS
+    with record_timeline(fleet, start_time) as timeline:
+        sleep_until(start_time)
+        report_collector(fleet, "collector before the storm")
+        with fleet.cluster.emulator.inject_fault("throttle", probability=0.8):
+            sleep_until(start_time + STORM_SECONDS)
+        recovery = fleet.measure_recovery()
+        sleep_until(start_time + STORM_SECONDS + POST_FAULT_SECONDS)
+    report_collector(fleet, "collector after the storm")
+    print_figures("storm", recovery | summarize_timeline(timeline) | fleet.summarize_health())
+
+
+def measure_killed_writer(fleet: Fleet) -> None:
+    start_time = time.monotonic()
+    fleet.writers[1].restart(wait=False)
+    fleet.measure_recovery()
+    recovery = {"recovery_seconds": time.monotonic() - start_time}
+    print_figures("killed writer", recovery | fleet.summarize_health())
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    options = {
+        "blob-count": int(arguments.blobs),
+        "orphan-count": int(arguments.blobs * ORPHAN_SHARE),
+        "reader-count": arguments.readers,
+        "threads": 256,
+    }
+    workload = [
+        *FULL_LOAD,
+        *("--rate", str(arguments.part_rate), "--read-rate", str(arguments.read_rate)),
+    ]
+    with start_compact_pool(options) as cluster:
+        cluster.run_cli("gc", "pause", *cluster.pool_arguments)
+        fleet = start_members(cluster, arguments.readers)
+        start_full_round(fleet)
+        with run_load(fleet, workload) as load_report:
+            measure_storm(fleet)
+            measure_killed_writer(fleet)
+        print_figures("load", load_report)
+        report_collector(fleet, "collector at the end")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,359 @@
+#include "replication/follow/follower.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/concurrency.h"
+#include "base/log.h"
+#include "base/safety_rule.h"
+
+namespace blobpool {
+namespace {
+
+// How soon a follower finds a source that starts after it.
+constexpr Duration kRegistrationPollInterval = 500ms;
+constexpr Duration kRuleChangeTimeout = 15s;
+// In memory, a source takes about three times its stored size.
+constexpr std::uint64_t kMaxSourceCopySize = 64 * kMiB;
+
+}  // namespace
+
+Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
+                   const MemberOptions& options, ReplicationStatistics& statistics)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      own_namespace_(own_namespace),
+      own_name_(options.name),
+      configured_rules_(options.follow_rules),
+      rule_store_(runtime_, own_namespace.get_memory()),
+      source_blobs_(pool, own_namespace),
+      source_copies_(runtime_, kMaxSourceCopySize),
+      context_{pool,
+               channel,
+               own_namespace.get_memory(),
+               source_blobs_,
+               source_copies_,
+               statistics,
+               std::bind_front(&Follower::observe_retirement, this)} {
+  runtime_.spawn(run());
+}
+
+Sequence Follower::get_applied_sequence(NamespaceId source) const {
+  if (const auto entry = sources_.find(source); entry != sources_.end()) {
+    return entry->second->get_cursor().value_or(0);
+  }
+  return context_.memory.get_state().summary.find_cursor(source).value_or(FollowCursor()).sequence;
+}
+
+const SourceFollower* Follower::find_source(NamespaceId source) const {
+  const auto entry = sources_.find(source);
+  return entry == sources_.end() ? nullptr : entry->second.get();
+}
+
+Status Follower::check_table_sources(const std::string& table, bool is_write) const {
+  for (const auto& [id, source] : sources_) {
+    if (!source->is_unreadable() || !source->get_filter().matches_table(table)) continue;
+    const bool is_unknown = !get_summary().get_version_vectors().contains(table);
+    if (get_summary().depends_on_source(table, id) || (is_unknown && !is_write)) {
+      return make_error(ErrorCode::storage_unavailable,
+                        "table={} depends on source={}, which is unreadable: {}", table,
+                        source->get_statistics().source, source->get_error().value_or({}).message);
+    }
+  }
+  return {};
+}
+
+Status Follower::check_table_history(const std::string& table) const {
+  for (const auto& [id, source] : sources_) {
+    const Sequence lost_sequence = get_summary().find_cursor(id).value_or({}).lost_sequence;
+    if (lost_sequence == 0 || source->is_stopped() ||
+        get_summary().get_seen_sequence(table, id) <= lost_sequence) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::storage_unavailable,
+        "table={} may lack parts until source={}, whose head was restored, is started or dropped",
+        table, source->get_statistics().source);
+  }
+  return {};
+}
+
+Status Follower::check_table_complete(const std::string& table) const {
+  RETURN_IF_ERROR(check_table_history(table));
+  if (own_namespace_.was_drained() ||
+      !get_summary().depends_on_source(table, NamespaceSummary::kUnknownSource))
+    return {};
+  for (const auto& source : sources_ | std::views::values) {
+    if (source->has_caught_up() || !source->get_filter().matches_table(table)) continue;
+    return make_error(ErrorCode::storage_unavailable,
+                      "table={} may lack parts from source={}, which is unreadable", table,
+                      source->get_statistics().source);
+  }
+  return {};
+}
+
+Status Follower::check_part_lookup(const std::string& table, const RefList& refs) const {
+  RETURN_IF_ERROR(check_table_sources(table, /*is_write=*/false));
+  return refs.empty() ? check_table_complete(table) : Status();
+}
+
+bool Follower::is_replica(const std::string& table) const {
+  const std::set<std::string> writers = get_table_writers().get_writers(table);
+  return std::ranges::any_of(sources_, [&](const auto& entry) {
+    const auto& [id, source] = entry;
+    const Registration& registration = *applied_pool_state_->find_registration(id);
+    return !registration.is_dropped && source->get_filter().matches_table(table) &&
+           (writers.contains(registration.name) || get_summary().has_table_from(table, id));
+  });
+}
+
+void Follower::describe_status(MemberStatus& status) const {
+  const StoredFollowRules& stored = rule_store_.get_stored_rules();
+  status.follow_rules =
+      configured_rules_ ? apply_configuration(stored, *configured_rules_).current : stored.current;
+  status.unknown_sources = unknown_sources_;
+  status.statistics.replication = context_.statistics;
+  if (const auto& relinks = context_.memory.get_relinks().get_relinks(); !relinks.empty()) {
+    status.statistics.replication.uncommitted_relink_age =
+        runtime_.get_time() - relinks.front().applied_at;
+  }
+  for (const auto& source : sources_ | std::views::values) {
+    status.statistics.replication.sources.push_back(source->get_statistics());
+    if (!status.mount_error && !source->has_caught_up()) status.mount_error = source->get_error();
+  }
+}
+
+Task<Status> Follower::set_rules(std::vector<FollowRule> rules) {
+  co_return co_await store_rules({std::move(rules), rule_store_.get_stored_rules().configured});
+}
+
+Task<Status> Follower::configure_rules(std::vector<FollowRule> rules) {
+  // A standby applies them when it takes over.
+  if (configured_rules_ && !own_namespace_.get_commit_queue()) {
+    configured_rules_ = std::move(rules);
+    co_return Status();
+  }
+  co_return co_await store_rules(apply_configuration(rule_store_.get_stored_rules(), rules));
+}
+
+Task<Status> Follower::store_rules(StoredFollowRules rules) {
+  // The change outlives a caller that times out.
+  const Future<Status> result(runtime_);
+  const auto try_change = [this, rules = std::move(rules),
+                           previous = rule_store_.get_stored_rules()]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+    CO_RETURN_IF_ERROR(check_rule_removal(rules.current));
+    if (configured_rules_ || rule_store_.is_changing() ||
+        rule_store_.get_stored_rules() != previous) {
+      co_return make_error(ErrorCode::overloaded, "another change of the follow rules is pending");
+    }
+    co_return co_await change_rules(commit_queue, rules);
+  };
+  runtime_.spawn([result, try_change]() -> Task<> { result.set_value(co_await try_change()); });
+  if (co_await result.wait(runtime_.get_time() + kRuleChangeTimeout)) co_return result.get_value();
+  co_return make_error(ErrorCode::outcome_unknown, "the follow rules are not durable after {} s",
+                       to_seconds(kRuleChangeTimeout));
+}
+
+Status Follower::check_rule_removal(const std::vector<FollowRule>& next_rules) const {
+  const auto is_kept = [&](const FollowRule& rule) {
+    return std::ranges::contains(next_rules, rule);
+  };
+  if (own_namespace_.was_drained() ||
+      std::ranges::all_of(rule_store_.get_stored_rules().current, is_kept))
+    return {};
+  for (const auto& source : sources_ | std::views::values) {
+    if (source->has_caught_up()) continue;
+    return make_error(ErrorCode::storage_unavailable,
+                      "no follow rule can be removed until the member has caught up with "
+                      "source={}; if it is damaged, repair or drop it",
+                      source->get_statistics().source);
+  }
+  return {};
+}
+
+Task<Status> Follower::change_rules(std::shared_ptr<CommitQueue> commit_queue,
+                                    StoredFollowRules rules) {
+  return rule_store_.change_rules(commit_queue, std::move(rules),
+                                  [this, commit_queue] { update_sources(commit_queue); });
+}
+
+bool Follower::is_reading_dropped_source(const std::string& member) const {
+  return std::ranges::any_of(sources_, [&](const auto& entry) {
+    const auto& [id, source] = entry;
+    const Registration* registration = applied_pool_state_->find_registration(id);
+    return registration->name == member &&
+           registration != applied_pool_state_->find_registration(member) &&
+           !source->is_stopped() && !source->is_damaged();
+  });
+}
+
+bool Follower::has_handed_over_state(const Handover& handover) const {
+  const auto is_applied = [&](const Handover& prerequisite) {
+    if (!runtime_.is_enforced(SafetyRule::acceptance_needs_old_state)) return true;
+    if (is_reading_dropped_source(prerequisite.old_writer)) return false;
+    const NamespaceId id = prerequisite.old_namespace_id;
+    const auto source = sources_.find(id);
+    if (source == sources_.end()) return true;
+    // The log of a dropped member may end earlier.
+    return get_applied_sequence(id) >= prerequisite.sequence ||
+           (applied_pool_state_->find_registration(id)->is_dropped && source->second->is_stopped());
+  };
+  return are_sources_current() &&
+         std::ranges::all_of(get_summary().get_handover_set().list_prerequisites(handover),
+                             is_applied);
+}
+
+void Follower::stop_following_for(const Handover& handover) {
+  copied_handovers_.push_back(handover);
+  if (const auto commit_queue = own_namespace_.get_commit_queue()) update_sources(commit_queue);
+}
+
+Task<> Follower::run() {
+  while (true) {
+    co_await context_.memory.get_change_condition().wait_until(
+        [&] { return own_namespace_.get_commit_queue() != nullptr; });
+    co_await follow_sources(own_namespace_.get_commit_queue());
+  }
+}
+
+Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
+  const Lease& lease = commit_queue->get_lease();
+  Condition& changed = context_.memory.get_change_condition();
+  const auto read_registrations = [&]() -> Task<Status> {
+    if (!lease.is_valid()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await pool_.read_state(pool_.make_request_options()));
+    co_return Status();
+  };
+  const auto list_tables = [this] {
+    return get_summary().get_version_vectors() | std::views::keys |
+           std::ranges::to<std::set<std::string>>();
+  };
+  const std::set<std::string> mounted_tables = list_tables();
+  sources_.clear();
+  retired_sources_.clear();
+  copied_handovers_.clear();
+  co_await changed.wait_until([&] { return !rule_store_.is_changing(); });
+  const StoredFollowRules stored = rule_store_.get_stored_rules();
+  const StoredFollowRules rules =
+      configured_rules_ ? apply_configuration(stored, *configured_rules_) : stored;
+  if (!rules.current.empty() || !select_sources().make_filters().empty()) {
+    co_await retry_forever(runtime_, "follow_failed", read_registrations);
+  }
+  // After a crash, a rule that the configuration removes must first recover what it had relinked.
+  bool can_change_rules = rules == stored || own_namespace_.was_drained() ||
+                          !runtime_.is_enforced(SafetyRule::catch_up_before_rule_change);
+
+  while (lease.is_valid()) {
+    if (configured_rules_ && can_change_rules && check_rule_removal(rules.current)) {
+      if (!co_await change_rules(commit_queue, rules)) break;
+      configured_rules_.reset();
+    }
+    update_sources(commit_queue);
+    const auto has_recovered = [&] {
+      return std::ranges::all_of(sources_ | std::views::values, &SourceFollower::has_caught_up);
+    };
+    const auto needs_update = [&] {
+      return !lease.is_valid() || !are_sources_current() ||
+             (!own_namespace_.was_drained() && has_recovered()) ||
+             (!own_namespace_.is_live() && has_caught_up());
+    };
+    const TimePoint poll_time =
+        unknown_sources_.empty() ? kNoDeadline : runtime_.get_time() + kRegistrationPollInterval;
+    if (!co_await changed.wait_until(needs_update, poll_time)) {
+      co_await retry_forever(runtime_, "follow_failed", read_registrations);
+    } else if (lease.is_valid() && are_sources_current()) {
+      can_change_rules = true;
+      if (has_recovered()) own_namespace_.mark_relinks_recovered();
+      context_.memory.set_incomplete(!own_namespace_.was_drained());
+      if (!own_namespace_.was_drained() && !own_namespace_.is_live()) {
+        std::set<std::string> tables = list_tables();
+        std::erase_if(tables,
+                      [&](const std::string& table) { return mounted_tables.contains(table); });
+        context_.memory.mark_incomplete_tables(std::move(tables));
+      }
+      if (!configured_rules_ || !check_rule_removal(rules.current)) own_namespace_.mark_caught_up();
+      changed.notify_all();
+    }
+  }
+}
+
+void Follower::observe_retirement(NamespaceId source) {
+  if (retired_sources_.insert(source).second) update_sources(own_namespace_.get_commit_queue());
+}
+
+bool Follower::are_sources_current() const {
+  return pool_.get_cached_state() == applied_pool_state_ &&
+         get_summary().get_handover_set().get_revision() == applied_handover_revision_;
+}
+
+void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) {
+  const std::shared_ptr<const PoolState> state = pool_.get_cached_state();
+  const HandoverSet& handovers = get_summary().get_handover_set();
+  // The pool's state makes these recoverable, as a source's log does for other relinks.
+  if (auto unknown = handovers.select_unknown(state->handovers); !unknown.empty()) {
+    commit_queue->apply_relink({.transaction = {.handovers = std::move(unknown)},
+                                .is_uploaded = [] { return true; },
+                                .applied_at = runtime_.get_time()});
+  }
+  bool is_changed = applied_handover_revision_ != handovers.get_revision();
+  applied_handover_revision_ = handovers.get_revision();
+  applied_pool_state_ = state;
+
+  const SourceSelection selection = select_sources();
+  const SourceFilters filters = selection.make_filters();
+  auto previous_sources = std::exchange(sources_, {});
+  for (const Registration& registration : state->registrations) {
+    const auto filter = filters.find(registration.name);
+    if (filter == filters.end()) continue;
+    const NamespaceId id = registration.namespace_id;
+    const TableFilter tables =
+        registration.is_dropped || retired_sources_.contains(id)
+            ? selection.make_retired_filter(registration, commit_queue->get_lease().get_head())
+            : filter->second;
+    // A source stops by itself at the end of a retired log, and then loses its cursor.
+    if (const auto previous = previous_sources.find(id);
+        previous != previous_sources.end() &&
+        (previous->second->get_filter() == tables ||
+         (previous->second->is_stopped() && tables.is_empty()))) {
+      sources_.insert(previous_sources.extract(previous));
+      continue;
+    }
+    if (tables.is_empty()) continue;
+    auto source = std::make_shared<SourceFollower>(context_, commit_queue, registration, tables,
+                                                   selection.get_rule_sequence());
+    sources_.emplace(id, source);
+    is_changed = true;
+    runtime_.spawn([source] { return source->run(); });
+  }
+  for (const auto& source : previous_sources | std::views::values) source->stop();
+  std::set<NamespaceId> followed_sources;
+  for (const auto& [id, source] : sources_) {
+    if (!source->is_stopped()) followed_sources.insert(id);
+  }
+  context_.memory.set_followed_sources(std::move(followed_sources));
+  commit_queue->notify_work();
+
+  const auto previous_unknown_sources = std::exchange(unknown_sources_, {});
+  for (const std::string& member : filters | std::views::keys) {
+    const Registration* registration = state->find_registration(member);
+    if ((registration == nullptr || registration->is_dropped) &&
+        !std::ranges::contains(handovers.get_handovers(), member, &Handover::old_writer)) {
+      unknown_sources_.push_back(member);
+    }
+  }
+  if (is_changed || !previous_sources.empty() || unknown_sources_ != previous_unknown_sources) {
+    observer_();
+  }
+  context_.memory.get_change_condition().notify_all();
+}
+
+bool Follower::has_caught_up() const {
+  const auto is_decided = [](const auto& source) {
+    return source->has_caught_up() || source->is_unreadable();
+  };
+  return std::ranges::all_of(sources_ | std::views::values, is_decided) ||
+         !runtime_.is_enforced(SafetyRule::catch_up_before_live);
+}
+
+}  // namespace blobpool

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "blobpool/member.h"
+#include "replication/follow/follow_rule_store.h"
+#include "replication/follow/source_follower.h"
+#include "replication/follow/source_selection.h"
+#include "replication/follow/table_writers.h"
+
+namespace blobpool {
+
+/// Runs a SourceFollower for every namespace that the follow rules and the handovers name.
+///
+/// Relinks are visible before they are durable, so after each mount the member is live only once it
+/// has caught up with every source. It therefore never shows a part and later loses it.
+class Follower {
+ public:
+  /// Starts its loop on the pool's runtime.
+  Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace, const MemberOptions& options,
+           ReplicationStatistics& statistics);
+
+  [[nodiscard]] const SourceBlobs& get_source_blobs() const { return source_blobs_; }
+  [[nodiscard]] const std::string& get_own_name() const { return own_name_; }
+  [[nodiscard]] TableWriters get_table_writers() const {
+    return {get_summary(), pool_.get_cached_state(), own_name_};
+  }
+
+  [[nodiscard]] const auto& get_sources() const { return sources_; }
+  /// Returns nullptr unless the member follows `source`.
+  [[nodiscard]] const SourceFollower* find_source(NamespaceId source) const;
+  [[nodiscard]] bool has_unknown_sources() const { return !unknown_sources_.empty(); }
+  /// True if the sources reflect the pool's cached state and every known handover.
+  [[nodiscard]] bool are_sources_current() const;
+  /// True while the log of an earlier member with this name is neither finished nor damaged.
+  [[nodiscard]] bool is_reading_dropped_source(const std::string& member) const;
+  /// During a change, the sources of removed rules have stopped, and the added ones do not run yet.
+  [[nodiscard]] bool is_changing_rules() const { return rule_store_.is_changing(); }
+  /// Fails if the member may have lost shown changes of `table`, because their source is
+  /// unreadable. A write may create a table that the member has never had.
+  [[nodiscard]] Status check_table_sources(const std::string& table, bool is_write) const;
+  /// Fails if a listing of `table`, or the absence of a part, could omit what a crashed holder has
+  /// shown: the table has appeared while a source that can have it too is unreadable. Includes
+  /// check_table_history().
+  [[nodiscard]] Status check_table_complete(const std::string& table) const;
+  /// Fails if `table` has changes from two histories of a source that has stopped before its
+  /// reissue. It then lacks the parts that only the lost history has dropped.
+  [[nodiscard]] Status check_table_history(const std::string& table) const;
+  /// The checks above for a read that has just found `refs` under one part name of `table`.
+  [[nodiscard]] Status check_part_lookup(const std::string& table, const RefList& refs) const;
+
+  /// The sequence of `source` up to which every table that is now followed has been applied.
+  [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
+  /// True if the member follows `table` on a source from which it has received the table.
+  [[nodiscard]] bool is_replica(const std::string& table) const;
+  [[nodiscard]] bool is_following(NamespaceId source, const std::string& table) const {
+    return sources_.contains(source) && sources_.at(source)->get_filter().matches_table(table);
+  }
+
+  /// Completes a status that Namespace::describe_status() has filled in.
+  void describe_status(MemberStatus& status) const;
+
+  /// Returns once the rules, and the parts that the previous rules relinked, are durable.
+  Task<Status> set_rules(std::vector<FollowRule> rules);
+  /// See Member::configure_follow_rules().
+  Task<Status> configure_rules(std::vector<FollowRule> rules);
+
+  /// True once the old writer's state of the tables of a handover to this member is applied.
+  [[nodiscard]] bool has_handed_over_state(const Handover& handover) const;
+  /// Until this call, an unaccepted handover to this member makes it follow the old writer.
+  void stop_following_for(const Handover& handover);
+  /// `observer` is called after a change of the handovers or of what the member follows.
+  void set_change_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
+ private:
+  [[nodiscard]] const NamespaceSummary& get_summary() const {
+    return context_.memory.get_state().summary;
+  }
+
+  Task<> run();
+  Task<> follow_sources(std::shared_ptr<CommitQueue> commit_queue);
+  Task<Status> store_rules(StoredFollowRules rules);
+  /// After a crash, a rule must first recover the relinks that it may have shown.
+  [[nodiscard]] Status check_rule_removal(const std::vector<FollowRule>& next_rules) const;
+  Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
+  [[nodiscard]] SourceSelection select_sources() const {
+    return {get_summary(), own_name_, rule_store_.get_active_rules(), copied_handovers_};
+  }
+  void observe_retirement(NamespaceId source);
+  /// Starts and stops source followers.
+  void update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
+  [[nodiscard]] bool has_caught_up() const;
+
+  Pool& pool_;
+  Runtime& runtime_;
+  Namespace& own_namespace_;
+  std::string own_name_;
+  /// Absent once this process has applied them to the stored rules.
+  std::optional<std::vector<FollowRule>> configured_rules_;
+  FollowRuleStore rule_store_;
+  SourceBlobs source_blobs_;
+  Semaphore source_copies_;
+  FollowContext context_;
+  std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
+  /// The sources whose head was read as retired, which precedes Registration::is_dropped.
+  std::set<NamespaceId> retired_sources_;
+  /// See MemberStatus::unknown_sources.
+  std::vector<std::string> unknown_sources_;
+  /// What `sources_` was computed from.
+  std::shared_ptr<const PoolState> applied_pool_state_;
+  std::uint64_t applied_handover_revision_ = 0;
+  /// See stop_following_for().
+  std::vector<Handover> copied_handovers_;
+  std::function<void()> observer_ = [] {};
+};
+
+}  // namespace blobpool

@@ -1,0 +1,206 @@
+#include "replication/follow/position_tracker.h"
+
+#include "replication/peer/peer_messages.h"
+#include "replication/proof/proofs.pb.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kPositionTimeout = 10s;
+// Leaves time to fall back on the head of a relay that has stalled.
+constexpr Duration kRelayTimeout = 2s;
+
+/// An empty `table` stands for all.
+bool covers_table(const TableFilter& filter, const std::string& table) {
+  if (!table.empty()) return filter.matches_table(table);
+  TableFilter all_tables;
+  all_tables.add_pattern("*");
+  return filter == all_tables;
+}
+
+}  // namespace
+
+struct PositionTracker::RelayAnswer {
+  bool reaches_origin = false;
+  /// The relay's log reflects the position from here on.
+  Sequence sequence = 0;
+};
+
+struct PositionTracker::Query {
+  Version position;
+  std::string table;
+  TimePoint deadline;
+  /// The members that others ask. Empty for a client's query.
+  std::set<NamespaceId> excluded_relays;
+  /// The members that others ask for only some tables, with the checksum of that filter.
+  std::map<NamespaceId, std::uint64_t> filtered_relays;
+  std::map<NamespaceId, std::optional<RelayAnswer>> answers;
+
+  /// Returns whether another member waits for all that `filter` selects from `relay`.
+  [[nodiscard]] bool is_asked_elsewhere(NamespaceId relay, const TableFilter& filter) const {
+    const auto entry = filtered_relays.find(relay);
+    return excluded_relays.contains(relay) ||
+           (entry != filtered_relays.end() && entry->second == filter.get_checksum());
+  }
+};
+
+PositionTracker::PositionTracker(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
+                                 const Follower& follower)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      channel_(channel),
+      own_namespace_(own_namespace),
+      memory_(own_namespace.get_memory()),
+      follower_(follower) {
+  const auto answer_request =
+      [this](proto::AwaitPositionRequest request) -> Task<Result<proto::AwaitPositionReply>> {
+    const auto query =
+        std::make_shared<Query>(Version{NamespaceId{request.origin()}, request.sequence()},
+                                request.table(), runtime_.get_time() + kRelayTimeout);
+    for (const auto& relay : request.excluded_relays()) {
+      query->excluded_relays.insert(NamespaceId{relay.namespace_id()});
+    }
+    CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+    CO_ASSIGN_OR_RETURN(const bool reaches_origin, co_await run_query(query));
+    proto::AwaitPositionReply reply;
+    reply.set_namespace_id(std::to_underlying(own_namespace_.get_id().value()));
+    if (!reaches_origin) co_return reply;
+    CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
+    reply.set_reaches_origin(true);
+    reply.set_sequence(memory_.get_state().sequence);
+    co_return reply;
+  };
+  set_peer_method<proto::AwaitPositionRequest>(channel, PeerMethod::await_position, answer_request);
+}
+
+Task<Status> PositionTracker::wait_for_position(Version position, std::string table) {
+  CO_RETURN_IF_ERROR(co_await run_query(
+      std::make_shared<Query>(position, std::move(table), runtime_.get_time() + kPositionTimeout)));
+  co_return Status();
+}
+
+Task<Result<bool>> PositionTracker::run_query(std::shared_ptr<Query> query) {
+  CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
+  const Version& position = query->position;
+  const SourceFollower* origin = follower_.find_source(position.origin);
+  if (follower_.has_unknown_sources() && position.origin != own_namespace_.get_id() &&
+      (origin == nullptr || !origin->get_filter().matches_table(query->table)) &&
+      !memory_.get_state().summary.has_seen(query->table, position)) {
+    // The origin or a relay may just have registered.
+    CO_RETURN_IF_ERROR(co_await pool_.read_state({.deadline = query->deadline}));
+  }
+  std::optional<bool> reaches_origin;
+  const auto is_decided = [&] {
+    if (!own_namespace_.get_live_commit_queue()) return true;
+    reaches_origin = advance_query(query);
+    return reaches_origin && (*reaches_origin || !query->excluded_relays.empty());
+  };
+  const bool is_in_time =
+      co_await memory_.get_change_condition().wait_until(is_decided, query->deadline);
+  query->deadline = TimePoint::min();
+  CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
+  if (is_in_time) co_return reaches_origin.value();
+  co_return make_error(ErrorCode::unproven,
+                       "min_position={}-{} was not applied within {} s; it must come from this "
+                       "member or from one that it follows",
+                       position.origin, position.sequence, to_seconds(kPositionTimeout));
+}
+
+std::optional<bool> PositionTracker::advance_query(const std::shared_ptr<Query>& query) {
+  const auto [origin_id, sequence] = query->position;
+  const NamespaceState& state = memory_.get_state();
+  const auto decide_if = [](bool is_applied) {
+    return is_applied ? std::optional(true) : std::nullopt;
+  };
+  if (origin_id == own_namespace_.get_id()) return decide_if(state.sequence >= sequence);
+  if (state.summary.has_seen(query->table, query->position)) return true;
+  const SourceFollower* origin = follower_.find_source(origin_id);
+  bool reaches_origin = follower_.get_applied_sequence(origin_id) >= sequence;
+  if (origin != nullptr && origin->get_filter().matches_table(query->table)) {
+    return decide_if(reaches_origin);
+  }
+
+  bool is_complete = follower_.are_sources_current() && !follower_.is_changing_rules() &&
+                     (origin == nullptr || reaches_origin);
+  for (const auto& [id, relay] : follower_.get_sources()) {
+    if (id == origin_id || query->is_asked_elsewhere(id, relay->get_filter()) ||
+        relay->is_stopped() ||
+        (!query->table.empty() && !relay->get_filter().matches_table(query->table))) {
+      continue;
+    }
+    const auto [entry, is_new] = query->answers.try_emplace(id);
+    if (is_new) runtime_.spawn(query_relay(query, id));
+    const std::optional<RelayAnswer>& answer = entry->second;
+    is_complete = is_complete && answer && relay->get_cursor().value_or(0) >= answer->sequence;
+    reaches_origin = reaches_origin || (answer && answer->reaches_origin);
+  }
+  return is_complete ? std::optional(reaches_origin) : std::nullopt;
+}
+
+Task<> PositionTracker::query_relay(std::shared_ptr<Query> query, NamespaceId relay) {
+  for (Backoff backoff = make_recovery_backoff(runtime_); runtime_.get_time() < query->deadline;
+       co_await backoff.wait()) {
+    if (const Result<RelayAnswer> answer = co_await request_answer(*query, relay)) {
+      query->answers[relay] = *answer;
+      memory_.get_change_condition().notify_all();
+      co_return;
+    }
+  }
+}
+
+Task<Result<PositionTracker::RelayAnswer>> PositionTracker::request_answer(const Query& query,
+                                                                           NamespaceId relay) {
+  proto::AwaitPositionRequest request;
+  request.set_origin(std::to_underlying(query.position.origin));
+  request.set_sequence(query.position.sequence);
+  request.set_table(query.table);
+  std::set<NamespaceId> excluded_relays = query.excluded_relays;
+  auto& filtered_relays = *request.mutable_filtered_relays();
+  for (const auto& [id, checksum] : query.filtered_relays) {
+    filtered_relays[std::to_underlying(id)] = checksum;
+  }
+  for (const auto& [id, source] : follower_.get_sources()) {
+    if (!query.answers.contains(id)) continue;
+    if (covers_table(source->get_filter(), query.table)) {
+      excluded_relays.insert(id);
+    } else {
+      filtered_relays[std::to_underlying(id)] = source->get_filter().get_checksum();
+    }
+  }
+  excluded_relays.insert(own_namespace_.get_id().value());
+  for (const NamespaceId id : excluded_relays) {
+    request.add_excluded_relays()->set_namespace_id(std::to_underlying(id));
+  }
+
+  const SourceFollower* source = follower_.find_source(relay);
+  if (source != nullptr && !source->get_address().empty()) {
+    const auto reply = co_await call_peer_method<proto::AwaitPositionReply>(
+        channel_, source->get_address(), PeerMethod::await_position, std::move(request),
+        runtime_.get_time() + kRelayTimeout);
+    if (reply && NamespaceId{reply->namespace_id()} == relay) {
+      co_return RelayAnswer{reply->reaches_origin(), reply->sequence()};
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_following, co_await has_sources(relay));
+  if (!is_following) co_return RelayAnswer();
+  co_return make_error(ErrorCode::unproven, "namespace_id={} does not answer", relay);
+}
+
+Task<Result<bool>> PositionTracker::has_sources(NamespaceId relay) {
+  const RequestOptions options{.deadline = runtime_.get_time() + kPositionTimeout};
+  CO_ASSIGN_OR_RETURN(const EffectiveHead current, co_await read_head(pool_, relay, options));
+  const Head& head = current.head;
+  if (!head.cursors.empty()) co_return true;
+  const auto known = sequences_without_rules_.find(relay);
+  if (known != sequences_without_rules_.end() && known->second == head.get_sequence()) {
+    co_return false;
+  }
+  // A head has no cursor for a rule that is new, or that is being replaced.
+  CO_ASSIGN_OR_RETURN(const NamespaceState state,
+                      co_await load_state(std::make_shared<NodeCache>(pool_), head, options));
+  if (!state.summary.get_follow_rules().current.empty()) co_return true;
+  sequences_without_rules_[relay] = head.get_sequence();
+  co_return false;
+}
+
+}  // namespace blobpool

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "replication/follow/follower.h"
+
+namespace blobpool {
+
+/// Decides when a member's view of a table reflects a transaction of any namespace.
+///
+/// A cursor shows that only for the tables that its filter matches. For any other table, the member
+/// asks each source from which it gets the table for a sequence at which that source reflects the
+/// transaction, and the sources ask theirs.
+class PositionTracker {
+ public:
+  /// Answers the requests of other members.
+  PositionTracker(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
+                  const Follower& follower);
+
+  /// An empty `table` stands for all. Fails with `unproven` after a timeout, which is certain if no
+  /// chain of follow rules leads to the position's origin.
+  Task<Status> wait_for_position(Version position, std::string table);
+
+ private:
+  struct Query;
+  struct RelayAnswer;
+
+  /// Returns whether a chain of follow rules leads to the origin.
+  Task<Result<bool>> run_query(std::shared_ptr<Query> query);
+  /// Returns the result of run_query() if it is decided, and otherwise asks the remaining relays.
+  std::optional<bool> advance_query(const std::shared_ptr<Query>& query);
+  Task<> query_relay(std::shared_ptr<Query> query, NamespaceId relay);
+  Task<Result<RelayAnswer>> request_answer(const Query& query, NamespaceId relay);
+  /// Returns whether the bucket shows that `relay` follows another member.
+  Task<Result<bool>> has_sources(NamespaceId relay);
+
+  Pool& pool_;
+  Runtime& runtime_;
+  PeerChannel& channel_;
+  Namespace& own_namespace_;
+  NamespaceMemory& memory_;
+  const Follower& follower_;
+  /// By relay, a sequence at which it had no follow rule.
+  std::map<NamespaceId, Sequence> sequences_without_rules_;
+};
+
+}  // namespace blobpool

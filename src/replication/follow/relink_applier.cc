@@ -1,0 +1,293 @@
+#include "replication/follow/relink_applier.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "refs/log/log_reader.h"
+#include "refs/state/name_changes.h"
+#include "replication/follow/relink_resolution.h"
+
+namespace blobpool {
+namespace {
+
+/// True if `source` has applied some of the log of `own_id`, which is the origin of some version.
+bool may_have_own_versions(const Head& source, NamespaceId own_id, const NamespaceSummary& own) {
+  const FollowCursor* reverse = source.find_cursor(own_id);
+  return reverse != nullptr && reverse->sequence > 0 &&
+         std::ranges::any_of(
+             own.get_version_vectors() | std::views::keys,
+             [&](const std::string& table) { return own.get_seen_sequence(table, own_id) > 0; });
+}
+
+}  // namespace
+
+RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
+                             NamespaceId source, TableFilter filter, Sequence rule_sequence)
+    : context_(std::move(context)),
+      runtime_(context_.pool.get_runtime()),
+      commit_queue_(std::move(commit_queue)),
+      source_(source),
+      filter_(std::move(filter)),
+      filter_checksum_(filter_.get_checksum()),
+      rule_sequence_(rule_sequence) {}
+
+Status RelinkApplier::check_active() const {
+  if (*is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
+  return commit_queue_->get_lease().check_validity();
+}
+
+FollowCursor RelinkApplier::get_cursor() const {
+  return get_own_state().summary.find_cursor(source_).value_or(make_cursor({}));
+}
+
+Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
+  const Head& head = current.head;
+  // Without evidence, the collector may have freed all that a retired head names.
+  if (head.state == HeadState::retired &&
+      !commit_queue_->get_pins().accepts_evidence(head.generation)) {
+    co_return true;
+  }
+  CO_RETURN_IF_ERROR(co_await record_source(head));
+
+  const RequestOptions options{RequestClass::metadata};
+  FollowCursor cursor = get_cursor();
+  const bool can_adopt_runs =
+      cursor.sequence == 0 &&
+      head.checkpoint.ref_count >= commit_queue_->get_limits().min_shared_ref_count;
+  // A replay skips the source's replicas of own transactions, whose drops a rebuilt head may lack.
+  const bool may_skip_drops =
+      cursor.sequence == 0 &&
+      may_have_own_versions(head, commit_queue_->get_lease().get_head().namespace_id,
+                            get_own_state().summary);
+  if (!can_adopt_runs && !may_skip_drops && is_cursor_valid() && cursor.lost_sequence == 0 &&
+      is_replayable(head, cursor.sequence)) {
+    const Status status =
+        co_await read_batches(context_.pool, head, cursor.get_log_cursor(), options,
+                              std::bind_front(&RelinkApplier::apply_batch, this));
+    if (!has_error(status, ErrorCode::unproven) && !has_error(status, ErrorCode::conflict)) {
+      co_return status.transform([] { return true; });
+    }
+    cursor = get_cursor();
+  }
+
+  CO_ASSIGN_OR_RETURN(
+      const bool is_continued,
+      co_await is_in_history(context_.pool, head, cursor.get_log_cursor(), options));
+  if (!is_continued && head.has_log_after(cursor.sequence) &&
+      cursor.sequence > cursor.lost_sequence) {
+    log_event(LogLevel::error, "source_rolled_back", "namespace_id={} has lost sequence={}",
+              source_, cursor.sequence);
+    runtime_.record_probe("source_rolled_back");
+    cursor.lost_sequence = cursor.sequence;
+    CO_RETURN_IF_ERROR(co_await apply_relink({}, cursor, 0));
+  }
+  if (cursor.lost_sequence > 0 && is_cursor_valid() && cursor.get_log_cursor() == head.get_cursor())
+    co_return true;
+  // Before the reissue, a comparison would drop the output of a lost merge, and not restore its
+  // inputs.
+  if (cursor.lost_sequence > 0 && current.has_live_lease()) {
+    CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
+                        co_await load_summary(context_.pool, head, options));
+    if (summary.get_reissued_sequence() < cursor.lost_sequence) co_return false;
+  }
+  CO_ASSIGN_OR_RETURN(const bool is_inherited, co_await inherit_cursor(head));
+  if (is_inherited) co_return co_await apply_head(current);
+  CO_RETURN_IF_ERROR(co_await resynchronize(head));
+  co_return true;
+}
+
+Task<Status> RelinkApplier::record_source(const Head& head) {
+  CO_RETURN_IF_ERROR(co_await apply_relink({}, get_cursor(), 0));
+  const Sequence rule_sequence = head.state == HeadState::retired ? Sequence() : rule_sequence_;
+  context_.memory.set_rule_sequence(source_, rule_sequence);
+  commit_queue_->notify_work();
+  co_await context_.memory.get_change_condition().wait_until([&] {
+    const FollowCursor* recorded = commit_queue_->get_lease().get_head().find_cursor(source_);
+    return !check_active() || (recorded != nullptr && recorded->rule_sequence >= rule_sequence);
+  });
+  co_return check_active();
+}
+
+FollowCursor RelinkApplier::make_cursor(const LogCursor& position) const {
+  return {.source = source_,
+          .sequence = position.sequence,
+          .filter_checksum = filter_checksum_,
+          .chain_checksum = position.chain_checksum};
+}
+
+Task<Status> RelinkApplier::apply_batch(Batch batch, Bytes encoded) {
+  if (!continues_cursor(batch, encoded, get_cursor().get_log_cursor())) {
+    co_return make_error(ErrorCode::conflict, "the source's history lacks sequence={}",
+                         get_cursor().sequence);
+  }
+  const std::uint64_t chain_checksum = get_chain_checksum(encoded);
+  bool has_loaded_nodes = false;
+  for (auto [index, transaction] : batch.transactions | std::views::enumerate) {
+    if (lacks_nodes_ && !std::exchange(has_loaded_nodes, true)) {
+      CO_RETURN_IF_ERROR(co_await load_nodes(std::span(batch.transactions).subspan(index)));
+    }
+    CO_RETURN_IF_ERROR(check_active());
+    if (transaction.sequence <= get_cursor().sequence) continue;
+    if (is_known_attachment(transaction)) transaction = {.sequence = transaction.sequence};
+    const auto is_unbounded = [&](const SkippedVersions& skipped) {
+      return !skipped.previous_sequence && filter_.matches_table(skipped.table);
+    };
+    if (transaction.reissued_sequence > 0 ||
+        std::ranges::any_of(transaction.skipped_versions, is_unbounded)) {
+      co_return make_error(ErrorCode::unproven, "sequence={} drops refs that it does not name",
+                           transaction.sequence);
+    }
+    const FollowCursor cursor = make_cursor({transaction.sequence, chain_checksum});
+    CO_RETURN_IF_ERROR(
+        co_await apply_transaction(std::move(transaction), cursor, batch.generation));
+  }
+  co_return Status();
+}
+
+bool RelinkApplier::is_known_attachment(const Transaction& transaction) const {
+  if (!transaction.attached_tables || !transaction.cursor) return false;
+  const NamespaceSummary& summary = get_own_state().summary;
+  const std::optional<FollowCursor> cursor = summary.find_cursor(transaction.cursor->source);
+  const auto is_seen = [&](const SkippedVersions& skipped) {
+    return !filter_.matches_table(skipped.table) ||
+           summary.has_seen(skipped.table, skipped.version);
+  };
+  return cursor && cursor->filter_checksum == filter_checksum_ && cursor->lost_sequence == 0 &&
+         cursor->sequence >= transaction.cursor->sequence &&
+         std::ranges::all_of(transaction.skipped_versions, is_seen);
+}
+
+// One transaction after the other would wait for one request after the other.
+Task<Status> RelinkApplier::load_nodes(std::span<const Transaction> transactions) {
+  lacks_nodes_ = false;
+  co_return co_await read_with_nodes(
+      get_own_state().refs, make_lookup_options(runtime_), [&](RefReader& reader) {
+        for (const Transaction& transaction : transactions) {
+          transaction.visit_refs(
+              [&](const NamedRef& named) { reader.require_name(named.table, named.part); });
+        }
+        lacks_nodes_ = lacks_nodes_ || !reader.is_complete();
+        return Status();
+      });
+}
+
+bool RelinkApplier::is_origin_known(NamespaceId origin) const {
+  return origin == source_ || looked_up_origins_.contains(origin) ||
+         context_.pool.get_cached_state()->find_registration(origin) != nullptr;
+}
+
+Task<Status> RelinkApplier::look_up_origin(NamespaceId origin) {
+  CO_RETURN_IF_ERROR(co_await context_.pool.read_state(context_.pool.make_request_options()));
+  looked_up_origins_.insert(origin);
+  co_return Status();
+}
+
+Task<Status> RelinkApplier::apply_transaction(Transaction transaction, FollowCursor cursor,
+                                              Generation evidence) {
+  // The source's replica of an own transaction has an effect only if a rollback has lost that. Once
+  // a newer version hides the output of a lost merge, its inputs must stay.
+  const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
+  const auto is_seen = [&](const NamedRef& put) {
+    return put.ref.version.origin == own_id &&
+           get_own_state().summary.has_seen(put.table, put.ref.version);
+  };
+  if (transaction.cursor && transaction.cursor->source == own_id &&
+      std::ranges::any_of(transaction.puts, is_seen)) {
+    transaction = {.handovers = std::move(transaction.handovers)};
+  }
+  if (transaction.skipped_versions.empty()) {
+    co_return co_await apply_relink({std::move(transaction)}, cursor, evidence);
+  }
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Comparison expanded,
+                        co_await expand_skipped_versions(transaction, filter_, get_own_state()));
+    const Status status = co_await apply_relink(expanded, cursor, evidence);
+    if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
+  }
+}
+
+// A table that the member has never had needs no record: it is refused while a source is
+// unreadable.
+std::set<std::string> RelinkApplier::list_new_dependencies(const Transaction& transaction) const {
+  const NamespaceSummary& summary = get_own_state().summary;
+  std::set<std::string> tables;
+  transaction.visit_refs([&](const NamedRef& named) {
+    if (!summary.depends_on_source(named.table, source_) &&
+        summary.get_version_vectors().contains(named.table)) {
+      tables.insert(named.table);
+    }
+  });
+  return tables;
+}
+
+Task<Status> RelinkApplier::commit_dependencies(std::set<std::string> tables) {
+  const Transaction change{.cursor = FollowCursor{.source = source_, .is_partial = true},
+                           .dependent_tables = std::move(tables)};
+  const auto build = [change](TransactionBuilder& builder) {
+    builder.set_table_change(change);
+    return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await commit_queue_->commit({.build = build}));
+  co_return Status();
+}
+
+Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor cursor,
+                                         Generation evidence) {
+  const NamespaceState& own = get_own_state();
+  RefReader reader(own.refs);
+  while (true) {
+    // Resolving can be expensive, so it waits until the commit queue accepts at least an empty
+    // relink.
+    while (check_active() && !commit_queue_->can_apply_relink({})) {
+      co_await context_.memory.get_change_condition().wait();
+    }
+    CO_RETURN_IF_ERROR(check_active());
+    if (!change.is_current(own.summary)) {
+      runtime_.record_probe("comparison_repeated");
+      co_return make_error(ErrorCode::precondition_failed, "the compared tables have changed");
+    }
+    Transaction transaction =
+        resolve_transaction(change.transaction, filter_, own.summary, reader, runtime_);
+    transaction.cursor = cursor;
+    add_retained_refs(transaction, reader);
+    if (!reader.is_complete()) {
+      lacks_nodes_ = true;
+      CO_RETURN_IF_ERROR(co_await reader.load_missing_nodes(make_lookup_options(runtime_)));
+      continue;
+    }
+    const auto origins = transaction.puts | std::views::transform([](const NamedRef& put) {
+                           return put.ref.version.origin;
+                         });
+    if (const auto origin = std::ranges::find_if_not(
+            origins, std::bind_front(&RelinkApplier::is_origin_known, this));
+        origin != origins.end()) {
+      CO_RETURN_IF_ERROR(co_await look_up_origin(*origin));
+      continue;
+    }
+    if (auto tables = list_new_dependencies(transaction); !tables.empty()) {
+      CO_RETURN_IF_ERROR(co_await commit_dependencies(std::move(tables)));
+      continue;
+    }
+    ReplicationStatistics& statistics = context_.statistics;
+    if (transaction.needs_evidence() && !commit_queue_->get_pins().accepts_evidence(evidence)) {
+      runtime_.record_probe("proof_too_old");
+      ++statistics.unproven_count;
+      co_return make_error(ErrorCode::unproven, "the proof of generation={} is too old", evidence);
+    }
+    if (commit_queue_->can_apply_relink(transaction)) {
+      statistics.proof_count += transaction.puts.size();
+      statistics.conflict_count += count_conflicts(transaction);
+      const auto is_uploaded = [&blobs = context_.source_blobs, source = source_,
+                                sequence = cursor.sequence] {
+        return blobs.is_uploaded(source, sequence);
+      };
+      commit_queue_->apply_relink(
+          {std::move(transaction), evidence, is_uploaded, runtime_.get_time()});
+      co_return Status();
+    }
+    runtime_.record_probe("relink_waits_for_commit_queue");
+    co_await context_.memory.get_change_condition().wait();
+  }
+}
+
+}  // namespace blobpool

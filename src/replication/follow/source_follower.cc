@@ -1,0 +1,184 @@
+#include "replication/follow/source_follower.h"
+
+#include "base/log.h"
+#include "base/safety_rule.h"
+#include "format/proto_conversion.h"
+#include "refs/head/fence.h"
+#include "replication/peer/peer_messages.h"
+#include "replication/proof/proofs.pb.h"
+
+namespace blobpool {
+namespace {
+
+// Together they bound the time in which a follower notices a stalled or partitioned peer.
+constexpr std::chrono::milliseconds kPeerWait = 1s;
+constexpr Duration kPeerTimeout = 1s;
+// A failed peer call costs no request to the store, so it is repeated sooner than a bucket poll.
+constexpr Duration kPeerRetryDelay = 100ms;
+// If half of the peer calls fail, a follower thereby reads the bucket after 6% of the failures.
+constexpr Duration kFirstBucketPollDelay = 300ms;
+// The interval doubles while the source's log does not grow.
+constexpr Duration kMinBucketPollInterval = 500ms;
+constexpr Duration kMaxBucketPollInterval = 2s;
+// One refusal can be an accident. Two timeouts take a TTL, so an outage of the whole store ends the
+// lease first.
+constexpr std::size_t kMaxFailureCount = 2;
+
+}  // namespace
+
+SourceFollower::SourceFollower(const FollowContext& context,
+                               std::shared_ptr<CommitQueue> commit_queue, Registration source,
+                               TableFilter filter, Sequence rule_sequence)
+    : context_(context),
+      runtime_(context.pool.get_runtime()),
+      source_(std::move(source)),
+      applier_(context, std::move(commit_queue), source_.namespace_id, std::move(filter),
+               rule_sequence),
+      synchronized_at_(runtime_.get_time()) {}
+
+FollowStatistics SourceFollower::get_statistics() const {
+  const bool is_current = is_peer_connected_ || is_stopped();
+  return {.source = source_.name,
+          .lag = is_current ? Duration() : runtime_.get_time() - synchronized_at_,
+          .applied_sequence = get_cursor().value_or(0),
+          .is_peer_connected = is_peer_connected_};
+}
+
+Task<> SourceFollower::run() {
+  while (applier_.check_active()) {
+    if (!is_peer_connected_ && runtime_.get_time() >= bucket_poll_time_) co_await poll_bucket();
+    if (has_read_head_ && !address_.empty() && applier_.check_active()) {
+      const Status status = co_await poll_peer();
+      is_peer_connected_ = status.has_value();
+      if (is_peer_connected_) continue;
+      log_event(LogLevel::debug, "peer_poll_failed", "source={}: {}", source_.name, status.error());
+    }
+    co_await runtime_.sleep_for(runtime_.get_random().add_jitter(kPeerRetryDelay));
+  }
+}
+
+std::optional<Sequence> SourceFollower::get_cursor() const {
+  return applier_.is_cursor_valid() ? std::optional(applier_.get_cursor().sequence) : std::nullopt;
+}
+
+bool SourceFollower::has_caught_up() const {
+  if (!has_read_head_ || !awaited_batch_) return has_read_head_;
+  // What the source has written since its first head was read can be another long backlog.
+  const FollowCursor cursor = applier_.get_cursor();
+  return get_cursor() >= awaited_batch_->last_sequence && !cursor.is_partial &&
+         cursor.lost_sequence == 0;
+}
+
+bool SourceFollower::is_unreadable() const {
+  return !has_caught_up() && failure_count_ >= kMaxFailureCount;
+}
+
+bool SourceFollower::is_damaged() const {
+  return is_unreadable() && error_ && !error_->is_transient();
+}
+
+Task<Status> SourceFollower::poll_peer() {
+  const std::chrono::milliseconds wait = is_peer_connected_ ? kPeerWait : 0ms;
+  proto::ReadLogRequest request;
+  request.set_namespace_id(std::to_underlying(source_.namespace_id));
+  const FollowCursor cursor = applier_.get_cursor();
+  request.set_after_sequence(cursor.sequence);
+  request.set_chain_checksum(cursor.chain_checksum);
+  request.set_lost_sequence(cursor.lost_sequence);
+  request.set_uploaded_sequence(uploaded_sequence_);
+  request.set_wait_ms(wait.count());
+  CO_ASSIGN_OR_RETURN(proto::ReadLogReply reply,
+                      co_await call_peer_method<proto::ReadLogReply>(
+                          context_.channel, address_, PeerMethod::read_log, std::move(request),
+                          runtime_.get_time() + wait + kPeerTimeout));
+  const TimePoint received_at = runtime_.get_time();
+
+  for (const proto::CarriedBlob& blob : reply.carried_blobs()) {
+    context_.source_blobs.add_blob(source_.namespace_id, read_message(blob),
+                                   context_.pool.get_config().lease_ttl / 4);
+  }
+  uploaded_sequence_ = std::max<Sequence>(uploaded_sequence_, reply.uploaded_sequence());
+  context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
+  for (std::string& content : *reply.mutable_batches()) {
+    const Bytes encoded(std::move(content));
+    CO_ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
+    CO_RETURN_IF_ERROR(co_await applier_.apply_batch(std::move(batch), encoded));
+  }
+  // A holder has resolved every batch of an earlier write, and sends those that are confirmed.
+  if (std::exchange(awaited_batch_, std::nullopt))
+    context_.memory.get_change_condition().notify_all();
+  synchronized_at_ = received_at;
+  bucket_poll_interval_ = {};
+  bucket_poll_time_ = received_at + kFirstBucketPollDelay;
+  co_return Status();
+}
+
+Task<> SourceFollower::poll_bucket() {
+  const std::optional<Sequence> previous_cursor = get_cursor();
+  const Status status = co_await follow_head();
+  error_ = status ? std::nullopt : std::optional(status.error());
+  if (!status && !has_error(status, ErrorCode::unproven)) ++failure_count_;
+  has_read_head_ = has_read_head_ || status.has_value();
+  context_.memory.get_change_condition().notify_all();
+  if (!status && applier_.check_active()) {
+    log_event(LogLevel::warning, "follow_failed", "source={}: {}", source_.name, status.error());
+  }
+  // A member is not live until it has caught up, so it must not wait long after an outage.
+  if (get_cursor() != previous_cursor || !has_read_head_ || is_head_unresolved_ ||
+      applier_.get_cursor().lost_sequence > 0) {
+    bucket_poll_interval_ = {};
+  }
+  bucket_poll_interval_ =
+      std::clamp(2 * bucket_poll_interval_, kMinBucketPollInterval, kMaxBucketPollInterval);
+  bucket_poll_time_ = runtime_.get_time() + bucket_poll_interval_;
+}
+
+void SourceFollower::resolve_head(EffectiveHead& current) {
+  start_head_resolution(context_.pool, current, /*is_awaited=*/!has_caught_up());
+  is_head_unresolved_ = current.unconfirmed || (current.head.state == HeadState::mounted &&
+                                                current.store_date.date + kMaxBucketPollInterval >=
+                                                    current.head.lease_expires_at);
+  const auto cursor = context_.memory.get_state().summary.find_cursor(source_.namespace_id);
+  if ((current.unconfirmed && cursor && current.unconfirmed->get_id().is_covered_by(*cursor)) ||
+      !runtime_.is_enforced(SafetyRule::hide_unconfirmed_batch)) {
+    current.accept_batch();
+  }
+}
+
+Task<Status> SourceFollower::follow_head() {
+  Pool& pool = context_.pool;
+  const TimePoint start_time = runtime_.get_time();
+  CO_ASSIGN_OR_RETURN(
+      EffectiveHead current,
+      co_await read_head(pool, source_.namespace_id,
+                         {.deadline = start_time + pool.get_config().lease_ttl / 2}));
+  CO_RETURN_IF_ERROR(applier_.check_active());
+  if (current.head.state == HeadState::retired) {
+    context_.observe_retirement(source_.namespace_id);
+    CO_RETURN_IF_ERROR(applier_.check_active());
+  }
+  resolve_head(current);
+  const Head& head = current.head;
+  // An expired holder will probably remount at the same address.
+  address_ = head.state == HeadState::released ? "" : head.holder.address;
+  context_.channel.add_holder(head);
+  const Duration check_delay = current.has_live_lease() ? pool.get_config().lease_ttl / 4 : 0s;
+  for (const CarriedBlob& blob : head.carried_blobs) {
+    context_.source_blobs.add_blob(source_.namespace_id, blob, check_delay);
+  }
+  uploaded_sequence_ = std::max(uploaded_sequence_, head.get_uploaded_sequence());
+  context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
+
+  CO_ASSIGN_OR_RETURN(const bool is_current, co_await applier_.apply_head(current));
+  if (current.unconfirmed &&
+      (!has_read_head_ || (awaited_batch_ && awaited_batch_->write_id == head.write_id))) {
+    awaited_batch_ = {head.write_id, current.unconfirmed->head.get_sequence()};
+  } else {
+    awaited_batch_.reset();
+  }
+  if (is_current) synchronized_at_ = start_time;
+  if (head.state == HeadState::retired) stop();
+  co_return Status();
+}
+
+}  // namespace blobpool

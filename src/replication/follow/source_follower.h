@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+
+#include "replication/follow/relink_applier.h"
+
+namespace blobpool {
+
+/// Applies one source's log to this member's namespace, during one of this member's epochs.
+///
+/// It first catches up with the source's head, as read from the bucket. Then it long-polls the
+/// source, and returns to the bucket whenever that fails. However many parts wait, at most one
+/// request for their proofs is pending.
+class SourceFollower {
+ public:
+  SourceFollower(const FollowContext& context, std::shared_ptr<CommitQueue> commit_queue,
+                 Registration source, TableFilter filter, Sequence rule_sequence);
+
+  /// Returns after stop(), at the end of the lease, or when the source is retired.
+  Task<> run();
+  void stop() { applier_.stop(); }
+
+  [[nodiscard]] const TableFilter& get_filter() const { return applier_.get_filter(); }
+  [[nodiscard]] bool is_stopped() const { return applier_.is_stopped(); }
+  [[nodiscard]] bool has_caught_up() const;
+  /// True if it keeps failing to catch up. The member then refuses only this source's tables.
+  [[nodiscard]] bool is_unreadable() const;
+  /// True if it is unreadable with a permanent error.
+  [[nodiscard]] bool is_damaged() const;
+  /// Empty if the source has no live holder that can be reached.
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  /// Absent if the cursor was made with another filter.
+  [[nodiscard]] std::optional<Sequence> get_cursor() const;
+  /// Why it has not caught up.
+  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+  [[nodiscard]] FollowStatistics get_statistics() const;
+
+ private:
+  struct AwaitedBatch {
+    std::uint64_t write_id = 0;
+    Sequence last_sequence = 0;
+  };
+
+  Task<Status> poll_peer();
+  Task<> poll_bucket();
+  /// Accepts an unconfirmed batch that came from its holder, and starts a fence if one is due.
+  void resolve_head(EffectiveHead& current);
+  Task<Status> follow_head();
+
+  FollowContext context_;
+  Runtime& runtime_;
+  Registration source_;
+  RelinkApplier applier_;
+  std::string address_;
+  Sequence uploaded_sequence_ = 0;
+  TimePoint synchronized_at_;
+  TimePoint bucket_poll_time_ = TimePoint::min();
+  Duration bucket_poll_interval_{};
+  std::optional<Error> error_;
+  std::size_t failure_count_ = 0;
+  bool has_read_head_ = false;
+  /// The first head that was read has an unconfirmed batch, which an earlier epoch may have shown.
+  std::optional<AwaitedBatch> awaited_batch_;
+  /// The head has an unconfirmed batch, or may soon need a fence.
+  bool is_head_unresolved_ = false;
+  bool is_peer_connected_ = false;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "replication/handover/handover_plan.h"
+#include "replication/peer/peer_channel.h"
+
+namespace blobpool {
+
+/// Makes a handover durable, unless it already is, and returns all that the old writer then knows.
+/// Fills in `request.old_namespace_id`. After a transient error the handover may be durable.
+///
+/// | The old writer     | The handover is                        |
+/// |--------------------|----------------------------------------|
+/// | has a live lease   | committed by its holder                |
+/// | has no live lease  | part of the write that fences its head |
+/// | has been dropped   | added to the pool's state              |
+Task<Result<std::vector<Handover>>> request_handover(Pool& pool, PeerChannel& channel,
+                                                     HandoverRequest request);
+
+}  // namespace blobpool

@@ -1,0 +1,261 @@
+#include "replication/handover/promoter.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/log.h"
+#include "base/when_all.h"
+#include "format/proto_conversion.h"
+#include "refs/state/handover_publication.h"
+#include "replication/handover/handover_client.h"
+#include "replication/handover/key_inheritance.h"
+#include "replication/handover/promotion.pb.h"
+#include "replication/peer/peer_messages.h"
+
+namespace blobpool {
+namespace {
+
+// The acceptance continues after the call has timed out.
+constexpr Duration kAcceptanceTimeout = 15s;
+// About 5 MB of log.
+constexpr std::ptrdiff_t kMaxKeysPerTransaction = 100'000;
+
+/// Removes from `keys` those that `summary` has, and commits others until one transaction can take
+/// the rest.
+Task<Status> commit_excess_keys(CommitQueue& commit_queue, const NamespaceSummary& summary,
+                                std::vector<IdempotencyRecord>& keys) {
+  std::erase_if(keys, [&](IdempotencyRecord key) {
+    key.is_inherited = false;
+    return summary.find_idempotency_record(key) || summary.find_inherited_record(key);
+  });
+  while (std::ssize(keys) > kMaxKeysPerTransaction) {
+    const auto end = keys.begin() + kMaxKeysPerTransaction;
+    const auto build = [oldest = std::vector(keys.begin(), end)](TransactionBuilder& builder) {
+      builder.inherit_keys(oldest);
+      return Status();
+    };
+    keys.erase(keys.begin(), end);
+    CO_RETURN_IF_ERROR(co_await commit_queue.commit({.build = build}));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower)
+    : pool_(pool),
+      runtime_(pool.get_runtime()),
+      channel_(channel),
+      own_namespace_(own_namespace),
+      memory_(own_namespace.get_memory()),
+      follower_(follower),
+      own_name_(follower.get_own_name()) {
+  const auto answer_request =
+      [this](proto::HandoverRequest message) -> Task<Result<proto::HandoverReply>> {
+    HandoverRequest request{own_name_, NamespaceId{message.namespace_id()}, message.new_writer(),
+                            message.table_pattern()};
+    CO_ASSIGN_OR_RETURN(request.known, decode_summary(Bytes(message.summary())));
+    CO_RETURN_IF_ERROR(co_await hand_over(std::move(request)));
+    proto::HandoverReply reply;
+    write_messages(get_handover_set().get_handovers(), *reply.mutable_handovers());
+    co_return reply;
+  };
+  set_peer_method<proto::HandoverRequest>(channel, PeerMethod::hand_over, answer_request);
+  follower.set_change_observer([this] { notify_listener(); });
+  runtime_.spawn(accept_handovers());
+}
+
+Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
+  RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
+  if (const std::string* successor = get_handover_set().find_successor(table, own_name_)) {
+    return TableAccess{*successor, false};
+  }
+  const bool is_in_handover = !get_handover_set().check_write(table, own_name_) ||
+                              std::ranges::any_of(frozen_handovers_, [&](const Handover& handover) {
+                                return handover.covers_table(table);
+                              });
+  const std::set<std::string> writers = follower_.get_table_writers().get_writers(table);
+  if (writers.contains(own_name_)) return TableAccess{own_name_, !is_in_handover};
+  const bool is_replica = follower_.is_replica(table);
+  if (!is_replica && !writers.empty() && follower_.is_changing_rules()) {
+    return make_error(ErrorCode::overloaded,
+                      "a pending change of the follow rules may make table={} a replica", table);
+  }
+  return TableAccess{writers.empty() ? "" : *writers.begin(), !is_in_handover && !is_replica};
+}
+
+Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string table_pattern) {
+  CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
+  for (const std::string& table : get_summary().get_version_vectors() | std::views::keys) {
+    if (const Status status = follower_.check_table_history(table);
+        !status && matches_table_pattern(table_pattern, table) &&
+        follower_.get_table_writers().get_writers(table).contains(old_writer)) {
+      co_return std::unexpected(status.error());
+    }
+  }
+  HandoverRequest request{.old_writer = old_writer,
+                          .new_writer = own_name_,
+                          .table_pattern = table_pattern,
+                          .known = select_handover_records(get_summary(), table_pattern)};
+  CO_ASSIGN_OR_RETURN(std::vector<Handover> handovers,
+                      co_await request_handover(pool_, channel_, std::move(request)));
+  if (const Status status = co_await complete_promotion(std::move(handovers), old_writer);
+      !status) {
+    co_return make_error(ErrorCode::outcome_unknown,
+                         "member={} has handed its tables over, but they are not accepted yet: {}",
+                         old_writer, status.error().message);
+  }
+
+  Promotion promotion;
+  for (const Handover& handover : get_handover_set().get_handovers()) {
+    if (handover.new_writer == own_name_) promotion.term = handover.term;
+  }
+  promotion.tables =
+      follower_.get_table_writers().list_own_tables({.table_pattern = table_pattern});
+  std::erase_if(promotion.tables, [&](const std::string& table) {
+    const std::string* successor = get_handover_set().find_successor(table, old_writer);
+    // A table that came through a third member may not be accepted yet.
+    return successor == nullptr || *successor != own_name_ ||
+           !get_handover_set().check_write(table, own_name_);
+  });
+  co_return promotion;
+}
+
+Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::string old_writer) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+  if (const auto unknown = get_handover_set().select_unknown(handovers); !unknown.empty()) {
+    const auto build = [unknown](TransactionBuilder& builder) {
+      for (const Handover& handover : unknown) builder.add_handover(handover);
+      return Status();
+    };
+    CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+  }
+  const Lease& lease = commit_queue->get_lease();
+  const auto is_decided = [&] {
+    std::vector<Handover> incomplete = get_handover_set().list_unaccepted(own_name_);
+    incomplete.append_range(frozen_handovers_);
+    return !lease.is_valid() ||
+           !std::ranges::contains(incomplete, old_writer, &Handover::old_writer);
+  };
+  if (co_await memory_.get_change_condition().wait_until(
+          is_decided, runtime_.get_time() + kAcceptanceTimeout)) {
+    co_return lease.check_validity();
+  }
+  co_return make_error(ErrorCode::unproven, "their state has not been recovered within {} s",
+                       to_seconds(kAcceptanceTimeout));
+}
+
+Task<Status> Promoter::hand_over(HandoverRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+  if (commit_queue->get_lease().get_head().namespace_id != request.old_namespace_id) {
+    co_return make_error(ErrorCode::not_mounted, "namespace_id={} is not mounted here",
+                         request.old_namespace_id);
+  }
+  const auto make_plan = [this, request](Sequence sequence) {
+    return plan_handover(request, get_summary(), pool_.get_cached_state(), sequence);
+  };
+  // The plan is made again in the batch, because another handover can commit during the drain.
+  const auto build = [make_plan](TransactionBuilder& builder) -> Status {
+    ASSIGN_OR_RETURN(auto handovers, make_plan(builder.get_version().sequence));
+    for (Handover& handover : handovers) builder.add_handover(std::move(handover));
+    return {};
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<Handover> plan, make_plan(0));
+  if (plan.empty()) co_return Status();
+  co_return co_await run_with_frozen_tables(plan.back(), [&]() -> Task<Status> {
+    if (const auto listener = listener_) {
+      auto tables = follower_.get_table_writers().list_own_tables(plan.back());
+      CO_RETURN_IF_ERROR(co_await listener->drain_tables(std::move(tables)));
+    }
+    CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+    log_event(LogLevel::info, "tables_handed_over", "new_writer={} table_pattern={:?}",
+              request.new_writer, request.table_pattern);
+    co_return Status();
+  });
+}
+
+Task<> Promoter::accept_handovers() {
+  Backoff backoff = make_recovery_backoff(runtime_);
+  while (true) {
+    std::vector<Handover> ready;
+    co_await memory_.get_change_condition().wait_until([&] {
+      ready = get_handover_set().list_unaccepted(own_name_);
+      std::erase_if(ready, [&](const Handover& handover) {
+        return !own_namespace_.get_live_commit_queue() ||
+               !follower_.has_handed_over_state(handover);
+      });
+      return !ready.empty();
+    });
+    const Handover& handover = ready.front();
+    const Status status =
+        co_await run_with_frozen_tables(handover, [&] { return accept_handover(handover); });
+    if (status) continue;
+    log_event(LogLevel::warning, "handover_acceptance_failed", "old_writer={}: {}",
+              handover.old_writer, status.error());
+    co_await backoff.wait();
+  }
+}
+
+Task<Status> Promoter::accept_handover(Handover handover) {
+  // This can also reveal that the old writer, which the cached state lacked, is registered.
+  CO_RETURN_IF_ERROR(
+      co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+  if (!follower_.has_handed_over_state(handover)) co_return Status();
+  follower_.stop_following_for(handover);
+  std::vector<IdempotencyRecord> keys;
+  const auto load_keys = [&]() -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(
+        keys, co_await load_inherited_keys(pool_, get_handover_set().list_prerequisites(handover)));
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await when_all(runtime_, load_keys(),
+                                       flush_relinks(memory_, *commit_queue, runtime_.get_time())));
+  CO_RETURN_IF_ERROR(co_await commit_excess_keys(*commit_queue, get_summary(), keys));
+  const auto build = [handover, keys = std::move(keys)](TransactionBuilder& builder) {
+    builder.inherit_keys(keys);
+    Handover accepted = handover;
+    accepted.accepted_sequence = builder.get_version().sequence;
+    accepted.new_namespace_id = builder.get_version().origin;
+    builder.add_handover(std::move(accepted));
+    return Status();
+  };
+  // A commit of unknown outcome can still land, and the recovery must then follow it.
+  const auto is_accepted = [&] {
+    return !std::ranges::contains(get_handover_set().get_handovers(), handover);
+  };
+  co_await retry_forever(runtime_, "handover_acceptance_failed", [&]() -> Task<Status> {
+    if (is_accepted() || !commit_queue->get_lease().is_valid()) co_return Status();
+    CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+    co_return Status();
+  });
+  co_await retry_forever(runtime_, "handover_recovery_failed", [&]() -> Task<Status> {
+    co_await memory_.get_change_condition().wait_until(
+        [&] { return own_namespace_.get_live_commit_queue().has_value(); });
+    if (!is_accepted()) co_return Status();
+    if (const auto listener = listener_) {
+      auto tables = follower_.get_table_writers().list_own_tables(handover);
+      CO_RETURN_IF_ERROR(co_await listener->recover_tables(std::move(tables)));
+    }
+    log_event(LogLevel::info, "promoted", "old_writer={} table_pattern={:?} term={}",
+              handover.old_writer, handover.table_pattern, handover.term);
+    co_return Status();
+  });
+  co_return Status();
+}
+
+Task<Status> Promoter::run_with_frozen_tables(Handover handover,
+                                              std::function<Task<Status>()> work) {
+  const auto frozen = frozen_handovers_.insert(frozen_handovers_.end(), std::move(handover));
+  const Status status = co_await work();
+  frozen_handovers_.erase(frozen);
+  notify_listener();
+  memory_.get_change_condition().notify_all();
+  co_return status;
+}
+
+void Promoter::notify_listener() const {
+  if (listener_) listener_->notify_access_changed();
+}
+
+}  // namespace blobpool

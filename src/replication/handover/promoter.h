@@ -1,0 +1,53 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "blobpool/handover.h"
+#include "replication/follow/follower.h"
+#include "replication/handover/handover_plan.h"
+
+namespace blobpool {
+
+/// Both sides of a promotion (docs/replication.md), and the resulting access to tables.
+///
+/// The old writer drains its listener, and commits a handover. Whenever the new writer learns of
+/// it, also after a restart, it makes the old writer's state durable, commits its acceptance, and
+/// runs its listener's recovery.
+class Promoter {
+ public:
+  /// Starts its loop on the pool's runtime, and answers requests for a handover on `channel`.
+  Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower);
+
+  Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern);
+  [[nodiscard]] Result<TableAccess> get_table_access(const std::string& table) const;
+  void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }
+
+ private:
+  [[nodiscard]] const NamespaceSummary& get_summary() const { return memory_.get_state().summary; }
+  [[nodiscard]] const HandoverSet& get_handover_set() const {
+    return get_summary().get_handover_set();
+  }
+
+  Task<Status> hand_over(HandoverRequest request);
+  Task<> accept_handovers();
+  Task<Status> accept_handover(Handover handover);
+  /// Stores what the old writer has answered, and waits until this member writes the tables.
+  Task<Status> complete_promotion(std::vector<Handover> handovers, std::string old_writer);
+  /// Runs `work`, during which the tables of `handover` are not writable.
+  Task<Status> run_with_frozen_tables(Handover handover, std::function<Task<Status>()> work);
+  void notify_listener() const;
+
+  Pool& pool_;
+  Runtime& runtime_;
+  PeerChannel& channel_;
+  const Namespace& own_namespace_;
+  NamespaceMemory& memory_;
+  Follower& follower_;
+  const std::string& own_name_;
+  std::shared_ptr<HandoverListener> listener_;
+  /// The handovers whose tables the listener is draining or recovering.
+  std::list<Handover> frozen_handovers_;
+};
+
+}  // namespace blobpool

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/errors.h"
+#include "pool/pool.h"
+#include "replication/peer/peer_transport.h"
+#include "replication/peer/peer_verifier.h"
+
+namespace blobpool {
+
+enum class PeerMethod : std::uint8_t {
+  read_log = 1,
+  prove_refs = 2,
+  find_chunks = 3,
+  hand_over = 4,
+  await_position = 5,
+  get_status = 6,
+  get_batch_status = 16,
+  offer_succession = 17,
+  request_promise = 18,
+  list_relocations = 32,
+  evict_dropped_parts = 33,
+  read_cache = 34,
+  replace_manifests = 35,
+  rewrite_checkpoint = 36,
+  poll_eviction = 37,
+};
+
+/// The other methods also serve processes without a mount, and name the holder that they concern.
+constexpr bool is_between_holders(PeerMethod method) {
+  return method < PeerMethod::get_batch_status;
+}
+
+/// Remote procedure calls between members. Each request and reply is authenticated with the pool's
+/// peer secret, and a reply is bound to its request. Holders also verify each other with a
+/// PeerVerifier. Use it from the runtime's executor.
+class PeerChannel {
+ public:
+  using Handler = std::function<Task<Result<Bytes>>(Bytes request)>;
+
+  PeerChannel(Pool& pool, PeerTransport& transport)
+      : pool_(pool), transport_(transport), verifier_(pool) {}
+
+  void set_identity(std::function<PeerIdentity()> get_identity) {
+    get_identity_ = std::move(get_identity);
+  }
+  /// See PeerVerifier::add_holder().
+  void add_holder(const Head& head) { verifier_.add_holder(head); }
+
+  void set_handler(PeerMethod method, Handler handler) {
+    BLOBPOOL_ASSERT(handlers_.emplace(method, std::move(handler)).second);
+  }
+
+  /// Returns the reply or the error of the handler at `address`, or a transient error.
+  Task<Result<Bytes>> call_peer(std::string address, PeerMethod method, Bytes request,
+                                TimePoint deadline);
+
+  /// Calls this process's own handler, which must be set.
+  Task<Result<Bytes>> call_self(PeerMethod method, Bytes request) {
+    return handlers_.at(method)(std::move(request));
+  }
+
+  /// Answers a message that arrived through the transport. Fails only with `unauthorized`.
+  Task<Result<Bytes>> handle_message(Bytes message);
+
+ private:
+  Pool& pool_;
+  PeerTransport& transport_;
+  PeerVerifier verifier_;
+  std::function<PeerIdentity()> get_identity_ = [] { return PeerIdentity(); };
+  std::map<PeerMethod, Handler> handlers_;
+};
+
+}  // namespace blobpool

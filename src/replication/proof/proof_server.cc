@@ -1,0 +1,97 @@
+#include "replication/proof/proof_server.h"
+
+#include "format/proto_conversion.h"
+#include "replication/peer/peer_messages.h"
+#include "replication/proof/proofs.pb.h"
+
+namespace blobpool {
+namespace {
+
+constexpr Duration kMaxWait = 5s;
+
+Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_id) {
+  if (own_namespace.get_commit_queue() && own_namespace.get_id() == NamespaceId{requested_id})
+    return {};
+  return make_error(ErrorCode::not_mounted, "namespace_id={} is not mounted here",
+                    NamespaceId{requested_id});
+}
+
+Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_namespace,
+                                           RollbackRecovery& rollback_recovery,
+                                           proto::ReadLogRequest request) {
+  NamespaceMemory& memory = own_namespace.get_memory();
+  const auto has_new_batches = [&] {
+    return !own_namespace.get_commit_queue() ||
+           memory.get_state().sequence > request.after_sequence() ||
+           memory.get_uploaded_sequence() > request.uploaded_sequence();
+  };
+  const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
+  CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+  rollback_recovery.report_lost_sequence(request.lost_sequence());
+  const NamespaceState& state = memory.get_state();
+  const LogCursor cursor{request.after_sequence(), request.chain_checksum()};
+  // The follower compares an earlier cursor with the first batch.
+  if (request.lost_sequence() > 0 || cursor.sequence > state.sequence ||
+      (cursor.sequence == state.sequence && !cursor.matches_checksum(state.chain_checksum))) {
+    co_return make_error(ErrorCode::conflict, "sequence={} is of another history", cursor.sequence);
+  }
+  co_await memory.get_change_condition().wait_until(has_new_batches, runtime.get_time() + wait);
+  CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+
+  const auto batches = memory.get_recent_log().read_batches(request.after_sequence());
+  if (!batches) {
+    co_return make_error(ErrorCode::not_found, "sequence={} is no longer in memory",
+                         request.after_sequence() + 1);
+  }
+  proto::ReadLogReply reply;
+  for (const Bytes& batch : *batches) reply.add_batches(batch.get_view());
+  for (const CarriedBlob& blob :
+       memory.get_deferred_uploads().get_carried_blobs(memory.get_state().sequence)) {
+    if (blob.sequence > request.after_sequence()) write_message(blob, *reply.add_carried_blobs());
+  }
+  reply.set_uploaded_sequence(memory.get_uploaded_sequence());
+  co_return reply;
+}
+
+Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_namespace,
+                                               proto::ProveRefsRequest request) {
+  CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<CommitQueue> commit_queue,
+                      own_namespace.get_live_commit_queue());
+  proto::ProveRefsReply reply;
+  reply.set_evidence(commit_queue->get_lease().get_head().generation);
+  std::vector<NamedRef> refs;
+  for (const auto& name : request.names()) {
+    CO_ASSIGN_OR_RETURN(CommittedRef found,
+                        co_await commit_queue->find_committed_ref({name.table(), name.part()}));
+    for (Ref& ref : found.refs) refs.push_back({name.table(), name.part(), std::move(ref)});
+  }
+  write_refs(refs, *reply.mutable_refs());
+
+  NamespaceMemory& memory = own_namespace.get_memory();
+  const Sequence sequence = memory.get_state().sequence;
+  const bool is_uploaded = co_await memory.get_change_condition().wait_until(
+      [&] { return memory.get_uploaded_sequence() >= sequence; }, runtime.get_time() + kMaxWait);
+  CO_RETURN_IF_ERROR(commit_queue->get_lease().check_validity());
+  if (!is_uploaded) {
+    co_return make_error(
+        ErrorCode::unproven,
+        "the source's uploads are still in progress: uploaded_sequence={} is below sequence={}",
+        memory.get_uploaded_sequence(), sequence);
+  }
+  co_return reply;
+}
+
+}  // namespace
+
+void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
+                  RollbackRecovery& rollback_recovery) {
+  set_peer_method<proto::ReadLogRequest>(channel, PeerMethod::read_log, [&](auto request) {
+    return read_log(runtime, own_namespace, rollback_recovery, std::move(request));
+  });
+  set_peer_method<proto::ProveRefsRequest>(channel, PeerMethod::prove_refs, [&](auto request) {
+    return prove_refs(runtime, own_namespace, std::move(request));
+  });
+}
+
+}  // namespace blobpool

@@ -1,0 +1,200 @@
+#include "replication/proof/relink_prover.h"
+
+#include "format/proto_conversion.h"
+#include "refs/head/fence.h"
+#include "replication/follow/table_writers.h"
+#include "replication/peer/peer_messages.h"
+#include "replication/proof/proofs.pb.h"
+
+namespace blobpool {
+namespace {
+
+// The source may wait for a PUT or a commit before it answers.
+constexpr Duration kPeerTimeout = 1s;
+constexpr Duration kPeerRetryDelay = 1s;
+constexpr Duration kProofTimeout = 10s;
+// Bounds the requests of a burst of relinks to about five a second per source.
+constexpr Duration kMinRefreshInterval = 200ms;
+constexpr Duration kCopyLifetime = 30s;
+
+Task<Status> update_copy(Pool& pool, const Head& head, NamespaceState& state) {
+  const RequestOptions options{RequestClass::metadata};
+  CO_ASSIGN_OR_RETURN(const bool is_replayed,
+                      co_await replay_log(pool, head, state, options,
+                                          [&](const Batch& batch, const Bytes& encoded) {
+                                            state.apply_batch(batch, encoded);
+                                            return true;
+                                          }));
+  if (is_replayed) co_return Status();
+  CO_ASSIGN_OR_RETURN(state, co_await load_state(state.refs.get_cache(), head, options));
+  co_return Status();
+}
+
+RelinkProof make_proof(const NamespaceState& state, RefReader& reader,
+                       const std::vector<RefName>& names, Generation evidence,
+                       const SourceFilters& filters) {
+  RelinkProof proof{.evidence = evidence, .filters = filters};
+  const auto& version_vectors = state.summary.get_version_vectors();
+  for (const RefName& name : names) {
+    const RefList found = reader.get_refs(name.first, name.second);
+    if (!found.empty()) proof.refs.emplace(name, found);
+    if (const auto vector = version_vectors.find(name.first); vector != version_vectors.end()) {
+      proof.version_vectors.insert(*vector);
+    }
+  }
+  return proof;
+}
+
+}  // namespace
+
+Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
+                                                   std::vector<RefName> names) {
+  statistics_.proof_count += names.size();
+  CO_ASSIGN_OR_RETURN(RelinkProof proof, co_await prove_committed_refs(source_name, names));
+  // A relink that the source shows but has not committed is committed by a member that it follows.
+  for (const auto& [upstream_name, filter] : proof.filters) {
+    std::vector<RefName> absent_names;
+    std::ranges::copy_if(names, std::back_inserter(absent_names), [&](const RefName& name) {
+      return !proof.refs.contains(name) && filter.matches_table(name.first);
+    });
+    if (absent_names.empty()) continue;
+    Result<RelinkProof> upstream = co_await prove_committed_refs(upstream_name, absent_names);
+    if (has_error(upstream, ErrorCode::not_found)) continue;
+    CO_RETURN_IF_ERROR(upstream);
+    for (const auto& [name, refs] : upstream->refs) {
+      for (const Ref& ref : refs) {
+        if (ref.version.sequence <= proof.version_vectors[name.first][ref.version.origin]) continue;
+        proof.refs[name].push_back(ref);
+        proof.evidence = std::min(proof.evidence, upstream->evidence);
+      }
+    }
+  }
+  co_return proof;
+}
+
+Task<Result<RelinkProof>> RelinkProver::prove_committed_refs(std::string source_name,
+                                                             std::vector<RefName> names) {
+  const auto known = sources_.find(source_name);
+  if (known != sources_.end() && !known->second.address.empty() &&
+      runtime_.get_time() >= known->second.peer_retry_time) {
+    if (Result<RelinkProof> proof = co_await ask_peer(known->second, names)) co_return proof;
+    sources_[source_name].peer_retry_time = runtime_.get_time() + kPeerRetryDelay;
+  }
+  const std::size_t name_count = names.size();
+  Result<RelinkProof> proof = co_await ask_bucket(source_name, std::move(names));
+  if (proof || !proof.error().is_transient()) co_return proof;
+  statistics_.unproven_count += name_count;
+  co_return make_error(ErrorCode::unproven, "no proof from source={}: {}", source_name,
+                       proof.error().message);
+}
+
+Task<Result<RelinkProof>> RelinkProver::ask_peer(const Source& source,
+                                                 const std::vector<RefName>& names) {
+  proto::ProveRefsRequest request;
+  request.set_namespace_id(std::to_underlying(source.namespace_id));
+  for (const auto& [table, part] : names) {
+    proto::ProveRefsRequest::Name& name = *request.add_names();
+    name.set_table(table);
+    name.set_part(part);
+  }
+  CO_ASSIGN_OR_RETURN(const proto::ProveRefsReply reply,
+                      co_await call_peer_method<proto::ProveRefsReply>(
+                          channel_, source.address, PeerMethod::prove_refs, std::move(request),
+                          runtime_.get_time() + kPeerTimeout));
+  RelinkProof proof{.evidence = reply.evidence()};
+  for (NamedRef& named : read_refs(reply.refs())) {
+    proof.refs[named.get_name()].push_back(std::move(named.ref));
+  }
+  co_return proof;
+}
+
+Task<Result<RelinkProof>> RelinkProver::ask_bucket(const std::string& source_name,
+                                                   std::vector<RefName> names) {
+  runtime_.record_probe("proof_from_bucket");
+  Source& source = sources_[source_name];
+  const Future<Result<RelinkProof>> proof(runtime_);
+  source.waiters.emplace_back(std::move(names), proof);
+  if (!std::exchange(source.is_refreshing, true)) runtime_.spawn(serve_waiters(source_name));
+  if (co_await proof.wait(runtime_.get_time() + kProofTimeout)) {
+    co_return std::move(proof.get_value());
+  }
+  co_return make_error(ErrorCode::storage_unavailable, "its namespace did not load within {} s",
+                       to_seconds(kProofTimeout));
+}
+
+Task<> RelinkProver::serve_waiters(std::string source_name) {
+  Source& source = sources_.at(source_name);
+  TimePoint expiry_time = kNoDeadline;
+  while (runtime_.get_time() < expiry_time || !source.waiters.empty()) {
+    const TimePoint next_time = runtime_.get_time() + kMinRefreshInterval;
+    if (const auto waiters = std::exchange(source.waiters, {}); !waiters.empty()) {
+      const Result<Generation> evidence = co_await refresh_source(source_name, source);
+      const SourceFilters filters =
+          source.is_released
+              ? SourceFilters()
+              : TableWriters(source.state.summary, pool_.get_cached_state(), source_name)
+                    .make_stored_filters();
+      const auto make_proofs = [&](RefReader& reader) -> Result<std::vector<RelinkProof>> {
+        RETURN_IF_ERROR(evidence);
+        std::vector<RelinkProof> proofs;
+        for (const auto& [names, proof] : waiters) {
+          proofs.push_back(make_proof(source.state, reader, names, *evidence, filters));
+        }
+        return proofs;
+      };
+      const auto proofs =
+          co_await read_with_nodes(source.state.refs, make_lookup_options(runtime_), make_proofs);
+      for (std::size_t index = 0; index < waiters.size(); ++index) {
+        waiters[index].second.set_value(
+            proofs.transform([&](const auto& all) { return all[index]; }));
+      }
+      expiry_time = runtime_.get_time() + kCopyLifetime;
+    }
+    co_await runtime_.sleep_until(next_time);
+  }
+  source.state = {};
+  source.is_refreshing = false;
+  if (source.address.empty()) sources_.erase(source_name);
+}
+
+Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_name,
+                                                      Source& source) {
+  const RequestOptions options{.deadline = runtime_.get_time() + kProofTimeout};
+  const auto read_source_head = [&]() -> Task<Result<EffectiveHead>> {
+    const auto state = pool_.get_cached_state();
+    if (const Registration* registration = state->find_registration(source_name)) {
+      CO_ASSIGN_OR_RETURN(EffectiveHead current,
+                          co_await read_head(pool_, registration->namespace_id, options));
+      if (current.head.state != HeadState::retired) {
+        co_return co_await resolve_last_batch(pool_, std::move(current), options);
+      }
+    }
+    co_return make_error(ErrorCode::not_found, "the pool has no member={}", source_name);
+  };
+  Result<EffectiveHead> current = co_await read_source_head();
+  if (has_error(current, ErrorCode::not_found)) {
+    CO_RETURN_IF_ERROR(co_await pool_.read_state(options));
+    current = co_await read_source_head();
+  }
+  if (!current) co_return std::unexpected(current.error());
+
+  const Head& head = current->head;
+  channel_.add_holder(head);
+  source.is_released = head.state == HeadState::released;
+  source.namespace_id = head.namespace_id;
+  source.address = head.state == HeadState::mounted ? head.holder.address : "";
+  // Only the current checkpoint keeps its packs in the bucket.
+  if (std::exchange(source.directory, head.checkpoint.directory) != head.checkpoint.directory ||
+      !source.state.refs.get_cache()) {
+    source.state = {LayeredRefs(node_cache_)};
+  }
+  const Status status = co_await update_copy(pool_, head, source.state);
+  if (has_error(status, ErrorCode::not_found)) {
+    co_return make_error(ErrorCode::unproven, "its log was compacted during the read");
+  }
+  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await upload_carried_blobs(pool_, head.carried_blobs, options));
+  co_return head.generation;
+}
+
+}  // namespace blobpool
