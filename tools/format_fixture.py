@@ -53,7 +53,7 @@ def restore_objects(cluster: Cluster, fixture_directory: Path, prefix: str) -> N
                 s3_client.put_object(Bucket=BUCKET, Key=f"{prefix}/{entry.name}", Body=file.read())
 
 
-def _archive_objects(cluster: Cluster, archive_path: Path) -> None:
+def archive_objects(cluster: Cluster, archive_path: Path) -> None:
     s3_client = cluster.store.make_s3_client()
     with tarfile.open(archive_path, "w:xz") as archive:
         for key, size in cluster.store.list_objects().items():
@@ -150,5 +150,5 @@ if __name__ == "__main__":
         Cluster(Path(directory), lease_ttl="10s", gc_grace="1s") as fixture_cluster,
     ):
         description = json.dumps(write_pool(fixture_cluster), indent=2)
-        _archive_objects(fixture_cluster, output_directory / "objects.tar.xz")
+        archive_objects(fixture_cluster, output_directory / "objects.tar.xz")
         (output_directory / "expected.json").write_text(description + "\n")

@@ -3,7 +3,7 @@
 import contextlib
 
 from harness import wait_until
-from harness.clickhouse import ClickHouseError
+from harness.clickhouse import ClickHouseError, summarize_table
 
 _IS_USER_DATABASE = (
     "lower({0}) NOT IN ('system', 'information_schema', 'default') AND NOT startsWith({0}, '.')"
@@ -18,12 +18,6 @@ def quote_name(*components):
 def run_statements(server, *statements):
     for statement in statements:
         server.run_query(statement)
-
-
-def summarize_table(server, table):
-    """Reads every column, and returns the row count and a checksum that merges do not change."""
-    checksum = "sum(cityHash64(formatRow('TSKV', *)))"
-    return server.run_query(f"SELECT count(), {checksum} FROM {table} SETTINGS final = 1")[0]
 
 
 def summarize_server(server):

@@ -1,6 +1,9 @@
 """Assertions that several system tests share."""
 
-from harness import BLOB_PREFIX, map_in_parallel, wait_until
+import json
+
+from format_fixture import restore_objects
+from harness import BLOB_PREFIX, BUCKET, ROOT_DIRECTORY, map_in_parallel, wait_until
 
 # A blob is dead three generations after its last ref. The other rounds cover follower lag.
 MAX_RECLAMATION_ROUNDS = 8
@@ -58,3 +61,12 @@ def assert_all_blobs_are_collected(cluster, member):
         if not (blobs := cluster.store.list_objects(BLOB_PREFIX)):
             return
     raise AssertionError(f"{len(blobs)} blobs remain: {sorted(blobs)[:10]}")
+
+
+def restore_fixture(cluster, fixture_name):
+    """Makes a copy of the fixture's pool that of `cluster`, and returns its expected.json."""
+    directory = ROOT_DIRECTORY / "tests/fixtures" / fixture_name
+    restore_objects(cluster, directory, "restored")
+    cluster.pool_arguments = ["--pool", f"s3://{BUCKET}/restored", "--endpoint", cluster.store.url]
+    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
+    return json.loads((directory / "expected.json").read_text())

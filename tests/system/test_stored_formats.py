@@ -1,28 +1,16 @@
 """A pool that an earlier version wrote stays readable, writable and collectable."""
 
-import json
-
 import pytest
 
-from format_fixture import hash_tables, restore_objects
-from harness import BUCKET, ROOT_DIRECTORY
-from pool_checks import collect_dead_blobs
-
-FIXTURES_DIRECTORY = ROOT_DIRECTORY / "tests/fixtures"
-
-
-def restore_fixture(start_cluster, fixture_name):
-    """Returns a cluster with a copy of the fixture's pool, and its expected.json."""
-    cluster = start_cluster(initialize=False)
-    restore_objects(cluster, FIXTURES_DIRECTORY / fixture_name, "restored")
-    cluster.pool_arguments = ["--pool", f"s3://{BUCKET}/restored", "--endpoint", cluster.store.url]
-    cluster.run_cli("fsck", "--deep", *cluster.pool_arguments)
-    return cluster, json.loads((FIXTURES_DIRECTORY / fixture_name / "expected.json").read_text())
+from format_fixture import hash_tables
+from harness import BUCKET
+from pool_checks import collect_dead_blobs, restore_fixture
 
 
 @pytest.mark.parametrize("fixture_name", ["format_v1_killed", "format_v2_killed"])
 def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, fixture_name):
-    cluster, expected = restore_fixture(start_cluster, fixture_name)
+    cluster = start_cluster(initialize=False)
+    expected = restore_fixture(cluster, fixture_name)
     writer = cluster.start_member("writer")
     follower = cluster.start_member("follower", follow=["writer"])
     collect_dead_blobs(writer)
@@ -35,7 +23,8 @@ def test_pool_with_killed_members_and_an_unfinished_round_opens(start_cluster, f
 
 @pytest.mark.parametrize("fixture_name", ["format_v1", "format_v1_killed"])
 def test_commands_do_not_write_a_pool_of_an_earlier_version(start_cluster, fixture_name):
-    cluster, expected = restore_fixture(start_cluster, fixture_name)
+    cluster = start_cluster(initialize=False)
+    expected = restore_fixture(cluster, fixture_name)
     client = cluster.store.make_s3_client()
     objects = client.list_objects_v2(Bucket=BUCKET, Prefix="restored/")["Contents"]
     for command in (["gc"], ["gc", "pause"], ["member", "drop", "follower"]):
@@ -50,7 +39,8 @@ def test_commands_do_not_write_a_pool_of_an_earlier_version(start_cluster, fixtu
 
 @pytest.mark.parametrize("fixture_name", ["format_v1", "format_v2"])
 def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
-    cluster, expected = restore_fixture(start_cluster, fixture_name)
+    cluster = start_cluster(initialize=False)
+    expected = restore_fixture(cluster, fixture_name)
 
     # Without --follow, the follower can show only what its own namespace stores.
     follower, writer = cluster.start_member("follower"), cluster.start_member("writer")

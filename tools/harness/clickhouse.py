@@ -111,6 +111,12 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         self.wait_until_listening()
 
 
+def summarize_table(server: ClickHouseClient, table: str) -> list[int]:
+    """Reads every column, and returns the row count and a checksum that merges do not change."""
+    checksum = "sum(cityHash64(formatRow('TSKV', *)))"
+    return server.run_query(f"SELECT count(), {checksum} FROM {table} SETTINGS final = 1")[0]
+
+
 def format_s3_disk(
     endpoint: S3Endpoint, path: str, disk_type: DiskType, *, is_read_only: bool = False
 ) -> str:

@@ -1,0 +1,57 @@
+"""A pool that an earlier release wrote through ClickHouse opens whole, on empty disks."""
+
+import pytest
+
+from clickhouse_checks import count_detached_parts, wait_for_result, wait_for_rows
+from clickhouse_fixture import create_servers
+from harness import map_in_parallel
+from harness.clickhouse import summarize_table
+from harness.clickhouse_fleet import Server
+from pool_checks import collect_dead_blobs, restore_fixture
+
+
+def wait_for_digests(server, digests):
+    wait_for_result(lambda: {table: summarize_table(server, table) for table in digests}, digests)
+
+
+@pytest.mark.long
+def test_pool_of_release_0_2_is_readable_writable_and_restorable(start_fleet):
+    fleet = start_fleet(initialize=False)
+    expected = restore_fixture(fleet.cluster, "clickhouse_v2")
+    db1, db2, _ = servers = create_servers(fleet)
+    map_in_parallel(Server.restart_with_member, servers)
+    collect_dead_blobs(db1.member)
+
+    wait_for_digests(db1, expected["tables_of_db1"])
+    for server in servers:
+        wait_for_digests(server, expected["shared_tables"])
+        wait_for_rows(server, "SELECT * FROM shop.last", [[42]])
+        projected_rows = server.run_query(
+            "SELECT customer_id, sum(amount) FROM shop.orders GROUP BY customer_id"
+            " SETTINGS force_optimize_projection = 1"
+        )
+        assert len(projected_rows) == 7
+
+    db1.run_query("ALTER TABLE shop.orders ATTACH PARTITION 2")
+    db1.run_query("INSERT INTO shop.orders VALUES (1000, 99, 77)")
+    db1.run_query("INSERT INTO shop.payments VALUES (1), (2)")  # A duplicate.
+    db1.run_query("INSERT INTO shop.payments VALUES (3)")
+    db2.run_query("INSERT INTO shop.customers VALUES (3, 'ES', 3)")
+    db2.run_query("INSERT INTO shop.returns VALUES (6)")
+    fleet.cluster.run_cli(
+        "snapshot", "restore", "nightly", "--table", "shop.dropped é", "--server", db1.member.url
+    )
+
+    for server in servers:
+        wait_for_digests(server, expected["tables_in_snapshot"])
+        for query, value in {
+            "count() FROM shop.orders": 201,
+            "total FROM shop.totals WHERE customer_id = 99": 77,
+            "amount FROM shop.large_orders WHERE id = 1000": 77,
+            "sum(id) FROM shop.payments": 6,
+            "country FROM shop.customers FINAL WHERE customer_id = 3": "ES",
+            "sum(id) FROM shop.returns": 11,
+        }.items():
+            wait_for_rows(server, f"SELECT {query}", [[value]])
+        assert count_detached_parts(server) == 0
+    fleet.cluster.run_cli("fsck", "--deep", *fleet.cluster.pool_arguments)
