@@ -1,5 +1,3 @@
-// The life cycle of a FileSystem, and what its calls share.
-
 #include "filesystem/file_system.h"
 
 #include <set>
@@ -20,12 +18,6 @@ constexpr double kNodeMemoryShare = 0.125;
 constexpr std::uint64_t kMemoryPerIdleStream = 96 * kMiB;
 // Half of the member's least limit of uploads.
 constexpr std::uint64_t kMaxStagingCount = 256;
-// A program that only happens to use a staging name loses nothing, if it stops for this long.
-constexpr Duration kStagingTimeout = 60s;
-// A store that has failed for this long, or has delayed a commit for that long, is in an outage. A
-// shorter failure only delays a write.
-constexpr Duration kOutageStoreAge = 2s;
-constexpr Duration kOutageCommitLag = 3s;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
 constexpr Duration kFeedTimeout = 1s;
 
@@ -89,7 +81,7 @@ Task<Status> FileSystem::recover_tables() {
 
 Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> tables) {
   state_.access.invalidate_tables();
-  for (const auto& [inode, node] : open_nodes_) flush_writes(*node);
+  for (const auto& [inode, node] : state_.open_nodes) files_.flush_writes(*node);
   const auto table_set =
       tables.transform([](auto& names) { return std::set(std::from_range, names); });
   tree_.get_root().visit_subtree([&](Node& node) {
@@ -97,7 +89,7 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
     if ((is_held || node.is_committed_early) &&
         (!table_set ||
          table_set->contains(
-             get_policy(node).find_table(*node.parent, node.name, "").value_or("")))) {
+             get_policy(node).find_table(*node.parent, node.name, &node).value_or("")))) {
       // The rename of an early commit will now fail, so its caller expects no effect.
       node.is_committed_early = false;
       node.held_until = TimePoint::min();
@@ -143,74 +135,79 @@ Task<Result<Bytes>> read_file_ref(std::shared_ptr<PartHandle> part) {
 
 FileSystemStatistics FileSystem::get_statistics() const {
   return {.node_count = tree_.get_node_count(),
-          .open_node_count = open_nodes_.size(),
+          .open_node_count = state_.open_nodes.size(),
           .hidden_ref_count = feed_.get_hidden_ref_count(),
           .staged_memory_bytes = contents_.spool.get_memory_size(),
           .staged_disk_bytes = contents_.spool.get_disk_size(),
           .committed_transaction_count = log_.get_committed_count(),
           .pending_transaction_count = log_.get_pending_count(),
           .commit_lag = log_.get_lag(),
-          .refused_call_count = refused_call_count_};
+          .refused_call_count = editor_.get_refused_call_count()};
 }
 
-Task<bool> FileSystem::is_in_outage() {
-  const MemberStatus status = co_await uploads_.member.get_status();
-  const StoreHealthStatus& store = status.statistics.store.health;
-  const bool is_store_down =
-      store.state == StoreState::unavailable || store.state == StoreState::stalled;
-  co_return status.state != MemberState::live ||
-      (is_store_down && store.state_age >= kOutageStoreAge) ||
-      (store.state != StoreState::healthy && log_.get_lag() >= kOutageCommitLag);
+Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory,
+                      co_await editor_.load_directory(entry.directory));
+  Node* node = directory->find_child(entry.name);
+  if (node == nullptr) co_return make_errno(ENOENT);
+  co_return describe_node(*node);
 }
 
-NodeStatus FileSystem::describe_node(Node& node) {
-  return {node.inode, node.metadata, node.content ? node.content->get_size() : 0,
-          &node.get_unit() != &node, node.retries_failed_reads};
+bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {
+  const NodePointer node = tree_.find_node(inode).value_or(nullptr);
+  return node && node->parent != nullptr && node->parent->inode == entry.directory &&
+         node->name == entry.name;
 }
 
-Task<FileStatus> FileSystem::check_writable(std::vector<ChangedEntry> entries) {
-  for (auto entry = entries.begin(); entry != entries.end();) {
-    if (!get_status()) co_return make_errno(EIO);
-    const auto& [directory, name, node] = *entry;
-    if (!directory->is_linked() || !directory->is_loaded) co_return make_errno(ESTALE);
-    const Policy* policy = state_.policies.find_policy(*directory);
-    if (policy == nullptr || (node && node->is_followed) ||
-        (!directory->get_unit().is_plain_directory() && directory->get_unit().is_followed)) {
-      co_return make_errno(EROFS);
-    }
-    const bool is_table = directory->inode == kRootInode && node && node->is_plain_directory();
-    const std::array tables{policy->find_table(*directory, name, node ? node->label : ""),
-                            is_table ? std::optional(get_table_name(name)) : std::nullopt};
-    ++entry;
-    for (const std::optional<std::string>& table : tables) {
-      if (!table || state_.access.find_writability(*table) == true) continue;
-      if (!co_await state_.access.fetch_writability(*table)) co_return make_errno(EROFS);
-      entry = entries.begin();
-    }
+Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(inode));
+  std::vector<DirectoryEntry> entries{
+      {".", describe_node(*directory)},
+      {"..", describe_node(directory->parent != nullptr ? *directory->parent : *directory)}};
+  for (const auto& [name, child] : directory->children) {
+    if (child->is_listed) entries.emplace_back(child->name, describe_node(*child));
   }
-  co_return FileStatus();
+  co_return entries;
 }
 
-Task<FileStatus> FileSystem::check_node_writable(NodePointer node) {
-  if (node->parent == nullptr) co_return FileStatus();
-  co_return co_await check_writable({{node->parent->shared_from_this(), node->name, node}});
+FileResult<NodeStatus> FileSystem::get_node_status(Inode inode) {
+  return tree_.find_node(inode).transform([](const auto& node) { return describe_node(*node); });
 }
 
-Durability FileSystem::invalidate_version(Node& node) {
-  Node& unit = node.get_unit();
-  BLOBPOOL_ASSERT(unit.is_loaded);
-  if (!unit.is_plain_directory()) unit.version.reset();
-  if (unit.role == DirectoryRole::staging && get_policy(unit).keeps_abandoned_staging()) {
-    unit.held_until = runtime_.get_time() + kStagingTimeout;
-  }
-  if (!std::exchange(unit.is_committed_early, false)) return Durability::deferred;
-  tree_.mark_dirty(unit);
-  return Durability::immediate;
+Task<FileStatus> FileSystem::check_write_access(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (node->is_plain_directory()) co_return co_await editor_.check_writable({{node}});
+  co_return co_await editor_.check_node_writable(node);
 }
 
-Task<FileStatus> FileSystem::finish_call(Durability durability) {
-  if (durability == Durability::deferred) co_return FileStatus();
-  co_return co_await committer_.commit_changes();
+Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
+  // The kernel may have resolved the path from its cache, and now looks it up again.
+  if (!node->is_linked()) co_return make_errno(ESTALE);
+  state_.policies.observe_open(*node, thread);
+  ++node->open_count;
+  state_.open_nodes.emplace(inode, node);
+  co_return describe_node(*node);
+}
+
+std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
+  const Node& node = *state_.open_nodes.at(inode);
+  const StoredFile* file = node.content->find_stored_prefix();
+  if (node.open_count > 1 || file == nullptr || file->size != node.content->get_size())
+    return std::nullopt;
+  return contents_.cache.take_small_file(*file);
+}
+
+Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  co_return co_await read_node(uploads_, node, range);
+}
+
+Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
+                                          ThreadId thread) {
+  RenameOperation operation(uploads_, state_, editor_, thread);
+  co_return co_await operation.rename_entry(std::move(source), std::move(target), mode);
 }
 
 }  // namespace blobpool::filesystem

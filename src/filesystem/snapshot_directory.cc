@@ -110,7 +110,7 @@ Task<Status> SnapshotDirectory::load_tables(Node& snapshot) {
   co_return Status();
 }
 
-// A snapshot can be deleted and created again, so the node's label is a checksum of its listing.
+// A snapshot can be deleted and created again, so its listing is compared with the previous one.
 Task<Status> SnapshotDirectory::load_parts(Node& table) {
   const TimePoint start_time = context_.runtime.get_time();
   std::erase_if(expiry_times_, [&](const auto& entry) { return entry.second <= start_time; });
@@ -127,8 +127,11 @@ Task<Status> SnapshotDirectory::load_parts(Node& table) {
     checksum = compute_checksum(
         fmt::format("{}{}{}", part.name, part.content_hash.get_view(), part.attributes), checksum);
   }
-  const std::string label = std::to_string(checksum);
-  if (!table.is_linked() || std::exchange(table.label, label) == label) co_return Status();
+  if (!table.is_linked() || std::exchange(listing_checksums_[table.inode], checksum) == checksum) {
+    co_return Status();
+  }
+  std::erase_if(listing_checksums_,
+                [&](const auto& entry) { return !tree_.find_node(entry.first); });
   tree_.remove_children(table);
   for (const PartInfo& part : parts) {
     const auto handle =

@@ -24,6 +24,7 @@ class SnapshotDirectory {
   Node& root_;
   /// Until when each table's listing is used without a check.
   std::map<Inode, TimePoint> expiry_times_;
+  std::map<Inode, std::uint64_t> listing_checksums_;
 };
 
 }  // namespace blobpool::filesystem

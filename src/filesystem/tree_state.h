@@ -24,6 +24,7 @@ struct TreeState {
   PartLoader loader;
   TableAccessCache access;
   PolicySet policies;
+  std::map<Inode, NodePointer> open_nodes;
 };
 
 }  // namespace blobpool::filesystem

@@ -49,34 +49,34 @@ Durability to_durability(bool is_immediate) {
 
 std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,
                                                         std::string_view name,
-                                                        std::string_view label) const {
+                                                        const Node* node) const {
   if (layout_.is_definition(directory, name)) {
-    return layout_.locate_definition(directory, name, label).transform([](const RefLocation& ref) {
-      return ref.name.first;
-    });
+    return layout_
+        .locate_definition(directory, name, node != nullptr ? get_definition_uuid(*node) : "")
+        .transform([](const RefLocation& ref) { return ref.name.first; });
   }
   Path path = directory.get_path();
   path.push_back(name);
   return layout_.find_table(path);
 }
 
-Task<> ClickHousePolicy::recover_units(std::vector<NodePointer> units) {
+Task<> ClickHousePolicy::recover_ref_roots(std::vector<NodePointer> ref_roots) {
   std::map<Inode, std::vector<NodePointer>> inserts_by_directory;
-  for (const NodePointer& unit : units) {
-    if (unit->is_directory() && unit->name.starts_with(kInsertPrefix)) {
+  for (const NodePointer& ref_root : ref_roots) {
+    if (ref_root->is_directory() && ref_root->name.starts_with(kInsertPrefix)) {
       runtime_.record_probe("mount_insert_recovered");
-      inserts_by_directory[unit->parent->inode].push_back(unit);
+      inserts_by_directory[ref_root->parent->inode].push_back(ref_root);
     }
   }
   for (const auto& [inode, inserts] : inserts_by_directory) {
     publish_committed_inserts(tree_, *inserts.front()->parent, inserts);
   }
-  for (const NodePointer& unit : units) {
-    if (!unit->is_linked() || !unit->ref) continue;
-    const std::optional<RefLocation> location = locate_ref(*unit);
-    if (!location || location->tag == unit->ref->get_attributes().tag) continue;
-    if (unit->ref->get_part_name() == kDefinitionRef) co_await recover_definition(unit);
-    tree_.mark_dirty(*unit);
+  for (const NodePointer& ref_root : ref_roots) {
+    if (!ref_root->is_linked() || !ref_root->ref) continue;
+    const std::optional<RefLocation> location = locate_ref(*ref_root);
+    if (!location || location->tag == ref_root->ref->get_attributes().tag) continue;
+    if (ref_root->ref->get_part_name() == kDefinitionRef) co_await recover_definition(ref_root);
+    tree_.mark_dirty(*ref_root);
   }
 }
 
@@ -84,8 +84,8 @@ Task<> ClickHousePolicy::recover_units(std::vector<NodePointer> units) {
 Task<> ClickHousePolicy::recover_definition(NodePointer definition) {
   const auto text = co_await contents_.read_text(*definition->content, kMaxStatementSize);
   if (!text || !definition->is_linked()) co_return;
-  definition->content = std::make_shared<FileContent>(
-      absl::StrReplaceAll(*text, {{parse_definition_uuid(*text), definition->label}}));
+  definition->content = std::make_shared<FileContent>(absl::StrReplaceAll(
+      *text, {{parse_definition_uuid(*text), get_definition_uuid(*definition)}}));
   definition->version.reset();
 }
 
@@ -137,19 +137,20 @@ bool ClickHousePolicy::is_uploaded_at_set_time(const Node& staging) const {
   return staging.name.starts_with(kMergePrefix);
 }
 
-Durability ClickHousePolicy::observe_creation(Node& unit, ThreadId thread) {
-  add_to_group(unit, thread);
-  if (unit.name.starts_with(kEmptyPartPrefix))
-    hold_replacements(*unit.parent, kMaxCoveringPartDelay);
-  return to_durability(unit.name.ends_with(".sql.detached") && locate_ref(unit));
+Durability ClickHousePolicy::observe_creation(Node& ref_root, ThreadId thread) {
+  add_to_group(ref_root, thread);
+  if (ref_root.name.starts_with(kEmptyPartPrefix))
+    hold_replacements(*ref_root.parent, kMaxCoveringPartDelay);
+  return to_durability(ref_root.name.ends_with(".sql.detached") && locate_ref(ref_root));
 }
 
-Durability ClickHousePolicy::observe_removal(Node& unit) {
-  if (&unit == layout_.find_uuid_directory(unit.name)) layout_.unbind_directory(unit);
-  layout_.unbind_definition(unit);
-  layout_.drop_detached_tables(unit);
-  return to_durability(unit.ref && (unit.name.contains(".sql") || is_engine_file_name(unit.name) ||
-                                    unit.is_committed_early));
+Durability ClickHousePolicy::observe_removal(Node& ref_root) {
+  if (&ref_root == layout_.find_uuid_directory(ref_root.name)) layout_.unbind_directory(ref_root);
+  layout_.unbind_definition(ref_root);
+  layout_.drop_detached_tables(ref_root);
+  return to_durability(ref_root.ref &&
+                       (ref_root.name.contains(".sql") || is_engine_file_name(ref_root.name) ||
+                        ref_root.is_committed_early));
 }
 
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
@@ -161,37 +162,41 @@ void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
 }
 
 // A record of type 1 adds a block. Without its part, it would make ClickHouse discard the retry.
-void ClickHousePolicy::observe_write(Node& unit, std::uint64_t offset, std::string_view bytes) {
-  if (unit.parent->name != kDeduplicationLogDirectory) return;
-  if (bytes.starts_with("1\t")) held_files_.hold_file(unit, offset);
-  tree_.mark_dirty(unit);
+void ClickHousePolicy::observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) {
+  if (ref_root.parent->name != kDeduplicationLogDirectory) return;
+  if (bytes.starts_with("1\t")) held_files_.hold_file(ref_root, offset);
+  tree_.mark_dirty(ref_root);
 }
 
-Durability ClickHousePolicy::observe_sync(Node& unit) {
-  if (unit.is_directory()) return to_durability(unit.label == kMergePrefix && locate_ref(unit));
-  return to_durability(unit.held_until != kNoDeadline && locate_ref(unit));
+Durability ClickHousePolicy::observe_sync(Node& ref_root) {
+  if (ref_root.is_directory())
+    return to_durability(get_origin(ref_root) == kMergePrefix && locate_ref(ref_root));
+  return to_durability(ref_root.held_until != kNoDeadline && locate_ref(ref_root));
 }
 
 Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer new_parent,
                                                   std::string new_name, ThreadId thread) {
   // An ALTER or a DROP retires the table's definition. A RENAME needs no load.
   const bool is_definition = layout_.is_definition(*new_parent, new_name);
-  Node* defined_directory = is_definition ? nullptr : layout_.find_uuid_directory(node->label);
+  Node* defined_directory =
+      is_definition ? nullptr : layout_.find_uuid_directory(get_definition_uuid(*node));
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
     if (directory != nullptr) CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
   }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");
-  if (!node->label.empty() || !(is_mutation || is_definition)) {
+  if (!get_definition_uuid(*node).empty() || !(is_mutation || is_definition)) {
     co_return FileStatus();
   }
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));
-  if (!is_mutation) node->label = parse_definition_uuid(text);
-  if (is_mutation && is_schema_mutation(text)) node->label = kSchemaMutationLabel;
+  if (!is_mutation) node->policy_state = DefinitionState{parse_definition_uuid(text)};
+  if (is_mutation && is_schema_mutation(text))
+    node->policy_state = filesystem::PublicationState{std::string(kSchemaMutationLabel)};
   if (is_mutation) co_return FileStatus();
-  const auto location = layout_.locate_definition(*new_parent, new_name, node->label);
+  const auto location =
+      layout_.locate_definition(*new_parent, new_name, get_definition_uuid(*node));
   co_return location ? check_engine_disk(location->name.first, text) : FileStatus();
 }
 
@@ -202,15 +207,15 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
     tree_.remove_node(node);
     return Durability::deferred;
   }
-  if (node.label == kSchemaMutationLabel) {
+  if (get_origin(node) == kSchemaMutationLabel) {
     held_files_.hold_file(node, std::nullopt);
     return Durability::deferred;
   }
   // The files that it describes may still be open.
   if (node.name == kLogSizesFile) tree_.mark_subtree_dirty(*node.parent);
-  if (!node.label.empty()) {
+  if (!get_definition_uuid(node).empty()) {
     layout_.rebind_definition(node);
-    held_files_.release_entries(layout_.find_uuid_directory(node.label));
+    held_files_.release_entries(layout_.find_uuid_directory(get_definition_uuid(node)));
   }
   return to_durability(node.ref || locate_ref(node));
 }
@@ -218,12 +223,12 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
 Durability ClickHousePolicy::observe_part_rename(const CompletedRename& rename) {
   Node& part = rename.node;
   if (part.is_plain_directory()) return Durability::immediate;
-  part.label.clear();
+  part.policy_state = {};
   covering_drops_.observe_rename(part, rename.old_name);
   if (part.role != DirectoryRole::part) return to_durability(rename.was_committed_early);
   add_to_group(part, rename.thread);
   if (rename.old_name.starts_with(kMergePrefix)) {
-    part.label = kMergePrefix;
+    part.policy_state = filesystem::PublicationState{std::string(kMergePrefix)};
     return Durability::deferred;
   }
   if (!find_prefix(rename.old_name, kMutationPrefixes).empty()) {
@@ -234,8 +239,9 @@ Durability ClickHousePolicy::observe_part_rename(const CompletedRename& rename) 
   }
   held_files_.release_entries(part.parent->find_child(kDeduplicationLogDirectory));
   if (rename.was_committed_early || !locate_ref(part)) return Durability::deferred;
-  part.label = find_prefix(rename.old_name, kGroupPrefixes);
-  return part.label.empty() ? Durability::immediate : publish_from_group(part, rename.thread);
+  part.policy_state =
+      filesystem::PublicationState{std::string(find_prefix(rename.old_name, kGroupPrefixes))};
+  return get_origin(part).empty() ? Durability::immediate : publish_from_group(part, rename.thread);
 }
 
 void ClickHousePolicy::add_to_group(Node& part, ThreadId thread) {
@@ -256,23 +262,23 @@ Durability ClickHousePolicy::publish_from_group(Node& part, ThreadId thread) {
   for (const std::weak_ptr<Node>& member : group->second.parts) {
     const NodePointer node = member.lock();
     if (!node || !node->is_linked()) continue;
-    if (node->name.starts_with(part.label)) is_complete = false;
-    if (node->label == part.label) published.push_back(node);
+    if (node->name.starts_with(get_origin(part))) is_complete = false;
+    if (get_origin(*node) == get_origin(part)) published.push_back(node);
   }
   const TimePoint hold_end = is_complete ? TimePoint::min() : runtime_.get_time() + kMaxGroupHold;
   for (const NodePointer& node : published) node->held_until = hold_end;
   if (is_complete) groups_.erase(group);
-  if (is_complete && part.label == kEmptyPartPrefix) hold_replacements(*part.parent, 0s);
+  if (is_complete && get_origin(part) == kEmptyPartPrefix) hold_replacements(*part.parent, 0s);
   return to_durability(is_complete);
 }
 
 // REPLACE PARTITION goes on to publish covering parts, and ATTACH PARTITION FROM does not. Readers
 // wait for them while a part's tag says that it is a replacement.
 void ClickHousePolicy::observe_durable_rename(Node& node) {
-  if (node.label != kReplacementPrefix) return;
+  if (get_origin(node) != kReplacementPrefix) return;
   for (const auto& [name, part] : node.parent->children) {
-    if (part->label != kReplacementPrefix) continue;
-    part->label = kPublishedReplacementLabel;
+    if (get_origin(*part) != kReplacementPrefix) continue;
+    part->policy_state = filesystem::PublicationState{std::string(kPublishedReplacementLabel)};
     tree_.mark_dirty(*part);
   }
   hold_replacements(*node.parent, kMaxGroupHold);
@@ -280,7 +286,7 @@ void ClickHousePolicy::observe_durable_rename(Node& node) {
 
 void ClickHousePolicy::hold_replacements(Node& directory, Duration duration) {
   for (const auto& [inode, part] : tree_.get_dirty_nodes()) {
-    if (part->parent == &directory && part->label == kPublishedReplacementLabel) {
+    if (part->parent == &directory && get_origin(*part) == kPublishedReplacementLabel) {
       part->held_until = runtime_.get_time() + duration;
     }
   }

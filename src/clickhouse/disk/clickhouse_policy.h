@@ -26,18 +26,18 @@ class ClickHousePolicy final : public filesystem::Policy {
         loads_(context.find_process),
         layout_(runtime_, tree_, context.refs, loads_, context.private_table) {}
 
-  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const override {
-    return layout_.locate_ref(unit);
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
+    return layout_.locate_ref(ref_root);
   }
   [[nodiscard]] std::optional<std::string> find_table(const Node& directory, std::string_view name,
-                                                      std::string_view label) const override;
+                                                      const Node* node) const override;
   [[nodiscard]] bool owns_ref(const PartHandle& part) const override {
     return parse_clickhouse_ref(part.get_table(), part.get_info()).has_value();
   }
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override {
     return layout_.find_ref_path(change);
   }
-  Task<> recover_units(std::vector<NodePointer> units) override;
+  Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
 
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool is_implied_directory(const Node& directory) const override {
@@ -57,11 +57,11 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
   [[nodiscard]] bool is_uploaded_at_set_time(const Node& staging) const override;
 
-  Durability observe_creation(Node& unit, ThreadId thread) override;
-  Durability observe_removal(Node& unit) override;
+  Durability observe_creation(Node& ref_root, ThreadId thread) override;
+  Durability observe_removal(Node& ref_root) override;
   void observe_open(Node& node, ThreadId thread) override;
-  void observe_write(Node& unit, std::uint64_t offset, std::string_view bytes) override;
-  Durability observe_sync(Node& unit) override;
+  void observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override;
+  Durability observe_sync(Node& ref_root) override;
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent, std::string new_name,
                                   ThreadId thread) override;
   Durability observe_rename(const CompletedRename& rename) override;

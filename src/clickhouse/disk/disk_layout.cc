@@ -65,7 +65,7 @@ const Node* DiskLayout::find_database(std::string_view uuid) const {
   const Node* directory = disk_.find_child(kMetadataDirectory);
   if (directory == nullptr) return nullptr;
   for (const auto& [name, node] : directory->children) {
-    if (node->label == uuid && name.ends_with(kDefinitionSuffix)) return node.get();
+    if (get_definition_uuid(*node) == uuid && name.ends_with(kDefinitionSuffix)) return node.get();
   }
   return nullptr;
 }
@@ -136,27 +136,27 @@ std::optional<std::string> DiskLayout::find_table(const Path& path) const {
   return private_table_;
 }
 
-std::optional<RefLocation> DiskLayout::locate_ref(const Node& unit) const {
+std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
   // ClickHouse creates its directories and symlinks again when it loads a table.
-  if (unit.is_plain_directory() || unit.metadata.type == NodeType::symlink ||
-      unit.name.ends_with(".tmp") || unit.name.starts_with("tmp_mutation_")) {
+  if (ref_root.is_plain_directory() || ref_root.metadata.type == NodeType::symlink ||
+      ref_root.name.ends_with(".tmp") || ref_root.name.starts_with("tmp_mutation_")) {
     return std::nullopt;
   }
-  if (!unit.is_directory()) {
-    const std::string_view name = absl::StripSuffix(unit.name, kDetachedSuffix);
-    const Node* definition = unit.parent->find_child(name);
-    if (definition != nullptr && is_definition(*unit.parent, name)) {
-      return locate_definition(*unit.parent, unit.name, definition->label);
+  if (!ref_root.is_directory()) {
+    const std::string_view name = absl::StripSuffix(ref_root.name, kDetachedSuffix);
+    const Node* definition = ref_root.parent->find_child(name);
+    if (definition != nullptr && is_definition(*ref_root.parent, name)) {
+      return locate_definition(*ref_root.parent, ref_root.name, get_definition_uuid(*definition));
     }
   }
-  const Path path = unit.get_path();
+  const Path path = ref_root.get_path();
   const std::optional<std::string> table = find_table(path);
   if (!table) return std::nullopt;
   if (*table == private_table_) return RefLocation{{*table, absl::StrJoin(path, "/")}};
-  return RefLocation{
-      {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
-      make_clickhouse_tag(*table, path[kUuidPathSize - 1], unit.label == kReplacementPrefix),
-      unit.name == "format_version.txt"};
+  return RefLocation{{*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
+                     make_clickhouse_tag(*table, path[kUuidPathSize - 1],
+                                         get_origin(ref_root) == kReplacementPrefix),
+                     ref_root.name == "format_version.txt"};
 }
 
 std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
@@ -178,18 +178,19 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
 }
 
 void DiskLayout::rebind_definition(Node& definition) {
-  Node* directory = find_uuid_directory(definition.label);
+  Node* directory = find_uuid_directory(get_definition_uuid(definition));
   if (definition.parent == disk_.find_child(kMetadataDirectory)) {
     if (directory == nullptr) return;
     for (const auto& [name, child] : directory->children) {
       if (is_definition(*directory, name)) rebind_definition(*child);
     }
-  } else if (!definition.name.ends_with(kDefinitionSuffix) || is_local_uuid(definition.label)) {
+  } else if (!definition.name.ends_with(kDefinitionSuffix) ||
+             is_local_uuid(get_definition_uuid(definition))) {
     return;
   } else {
     const std::optional<std::string> table =
         locate_ref(definition).transform([](const RefLocation& ref) { return ref.name.first; });
-    const auto [binding, is_new] = bindings_.try_emplace(definition.label, table);
+    const auto [binding, is_new] = bindings_.try_emplace(get_definition_uuid(definition), table);
     if (!is_new && std::exchange(binding->second, table) == table) return;
   }
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
@@ -197,7 +198,7 @@ void DiskLayout::rebind_definition(Node& definition) {
 
 bool DiskLayout::has_definition(const std::string& pool_table, std::string_view uuid) const {
   const Node* definition = refs_.find_node({pool_table, std::string(kDefinitionRef)});
-  return definition != nullptr && definition->label == uuid;
+  return definition != nullptr && get_definition_uuid(*definition) == uuid;
 }
 
 // TRUNCATE of a Set or Join table removes the directory, and creates it again.
@@ -210,10 +211,10 @@ void DiskLayout::unbind_directory(const Node& directory) {
 }
 
 void DiskLayout::unbind_definition(const Node& definition) {
-  const auto binding = bindings_.find(definition.label);
+  const auto binding = bindings_.find(get_definition_uuid(definition));
   if (binding != bindings_.end() && !binding->second &&
-      find_uuid_directory(definition.label) == nullptr) {
-    loads_.remove_table(definition.label);
+      find_uuid_directory(get_definition_uuid(definition)) == nullptr) {
+    loads_.remove_table(get_definition_uuid(definition));
     bindings_.erase(binding);
   }
 }
@@ -266,10 +267,10 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   if (!name.contains('/')) loads_.require_load(uuid);
   add_engine_directories(change.part->get_info(), uuid);
   if (!is_metadata) return RefPath{fmt::format("{}/{}", format_uuid_path(uuid), name)};
-  const std::string label = name == kDefinitionRef ? uuid : "";
+  const PolicyState state = name == kDefinitionRef ? DefinitionState{uuid} : PolicyState();
   return RefPath{fmt::format("{}/{}{}", format_uuid_path(ensure_database(ref.database)),
                              escape_file_name(ref.table), name.substr(name.find('.'))),
-                 label};
+                 state};
 }
 
 void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view uuid) {
@@ -289,27 +290,28 @@ void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view u
 std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) {
   const std::string path = format_database_path(ref.database);
   const Node* existing = tree_.find_path(split_path(path));
-  if (existing != nullptr && existing->label != ref.uuid) return std::nullopt;
+  if (existing != nullptr && get_definition_uuid(*existing) != ref.uuid) return std::nullopt;
   if (!ref.uuid.empty()) {
     const std::string directory = format_uuid_path(ref.uuid);
     tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
   }
-  return RefPath{path, ref.uuid};
+  return RefPath{path, DefinitionState{ref.uuid}};
 }
 
 std::string DiskLayout::ensure_database(const std::string& database) {
   const std::string text = format_database_path(database);
   const Path path = split_path(text);
   if (path.empty()) return {};
-  if (const Node* existing = tree_.find_path(path)) return existing->label;
+  if (const Node* existing = tree_.find_path(path)) return get_definition_uuid(*existing);
   Node* directory = tree_.add_directories(disk_, {&kMetadataDirectory, 1}, tree_.get_time());
   if (directory == nullptr) return {};
   Node& definition = tree_.add_node(*directory, path.back(), {.modified_at = tree_.get_time()});
-  definition.label = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
-                         .replace(0, kLocalUuidPrefix.size(), kLocalUuidPrefix);
+  const std::string uuid = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
+                               .replace(0, kLocalUuidPrefix.size(), kLocalUuidPrefix);
   *definition.content =
-      FileContent(fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", definition.label));
-  return definition.label;
+      FileContent(fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", uuid));
+  definition.policy_state = DefinitionState{uuid};
+  return uuid;
 }
 
 }  // namespace blobpool::clickhouse

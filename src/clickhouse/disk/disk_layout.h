@@ -10,7 +10,7 @@
 
 namespace blobpool::clickhouse {
 
-/// The label of a part whose tag says that it is a replacement.
+/// The origin of a part whose tag says that it is a replacement.
 inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
 
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
@@ -20,14 +20,14 @@ inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
 ///     store/abc/DATABASE_UUID/t.sql   d.t, table.sql
 ///     store/def/TABLE_UUID/NAME       d.t, NAME
 ///
-/// The label of a *definition*, a `.sql` file, is the UUID in it. A definition *binds* that UUID's
+/// A *definition* is a `.sql` file, which has a UUID in it. A definition *binds* that UUID's
 /// directory to its pool table, so that one transaction renames or drops both.
 class DiskLayout {
  public:
   DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
              const std::string& private_table);
 
-  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const;
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const;
   [[nodiscard]] std::optional<std::string> find_table(const Path& path) const;
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
 
@@ -37,7 +37,7 @@ class DiskLayout {
   [[nodiscard]] std::optional<RefLocation> locate_definition(const Node& directory,
                                                              std::string_view name,
                                                              std::string_view uuid) const;
-  /// Call it after a node with a UUID as its label has moved.
+  /// Call it after a node with a DefinitionState has moved.
   void rebind_definition(Node& definition);
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;

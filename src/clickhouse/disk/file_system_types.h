@@ -11,6 +11,7 @@ namespace blobpool::clickhouse {
 
 using filesystem::CompletedRename;
 using filesystem::ContentStore;
+using filesystem::DefinitionState;
 using filesystem::DirectoryRole;
 using filesystem::Durability;
 using filesystem::FileContent;
@@ -22,6 +23,7 @@ using filesystem::Node;
 using filesystem::NodePointer;
 using filesystem::NodeType;
 using filesystem::Path;
+using filesystem::PolicyState;
 using filesystem::ProcessFinder;
 using filesystem::ProcessId;
 using filesystem::RefIndex;
@@ -30,5 +32,17 @@ using filesystem::RefPath;
 using filesystem::split_path;
 using filesystem::ThreadId;
 using filesystem::Tree;
+
+/// Returns an empty string unless `node` is, or has been, a definition.
+inline const std::string& get_definition_uuid(const Node& node) {
+  static const std::string kNoUuid;
+  const auto* state = std::get_if<DefinitionState>(&node.policy_state);
+  return state != nullptr ? state->uuid : kNoUuid;
+}
+
+inline std::string_view get_origin(const Node& node) {
+  const auto* state = std::get_if<filesystem::PublicationState>(&node.policy_state);
+  return state != nullptr ? state->origin : std::string_view();
+}
 
 }  // namespace blobpool::clickhouse

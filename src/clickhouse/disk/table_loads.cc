@@ -47,14 +47,15 @@ FileStatus TableLoads::check_loaded(const Node& directory, ThreadId thread) {
 }
 
 void TableLoads::record_definition_read(const Node& definition, ThreadId thread) {
-  const auto entry = readers_.find(definition.label);
+  const auto entry = readers_.find(get_definition_uuid(definition));
   if (entry != readers_.end()) entry->second.of_definition.insert(find_process_(thread));
 }
 
 FileStatus TableLoads::check_definition_read(const Node& node, ThreadId thread) const {
   if (!node.ref || node.is_directory()) return {};
   const Node* definition = node.parent->find_child(absl::StripSuffix(node.name, ".detached"));
-  const auto entry = definition != nullptr ? readers_.find(definition->label) : readers_.end();
+  const auto entry =
+      definition != nullptr ? readers_.find(get_definition_uuid(*definition)) : readers_.end();
   if (entry == readers_.end() || entry->second.of_definition.contains(find_process_(thread)))
     return {};
   return refuse_change(entry->first);

@@ -24,7 +24,7 @@ Task<Status> FeedApplier::apply_transactions(Duration timeout) {
     });
     apply_changes(std::move(changes));
   }
-  co_await recover_units();
+  co_await recover_ref_roots();
   co_return Status();
 }
 
@@ -90,7 +90,7 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
     const std::optional<RefPath> path = state_.policies.find_ref_path(change);
     is_current = path && state_.tree.find_path(split_path(path->path)) == node;
     node->is_followed = !change.is_own;
-    if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());
+    if (change.is_own) unrecovered_ref_roots_.push_back(node->shared_from_this());
   }
   if (is_current && has_same_attributes) state_.refs.bind_ref(*node, {change.part, version});
   is_current ? version->adopt_handle(change.part) : remove_node(*node);
@@ -106,7 +106,7 @@ void FeedApplier::remove_node(Node& node) {
     node.version.reset();
     node.has_explicit_metadata = node.is_followed = false;
   } else if (node.is_linked()) {
-    if (&node.get_unit() != &node) return;
+    if (&node.get_ref_root() != &node) return;
     directory = node.parent;
     if (!directory->ref) directory->metadata.modified_at = tree.get_time();
     tree.remove_node(node);
@@ -140,35 +140,36 @@ bool FeedApplier::add_node(const VisibleChange& change) {
     if (node != nullptr) tree.remove_node(*node);
     node = &add_stored_node(tree, *parent, path.back(), value);
   }
-  node->label = std::move(location->label);
+  node->policy_state = std::move(location->policy_state);
   node->is_followed = !change.is_own;
   state_.refs.bind_ref(*node, {change.part, value.version});
   FileTime& parent_time = parent->metadata.modified_at;
   if (!parent->ref) parent_time = std::max<FileTime>(parent_time, info.modified_at);
-  if (change.is_own) unrecovered_units_.push_back(node->shared_from_this());
+  if (change.is_own) unrecovered_ref_roots_.push_back(node->shared_from_this());
   return true;
 }
 
 // A second caller waits, because it must not return before the recovery has ended.
-Task<> FeedApplier::recover_units() {
+Task<> FeedApplier::recover_ref_roots() {
   const auto permit = co_await recovery_lock_.acquire(1);
-  while (!unrecovered_units_.empty()) {
-    std::erase_if(unrecovered_units_, [](const NodePointer& unit) {
-      return !unit->is_linked() || !unit->ref || unit->is_followed;
+  while (!unrecovered_ref_roots_.empty()) {
+    std::erase_if(unrecovered_ref_roots_, [](const NodePointer& ref_root) {
+      return !ref_root->is_linked() || !ref_root->ref || ref_root->is_followed;
     });
-    if (unrecovered_units_.empty()) break;
-    Policy* policy = state_.policies.find_policy(*unrecovered_units_.front());
-    const auto others = std::ranges::stable_partition(
-        unrecovered_units_,
-        [&](const NodePointer& unit) { return state_.policies.find_policy(*unit) == policy; });
-    std::vector<NodePointer> units(unrecovered_units_.begin(), others.begin());
-    unrecovered_units_.erase(unrecovered_units_.begin(), others.begin());
+    if (unrecovered_ref_roots_.empty()) break;
+    Policy* policy = state_.policies.find_policy(*unrecovered_ref_roots_.front());
+    const auto others =
+        std::ranges::stable_partition(unrecovered_ref_roots_, [&](const NodePointer& ref_root) {
+          return state_.policies.find_policy(*ref_root) == policy;
+        });
+    std::vector<NodePointer> ref_roots(unrecovered_ref_roots_.begin(), others.begin());
+    unrecovered_ref_roots_.erase(unrecovered_ref_roots_.begin(), others.begin());
     if (policy->prefetches_parts()) {
       context_.runtime.spawn(state_.loader.prefetch_parts(
-          units | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
+          ref_roots | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
     }
     ++recovery_count_;
-    co_await policy->recover_units(std::move(units));
+    co_await policy->recover_ref_roots(std::move(ref_roots));
     if (--recovery_count_ == 0) recovered_.notify_all();
   }
 }

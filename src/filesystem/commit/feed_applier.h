@@ -41,7 +41,7 @@ class FeedApplier {
   void remove_node(Node& node);
   /// Returns false if the ref should be shown, but is hidden.
   bool add_node(const VisibleChange& change);
-  Task<> recover_units();
+  Task<> recover_ref_roots();
 
   UploadContext& context_;
   TreeState& state_;
@@ -49,7 +49,7 @@ class FeedApplier {
   std::map<RefName, PendingName> pending_names_;
   /// Refs that have no valid path, or whose path another node has.
   std::map<RefName, VisibleChange> hidden_refs_;
-  std::vector<NodePointer> unrecovered_units_;
+  std::vector<NodePointer> unrecovered_ref_roots_;
   Semaphore recovery_lock_{context_.runtime, 1};
   std::size_t recovery_count_ = 0;
   Condition recovered_{context_.runtime};

@@ -84,7 +84,7 @@ void TreeCommitter::split_large_parts() {
 }
 
 std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
-  if (!node.is_linked() || &node.get_unit() != &node) return std::nullopt;
+  if (!node.is_linked() || &node.get_ref_root() != &node) return std::nullopt;
   const Policy* policy = state_.policies.find_policy(node);
   if (policy == nullptr || node.role == DirectoryRole::discarded ||
       (node.is_plain_directory() && !needs_marker(node))) {

@@ -42,17 +42,18 @@ std::string get_directory_name(std::string_view table) {
   return name;
 }
 
-std::optional<RefLocation> DefaultPolicy::locate_ref(const Node& unit) const {
-  const Path path = unit.get_path();
+std::optional<RefLocation> DefaultPolicy::locate_ref(const Node& ref_root) const {
+  const Path path = ref_root.get_path();
   if (path.empty()) return std::nullopt;
   std::string name = absl::StrJoin(std::span(path).subspan(path.size() > 1 ? 1 : 0), "/");
-  if (unit.is_plain_directory()) name += '/';
-  return RefLocation{{find_table(*unit.parent, unit.name, "").value(), std::move(name)}};
+  if (ref_root.is_plain_directory()) name += '/';
+  return RefLocation{
+      {find_table(*ref_root.parent, ref_root.name, nullptr).value(), std::move(name)}};
 }
 
 std::optional<std::string> DefaultPolicy::find_table(const Node& directory,
                                                      std::string_view /*name*/,
-                                                     std::string_view /*label*/) const {
+                                                     const Node* /*node*/) const {
   const Path path = directory.get_path();
   if (path.empty()) return private_table_;
   return get_table_name(path.front());

@@ -14,9 +14,9 @@ class DefaultPolicy final : public Policy {
  public:
   explicit DefaultPolicy(const std::string& private_table) : private_table_(private_table) {}
 
-  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& unit) const override;
+  [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override;
   [[nodiscard]] std::optional<std::string> find_table(const Node& directory, std::string_view name,
-                                                      std::string_view label) const override;
+                                                      const Node* node) const override;
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override;
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool can_become_part(const Node& directory) const override;

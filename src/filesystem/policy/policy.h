@@ -10,7 +10,7 @@
 
 namespace blobpool::filesystem {
 
-/// The ref that a unit should have.
+/// The ref that a ref root should have.
 struct RefLocation {
   RefName name;
   std::string tag;
@@ -21,7 +21,7 @@ struct RefLocation {
 /// The node that a ref from the pool gets.
 struct RefPath {
   std::string path;
-  std::string label;
+  PolicyState policy_state;
 };
 
 /// Whether a call returns only once it, and every earlier change, is committed.
@@ -50,21 +50,22 @@ class Policy {
  public:
   virtual ~Policy() = default;
 
-  /// Returns nullopt if the unit stays in memory.
-  [[nodiscard]] virtual std::optional<RefLocation> locate_ref(const Node& unit) const = 0;
-  /// The pool table of a node with `label` that is the entry `name` of `directory`, if it has one.
+  /// Returns nullopt if the ref root stays in memory.
+  [[nodiscard]] virtual std::optional<RefLocation> locate_ref(const Node& ref_root) const = 0;
+  /// The pool table of the entry `name` of `directory`, if it has one. `node` is what the entry has
+  /// or will have, or null.
   [[nodiscard]] virtual std::optional<std::string> find_table(const Node& directory,
                                                               std::string_view name,
-                                                              std::string_view label) const = 0;
+                                                              const Node* node) const = 0;
   /// Whether this policy's engine wrote the ref.
   [[nodiscard]] virtual bool owns_ref(const PartHandle& /*part*/) const { return false; }
   /// Returns the path of a ref from the pool, or nullopt if it is not shown.
   virtual std::optional<RefPath> find_ref_path(const VisibleChange& change) = 0;
-  /// `units` are own refs that have appeared other than through this mount: at its start, or by a
-  /// promotion or a restore.
-  virtual Task<> recover_units(std::vector<NodePointer> /*units*/) { co_return; }
+  /// `ref_roots` are own refs that have appeared other than through this mount: at its start, or by
+  /// a promotion or a restore.
+  virtual Task<> recover_ref_roots(std::vector<NodePointer> /*ref_roots*/) { co_return; }
 
-  /// The role of a directory that is created at `path`, outside any other unit.
+  /// The role of a directory that is created at `path`, outside any other ref root.
   [[nodiscard]] virtual DirectoryRole get_directory_role(const Path& path) const = 0;
   /// Whether a directory without a marker disappears with the last ref under it.
   [[nodiscard]] virtual bool is_implied_directory(const Node& /*directory*/) const { return true; }
@@ -100,15 +101,15 @@ class Policy {
     return false;
   }
 
-  virtual Durability observe_creation(Node& /*unit*/, ThreadId /*thread*/) {
+  virtual Durability observe_creation(Node& /*ref_root*/, ThreadId /*thread*/) {
     return Durability::deferred;
   }
-  /// Called before `unit` is removed.
-  virtual Durability observe_removal(Node& /*unit*/) { return Durability::deferred; }
+  /// Called before `ref_root` is removed.
+  virtual Durability observe_removal(Node& /*ref_root*/) { return Durability::deferred; }
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
-  virtual void observe_write(Node& /*unit*/, std::uint64_t /*offset*/, std::string_view /*bytes*/) {
-  }
-  virtual Durability observe_sync(Node& /*unit*/) { return Durability::immediate; }
+  virtual void observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
+                             std::string_view /*bytes*/) {}
+  virtual Durability observe_sync(Node& /*ref_root*/) { return Durability::immediate; }
   /// May read `node`, and refuse its rename.
   virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,
                                           std::string /*new_name*/, ThreadId /*thread*/) {

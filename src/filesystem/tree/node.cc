@@ -7,7 +7,7 @@ Node* Node::find_child(std::string_view child_name) const {
   return entry == children.end() ? nullptr : entry->second.get();
 }
 
-Node& Node::get_unit() {
+Node& Node::get_ref_root() {
   for (Node* node = this; node != nullptr; node = node->parent) {
     if (node->role != DirectoryRole::plain) return *node;
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "filesystem/tree/bound_ref.h"
+#include "filesystem/tree/policy_state.h"
 
 namespace blobpool::filesystem {
 
@@ -28,7 +29,7 @@ using Path = std::vector<std::string_view>;
 
 /// A file, directory or symlink.
 ///
-/// A *unit* is a node that can be a ref: one that has only plain directories above it.
+/// A *ref root* is a node that can be a ref: one that has only plain directories above it.
 struct Node : std::enable_shared_from_this<Node> {
   [[nodiscard]] bool is_directory() const { return metadata.is_directory(); }
   [[nodiscard]] bool is_plain_directory() const {
@@ -37,8 +38,8 @@ struct Node : std::enable_shared_from_this<Node> {
   [[nodiscard]] bool is_linked() const { return parent != nullptr || inode == kRootInode; }
   /// Returns nullptr if there is no such entry, or if the node is a part that is not loaded.
   [[nodiscard]] Node* find_child(std::string_view child_name) const;
-  /// The unit that this node is, or is inside.
-  Node& get_unit();
+  /// The ref root that this node is, or is inside.
+  Node& get_ref_root();
   [[nodiscard]] Path get_path() const;
   /// Copies the content first if a PartVersion shares it.
   FileContent& get_mutable_content();
@@ -68,7 +69,7 @@ struct Node : std::enable_shared_from_this<Node> {
   /// Its engine ignores a read error, so a read of damaged bytes waits until they are restored.
   bool retries_failed_reads = false;
 
-  // The rest applies only to units.
+  // The rest applies only to ref roots.
   DirectoryRole role = DirectoryRole::plain;
   /// False while a committed part's entries are only in its manifest.
   bool is_loaded = true;
@@ -82,8 +83,7 @@ struct Node : std::enable_shared_from_this<Node> {
   int write_error = 0;
   /// Until then its changes stay out of transactions.
   TimePoint held_until = TimePoint::min();
-  /// Belongs to the Policy.
-  std::string label;
+  PolicyState policy_state;
   /// Its current content, or null if that has changed since the last version.
   std::shared_ptr<PartVersion> version;
   /// Streams the changes for the next version.

@@ -37,24 +37,24 @@ Node* add_entry(Tree& tree, Node& part, std::string_view path, const Metadata& m
 
 }  // namespace
 
-std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& unit) {
-  if (unit.version) return unit.version;
-  BLOBPOOL_ASSERT(unit.is_loaded);
+std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& ref_root) {
+  if (ref_root.version) return ref_root.version;
+  BLOBPOOL_ASSERT(ref_root.is_loaded);
   std::vector<PartFile> files;
-  if (unit.role == DirectoryRole::plain) {
+  if (ref_root.role == DirectoryRole::plain) {
     files.emplace_back(std::string(kObjectPath),
-                       unit.content ? unit.content : std::make_shared<FileContent>());
+                       ref_root.content ? ref_root.content : std::make_shared<FileContent>());
   } else {
     std::string metadata_text;
-    collect_files(unit, "", files, metadata_text);
+    collect_files(ref_root, "", files, metadata_text);
     if (!metadata_text.empty()) {
       files.emplace_back(std::string(kMetadataFileName),
                          std::make_shared<FileContent>(std::move(metadata_text)));
     }
   }
-  unit.version =
-      std::make_shared<PartVersion>(context, std::move(files), std::exchange(unit.upload, nullptr));
-  return unit.version;
+  ref_root.version = std::make_shared<PartVersion>(context, std::move(files),
+                                                   std::exchange(ref_root.upload, nullptr));
+  return ref_root.version;
 }
 
 void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,

@@ -4,7 +4,7 @@
 
 #include "filesystem/tree/tree.h"
 
-// How a unit's subtree becomes the files of a part, and back.
+// How a ref root's subtree becomes the files of a part, and back.
 //
 // A manifest has only paths and sizes. If a subtree has symlinks, empty directories, or explicit
 // modes or times, the part gets one more file, which describes those entries.
@@ -13,14 +13,14 @@ namespace blobpool::filesystem {
 
 inline constexpr std::string_view kMetadataFileName = ".blobpool-metadata";
 
-/// Returns the unit's version, which it makes if the content has changed.
-std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& unit);
+/// Returns the ref root's version, which it makes if the content has changed.
+std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& ref_root);
 
 /// Creates the nodes of a committed part. `metadata_text` is its kMetadataFileName.
 void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files,
                       std::string_view metadata_text);
 
-/// Creates the unit of a committed ref.
+/// Creates the ref root of a committed ref.
 Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const RefValue& value);
 
 /// Whether `node` or a node under it has attributes that only a ref of its own can store.

@@ -46,7 +46,7 @@ PartLoader::PartLoader(Runtime& runtime, Tree& tree, ReadCache& cache, std::uint
       loaded_parts_(std::numeric_limits<std::uint64_t>::max()) {}
 
 Task<FileStatus> PartLoader::load_part(NodePointer node) {
-  Node& part = node->get_unit();
+  Node& part = node->get_ref_root();
   if (part.is_loaded) {
     if (part.role == DirectoryRole::part && loaded_parts_.find_value(part.inode) == nullptr) {
       record_part(part);

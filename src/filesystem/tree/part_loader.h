@@ -11,8 +11,8 @@ class PartLoader {
  public:
   PartLoader(Runtime& runtime, Tree& tree, ReadCache& cache, std::uint64_t memory_limit);
 
-  /// Loads the unit of `node`, and waits through outages. Fails with EIO if the part is damaged,
-  /// and with ESTALE if it is removed meanwhile.
+  /// Loads the ref root of `node`, and waits through outages. Fails with EIO if the part is
+  /// damaged, and with ESTALE if it is removed meanwhile.
   Task<FileStatus> load_part(NodePointer node);
   /// Loads every part in the subtree of `node`. They stay loaded until the caller suspends.
   Task<FileStatus> load_subtree(NodePointer node);

@@ -79,12 +79,12 @@ void Tree::link_node(Node& parent, std::string_view name, NodePointer node) {
   BLOBPOOL_ASSERT(parent.is_directory() && parent.children.emplace(key, std::move(node)).second);
 }
 
-void Tree::mark_dirty(Node& node) { add_dirty_node(node.get_unit()); }
+void Tree::mark_dirty(Node& node) { add_dirty_node(node.get_ref_root()); }
 
 void Tree::mark_subtree_dirty(Node& node) {
-  node.get_unit().visit_subtree([this](Node& unit) {
-    add_dirty_node(unit);
-    return unit.is_plain_directory();
+  node.get_ref_root().visit_subtree([this](Node& ref_root) {
+    add_dirty_node(ref_root);
+    return ref_root.is_plain_directory();
   });
 }
 

@@ -43,14 +43,14 @@ class Tree {
   static NodePointer unlink_node(Node& node);
   static void link_node(Node& parent, std::string_view name, NodePointer node);
 
-  /// Makes the next transaction compare the unit of `node` with its ref.
+  /// Makes the next transaction compare the ref root of `node` with its ref.
   void mark_dirty(Node& node);
-  /// The same for every unit in the subtree of `node`.
+  /// The same for every ref root in the subtree of `node`.
   void mark_subtree_dirty(Node& node);
-  /// Makes a directory one unit with `role`, or part of the enclosing unit if that is `plain`.
-  /// Parts inside it must be loaded.
+  /// Makes a directory one ref root with `role`, or part of the enclosing ref root if that is
+  /// `plain`. Parts inside it must be loaded.
   void merge_subtree(Node& node, DirectoryRole role);
-  /// Makes each entry of a loaded part a unit.
+  /// Makes each entry of a loaded part a ref root.
   void split_part(Node& part);
 
   /// By inode.

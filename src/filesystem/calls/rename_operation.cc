@@ -1,6 +1,5 @@
-// FileSystem::rename_entry().
+#include "filesystem/calls/rename_operation.h"
 
-#include "filesystem/file_system.h"
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
@@ -50,10 +49,12 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
 
 }  // namespace
 
-Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
-                                          ThreadId thread) {
-  CO_ASSIGN_OR_RETURN(const NodePointer old_parent, co_await load_directory(source.directory));
-  CO_ASSIGN_OR_RETURN(const NodePointer new_parent, co_await load_directory(target.directory));
+Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target,
+                                               RenameMode mode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer old_parent,
+                      co_await editor_.load_directory(source.directory));
+  CO_ASSIGN_OR_RETURN(const NodePointer new_parent,
+                      co_await editor_.load_directory(target.directory));
   const NodePointer node = find_entry_node(*old_parent, source.name);
   const NodePointer replaced = find_entry_node(*new_parent, target.name);
   if (!node) co_return make_errno(ENOENT);
@@ -64,9 +65,8 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   if (mode == RenameMode::exchange) moves.emplace_back(old_parent, source.name, replaced);
   std::vector<ChangedEntry> entries;
   if (replaced) entries.emplace_back(new_parent, target.name, replaced);
-  for (const ChangedEntry& move : moves)
-    CO_RETURN_IF_ERROR(co_await prepare_move(move, entries, thread));
-  CO_RETURN_IF_ERROR(co_await check_writable(std::move(entries)));
+  for (const ChangedEntry& move : moves) CO_RETURN_IF_ERROR(co_await prepare_move(move, entries));
+  CO_RETURN_IF_ERROR(co_await editor_.check_writable(std::move(entries)));
   if (node != find_entry_node(*old_parent, source.name) ||
       replaced != find_entry_node(*new_parent, target.name)) {
     co_return make_errno(ESTALE);
@@ -83,37 +83,38 @@ Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, Re
   }
 
   for (const ChangedEntry& move : moves) {
-    Node& unit = move.directory->get_unit();
-    if (unit.role == DirectoryRole::part && unit.is_new && unit.is_loaded &&
+    Node& ref_root = move.directory->get_ref_root();
+    if (ref_root.role == DirectoryRole::part && ref_root.is_new && ref_root.is_loaded &&
         contains_foreign_attributes(*move.node)) {
-      tree_.split_part(unit);
+      tree_.split_part(ref_root);
     }
     // What was committed must stay so, inside a staging directory too.
-    if (unit.role == DirectoryRole::staging && move.node->get_unit().role != unit.role &&
-        get_policy(unit).keeps_abandoned_staging()) {
-      unit.role = DirectoryRole::part;
-      unit.held_until = TimePoint::min();
+    if (ref_root.role == DirectoryRole::staging &&
+        move.node->get_ref_root().role != ref_root.role &&
+        editor_.get_policy(ref_root).keeps_abandoned_staging()) {
+      ref_root.role = DirectoryRole::part;
+      ref_root.held_until = TimePoint::min();
     }
   }
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
   for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
   for (const ChangedEntry& move : moves) Tree::link_node(*move.directory, move.name, move.node);
-  Durability durability = finish_move(*node, source.name, thread);
+  Durability durability = finish_move(*node, source.name);
   if (mode == RenameMode::exchange) {
-    durability = std::max(durability, finish_move(*replaced, target.name, thread));
+    durability = std::max(durability, finish_move(*replaced, target.name));
   }
   for (const NodePointer& parent : {old_parent, new_parent}) {
-    durability = std::max(durability, record_entry_change(*parent));
+    durability = std::max(durability, editor_.record_entry_change(*parent));
   }
   if (durability == Durability::deferred) co_return FileStatus();
-  CO_RETURN_IF_ERROR(co_await committer_.commit_changes());
-  if (co_await check_node_writable(node) && node->is_linked())
-    get_policy(*node).observe_durable_rename(*node);
+  CO_RETURN_IF_ERROR(co_await editor_.finish_call(Durability::immediate));
+  if (co_await editor_.check_node_writable(node) && node->is_linked())
+    editor_.get_policy(*node).observe_durable_rename(*node);
   co_return FileStatus();
 }
 
-Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries,
-                                          ThreadId thread) {
+Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
+                                               std::vector<ChangedEntry>& entries) {
   const auto& [directory, name, node] = move;
   if (!node->is_linked()) co_return make_errno(ESTALE);
   Policy* policy = state_.policies.find_policy(*directory);
@@ -129,35 +130,35 @@ Task<FileStatus> FileSystem::prepare_move(ChangedEntry move, std::vector<Changed
     // The commit needs the manifest, and cannot report that it is damaged.
     CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));
   }
-  co_return co_await policy->prepare_rename(node, directory, name, thread);
+  co_return co_await policy->prepare_rename(node, directory, name, thread_);
 }
 
-DirectoryRole FileSystem::get_role_at(const ChangedEntry& entry) {
+DirectoryRole RenameOperation::get_role_at(const ChangedEntry& entry) {
   Path path = entry.directory->get_path();
   path.emplace_back(entry.name);
-  return get_policy(*entry.directory).get_directory_role(path);
+  return editor_.get_policy(*entry.directory).get_directory_role(path);
 }
 
-bool FileSystem::is_merged_by_move(const ChangedEntry& move) {
-  return !move.directory->get_unit().is_plain_directory() ||
+bool RenameOperation::is_merged_by_move(const ChangedEntry& move) {
+  return !move.directory->get_ref_root().is_plain_directory() ||
          (move.node->is_plain_directory() && (get_role_at(move) == DirectoryRole::part ||
                                               get_role_at(move) == DirectoryRole::discarded));
 }
 
-Durability FileSystem::finish_move(Node& node, std::string_view old_name, ThreadId thread) {
+Durability RenameOperation::finish_move(Node& node, std::string_view old_name) {
   const bool was_committed_early = std::exchange(node.is_committed_early, false);
   const ChangedEntry entry{node.parent->shared_from_this(), node.name, node.shared_from_this()};
-  Policy& policy = get_policy(node);
+  Policy& policy = editor_.get_policy(node);
   const TimePoint held_until = std::exchange(node.held_until, TimePoint::min());
-  if (const Node& unit = node.parent->get_unit(); !unit.is_plain_directory()) {
+  if (const Node& ref_root = node.parent->get_ref_root(); !ref_root.is_plain_directory()) {
     tree_.merge_subtree(node, DirectoryRole::plain);
-    return unit.role == DirectoryRole::part ? Durability::immediate : Durability::deferred;
+    return ref_root.role == DirectoryRole::part ? Durability::immediate : Durability::deferred;
   }
   const DirectoryRole role = node.is_directory() ? get_role_at(entry) : DirectoryRole::plain;
   if (is_merged_by_move(entry)) {
     tree_.merge_subtree(node, role);
   } else if (node.role == DirectoryRole::plain) {
-    convert_to_part(node);
+    editor_.convert_to_part(node);
   } else if (role == DirectoryRole::staging && node.role == role) {
     node.held_until = held_until;
   } else {
@@ -166,7 +167,7 @@ Durability FileSystem::finish_move(Node& node, std::string_view old_name, Thread
   }
   tree_.mark_subtree_dirty(node);
   const Durability durability =
-      policy.observe_rename({node, old_name, was_committed_early, thread});
+      policy.observe_rename({node, old_name, was_committed_early, thread_});
   if (durability == Durability::deferred && node.role == DirectoryRole::part && !node.version &&
       policy.locate_ref(node)) {
     get_current_version(uploads_, node)->prepare_commit();

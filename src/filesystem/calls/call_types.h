@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "filesystem/types.h"
+
+namespace blobpool::filesystem {
+
+struct NodeStatus {
+  Inode inode = 0;
+  Metadata metadata;
+  std::uint64_t size = 0;
+  /// Only calls of this file system change the node and its name, because it is inside a part.
+  bool is_stable = false;
+  /// See Node::retries_failed_reads. Valid once the node has been opened.
+  bool retries_failed_reads = false;
+};
+
+struct DirectoryEntry {
+  std::string name;
+  NodeStatus status;
+};
+
+struct EntryName {
+  Inode directory = 0;
+  std::string name;
+};
+
+struct AttributeChange {
+  std::optional<std::uint16_t> mode;
+  std::optional<std::uint64_t> size;
+  std::optional<FileTime> modified_at;
+  /// The change comes through a descriptor that will be closed with OpenMode::write.
+  bool is_open_for_writing = false;
+};
+
+enum class RenameMode : std::uint8_t { replace, no_replace, exchange };
+enum class OpenMode : bool { read, write };
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,96 @@
+#include "filesystem/calls/directory_writer.h"
+
+namespace blobpool::filesystem {
+
+Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, NodeType type,
+                                                           std::uint16_t mode, ThreadId thread,
+                                                           std::string target) {
+  co_return co_await add_entry(
+      std::move(entry), {type, mode, tree_.get_time()}, thread, [&](Node& node) {
+        Policy& policy = editor_.get_policy(node);
+        const std::uint16_t default_mode =
+            node.is_directory() ? kDefaultDirectoryMode : kDefaultFileMode;
+        node.has_explicit_metadata = mode != default_mode && policy.stores_entry_metadata();
+        if (type == NodeType::symlink) *node.content = FileContent(std::move(target));
+        if (type == NodeType::file) {
+          node.open_count = 1;
+          node.has_unflushed_writes = true;
+          state_.open_nodes.emplace(node.inode, node.shared_from_this());
+        }
+        if (&node.get_ref_root() != &node) return Durability::deferred;
+        if (node.is_directory()) {
+          node.role = policy.get_directory_role(node.get_path());
+          // Only a rename discards a directory.
+          if (node.role == DirectoryRole::discarded) node.role = DirectoryRole::plain;
+          node.is_new = node.role == DirectoryRole::plain;
+          editor_.invalidate_version(node);
+        }
+        return policy.observe_creation(node, thread);
+      });
+}
+
+Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName entry) {
+  CO_ASSIGN_OR_RETURN(const NodePointer original, tree_.find_node(source));
+  if (original->is_directory()) co_return make_errno(EPERM);
+  co_return co_await add_entry(std::move(entry), original->metadata, /*thread=*/0, [&](Node& node) {
+    *node.content = *original->content;
+    node.has_explicit_metadata =
+        original->has_explicit_metadata && editor_.get_policy(node).stores_entry_metadata();
+    // Two files must not append to one scratch file.
+    node.content->streamed = {};
+    editor_.convert_to_part(*node.parent);
+    return Durability::deferred;
+  });
+}
+
+Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
+    EntryName entry, Metadata metadata, ThreadId thread,
+    std::function<Durability(Node&)> initialize) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory,
+                      co_await editor_.load_directory(entry.directory));
+  const Policy* policy = state_.policies.find_policy(*directory);
+  if (policy != nullptr && policy->is_refused_in_outage(entry.name)) {
+    CO_RETURN_IF_ERROR(co_await editor_.check_store_available());
+  }
+  CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name}}));
+  if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
+  CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
+  CO_RETURN_IF_ERROR(
+      editor_.get_policy(*directory).check_new_entry(*directory, entry.name, thread));
+
+  Node& node = tree_.add_node(*directory, entry.name, metadata);
+  Durability durability = editor_.record_entry_change(*directory);
+  durability = std::max(durability, initialize(node));
+  const bool is_open = node.open_count > 0;
+  if (!is_open || durability == Durability::immediate) tree_.mark_dirty(node);
+  const NodeStatus status = describe_node(node);
+  const FileStatus committed = co_await editor_.finish_call(durability);
+  if (!committed && is_open) files_.close_node(status.inode, OpenMode::write);
+  co_return committed.transform([&] { return status; });
+}
+
+Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_directory,
+                                               ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory,
+                      co_await editor_.load_directory(entry.directory));
+  if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);
+  const NodePointer node = directory->find_child(entry.name)->shared_from_this();
+  if (node->is_directory() != is_directory) co_return make_errno(is_directory ? ENOTDIR : EISDIR);
+  if (directory->inode == kRootInode && state_.policies.is_reserved_name(entry.name)) {
+    co_return make_errno(EPERM);
+  }
+  CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));
+  CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
+  if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);
+  if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
+  CO_RETURN_IF_ERROR(editor_.get_policy(*node).check_removal(*node, thread));
+
+  const Durability durability = &node->get_ref_root() == node.get()
+                                    ? editor_.get_policy(*node).observe_removal(*node)
+                                    : Durability::deferred;
+  tree_.remove_node(*node);
+  co_return co_await editor_.finish_call(
+      std::max(durability, editor_.record_entry_change(*directory)));
+}
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,168 @@
+#include "filesystem/calls/file_writer.h"
+
+#include "filesystem/calls/file_reader.h"
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// A quarter of the member's limit for a whole part.
+constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
+// The kernel splits a write after 256 pages of the caller's buffer, of which the first may be
+// partial. The file size after a larger call therefore does not show where the write ends.
+constexpr std::uint64_t kMaxUnsplitWriteSize = kMiB - (4 * kKiB);
+constexpr Duration kOutageCheckInterval = 2s;
+
+}  // namespace
+
+Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeChange change) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (change.size && node->is_directory()) co_return make_errno(EISDIR);
+  if (change.size > kMaxFileSize) co_return make_errno(EFBIG);
+  if (state_.policies.find_policy(*node) == nullptr) co_return make_errno(EROFS);
+  if (change.size && *change.size != node->content->get_size()) {
+    CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*node, *change.size, *change.size));
+  }
+  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
+  CO_RETURN_IF_ERROR(tree_.find_node(inode));
+
+  const Policy& policy = editor_.get_policy(*node);
+  const bool is_ref_root = &node->get_ref_root() == node.get();
+  const bool is_resized = change.size && *change.size != node->content->get_size();
+  const bool is_stored =
+      (change.mode || change.modified_at) && (is_ref_root || policy.stores_entry_metadata());
+  if (is_resized) {
+    node->get_mutable_content().set_size(*change.size);
+    node->metadata.modified_at = tree_.get_time();
+  }
+  node->metadata.mode = change.mode.value_or(node->metadata.mode);
+  node->metadata.modified_at = change.modified_at.value_or(node->metadata.modified_at);
+  node->has_explicit_metadata = node->has_explicit_metadata || is_stored;
+  const Durability durability = is_resized || (is_stored && !is_ref_root)
+                                    ? editor_.invalidate_version(*node)
+                                    : Durability::deferred;
+  // A file that is being rewritten is committed when it is closed.
+  if (is_resized && change.is_open_for_writing) node->has_unflushed_writes = true;
+  if ((is_resized || is_stored) && !node->has_unflushed_writes) tree_.mark_dirty(*node);
+
+  if (change.modified_at && node->role == DirectoryRole::staging &&
+      policy.is_uploaded_at_set_time(*node) && policy.locate_ref(*node)) {
+    const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
+    co_await version->prepare_commit().wait();
+  }
+  CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability));
+  co_return describe_node(*node);
+}
+
+void FileWriter::close_node(Inode inode, OpenMode mode) {
+  const NodePointer node = state_.open_nodes.at(inode);
+  if (mode == OpenMode::write) flush_writes(*node);
+  tree_.close_node(*node);
+  if (node->open_count == 0) state_.open_nodes.erase(inode);
+}
+
+void FileWriter::flush_writes(Node& file) {
+  if (!std::exchange(file.has_unflushed_writes, false) || !file.is_linked()) return;
+  Node& ref_root = file.get_ref_root();
+  if (ref_root.upload && &ref_root != &file) {
+    ref_root.upload->stream_file(file.get_mutable_content(), /*is_complete=*/true);
+  }
+  tree_.mark_dirty(ref_root);
+}
+
+Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes bytes) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  BLOBPOOL_ASSERT(node->content && node->open_count > 0);
+  const FileStatus status = co_await try_write(node, offset, std::move(bytes));
+  if (!status && node->get_ref_root().write_error == 0)
+    node->get_ref_root().write_error = status.error();
+  co_return status;
+}
+
+Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, Bytes bytes) {
+  if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
+  CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize));
+  std::shared_ptr<PartUpload> upload = get_upload(file->get_ref_root());
+  CO_ASSIGN_OR_RETURN(Extent extent, co_await uploads_.contents.spool.store_bytes(
+                                         upload->get_spool_account(), bytes));
+  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file));
+
+  const Durability durability = editor_.invalidate_version(*file);
+  FileContent& content = file->get_mutable_content();
+  content.write_extent(offset, std::move(extent));
+  file->metadata.modified_at = tree_.get_time();
+  file->has_unflushed_writes = true;
+  if (!file->is_linked()) co_return FileStatus();
+  Policy& policy = editor_.get_policy(*file);
+  const bool is_ref_root = &file->get_ref_root() == file.get();
+  if (is_ref_root) policy.observe_write(*file, offset, bytes.get_view());
+  upload = get_upload(file->get_ref_root());
+  upload->stream_file(content, !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
+                                   policy.is_final_size(content.get_size()));
+  co_await upload->wait_for_backlog();
+  co_return co_await editor_.finish_call(durability);
+}
+
+Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offset,
+                                                 std::uint64_t end) {
+  const StoredFile* stored = file.content->find_stored_prefix();
+  if (file.is_verified ||
+      (stored != nullptr && offset >= stored->size && stored->size >= kPieceSize)) {
+    co_return FileStatus();
+  }
+  end = stored == nullptr ? 0 : std::min(end, stored->size);
+  for (std::uint64_t start = 0; start < end; start += kPieceSize) {
+    CO_RETURN_IF_ERROR(co_await read_node(uploads_, file.shared_from_this(),
+                                          {start, std::min(kPieceSize, end - start)}));
+  }
+  file.is_verified = true;
+  co_return FileStatus();
+}
+
+std::shared_ptr<PartUpload> FileWriter::get_upload(Node& ref_root) {
+  if (!ref_root.upload) ref_root.upload = std::make_shared<PartUpload>(uploads_);
+  return ref_root.upload;
+}
+
+Task<FileStatus> FileWriter::sync_node(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (node->is_new && co_await editor_.check_node_writable(node)) editor_.convert_to_part(*node);
+  Policy* policy = state_.policies.find_policy(*node);
+  Node& ref_root = node->get_ref_root();
+  if (policy == nullptr || !node->is_linked()) co_return FileStatus();
+  if (ref_root.write_error != 0) co_return make_errno(ref_root.write_error);
+  // Its directory was dropped from the pool, so the file cannot become durable.
+  if (ref_root.role == DirectoryRole::discarded && !node->is_directory())
+    co_return make_errno(ESTALE);
+  flush_writes(*node);
+  if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
+    co_return co_await editor_.finish_call(policy->observe_sync(ref_root));
+  }
+  if (node->role == DirectoryRole::staging && policy->is_committed_at_sync(ref_root) &&
+      policy->locate_ref(ref_root)) {
+    const FileStatus status = co_await commit_staging(node);
+    // The engine may ignore the error of a directory's fsync.
+    if (!status) node->write_error = status.error();
+    co_return status;
+  }
+  co_return FileStatus();
+}
+
+// The upload comes before the transaction, so a large part delays no other.
+Task<FileStatus> FileWriter::commit_staging(NodePointer staging) {
+  const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
+  const PartVersion::Staging upload = version->prepare_commit();
+  while (!co_await upload.wait(uploads_.runtime.get_time() + kOutageCheckInterval)) {
+    CO_RETURN_IF_ERROR(co_await editor_.check_store_available());
+  }
+  if (!upload.get_value()) co_return make_errno(EIO);
+  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
+  if (staging->version != version || staging->role != DirectoryRole::staging) {
+    co_return FileStatus();
+  }
+  staging->is_committed_early = true;
+  tree_.mark_dirty(*staging);
+  co_return co_await editor_.finish_call(Durability::immediate);
+}
+
+}  // namespace blobpool::filesystem

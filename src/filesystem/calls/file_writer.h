@@ -1,0 +1,34 @@
+#pragma once
+
+#include "filesystem/calls/tree_editor.h"
+
+namespace blobpool::filesystem {
+
+/// The calls that change or synchronize one node.
+class FileWriter {
+ public:
+  FileWriter(UploadContext& uploads, TreeState& state, TreeEditor& editor)
+      : uploads_(uploads), state_(state), editor_(editor) {}
+
+  Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change);
+  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes);
+  Task<FileStatus> sync_node(Inode inode);
+  void close_node(Inode inode, OpenMode mode);
+  /// Makes the next transaction include the writes so far.
+  void flush_writes(Node& file);
+
+ private:
+  /// Reads the stored bytes that a commit must copy after a change at `offset`, up to `end`. Damage
+  /// then fails the change, and not the commit.
+  Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end);
+  Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes);
+  std::shared_ptr<PartUpload> get_upload(Node& ref_root);
+  Task<FileStatus> commit_staging(NodePointer staging);
+
+  UploadContext& uploads_;
+  TreeState& state_;
+  Tree& tree_ = state_.tree;
+  TreeEditor& editor_;
+};
+
+}  // namespace blobpool::filesystem

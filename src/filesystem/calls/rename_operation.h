@@ -1,0 +1,30 @@
+#pragma once
+
+#include "filesystem/calls/tree_editor.h"
+
+namespace blobpool::filesystem {
+
+/// One rename call.
+class RenameOperation {
+ public:
+  RenameOperation(UploadContext& uploads, TreeState& state, TreeEditor& editor, ThreadId thread)
+      : uploads_(uploads), state_(state), editor_(editor), thread_(thread) {}
+
+  Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode);
+
+ private:
+  /// `move` is where its node goes. Adds the entries that this changes to `entries`.
+  Task<FileStatus> prepare_move(ChangedEntry move, std::vector<ChangedEntry>& entries);
+  DirectoryRole get_role_at(const ChangedEntry& entry);
+  /// Whether the ref roots in the node's subtree become one, or part of another.
+  bool is_merged_by_move(const ChangedEntry& move);
+  Durability finish_move(Node& node, std::string_view old_name);
+
+  UploadContext& uploads_;
+  TreeState& state_;
+  Tree& tree_ = state_.tree;
+  TreeEditor& editor_;
+  ThreadId thread_;
+};
+
+}  // namespace blobpool::filesystem

@@ -1,0 +1,131 @@
+#include "filesystem/calls/tree_editor.h"
+
+#include <climits>
+
+#include "blobpool/names.h"
+#include "filesystem/tree/part_layout.h"
+
+namespace blobpool::filesystem {
+namespace {
+
+// A program that only happens to use a staging name loses nothing, if it stops for this long.
+constexpr Duration kStagingTimeout = 60s;
+// A store that has failed for this long, or has delayed a commit for that long, is in an outage. A
+// shorter failure only delays a write.
+constexpr Duration kOutageStoreAge = 2s;
+constexpr Duration kOutageCommitLag = 3s;
+
+}  // namespace
+
+NodeStatus describe_node(Node& node) {
+  return {node.inode, node.metadata, node.content ? node.content->get_size() : 0,
+          &node.get_ref_root() != &node, node.retries_failed_reads};
+}
+
+FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,
+                            std::size_t suffix_size) {
+  // One more byte is for the "/" of a marker.
+  std::size_t path_size = name.size() + suffix_size + 1;
+  for (const std::string_view component : directory.get_path()) path_size += component.size() + 1;
+  if (name.size() > NAME_MAX || path_size > kMaxNameSize) return make_errno(ENAMETOOLONG);
+  if (!check_name("file", name)) return make_errno(EILSEQ);
+  if (name == kMetadataFileName ||
+      (directory.inode == kRootInode &&
+       (policies.is_reserved_name(name) || name.starts_with(kPrivateTablePrefix)))) {
+    return make_errno(EPERM);
+  }
+  return {};
+}
+
+Task<FileResult<NodePointer>> TreeEditor::load_directory(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, tree_.find_node(inode));
+  if (!directory->is_directory()) co_return make_errno(ENOTDIR);
+  if (!directory->is_linked()) co_return make_errno(ESTALE);
+  if (snapshots_.is_responsible_for(*directory))
+    CO_RETURN_IF_ERROR(co_await snapshots_.load_entries(directory));
+  CO_RETURN_IF_ERROR(co_await state_.loader.load_part(directory));
+  co_return directory;
+}
+
+Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    if (!log_.get_status()) co_return make_errno(EIO);
+    const auto& [directory, name, node] = *entry;
+    if (!directory->is_linked() || !directory->is_loaded) co_return make_errno(ESTALE);
+    const Policy* policy = state_.policies.find_policy(*directory);
+    if (policy == nullptr || (node && node->is_followed) ||
+        (!directory->get_ref_root().is_plain_directory() &&
+         directory->get_ref_root().is_followed)) {
+      co_return make_errno(EROFS);
+    }
+    const bool is_table = directory->inode == kRootInode && node && node->is_plain_directory();
+    const std::array tables{policy->find_table(*directory, name, node.get()),
+                            is_table ? std::optional(get_table_name(name)) : std::nullopt};
+    ++entry;
+    for (const std::optional<std::string>& table : tables) {
+      if (!table || state_.access.find_writability(*table) == true) continue;
+      if (!co_await state_.access.fetch_writability(*table)) co_return make_errno(EROFS);
+      entry = entries.begin();
+    }
+  }
+  co_return FileStatus();
+}
+
+Task<FileStatus> TreeEditor::check_node_writable(NodePointer node) {
+  if (node->parent == nullptr) co_return FileStatus();
+  co_return co_await check_writable({{node->parent->shared_from_this(), node->name, node}});
+}
+
+Task<bool> TreeEditor::is_in_outage() {
+  const MemberStatus status = co_await uploads_.member.get_status();
+  const StoreHealthStatus& store = status.statistics.store.health;
+  const bool is_store_down =
+      store.state == StoreState::unavailable || store.state == StoreState::stalled;
+  co_return status.state != MemberState::live ||
+      (is_store_down && store.state_age >= kOutageStoreAge) ||
+      (store.state != StoreState::healthy && log_.get_lag() >= kOutageCommitLag);
+}
+
+Task<FileStatus> TreeEditor::check_store_available() {
+  if (!co_await is_in_outage()) co_return FileStatus();
+  ++refused_call_count_;
+  co_return make_errno(EAGAIN);
+}
+
+Durability TreeEditor::invalidate_version(Node& node) {
+  Node& ref_root = node.get_ref_root();
+  BLOBPOOL_ASSERT(ref_root.is_loaded);
+  if (!ref_root.is_plain_directory()) ref_root.version.reset();
+  if (ref_root.role == DirectoryRole::staging && get_policy(ref_root).keeps_abandoned_staging()) {
+    ref_root.held_until = runtime_.get_time() + kStagingTimeout;
+  }
+  if (!std::exchange(ref_root.is_committed_early, false)) return Durability::deferred;
+  tree_.mark_dirty(ref_root);
+  return Durability::immediate;
+}
+
+Durability TreeEditor::record_entry_change(Node& directory) {
+  directory.metadata.modified_at = tree_.get_time();
+  tree_.mark_dirty(directory);
+  return invalidate_version(directory);
+}
+
+void TreeEditor::convert_to_part(Node& directory) {
+  if (!directory.is_new || !directory.get_ref_root().is_plain_directory() ||
+      directory.children.empty() || !get_policy(directory).can_become_part(directory)) {
+    return;
+  }
+  directory.visit_subtree([&](const Node& inner) {
+    if (inner.role != DirectoryRole::plain || inner.is_followed) directory.is_new = false;
+    return directory.is_new;
+  });
+  if (directory.is_new && contains_foreign_attributes(directory)) directory.is_new = false;
+  if (directory.is_new) tree_.merge_subtree(directory, DirectoryRole::part);
+}
+
+Task<FileStatus> TreeEditor::finish_call(Durability durability) {
+  if (durability == Durability::deferred) co_return FileStatus();
+  co_return co_await committer_.commit_changes();
+}
+
+}  // namespace blobpool::filesystem
