@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "filesystem/calls/file_reader.h"
+#include "filesystem/calls/rename_operation.h"
 #include "filesystem/content/retry.h"
 #include "filesystem/tree/part_layout.h"
 #include "format/object_part.h"
@@ -89,7 +91,7 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
     if ((is_held || node.is_committed_early) &&
         (!table_set ||
          table_set->contains(
-             get_policy(node).find_table(*node.parent, node.name, &node).value_or("")))) {
+             editor_.get_policy(node).find_table(*node.parent, node.name, &node).value_or("")))) {
       // The rename of an early commit will now fail, so its caller expects no effect.
       node.is_committed_early = false;
       node.held_until = TimePoint::min();
