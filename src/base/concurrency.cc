@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
-#include "base/log.h"
-
 namespace blobpool {
 
 Task<Status> run_in_parallel(Runtime& runtime, std::size_t count, std::size_t max_concurrency,
@@ -107,17 +105,6 @@ Task<> Backoff::wait(TimePoint deadline) {
   const Duration delay = runtime_.get_random().add_jitter(delay_);
   delay_ = std::min(2 * delay_, max_delay_);
   return runtime_.sleep_until(std::min(runtime_.get_time() + delay, deadline));
-}
-
-Task<> retry_forever(Runtime& runtime, std::string_view event,
-                     std::function<Task<Status>()> attempt) {
-  Backoff backoff = make_recovery_backoff(runtime);
-  while (true) {
-    const Status status = co_await attempt();
-    if (status) co_return;
-    log_event(LogLevel::warning, event, "{}", status.error());
-    co_await backoff.wait();
-  }
 }
 
 }  // namespace blobpool

@@ -32,6 +32,8 @@ class Future {
   }
   [[nodiscard]] bool is_ready() const { return state_->value.has_value(); }
   [[nodiscard]] T& get_value() const { return state_->value.value(); }
+  /// It is notified when the value is set.
+  [[nodiscard]] Condition& get_condition() const { return state_->ready; }
 
   /// Returns false if the value is not set at `deadline`.
   [[nodiscard]] Task<bool> wait(TimePoint deadline = kNoDeadline) const {
@@ -119,9 +121,5 @@ class Backoff {
 
 /// The backoff of loops that must resume within a fraction of a second of the end of an outage.
 inline Backoff make_recovery_backoff(Runtime& runtime) { return {runtime, 50ms, 500ms}; }
-
-/// Calls `attempt` until it succeeds, and logs its errors as `event`.
-Task<> retry_forever(Runtime& runtime, std::string_view event,
-                     std::function<Task<Status>()> attempt);
 
 }  // namespace blobpool

@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "base/retry.h"
 #include "filesystem/calls/file_reader.h"
 #include "filesystem/calls/rename_operation.h"
-#include "filesystem/content/retry.h"
 #include "filesystem/tree/part_layout.h"
 #include "format/object_part.h"
 
@@ -32,7 +32,7 @@ std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,
                               std::unique_ptr<FileSystem>& result) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartFeed> feed,
-                      co_await retry_while_transient(runtime, "mount_waits_for_member", [&] {
+                      co_await retry_operation(runtime, {"mount_waits_for_member"}, [&] {
                         return member.open_part_feed(options.parse_table_id);
                       }));
   const MemberStatus status = co_await member.get_status();

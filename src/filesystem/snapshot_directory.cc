@@ -3,7 +3,7 @@
 #include <absl/strings/strip.h>
 
 #include "base/hashing.h"
-#include "filesystem/content/retry.h"
+#include "base/retry.h"
 #include "filesystem/policy/default_policy.h"
 #include "filesystem/tree/part_layout.h"
 #include "filesystem/view_host.h"
@@ -90,8 +90,7 @@ Task<FileStatus> SnapshotDirectory::load_entries(NodePointer directory) {
     if (directory->parent == &root_) co_return co_await load_tables(*directory);
     co_return co_await load_parts(*directory);
   };
-  const Status status =
-      co_await retry_while_transient(context_.runtime, "mount_read_failed", try_load);
+  const Status status = co_await retry_operation(context_.runtime, {"mount_read_failed"}, try_load);
   if (!directory->is_linked() || has_error(status, ErrorCode::not_found))
     co_return make_errno(ESTALE);
   co_return status.transform_error([](const Error& /*error*/) { return EIO; });

@@ -1,6 +1,6 @@
 #include "filesystem/table_access_cache.h"
 
-#include "filesystem/content/retry.h"
+#include "base/retry.h"
 
 namespace blobpool::filesystem {
 
@@ -12,8 +12,8 @@ std::optional<bool> TableAccessCache::find_writability(const std::string& table)
 Task<bool> TableAccessCache::fetch_writability(std::string table) {
   while (!is_writable_.contains(table)) {
     const std::uint64_t invalidation_count = invalidation_count_;
-    const Result<TableAccess> access = co_await retry_while_transient(
-        runtime_, "mount_waits_for_member", [&] { return member_.get_table_access(table); });
+    const Result<TableAccess> access = co_await retry_operation(
+        runtime_, {"mount_waits_for_member"}, [&] { return member_.get_table_access(table); });
     if (invalidation_count == invalidation_count_)
       is_writable_[table] = access && access->is_writable;
   }

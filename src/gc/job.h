@@ -72,10 +72,11 @@ class Job {
       RequestOptions options = make_request_options(pool_, RequestClass::background);
       if (options_.request_timeout)
         options.deadline = get_runtime().get_time() + *options_.request_timeout;
-      auto result = co_await retry_until(get_runtime(), options.deadline, [&]() -> Attempt {
-        CO_RETURN_IF_ERROR(check_active());
-        co_return co_await send(options);
-      });
+      auto result =
+          co_await retry_operation(get_runtime(), {.deadline = options.deadline}, [&]() -> Attempt {
+            CO_RETURN_IF_ERROR(check_active());
+            co_return co_await send(options);
+          });
       if (result || !should_retry_error(result.error())) co_return result;
       options_.observe_timeout(result.error());
     }

@@ -1,3 +1,4 @@
+#include "base/retry.h"
 #include "blobpool/backup.h"
 #include "maintenance/backup/backup.h"
 #include "member/command_store.h"
@@ -33,8 +34,9 @@ Result<BackupReport> back_up_pool(const StoreOptions& source, const StoreOptions
     target_scheduler = RequestScheduler::create(runtime, *target_store);
     const TimePoint deadline = runtime.get_time() + kCommandOpenTimeout;
     CO_ASSIGN_OR_RETURN(const auto pool, co_await source_store->open_pool(deadline));
-    CO_RETURN_IF_ERROR(co_await retry_until(
-        runtime, deadline, [&] { return target_store->check_bucket_settings(deadline); }));
+    CO_RETURN_IF_ERROR(co_await retry_operation(runtime, {.deadline = deadline}, [&] {
+      return target_store->check_bucket_settings(deadline);
+    }));
     co_return co_await gc::back_up_pool(
         *pool, CollectorTuning(),
         {*target_scheduler, target_store->get_location(), copy_source_prefix}, observe_progress);

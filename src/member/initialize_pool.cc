@@ -16,7 +16,8 @@ Result<PoolDescription> initialize_pool(const StoreOptions& store_options,
     S3Store& store = host->get_store();
     const TimePoint deadline = runtime.get_time() + timeout;
     const auto check_settings = [&] { return store.check_bucket_settings(deadline); };
-    CO_ASSIGN_OR_RETURN(auto warnings, co_await retry_until(runtime, deadline, check_settings));
+    CO_ASSIGN_OR_RETURN(auto warnings,
+                        co_await retry_operation(runtime, {.deadline = deadline}, check_settings));
     scheduler = RequestScheduler::create(runtime, store);
     CO_RETURN_IF_ERROR(
         co_await probe_concurrent_writes(runtime, *scheduler, {.deadline = deadline}));

@@ -58,16 +58,17 @@ Status check_gc_grace(Duration gc_grace) {
 
 Task<Status> create_object(Runtime& runtime, ObjectStore& store, std::string key, Bytes content,
                            RequestOptions options) {
-  co_return co_await retry_until(runtime, options.deadline, [&]() -> Task<Status> {
-    // The GET protects an existing object on a store that ignores the condition.
-    const Result<GetReply> existing = co_await store.get_object({.key = key}, options);
-    if (existing) co_return Status();
-    if (!has_error(existing, ErrorCode::not_found)) co_return std::unexpected(existing.error());
-    const Result<PutReply> reply =
-        co_await store.put_object({.key = key, .body = content, .if_absent = true}, options);
-    if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
-    co_return std::unexpected(reply.error());
-  });
+  co_return co_await retry_operation(
+      runtime, {.deadline = options.deadline}, [&]() -> Task<Status> {
+        // The GET protects an existing object on a store that ignores the condition.
+        const Result<GetReply> existing = co_await store.get_object({.key = key}, options);
+        if (existing) co_return Status();
+        if (!has_error(existing, ErrorCode::not_found)) co_return std::unexpected(existing.error());
+        const Result<PutReply> reply =
+            co_await store.put_object({.key = key, .body = content, .if_absent = true}, options);
+        if (reply || has_error(reply, ErrorCode::precondition_failed)) co_return Status();
+        co_return std::unexpected(reply.error());
+      });
 }
 
 Task<Result<std::unique_ptr<Pool>>> Pool::initialize(Runtime& runtime, ObjectStore& store,

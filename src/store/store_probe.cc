@@ -1,5 +1,6 @@
 #include "store/store_probe.h"
 
+#include "base/retry.h"
 #include "store/delete_all_keys.h"
 
 namespace blobpool {
@@ -46,11 +47,12 @@ Task<Result<std::string>> expect_one_success(Runtime& runtime, ObjectStore& stor
     co_return std::unexpected(error);
   };
   // A race without effect is repeated on the same key, which a store may limit to 1 write/s.
-  const Status status = co_await retry_until(runtime, options.deadline, [&]() -> Task<Status> {
-    const Status race =
-        co_await run_in_parallel(runtime, kRacingWriteCount, kRacingWriteCount, send_write);
-    co_return etags.empty() && unknown_outcome ? race : Status();
-  });
+  const Status status =
+      co_await retry_operation(runtime, {.deadline = options.deadline}, [&]() -> Task<Status> {
+        const Status race =
+            co_await run_in_parallel(runtime, kRacingWriteCount, kRacingWriteCount, send_write);
+        co_return etags.empty() && unknown_outcome ? race : Status();
+      });
   if (etags.size() == 1) co_return etags.front();
   if (etags.empty()) CO_RETURN_IF_ERROR(status ? unknown_outcome : status);
   co_return make_error(
@@ -81,19 +83,19 @@ Task<Status> probe_conditions(Runtime& runtime, ObjectStore& store, std::string 
   const std::string other_etag = fmt::format("\"{:032x}\"", existing.etag.ends_with("0\"") ? 1 : 0);
   const std::array requests{PutRequest{.key = key, .body = existing.body, .if_absent = true},
                             PutRequest{.key = key, .body = existing.body, .if_match = other_etag}};
-  co_return co_await run_in_parallel(runtime, requests.size(), max_concurrency,
-                                     [&](std::size_t index) {
-                                       return retry_until(runtime, options.deadline, [&, index] {
-                                         return expect_refusal(store, requests.at(index), options);
-                                       });
-                                     });
+  co_return co_await run_in_parallel(
+      runtime, requests.size(), max_concurrency, [&](std::size_t index) {
+        return retry_operation(runtime, {.deadline = options.deadline}, [&, index] {
+          return expect_refusal(store, requests.at(index), options);
+        });
+      });
 }
 
 Task<Status> probe_concurrent_writes(Runtime& runtime, ObjectStore& store, RequestOptions options,
                                      std::string directory) {
   const auto probe_key = [&] { return probe_new_key(runtime, store, directory, options); };
   co_return co_await run_in_parallel(runtime, kRacedKeyCount, kRacedKeyCount, [&](std::size_t) {
-    return retry_until(runtime, options.deadline, probe_key);
+    return retry_operation(runtime, {.deadline = options.deadline}, probe_key);
   });
 }
 

@@ -1,7 +1,5 @@
 #include "filesystem/calls/file_reader.h"
 
-#include "filesystem/content/retry.h"
-
 namespace blobpool::filesystem {
 namespace {
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "filesystem/content/retry.h"
+#include "base/retry.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -114,7 +114,7 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count
   const std::string key = fmt::format("{}-{}", key_prefix_, committed_count_);
   bool needs_restaging = false;
   CO_RETURN_IF_ERROR(
-      co_await retry_while_transient(runtime_, "mount_commit_failed", [&]() -> Task<Status> {
+      co_await retry_operation(runtime_, {"mount_commit_failed"}, [&]() -> Task<Status> {
         if (needs_restaging) {
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();

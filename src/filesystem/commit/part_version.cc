@@ -1,6 +1,6 @@
 #include "filesystem/commit/part_version.h"
 
-#include "filesystem/content/retry.h"
+#include "base/retry.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -49,8 +49,7 @@ Task<> PartVersion::run_staging(std::shared_ptr<PartVersion> version, Staging st
     const std::shared_ptr<PartUpload> upload = version->new_content_->upload;
     co_return co_await upload->finish(version->new_content_->files);
   };
-  staging.set_value(
-      co_await retry_while_transient(context.runtime, "mount_upload_failed", stage_part));
+  staging.set_value(co_await retry_operation(context.runtime, {"mount_upload_failed"}, stage_part));
 }
 
 void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {

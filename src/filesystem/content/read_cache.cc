@@ -1,6 +1,6 @@
 #include "filesystem/content/read_cache.h"
 
-#include "filesystem/content/retry.h"
+#include "base/retry.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -213,9 +213,9 @@ void ReadCache::start_read_ahead(const std::shared_ptr<const StoredFile>& file, 
 
 Task<> ReadCache::fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange range,
                                BlockList blocks) {
-  const Result<ByteChain> content = co_await retry_while_transient(
-      runtime_, "mount_read_failed",
-      [&] { return file->part->handle->read_file(file->path, range); });
+  const Result<ByteChain> content = co_await retry_operation(runtime_, {"mount_read_failed"}, [&] {
+    return file->part->handle->read_file(file->path, range);
+  });
   std::uint64_t offset = 0;
   for (const std::shared_ptr<Block>& block : blocks) {
     block->content.set_value(content.transform([&](const ByteChain& bytes) {

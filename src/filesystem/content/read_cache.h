@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cerrno>
 #include <memory>
 #include <string>
 #include <tuple>
@@ -8,6 +9,12 @@
 #include "filesystem/content/file_content.h"
 
 namespace blobpool::filesystem {
+
+/// The errno of a read's error. `not_found` means a drop, and all other permanent errors damage.
+inline int get_read_errno(const Error& error) {
+  if (error.is_transient()) return EAGAIN;
+  return error.code == ErrorCode::not_found ? ESTALE : EIO;
+}
 
 /// Reads stored files, with read-ahead for any number of sequential streams in each.
 ///

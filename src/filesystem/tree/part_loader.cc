@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "filesystem/content/retry.h"
+#include "base/retry.h"
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
@@ -54,8 +54,8 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
     co_return FileStatus();
   }
   const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
-  const Result<PartListing> listing = co_await retry_while_transient(
-      runtime_, "mount_read_failed", [&] { return read_listing(cache_, stored); });
+  const Result<PartListing> listing = co_await retry_operation(
+      runtime_, {"mount_read_failed"}, [&] { return read_listing(cache_, stored); });
   if (!part.is_linked()) co_return make_errno(ESTALE);
   if (!listing) co_return make_errno(get_read_errno(listing.error()));
   if (part.is_loaded) co_return FileStatus();

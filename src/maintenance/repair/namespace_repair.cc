@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/retry.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/replica_merge.h"
 #include "refs/head/fence.h"
@@ -18,8 +19,9 @@ constexpr std::string_view kMemorySource = "its memory";
 template <typename Attempt>
 auto retry_past_lease(Job& job, Attempt attempt) {
   Runtime& runtime = job.get_runtime();
-  return retry_until(runtime, runtime.get_time() + (2 * job.get_pool().get_config().lease_ttl),
-                     std::move(attempt));
+  return retry_operation(
+      runtime, {.deadline = runtime.get_time() + (2 * job.get_pool().get_config().lease_ttl)},
+      std::move(attempt));
 }
 
 Task<Status> read_whole_namespace(Job& job, const MemberHead& member) {

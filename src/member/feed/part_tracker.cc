@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/retry.h"
 #include "format/table_definition.h"
 #include "member/catalog.h"
 #include "member/commit.h"
@@ -102,11 +103,12 @@ PartTracker::PartTracker(const CommitServices& services, TableIdParser parse_tab
     } else if (!std::exchange(is_stale_, true)) {
       services_.runtime.spawn([this]() -> Task<> {
         Namespace& own_namespace = services_.own_namespace;
-        co_await retry_forever(services_.runtime, "part_listing_failed", [&]() -> Task<Status> {
-          co_await own_namespace.get_memory().get_change_condition().wait_until(
-              [&] { return services_.own_namespace.get_live_state().has_value(); });
-          co_return co_await reconcile_with_state();
-        });
+        std::ignore = co_await retry_operation(
+            services_.runtime, make_endless_retry("part_listing_failed"), [&]() -> Task<Status> {
+              co_await own_namespace.get_memory().get_change_condition().wait_until(
+                  [&] { return services_.own_namespace.get_live_state().has_value(); });
+              co_return co_await reconcile_with_state();
+            });
         own_namespace.get_memory().get_change_condition().notify_all();
       });
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/retry.h"
 #include "refs/commit/commit_queue.h"
 #include "refs/log/log_writer.h"
 
@@ -87,13 +88,14 @@ Task<> CommitQueue::store_batch() {
     open.encoded = encode_batch(open.batch);
     return encode_segment({&open.encoded, 1});
   });
-  co_await retry_forever(runtime_, "segment_upload_failed", [&]() -> Task<Status> {
-    if (!lease_->is_valid() || try_inline_segment(segment)) co_return Status();
-    CO_ASSIGN_OR_RETURN(LogObject object,
-                        co_await store_log_object(pool_, *lease_, segment, RequestClass::metadata));
-    open.entry = make_log_entry(std::move(object));
-    co_return Status();
-  });
+  std::ignore = co_await retry_operation(
+      runtime_, make_endless_retry("segment_upload_failed"), [&]() -> Task<Status> {
+        if (!lease_->is_valid() || try_inline_segment(segment)) co_return Status();
+        CO_ASSIGN_OR_RETURN(LogObject object, co_await store_log_object(pool_, *lease_, segment,
+                                                                        RequestClass::metadata));
+        open.entry = make_log_entry(std::move(object));
+        co_return Status();
+      });
   notify_work();
 }
 

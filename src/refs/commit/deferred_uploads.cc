@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/concurrency.h"
+#include "base/retry.h"
 #include "base/safety_rule.h"
 
 namespace blobpool {
@@ -55,12 +56,13 @@ Sequence DeferredUploads::get_uploaded_sequence(Sequence sequence) const {
 
 Task<> DeferredUploads::upload_blob(BlobKey key, Bytes content) {
   // Every head write is larger until this PUT is confirmed, so it must not queue behind bulk data.
-  co_await retry_forever(pool_.get_runtime(), "deferred_upload_failed", [&]() -> Task<Status> {
-    CO_RETURN_IF_ERROR(co_await pool_.get_store().put_object(
-        {.key = make_blob_key(key), .body = content},
-        {.request_class = RequestClass::metadata, .is_hedged = false}));
-    co_return Status();
-  });
+  std::ignore = co_await retry_operation(
+      pool_.get_runtime(), make_endless_retry("deferred_upload_failed"), [&]() -> Task<Status> {
+        CO_RETURN_IF_ERROR(co_await pool_.get_store().put_object(
+            {.key = make_blob_key(key), .body = content},
+            {.request_class = RequestClass::metadata, .is_hedged = false}));
+        co_return Status();
+      });
   uploads_.erase(key);
   size_ -= content.size();
   changed_.notify_all();

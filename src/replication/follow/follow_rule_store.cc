@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "base/retry.h"
 
 namespace blobpool {
 
@@ -53,16 +54,17 @@ Task<Status> FollowRuleStore::change_rules(std::shared_ptr<CommitQueue> commit_q
   const Lease& lease = commit_queue->get_lease();
   next_rules_ = rules.current;
   apply_active_rules();
-  co_await retry_forever(runtime_, "follow_rule_change_failed", [&]() -> Task<Status> {
-    if (!lease.is_valid() || get_stored_rules() == rules) co_return Status();
-    CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
-    const auto build = [rules](TransactionBuilder& builder) {
-      builder.set_follow_rules(rules);
-      return Status();
-    };
-    CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
-    co_return Status();
-  });
+  std::ignore = co_await retry_operation(
+      runtime_, make_endless_retry("follow_rule_change_failed"), [&]() -> Task<Status> {
+        if (!lease.is_valid() || get_stored_rules() == rules) co_return Status();
+        CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
+        const auto build = [rules](TransactionBuilder& builder) {
+          builder.set_follow_rules(rules);
+          return Status();
+        };
+        CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+        co_return Status();
+      });
   next_rules_.reset();
   memory_.get_change_condition().notify_all();
   if (!lease.is_valid()) {

@@ -5,6 +5,7 @@
 
 #include "base/concurrency.h"
 #include "base/log.h"
+#include "base/retry.h"
 #include "base/safety_rule.h"
 
 namespace blobpool {
@@ -238,7 +239,8 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
   const StoredFollowRules rules =
       configured_rules_ ? apply_configuration(stored, *configured_rules_) : stored;
   if (!rules.current.empty() || !select_sources().make_filters().empty()) {
-    co_await retry_forever(runtime_, "follow_failed", read_registrations);
+    std::ignore =
+        co_await retry_operation(runtime_, make_endless_retry("follow_failed"), read_registrations);
   }
   // After a crash, a rule that the configuration removes must first recover what it had relinked.
   bool can_change_rules = rules == stored || own_namespace_.was_drained() ||
@@ -261,7 +263,8 @@ Task<> Follower::follow_sources(std::shared_ptr<CommitQueue> commit_queue) {
     const TimePoint poll_time =
         unknown_sources_.empty() ? kNoDeadline : runtime_.get_time() + kRegistrationPollInterval;
     if (!co_await changed.wait_until(needs_update, poll_time)) {
-      co_await retry_forever(runtime_, "follow_failed", read_registrations);
+      std::ignore = co_await retry_operation(runtime_, make_endless_retry("follow_failed"),
+                                             read_registrations);
     } else if (lease.is_valid() && are_sources_current()) {
       can_change_rules = true;
       if (has_recovered()) own_namespace_.mark_relinks_recovered();

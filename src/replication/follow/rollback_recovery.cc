@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "base/retry.h"
 #include "base/safety_rule.h"
 
 namespace blobpool {
@@ -44,8 +45,8 @@ Task<> RollbackRecovery::run_reissues() {
               "a follower has applied sequence={}, which the head lacks; reissuing every ref",
               lost_sequence_);
     runtime_.record_probe("refs_reissued");
-    co_await retry_forever(runtime_, "reissue_failed",
-                           [&] { return reissue_refs(lost_sequence_); });
+    std::ignore = co_await retry_operation(runtime_, make_endless_retry("reissue_failed"),
+                                           [&] { return reissue_refs(lost_sequence_); });
   }
 }
 

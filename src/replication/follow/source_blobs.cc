@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/concurrency.h"
+#include "base/retry.h"
 #include "base/safety_rule.h"
 #include "refs/head/head_store.h"
 
@@ -41,11 +42,12 @@ std::optional<Bytes> SourceBlobs::find_blob(const BlobKey& key) const {
 
 Task<> SourceBlobs::ensure_upload(Key key, Duration check_delay) {
   co_await pool_.get_runtime().sleep_for(check_delay);
-  co_await retry_forever(pool_.get_runtime(), "carried_blob_check_failed", [&]() -> Task<Status> {
-    const auto entry = blobs_.find(key);
-    if (entry == blobs_.end()) co_return Status();
-    co_return co_await upload_carried_blobs(pool_, {entry->second}, {RequestClass::metadata});
-  });
+  std::ignore = co_await retry_operation(
+      pool_.get_runtime(), make_endless_retry("carried_blob_check_failed"), [&]() -> Task<Status> {
+        const auto entry = blobs_.find(key);
+        if (entry == blobs_.end()) co_return Status();
+        co_return co_await upload_carried_blobs(pool_, {entry->second}, {RequestClass::metadata});
+      });
   if (blobs_.erase(key) > 0) notify_commit_queue();
 }
 

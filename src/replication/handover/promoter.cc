@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "base/retry.h"
 #include "base/when_all.h"
 #include "format/proto_conversion.h"
 #include "refs/state/handover_publication.h"
@@ -224,23 +225,25 @@ Task<Status> Promoter::accept_handover(Handover handover) {
   const auto is_accepted = [&] {
     return !std::ranges::contains(get_handover_set().get_handovers(), handover);
   };
-  co_await retry_forever(runtime_, "handover_acceptance_failed", [&]() -> Task<Status> {
-    if (is_accepted() || !commit_queue->get_lease().is_valid()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
-    co_return Status();
-  });
-  co_await retry_forever(runtime_, "handover_recovery_failed", [&]() -> Task<Status> {
-    co_await memory_.get_change_condition().wait_until(
-        [&] { return own_namespace_.get_live_commit_queue().has_value(); });
-    if (!is_accepted()) co_return Status();
-    if (const auto listener = listener_) {
-      auto tables = follower_.get_table_writers().list_own_tables(handover);
-      CO_RETURN_IF_ERROR(co_await listener->recover_tables(std::move(tables)));
-    }
-    log_event(LogLevel::info, "promoted", "old_writer={} table_pattern={:?} term={}",
-              handover.old_writer, handover.table_pattern, handover.term);
-    co_return Status();
-  });
+  std::ignore = co_await retry_operation(
+      runtime_, make_endless_retry("handover_acceptance_failed"), [&]() -> Task<Status> {
+        if (is_accepted() || !commit_queue->get_lease().is_valid()) co_return Status();
+        CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+        co_return Status();
+      });
+  std::ignore = co_await retry_operation(
+      runtime_, make_endless_retry("handover_recovery_failed"), [&]() -> Task<Status> {
+        co_await memory_.get_change_condition().wait_until(
+            [&] { return own_namespace_.get_live_commit_queue().has_value(); });
+        if (!is_accepted()) co_return Status();
+        if (const auto listener = listener_) {
+          auto tables = follower_.get_table_writers().list_own_tables(handover);
+          CO_RETURN_IF_ERROR(co_await listener->recover_tables(std::move(tables)));
+        }
+        log_event(LogLevel::info, "promoted", "old_writer={} table_pattern={:?} term={}",
+                  handover.old_writer, handover.table_pattern, handover.term);
+        co_return Status();
+      });
   co_return Status();
 }
 

@@ -1,5 +1,7 @@
 #include "store/check/checks.h"
 
+#include "base/retry.h"
+
 namespace blobpool {
 
 std::string_view get_check_outcome_name(CheckOutcome outcome) {
@@ -75,20 +77,21 @@ Task<StoreCheck> run_check(CheckDefinition definition, Context context) {
 }  // namespace
 
 Task<Result<GetReply>> Context::get_object(GetRequest request) const {
-  co_return co_await retry_until(runtime, deadline,
-                                 [&] { return store.get_object(request, get_options()); });
+  co_return co_await retry_operation(runtime, {.deadline = deadline},
+                                     [&] { return store.get_object(request, get_options()); });
 }
 
 Task<Result<PutReply>> Context::put_object(PutRequest request) const {
-  co_return co_await retry_until(runtime, deadline,
-                                 [&] { return store.put_object(request, get_options()); });
+  co_return co_await retry_operation(runtime, {.deadline = deadline},
+                                     [&] { return store.put_object(request, get_options()); });
 }
 
 Task<Result<std::vector<std::string>>> Context::list_keys(ListRequest request) const {
   const auto list_page = [&] { return store.list_objects(request, get_options()); };
   std::vector<std::string> keys;
   do {
-    CO_ASSIGN_OR_RETURN(ListReply page, co_await retry_until(runtime, deadline, list_page));
+    CO_ASSIGN_OR_RETURN(ListReply page,
+                        co_await retry_operation(runtime, {.deadline = deadline}, list_page));
     for (ListedObject& object : page.objects) keys.push_back(std::move(object.key));
     request.continuation_token = std::move(page.continuation_token);
   } while (!request.continuation_token.empty());

@@ -2,6 +2,8 @@
 
 #include "store/check/checks.h"
 
+#include "base/retry.h"
+
 namespace blobpool::store_check {
 namespace {
 
@@ -64,7 +66,8 @@ Task<Result<StoreCheck>> measure_stamps(const Context& context) {
     const auto upload = [&] {
       return context.store.put_object_with_pause(key, Bytes(key), pause, context.deadline);
     };
-    CO_RETURN_IF_ERROR(co_await retry_until(context.runtime, context.deadline, upload));
+    CO_RETURN_IF_ERROR(
+        co_await retry_operation(context.runtime, {.deadline = context.deadline}, upload));
     CO_ASSIGN_OR_RETURN(const GetReply read, co_await context.get_object({key}));
     co_return to_seconds(read.last_modified - read.store_date.date);
   };

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/retry.h"
 #include "store/check/checks.h"
 #include "store/store_probe.h"
 
@@ -35,8 +36,9 @@ Task<Status> check_object_lifecycle(const Context& context, std::string key) {
 
 Task<Result<StoreCheck>> check_settings(const Context& context) {
   const auto read_settings = [&] { return context.store.check_bucket_settings(context.deadline); };
-  CO_ASSIGN_OR_RETURN(const auto warnings,
-                      co_await retry_until(context.runtime, context.deadline, read_settings));
+  CO_ASSIGN_OR_RETURN(
+      const auto warnings,
+      co_await retry_operation(context.runtime, {.deadline = context.deadline}, read_settings));
   if (warnings.empty()) {
     co_return StoreCheck{.message = "no expiration rule, versioning or Object Lock retention"};
   }
