@@ -13,6 +13,7 @@
 #include "blobpool/options.h"
 #include "blobpool/part.h"
 #include "blobpool/part_feed.h"
+#include "blobpool/problem.h"
 #include "blobpool/snapshot.h"
 #include "blobpool/statistics.h"
 #include "blobpool/transaction.h"
@@ -60,8 +61,8 @@ struct MemberStatus {
   bool has_successor = false;
   /// Why the last attempt to create or delete a scheduled snapshot failed.
   std::optional<Error> snapshot_error;
-  /// See Member::set_engine_error().
-  std::optional<Error> engine_error;
+  /// See Member::set_host_problems().
+  std::vector<HealthProblem> host_problems;
 };
 
 struct ReadOptions {
@@ -112,8 +113,8 @@ class Member {
   virtual ~Member() = default;
 
   virtual Task<MemberStatus> get_status() = 0;
-  /// Asks the member that advertises `address`. Of its statistics, only those about its health are
-  /// set.
+  /// Asks the process that advertises `address`; neither needs a lease. Of its statistics, only
+  /// those about its health are set.
   virtual Task<Result<MemberStatus>> fetch_peer_status(std::string address, Duration timeout) = 0;
   /// Fails with the mount error if the member gives up, and with `not_mounted` after `timeout`.
   virtual Task<Status> wait_until_live(Duration timeout) = 0;
@@ -182,8 +183,9 @@ class Member {
   virtual Task<Result<TableAccess>> get_table_access(std::string table) = 0;
   /// Replaces the listener; nullptr removes it. Works in any state once the pool has been opened.
   virtual Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) = 0;
-  /// Publishes in the status why the database beside this member is not current, or clears that.
-  virtual Task<Status> set_engine_error(std::optional<Error> error) = 0;
+  /// Replaces the problems of what runs beside this member, such as a mount or a database. Its
+  /// status shows them, to peers too.
+  virtual Task<Status> set_host_problems(std::vector<HealthProblem> problems) = 0;
 
   /// The pool-wide operations. They work in any state once the pool has been opened.
   virtual Task<Result<Maintenance*>> get_maintenance() = 0;

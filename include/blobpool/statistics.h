@@ -58,6 +58,8 @@ struct BlobStatistics {
   std::uint64_t read_bytes = 0;
   std::uint64_t cache_hit_bytes = 0;
   std::uint64_t buffered_bytes = 0;
+  /// Disk space that the cache occupies, and frees when the disk fills.
+  std::uint64_t disk_cache_bytes = 0;
 };
 
 struct NamespaceStatistics {

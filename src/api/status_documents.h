@@ -21,8 +21,10 @@ struct ProblemDocument {
   /// Empty for a problem of the whole pool.
   std::string member;
   std::string message;
+  /// See HealthProblem.
+  std::string kind;
 };
-BOOST_DESCRIBE_STRUCT(ProblemDocument, (), (severity, member, message))
+BOOST_DESCRIBE_STRUCT(ProblemDocument, (), (severity, member, message, kind))
 
 struct SourceDocument {
   std::string member;
@@ -132,12 +134,16 @@ BOOST_DESCRIBE_STRUCT(CollectorDocument, (),
                        lagging_members, backlog_key_count, backlog_bytes, indexed_blob_count,
                        indexed_bytes, rounds))
 
-/// A member that holds its lease has its own `status`, or the `error` of asking for it.
+/// A member that has not stopped cleanly has its own `status`, or the `error` of asking for it.
 struct MemberHealthDocument : MemberDocument {
   std::optional<StatusDocument> status;
   std::optional<ErrorDocument> error;
+  /// The state of `status`, or "dead", "unreachable", "stopped", or else the state of the head.
+  std::string condition;
+  /// That of the member's worst problem, or "healthy".
+  std::string severity;
 };
-BOOST_DESCRIBE_STRUCT(MemberHealthDocument, (MemberDocument), (status, error))
+BOOST_DESCRIBE_STRUCT(MemberHealthDocument, (MemberDocument), (status, error, condition, severity))
 
 /// With `pool_error`, the bucket is unreadable, and `members` and `collector` are unknown.
 struct HealthDocument {

@@ -41,6 +41,7 @@ struct MountStatus {
   Status failure;
   filesystem::FileSystemStatistics file_system;
   std::map<std::string_view, CallStatistics> calls;
+  std::vector<HealthProblem> problems;
 };
 
 /// Serves a member's tables through FUSE, on threads of its own. Thread-safe.

@@ -115,7 +115,7 @@ MemberStatus MemberCore::describe_status() const {
   describe_conflicts(services_->follower.get_table_writers(),
                      services_->own_namespace.get_memory().get_state().refs, status);
   if (snapshot_scheduler_) status.snapshot_error = snapshot_scheduler_->get_error();
-  status.engine_error = engine_error_;
+  status.host_problems = host_problems_;
   status.is_gc_leader = services_->collector->is_leader();
   status.statistics.blobs = services_->blobs->get_statistics();
   return status;
@@ -289,9 +289,9 @@ Task<Status> MemberCore::set_handover_listener(std::shared_ptr<HandoverListener>
   });
 }
 
-Task<Status> MemberCore::set_engine_error(std::optional<Error> error) {
-  return call_services<void>([this, error = std::move(error)](Services& /*services*/) {
-    engine_error_ = error;
+Task<Status> MemberCore::set_host_problems(std::vector<HealthProblem> problems) {
+  return call_services<void>([this, problems = std::move(problems)](Services& /*services*/) {
+    host_problems_ = problems;
     return Status();
   });
 }

@@ -43,7 +43,7 @@ class MemberCore : public Member {
   Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) override;
   Task<Result<TableAccess>> get_table_access(std::string table) override;
   Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) override;
-  Task<Status> set_engine_error(std::optional<Error> error) override;
+  Task<Status> set_host_problems(std::vector<HealthProblem> problems) override;
   Task<Result<Maintenance*>> get_maintenance() override;
   Task<Result<Bytes>> handle_peer_message(Bytes message) override;
   Task<Status> release(Duration timeout) override;
@@ -65,7 +65,7 @@ class MemberCore : public Member {
   std::unique_ptr<RequestScheduler> scheduler_;
   std::optional<Services> services_;
   std::optional<SnapshotScheduler> snapshot_scheduler_;
-  std::optional<Error> engine_error_;
+  std::vector<HealthProblem> host_problems_;
   /// Why the pool is not open.
   std::optional<Error> open_error_;
   bool has_failed_ = false;

@@ -9,6 +9,7 @@
 namespace blobpool {
 
 BOOST_DESCRIBE_STRUCT(Error, (), (code, message))
+BOOST_DESCRIBE_STRUCT(HealthProblem, (), (severity, kind, message))
 BOOST_DESCRIBE_STRUCT(FollowRule, (), (member, table_pattern))
 BOOST_DESCRIBE_STRUCT(StoreHealthStatus, (), (state, state_age, last_error))
 BOOST_DESCRIBE_STRUCT(StoreStatistics, (), (health))
@@ -21,7 +22,7 @@ BOOST_DESCRIBE_STRUCT(MemberStatus, (),
                        byte_count, is_gc_leader, follow_rules, unknown_sources,
                        conflicted_part_count, conflicted_tables, mount_error, has_failed,
                        statistics, void_snapshots, has_successor, version, snapshot_error,
-                       engine_error))
+                       host_problems))
 
 namespace {
 

@@ -242,12 +242,28 @@ Task<> Daemon::apply_follow_rules() {
   if (!status) log_event(LogLevel::debug, "follow_rules_deferred", "{}", status.error());
 }
 
+Task<Status> Daemon::check_host() {
+  std::vector<HealthProblem> problems;
+  if (mount_) {
+    const fuse::MountStatus status = co_await mount_->get_status();
+    CO_RETURN_IF_ERROR(status.failure);
+    problems.append_range(status.problems);
+  }
+  if (schema_agent_) {
+    CO_ASSIGN_OR_RETURN(const auto agent_problems, co_await schema_agent_->list_problems());
+    problems.append_range(agent_problems);
+  }
+  // It fails only until the pool is open, which the status reports by itself.
+  std::ignore = co_await member_->set_host_problems(std::move(problems));
+  co_return Status();
+}
+
 Task<Status> Daemon::check_member() {
   heap_trimmer_.trim_near_limit();
   if (!are_follow_rules_applied_) co_await apply_follow_rules();
   const MemberObservation observation = co_await observe_member(*member_);
   service_->get_history().record_observation(observation, get_system_wall_time());
-  if (mount_) CO_RETURN_IF_ERROR((co_await mount_->get_status()).failure);
+  CO_RETURN_IF_ERROR(co_await check_host());
   if (!observation.status.has_failed) co_return Status();
   co_return std::unexpected(observation.status.mount_error.value_or(Error{}));
 }

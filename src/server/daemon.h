@@ -86,6 +86,8 @@ class Daemon {
   Status start_member();
   Status start_gateway();
   Task<> apply_follow_rules();
+  /// Publishes the problems of the state disk, the mount and ClickHouse. Fails if the mount has.
+  Task<Status> check_host();
   [[nodiscard]] Result<http::Origin> get_origin(const std::string& listen_address,
                                                 const http::Server& server) const;
   Task<http::ServerResponse> handle_request(http::ServerRequest& request);

@@ -24,6 +24,14 @@ api::RoundDocument describe_round(const RoundReport& round) {
           .error = round.error};
 }
 
+std::optional<Error> find_table_error(const std::vector<HealthProblem>& problems) {
+  for (const HealthProblem& problem : problems) {
+    if (problem.kind == "clickhouse_table_missing") return {{ErrorCode::conflict, problem.message}};
+    if (problem.kind == "clickhouse_table_stale") return {{ErrorCode::overloaded, problem.message}};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 api::ErrorDocument describe_error(const Error& error) {
@@ -63,9 +71,9 @@ api::StatusDocument describe_status(const MemberStatus& status) {
                 .last_error = store.last_error},
       .mount_error = status.mount_error.transform(describe_error),
       .snapshot_error = status.snapshot_error.transform(describe_error),
-      .engine_error = status.engine_error.transform(describe_error),
+      .engine_error = find_table_error(status.host_problems).transform(describe_error),
       .version = status.version};
-  document.problems = find_member_problems(document);
+  document.problems = find_member_problems(document, status.host_problems);
   return document;
 }
 

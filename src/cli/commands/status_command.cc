@@ -24,10 +24,13 @@ struct StatusArguments {
 
 std::string format_seconds(double seconds) { return fmt::format("{:.1f}s", seconds); }
 
+std::string_view get_health_name(std::string_view severity) {
+  return severity == "critical" ? "unhealthy" : "degraded";
+}
+
 std::string format_problems(const std::vector<api::ProblemDocument>& problems) {
   if (problems.empty()) return "the pool is healthy\n";
-  std::string text = fmt::format("the pool is {}: {}",
-                                 problems.front().severity == "critical" ? "unhealthy" : "degraded",
+  std::string text = fmt::format("the pool is {}: {}", get_health_name(problems.front().severity),
                                  escape_name(problems.front().message));
   text += problems.size() > 1 ? fmt::format(" (and {} more)\n", problems.size() - 1) : "\n";
   for (const api::ProblemDocument& problem : problems | std::views::drop(1)) {
@@ -44,10 +47,8 @@ std::string format_own_status(const api::StatusDocument& status) {
 }
 
 std::string format_state(const api::MemberHealthDocument& member) {
-  if (member.is_dead) return member.state + " (dead)";
-  if (member.error)
-    return member.state + (member.error->code == "unauthorized" ? " (no token)" : " (no reply)");
-  return member.status ? member.status->state : member.state;
+  if (member.condition != "live" || member.severity == "healthy") return member.condition;
+  return fmt::format("live ({})", get_health_name(member.severity));
 }
 
 std::vector<std::string> format_content(const std::optional<api::StatusDocument>& status) {

@@ -35,4 +35,12 @@ Task<Result<api::ClickHouseStatusDocument>> AgentThread::get_status() {
   return runtime_.call(read_status(*agent_));
 }
 
+Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems() {
+  const auto read_problems =
+      [](const SchemaAgent& agent) -> Task<Result<std::vector<HealthProblem>>> {
+    co_return agent.list_problems();
+  };
+  return runtime_.call(read_problems(*agent_));
+}
+
 }  // namespace blobpool::clickhouse

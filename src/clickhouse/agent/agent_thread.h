@@ -27,8 +27,9 @@ class AgentThread {
   /// destroy this object only after each of them has ended or has completed a later call.
   void stop();
 
-  /// Thread-safe.
+  /// Both are thread-safe.
   Task<Result<api::ClickHouseStatusDocument>> get_status();
+  Task<Result<std::vector<HealthProblem>>> list_problems();
   TableRestorer& get_restorer() { return *restorer_; }
 
  private:

@@ -29,7 +29,6 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
 void SchemaAgent::start(Member& member) {
   runtime_.spawn(follow_feed(member));
   runtime_.spawn(maintain_server());
-  runtime_.spawn(publish_errors(member));
 }
 
 api::ClickHouseStatusDocument SchemaAgent::get_status() const {
@@ -100,28 +99,35 @@ void SchemaAgent::apply_database_change(const std::string& name, const VisibleCh
   if (refs.empty()) databases_.erase(name);
 }
 
-// The maintenance cannot do this, because it waits for a ClickHouse that does not answer.
-Task<> SchemaAgent::publish_errors(Member& member) {
-  bool is_published = false;
-  while (true) {
-    co_await runtime_.sleep_for(kMaintenanceInterval);
-    const std::optional<Error> error = find_table_error();
-    if (!error && !is_published) continue;
-    if (co_await member.set_engine_error(error)) is_published = error.has_value();
+std::vector<HealthProblem> SchemaAgent::list_problems() const {
+  std::vector<HealthProblem> problems;
+  if (const Duration age = runtime_.get_time() - last_check_time_; age > kMaxHealthyLag) {
+    const bool has_answered = error_ && !error_->is_transient();
+    problems.push_back({Severity::critical,
+                        has_answered ? "clickhouse_check_failed" : "clickhouse_unreachable",
+                        fmt::format("ClickHouse has {} for {}: {}",
+                                    has_answered ? "failed its checks" : "not answered",
+                                    format_duration(std::chrono::round<std::chrono::seconds>(age)),
+                                    error_ ? error_->message : "a statement is pending")});
   }
+  if (std::optional<HealthProblem> problem = find_table_problem())
+    problems.push_back(*std::move(problem));
+  return problems;
 }
 
-std::optional<Error> SchemaAgent::find_table_error() const {
+std::optional<HealthProblem> SchemaAgent::find_table_problem() const {
   for (const auto& [name, replica] : replicas_) {
-    const std::optional<Error>& error = replica.get_error();
+    const std::optional<Error>& error = replica.get_error() ? replica.get_error() : error_;
     if (error && error->code == ErrorCode::conflict) {
-      return Error{error->code, fmt::format("ClickHouse lacks table={}: {}", name, error->message)};
+      return HealthProblem{Severity::warning, "clickhouse_table_missing",
+                           fmt::format("ClickHouse lacks table={}: {}", name, error->message)};
     }
     if (const Duration lag = replica.get_lag(); lag > kMaxHealthyLag) {
-      return Error{
-          ErrorCode::overloaded,
-          fmt::format("ClickHouse is {} behind in table={}; see blobpool clickhouse-status",
-                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name)};
+      return HealthProblem{
+          Severity::warning, "clickhouse_table_stale",
+          fmt::format("ClickHouse is {} behind in table={}: {}",
+                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name,
+                      error ? error->message : "a statement is pending")};
     }
   }
   return std::nullopt;
@@ -136,6 +142,7 @@ Task<> SchemaAgent::maintain_server() {
     if (!status && (!error_ || error_->code != status.error().code)) {
       log_event(LogLevel::warning, "clickhouse_check_failed", "error={}", status.error());
     }
+    if (status) last_check_time_ = runtime_.get_time();
     error_ = status ? std::nullopt : std::optional(status.error());
     co_await runtime_.sleep_for(error_ && error_->is_transient() ? kReconnectInterval
                                                                  : kMaintenanceInterval);

@@ -24,6 +24,8 @@ class SchemaAgent {
   void start(Member& member);
 
   [[nodiscard]] api::ClickHouseStatusDocument get_status() const;
+  /// Sends no statement, so it also works while ClickHouse does not answer.
+  [[nodiscard]] std::vector<HealthProblem> list_problems() const;
 
  private:
   struct Database {
@@ -36,8 +38,7 @@ class SchemaAgent {
   void apply_transaction(const VisibleTransaction& transaction);
   void apply_database_change(const std::string& name, const VisibleChange& change);
 
-  Task<> publish_errors(Member& member);
-  [[nodiscard]] std::optional<Error> find_table_error() const;
+  [[nodiscard]] std::optional<HealthProblem> find_table_problem() const;
 
   Task<> maintain_server();
   Task<Status> run_maintenance();
@@ -54,6 +55,8 @@ class SchemaAgent {
   std::map<TableName, Replica> replicas_;
   std::map<std::string, Database> databases_;
   TimePoint next_audit_time_;
+  /// The end of the last successful maintenance.
+  TimePoint last_check_time_ = runtime_.get_time();
   /// The error of the last maintenance.
   std::optional<Error> error_;
 };

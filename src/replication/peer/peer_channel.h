@@ -29,9 +29,7 @@ enum class PeerMethod : std::uint8_t {
 };
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.
-constexpr bool is_between_holders(PeerMethod method) {
-  return method < PeerMethod::get_batch_status;
-}
+constexpr bool is_between_holders(PeerMethod method) { return method < PeerMethod::get_status; }
 
 /// Remote procedure calls between members. Each request and reply is authenticated with the pool's
 /// peer secret, and a reply is bound to its request. Holders also verify each other with a

@@ -11,101 +11,132 @@
 namespace blobpool::server {
 namespace {
 
+using enum Severity;
+
 // A follower without a peer connection polls the bucket at least every 2 s, and commits its relinks
 // within 2 s.
 constexpr double kMaxHealthyLagSeconds = 5;
 
 std::string format_age(double seconds) {
-  return format_duration(std::chrono::round<std::chrono::seconds>(from_seconds(seconds)));
+  return format_duration(
+      std::max(1s, std::chrono::round<std::chrono::seconds>(from_seconds(seconds))));
 }
 
 struct ProblemWriter {
   template <typename... Arguments>
-  void add_critical(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    problems.push_back(
-        {"critical", member, fmt::format(format, std::forward<Arguments>(arguments)...)});
-  }
-  template <typename... Arguments>
-  void add_warning(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-    problems.push_back(
-        {"warning", member, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  void add_problem(Severity severity, std::string kind, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+    problems.push_back({severity == critical ? "critical" : "warning", member,
+                        fmt::format(format, std::forward<Arguments>(arguments)...),
+                        std::move(kind)});
   }
 
   std::vector<api::ProblemDocument>& problems;
   std::string member;
 };
 
+/// The address in a head can also be that of a standby, or of the original of a copied pool.
+bool is_last_holder(const api::StatusDocument& status, const api::MemberDocument& member) {
+  return status.member == member.name && status.state != "standby" &&
+         !(member.is_dead && status.state == "live");
+}
+
+bool is_token_refused(const api::MemberHealthDocument& member) {
+  return member.error && member.error->code == "unauthorized";
+}
+
+std::string get_condition(const api::MemberHealthDocument& member) {
+  if (member.status) return member.status->state;
+  if (member.is_dead) return "dead";
+  if (member.stopped_seconds) return "stopped";
+  return member.error && !is_token_refused(member) ? "unreachable" : member.state;
+}
+
 void check_head(const api::MemberHealthDocument& member, ProblemWriter writer) {
   const std::string& name = member.name;
   const std::string age = format_age(member.stopped_seconds.value_or(0));
-  if (member.state == "damaged")
-    writer.add_critical("{} has a damaged head; run blobpool repair", name);
-  if (member.is_dead) writer.add_critical("{} is dead: its lease ended {} ago", name, age);
-  if (member.error && member.error->code == "unauthorized") {
-    writer.add_warning("{} was not checked, because it refuses the token", name);
-  } else if (member.error) {
-    writer.add_critical("{} does not answer at {}", name, member.address);
+  if (member.state == "damaged") {
+    writer.add_problem(critical, "head_damaged", "{} has a damaged head; run blobpool repair",
+                       name);
   }
-  if (member.retained_part_count > 0) {
-    writer.add_warning("{}, stopped {} ago, alone retains {} in {}", name, age,
-                       format_size(member.retained_logical_bytes),
+  if (member.is_dead) {
+    writer.add_problem(critical, "member_dead", "{} is dead: its lease ended {} ago", name, age);
+  } else if (is_token_refused(member)) {
+    writer.add_problem(warning, "token_refused", "{} was not checked, because it refuses the token",
+                       name);
+  } else if (member.error) {
+    writer.add_problem(critical, "member_unreachable", "{} does not answer at {}: {}", name,
+                       member.address, member.error->message);
+  }
+  if (member.retained_part_count > 0 && !member.status) {
+    writer.add_problem(warning, "parts_retained", "{}, stopped {} ago, alone retains {} in {}",
+                       name, age, format_size(member.retained_logical_bytes),
                        format_count(member.retained_part_count, "part"));
   }
 }
 
 void check_collector(const api::CollectorDocument& collector, ProblemWriter writer) {
   if (!collector.rounds.empty() && !collector.rounds.back().error.empty()) {
-    writer.add_critical("the collector's last round failed: {}", collector.rounds.back().error);
+    writer.add_problem(critical, "collector_round_failed", "the collector's last round failed: {}",
+                       collector.rounds.back().error);
   }
   const std::string& phase = collector.progress.phase;
   if (collector.is_paused || phase == kNoLeaderPhase || phase == kRefusedDeletesPhase) {
-    writer.add_warning("the collector frees nothing: {}", phase);
+    writer.add_problem(warning, "collector_stopped", "the collector frees nothing: {}", phase);
   }
 }
 
 }  // namespace
 
-std::vector<api::ProblemDocument> find_member_problems(const api::StatusDocument& status) {
+std::vector<api::ProblemDocument> find_member_problems(
+    const api::StatusDocument& status, const std::vector<HealthProblem>& host_problems) {
   std::vector<api::ProblemDocument> problems;
   const std::string& name = status.member;
   ProblemWriter writer{problems, name};
   if (status.store.state == "unavailable" || status.store.state == "stalled") {
-    writer.add_critical("the store is {} for {}, since {} ago: {}", status.store.state, name,
-                        format_age(status.store.state_age_seconds), status.store.last_error);
+    writer.add_problem(critical, "store_unavailable", "the store is {} for {}, since {} ago: {}",
+                       status.store.state, name, format_age(status.store.state_age_seconds),
+                       status.store.last_error);
   }
   if (status.state != "live" && status.state != "standby") {
-    writer.add_critical("{} is {}{}", name, status.state,
-                        status.mount_error ? ": " + status.mount_error->message : "");
+    writer.add_problem(critical, "member_not_live", "{} is {}{}", name, status.state,
+                       status.mount_error ? ": " + status.mount_error->message : "");
   } else if (status.mount_error) {
-    writer.add_critical("{} has an error: {}", name, status.mount_error->message);
+    writer.add_problem(critical, "member_error", "{} has an error: {}", name,
+                       status.mount_error->message);
   }
   if (status.store.state == "throttled") {
-    writer.add_warning("the store fails some requests of {}: {}", name, status.store.last_error);
+    writer.add_problem(warning, "store_throttled", "the store fails some requests of {}: {}", name,
+                       status.store.last_error);
   }
   const auto slowest =
       std::ranges::max_element(status.sources, {}, &api::SourceDocument::lag_seconds);
   if (slowest != status.sources.end() && slowest->lag_seconds > kMaxHealthyLagSeconds) {
-    writer.add_warning("{} is {} behind {}", name, format_age(slowest->lag_seconds),
-                       slowest->member);
+    writer.add_problem(warning, "replica_lag", "{} is {} behind {}", name,
+                       format_age(slowest->lag_seconds), slowest->member);
   }
   if (status.uncommitted_relink_age_seconds > kMaxHealthyLagSeconds) {
-    writer.add_warning("{} has not committed its relinks for {}", name,
-                       format_age(status.uncommitted_relink_age_seconds));
+    writer.add_problem(warning, "relinks_uncommitted", "{} has not committed its relinks for {}",
+                       name, format_age(status.uncommitted_relink_age_seconds));
   }
   for (const std::string& source : status.unknown_sources) {
-    writer.add_warning("{} follows {:?}, which is not a member of the pool", name, source);
+    writer.add_problem(warning, "source_unknown",
+                       "{} follows {:?}, which is not a member of the pool", name, source);
   }
   if (status.conflicted_part_count > 0) {
-    writer.add_warning("{} has name conflicts: part_count={} tables={}", name,
-                       status.conflicted_part_count, status.conflicted_tables);
+    writer.add_problem(warning, "name_conflicts", "{} has name conflicts: part_count={} tables={}",
+                       name, status.conflicted_part_count, status.conflicted_tables);
   }
-  if (status.engine_error) writer.add_warning("on {}, {}", name, status.engine_error->message);
+  for (const HealthProblem& problem : host_problems) {
+    writer.add_problem(problem.severity, problem.kind, "on {}, {}", name, problem.message);
+  }
   if (status.snapshot_error) {
-    writer.add_warning("the scheduled snapshot of {} failed: {}", name,
+    writer.add_problem(warning, "snapshot_failed", "the scheduled snapshot of {} failed: {}", name,
                        status.snapshot_error->message);
   }
   for (const std::string& snapshot : status.void_snapshots) {
-    writer.add_warning(
+    writer.add_problem(
+        warning, "void_snapshot",
         "snapshot {}@{} holds a write that appears to have landed after its lease; restore or "
         "delete it",
         name, snapshot);
@@ -124,12 +155,15 @@ Task<Result<api::HealthDocument>> read_pool_health(Maintenance& maintenance) {
 
 Task<> add_member_statuses(api::HealthDocument& health, StatusFetcher fetch_status) {
   const auto add_status = [&](api::MemberHealthDocument member) -> Task<api::MemberHealthDocument> {
-    if (member.state != "live" || member.address.empty() || member.status) co_return member;
+    const bool may_be_running = member.state == "live" || member.is_dead;
+    if (!may_be_running || member.address.empty() || member.status) co_return member;
     Result<api::StatusDocument> status = co_await fetch_status(member);
-    if (status && status->member != member.name) {
-      status = make_error(ErrorCode::conflict, "member={} has taken the address", status->member);
+    if (status && !is_last_holder(*status, member)) {
+      status = make_error(ErrorCode::conflict, "the address belongs to member={} in state={}",
+                          status->member, status->state);
     }
     member.error = status ? std::nullopt : std::optional(describe_error(status.error()));
+    member.is_dead = member.is_dead && !status;
     if (status) member.status = *std::move(status);
     co_return member;
   };
@@ -142,8 +176,9 @@ void assess_health(api::HealthDocument& health,
   std::vector<api::ProblemDocument>& problems = health.problems;
   problems = own_status ? own_status->problems : std::vector<api::ProblemDocument>();
   if (health.pool_error) {
-    ProblemWriter{problems}.add_critical("the pool's state is unavailable: {}",
-                                         health.pool_error->message);
+    ProblemWriter{problems}.add_problem(critical, "pool_unreadable",
+                                        "the pool's state is unavailable: {}",
+                                        health.pool_error->message);
   }
   for (const api::MemberHealthDocument& member : health.members) {
     check_head(member, {problems, member.name});
@@ -154,6 +189,11 @@ void assess_health(api::HealthDocument& health,
   if (health.collector) check_collector(*health.collector, {problems});
   std::ranges::stable_sort(problems, {}, &api::ProblemDocument::severity);
   health.is_healthy = problems.empty();
+  for (api::MemberHealthDocument& member : health.members) {
+    const auto worst = std::ranges::find(problems, member.name, &api::ProblemDocument::member);
+    member.severity = worst != problems.end() ? worst->severity : "healthy";
+    member.condition = get_condition(member);
+  }
 }
 
 json::object encode_health(const api::HealthDocument& health) {

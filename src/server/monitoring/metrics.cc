@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "server/pool_documents.h"
+
 namespace blobpool::server {
 namespace {
 
@@ -72,6 +74,18 @@ void add_namespace_metrics(FamilyBuilder& metrics, const MemberStatus& status) {
   metrics.add_sample("logical_bytes", "The size of the namespace's files.", status.byte_count);
 }
 
+void add_problem_metrics(FamilyBuilder& metrics, const MemberStatus& status) {
+  std::map<std::pair<std::string, std::string>, std::uint64_t> counts;
+  counts[{"member_not_live", "critical"}] = 0;  // So that the sum of a healthy member is 0.
+  for (const api::ProblemDocument& problem : describe_status(status).problems) {
+    ++counts[{problem.kind, problem.severity}];
+  }
+  for (const auto& [labels, count] : counts) {
+    metrics.add_sample("problems", "The problems in the member's status.", count,
+                       {{"kind", labels.first}, {"severity", labels.second}});
+  }
+}
+
 void add_store_metrics(FamilyBuilder& metrics, const StoreStatistics& store) {
   using Class = RequestClassStatistics;
   const auto add_by_class = [&](const char* name, const char* help, std::uint64_t Class::* field) {
@@ -107,6 +121,7 @@ void add_blob_metrics(FamilyBuilder& metrics, const BlobStatistics& blobs) {
   metrics.add_sample("cache_hit_bytes_total", "Read bytes that came from the cache.",
                      blobs.cache_hit_bytes);
   metrics.add_sample("buffered_bytes", "Memory held by uploads and reads.", blobs.buffered_bytes);
+  metrics.add_sample("disk_cache_bytes", "The size of the disk cache.", blobs.disk_cache_bytes);
 }
 
 void add_replication_metrics(FamilyBuilder& metrics, const ReplicationStatistics& replication) {
@@ -184,6 +199,7 @@ MetricFamilies make_member_metrics(const MemberObservation& observation) {
   const MemberStatus& status = observation.status;
   FamilyBuilder metrics;
   add_namespace_metrics(metrics, status);
+  add_problem_metrics(metrics, status);
   add_store_metrics(metrics, status.statistics.store);
   add_blob_metrics(metrics, status.statistics.blobs);
   add_replication_metrics(metrics, status.statistics.replication);

@@ -30,15 +30,13 @@ Task<ApiResult> get_health(const ApiRequest& request) {
   api::HealthDocument health =
       result ? *result : api::HealthDocument{.pool_error = describe_error(result.error())};
   const MemberStatus status = co_await member.get_status();
-  // Peers answer only a process that holds a lease.
-  if (status.state == MemberState::live) {
-    co_await add_member_statuses(
-        health, [&](const api::MemberDocument& peer) -> Task<Result<api::StatusDocument>> {
-          if (peer.name == status.name) co_return describe_status(status);
-          co_return (co_await member.fetch_peer_status(peer.address, kPeerStatusTimeout))
-              .transform(describe_status);
-        });
-  }
+  co_await add_member_statuses(
+      health, [&](const api::MemberDocument& peer) -> Task<Result<api::StatusDocument>> {
+        if (peer.name == status.name && status.state != MemberState::standby)
+          co_return describe_status(status);
+        co_return (co_await member.fetch_peer_status(peer.address, kPeerStatusTimeout))
+            .transform(describe_status);
+      });
   assess_health(health, describe_status(status));
   co_return make_json_response(encode_health(health));
 }
