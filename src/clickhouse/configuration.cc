@@ -68,7 +68,7 @@ std::string format_disk(std::string_view name, const std::filesystem::path& dire
 }  // namespace
 
 std::string make_view_disk_name(std::size_t shard) {
-  return fmt::format("{}_view_{}", kPoolDiskName, shard);
+  return fmt::format("{}{}", kViewDiskPrefix, shard);
 }
 
 std::string format_configuration(const std::filesystem::path& mount_directory) {

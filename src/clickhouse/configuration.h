@@ -3,12 +3,10 @@
 #include <cstddef>
 #include <filesystem>
 #include <string>
-#include <string_view>
+
+#include "clickhouse/sql/classifier.h"
 
 namespace blobpool::clickhouse {
-
-/// The writable disk, and the storage policy that consists of it.
-inline constexpr std::string_view kPoolDiskName = "blobpool";
 
 /// Each shard of the views is a disk, because ClickHouse refreshes all tables of a disk together.
 std::string make_view_disk_name(std::size_t shard);

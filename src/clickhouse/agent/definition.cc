@@ -5,19 +5,11 @@
 #include <algorithm>
 #include <array>
 #include <ranges>
-#include <span>
 
 #include "base/errors.h"
-#include "clickhouse/configuration.h"
 
 namespace blobpool::clickhouse {
 namespace {
-
-using Tokens = std::span<const std::string_view>;
-
-/// Engines that store no rows on the server and consume no queue.
-constexpr auto kDatalessEngines = std::to_array<std::string_view>(
-    {"Alias", "Dictionary", "Distributed", "Merge", "Null", "`Null`"});
 
 /// A follower sets these to 0. The deduplication log needs a writable disk, and a periodic refresh
 /// would race with the agent's.
@@ -25,104 +17,74 @@ constexpr auto kDisabledSettings =
     std::to_array<std::string_view>({"non_replicated_deduplication_window",
                                      "refresh_parts_interval", "max_suspicious_broken_parts"});
 
-/// Returns the statement's text from the first of `tokens` to the last.
-std::string_view get_text(Tokens tokens) {
-  return tokens.empty() ? std::string_view()
-                        : std::string_view(tokens.front().begin(), tokens.back().end());
-}
-
-/// Returns the index of the first `keyword` that starts a line, or the count of `tokens`.
-/// ClickHouse starts a line for each clause, so a column of that name never matches.
-std::size_t find_clause(Tokens tokens, std::string_view keyword) {
-  const auto is_match = [&](std::string_view token) {
-    return token == keyword && *std::prev(token.begin()) == '\n';
-  };
-  return std::ranges::find_if(tokens, is_match) - tokens.begin();
+/// Returns the clauses whose first token satisfies `predicate`, each with a final line break.
+std::string join_clauses(const DefinitionSyntax& syntax, const auto& predicate) {
+  std::string text;
+  for (const DefinitionSyntax::Clause& clause : syntax.clauses) {
+    if (predicate(clause.front())) absl::StrAppend(&text, get_text(clause), "\n");
+  }
+  return text;
 }
 
 /// Returns the settings of a follower, each with a final comma.
-Result<std::string> rewrite_settings(Tokens settings) {
+std::string rewrite_settings(const DefinitionSyntax& syntax) {
   std::string result;
-  for (const Tokens setting : std::views::split(settings, std::string_view(","))) {
-    if (setting.empty() || std::ranges::contains(kDisabledSettings, setting.front())) continue;
-    if (setting.front() != "disk" && setting.front() != "storage_policy") {
-      absl::StrAppend(&result, get_text(setting), ", ");
-    } else if (setting.back() != quote_string(kPoolDiskName)) {
-      return make_error(ErrorCode::unsupported, "the table's {} is not {:?}", setting.front(),
-                        kPoolDiskName);
+  for (const auto& [name, value] : syntax.settings) {
+    if (name == "disk" || name == "storage_policy") continue;
+    if (!std::ranges::contains(kDisabledSettings, name)) {
+      absl::StrAppend(&result, name, " = ", value, ", ");
     }
   }
   for (const std::string_view name : kDisabledSettings) absl::StrAppend(&result, name, " = 0, ");
   return result;
 }
 
-Result<std::string> rewrite_materialized_view(Tokens clauses, std::string_view quoted_uuid,
-                                              std::string_view database) {
-  const auto target = std::ranges::find(clauses, "TO");
-  const auto columns = std::ranges::find_if(
-      clauses, [](std::string_view token) { return token.starts_with("(\n"); });
-  if (columns == clauses.end()) {
-    return make_error(ErrorCode::invalid_argument, "the materialized view has no column list");
+std::string find_view_target(const DefinitionSyntax& syntax, std::string_view database) {
+  if (!syntax.engine.empty() || syntax.clauses.empty()) {
+    return format_as(TableName{std::string(database), absl::StrCat(".inner_id.", syntax.uuid)});
   }
-  std::string target_name;
-  if (find_clause(clauses, "ENGINE") < clauses.size() || target > columns) {
-    const std::string_view uuid = quoted_uuid.substr(1, quoted_uuid.size() - 2);
-    target_name = format_as(TableName{std::string(database), absl::StrCat(".inner_id.", uuid)});
-  } else {
-    target_name = get_text({std::next(target), columns});
-  }
-  const Tokens header = clauses.first(find_clause(clauses, "AS"));
-  const Tokens security =
-      header.subspan(std::min({find_clause(header, "DEFINER"), find_clause(header, "SQL"),
-                               find_clause(header, "COMMENT")}));
-  return fmt::format("TO {} {} {} AS SELECT 1", target_name, *columns, get_text(security));
+  // TO is a clause of its own, or the end of the REFRESH clause.
+  const DefinitionSyntax::Clause& clause = syntax.clauses.front();
+  return std::string(
+      get_text(Tokens(std::ranges::find(clause, "TO"), clause.end()) | std::views::drop(1)));
+}
+
+std::string rewrite_materialized_view(const DefinitionSyntax& syntax, std::string_view database) {
+  const std::string clauses = join_clauses(syntax, [](std::string_view first) {
+    return first.starts_with('(') || first == "DEFINER" || first == "SQL" || first == "COMMENT";
+  });
+  return fmt::format("TO {}\n{}AS SELECT 1", find_view_target(syntax, database), clauses);
 }
 
 }  // namespace
 
 Result<Definition> Definition::parse(std::string_view statement, std::string_view database) {
-  ASSIGN_OR_RETURN(const std::vector<std::string_view> tokens, split_tokens(statement));
-  const auto placeholder = std::ranges::find(tokens, "_");
-  // The placeholder for the name, the keyword UUID and its value.
-  constexpr std::ptrdiff_t kNameTokenCount = 3;
-  if (tokens.end() - placeholder <= kNameTokenCount || placeholder[1] != "UUID") {
-    return make_error(ErrorCode::invalid_argument, "the definition has no UUID");
+  ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(statement));
+  const Classification classification = classify_definition(syntax);
+  if (classification.placement != Placement::pool) {
+    return make_error(ErrorCode::unsupported, "the table is local to its writer: {}",
+                      classification.reason);
   }
-  const std::string_view keywords = get_text({tokens.begin(), placeholder});
-  const Tokens clauses(placeholder + kNameTokenCount, tokens.end());
-  std::string text(get_text(clauses));
-  if (keywords == "ATTACH VIEW") return Definition(TableKind::view, keywords, text);
-  if (keywords.ends_with(" DICTIONARY")) {
-    return Definition(TableKind::dictionary, "CREATE DICTIONARY", text);
+  if (classification.kind == TableKind::file_table) {
+    return make_error(ErrorCode::unsupported, "a follower cannot read engine={:?}", syntax.engine);
   }
-  if (keywords == "ATTACH MATERIALIZED VIEW") {
-    ASSIGN_OR_RETURN(text, rewrite_materialized_view(clauses, placeholder[2], database));
-    return Definition(TableKind::view, keywords, text);
-  }
-
-  const Tokens engine_clause = clauses.subspan(find_clause(clauses, "ENGINE"));
-  const std::string_view engine = engine_clause.size() > 2 ? engine_clause[2] : "";
-  const bool is_dataless = std::ranges::contains(kDatalessEngines, engine);
-  const bool is_merge_tree = engine.ends_with("MergeTree") && !engine.starts_with("Replicated");
-  if (keywords != "ATTACH TABLE" || !(is_dataless || is_merge_tree)) {
-    return make_error(ErrorCode::unsupported, "a follower cannot read engine={:?}", engine);
-  }
-  if (is_dataless && engine.contains("Null")) {
+  Definition definition(classification.kind, syntax.keywords, std::string(syntax.body));
+  std::string& clauses = definition.clauses_;
+  if (classification.kind == TableKind::dictionary) {
+    definition.keywords_ = "CREATE DICTIONARY";
+  } else if (syntax.keywords == "ATTACH MATERIALIZED VIEW") {
+    clauses = rewrite_materialized_view(syntax, database);
+  } else if (syntax.engine == "Null") {
     // Only the writer runs the table's materialized views, so a follower would discard the rows.
-    const std::size_t column_list_end = clauses.front().size() - 1;
-    text.insert(column_list_end, ", CONSTRAINT table_is_written_by_another_member CHECK 0");
+    const std::size_t column_list_end = syntax.clauses.front().front().size() - 1;
+    clauses.insert(column_list_end, ", CONSTRAINT table_is_written_by_another_member CHECK 0");
+  } else if (classification.kind == TableKind::merge_tree) {
+    clauses = join_clauses(
+        syntax, [](std::string_view first) { return first != "SETTINGS" && first != "COMMENT"; });
+    absl::StrAppend(&clauses, "SETTINGS ", rewrite_settings(syntax), "disk = ");
+    definition.disk_offset_ = clauses.size();
+    absl::StrAppend(&clauses, "\n", get_text(syntax.find_clause("COMMENT")));
   }
-  if (is_dataless) return Definition(TableKind::dataless_table, keywords, text);
-
-  const Tokens storage = clauses.first(find_clause(clauses, "COMMENT"));
-  const std::size_t settings_index = find_clause(storage, "SETTINGS");
-  ASSIGN_OR_RETURN(const std::string settings,
-                   rewrite_settings(storage | std::views::drop(settings_index + 1)));
-  Definition definition(
-      TableKind::merge_tree, keywords,
-      fmt::format("{}\nSETTINGS {}disk = ", get_text(storage.first(settings_index)), settings));
-  definition.disk_offset_ = definition.clauses_.size();
-  absl::StrAppend(&definition.clauses_, "\n", get_text(clauses.subspan(storage.size())));
   return definition;
 }
 

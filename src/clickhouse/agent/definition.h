@@ -1,14 +1,11 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
 #include <string_view>
 
-#include "clickhouse/sql/sql.h"
+#include "clickhouse/sql/classifier.h"
 
 namespace blobpool::clickhouse {
-
-enum class TableKind : std::uint8_t { merge_tree, dataless_table, view, dictionary };
 
 /// A writer's table, view or dictionary, as a follower defines it.
 ///
@@ -17,8 +14,8 @@ enum class TableKind : std::uint8_t { merge_tree, dataless_table, view, dictiona
 ///   because the target is read-only here.
 class Definition {
  public:
-  /// Parses a `.sql` file of `database`. Fails with `unsupported` if the table's rows are not all
-  /// in the pool, and with `invalid_argument` if `statement` is no definition.
+  /// Parses a `.sql` file of `database`. Fails with `unsupported` unless its placement is the
+  /// pool, and with `invalid_argument` if `statement` is no definition.
   static Result<Definition> parse(std::string_view statement, std::string_view database);
 
   [[nodiscard]] TableKind get_kind() const { return kind_; }

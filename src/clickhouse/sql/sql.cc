@@ -1,6 +1,9 @@
 #include "clickhouse/sql/sql.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <ranges>
 
 #include "base/errors.h"
 
@@ -68,6 +71,29 @@ Result<std::vector<std::string_view>> split_tokens(std::string_view statement) {
   if (depth == 0 && offset == statement.size()) return tokens;
   return make_error(ErrorCode::invalid_argument, "the quote or bracket at offset={} is unbalanced",
                     token_offset);
+}
+
+std::vector<Tokens> split_list(Tokens tokens) {
+  std::vector<Tokens> elements;
+  for (const Tokens element : std::views::split(tokens, std::string_view(","))) {
+    if (!element.empty()) elements.push_back(element);
+  }
+  return elements;
+}
+
+std::string_view get_text(Tokens tokens) {
+  return tokens.empty() ? std::string_view()
+                        : std::string_view(tokens.front().begin(), tokens.back().end());
+}
+
+std::string_view strip_delimiters(std::string_view token) {
+  const bool is_delimited = kQuotes.contains(token[0]) || kOpeningBrackets.contains(token[0]);
+  return is_delimited ? token.substr(1, token.size() - 2) : token;
+}
+
+bool is_false_literal(std::string_view literal) {
+  const std::string_view value = strip_delimiters(literal);
+  return value == "0" || absl::EqualsIgnoreCase(value, "false");
 }
 
 }  // namespace blobpool::clickhouse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -27,5 +28,16 @@ std::string format_as(const TableName& name);
 /// texts, bracketed groups and single punctuation characters. Each token is a view of `statement`.
 /// Fails with `invalid_argument` if a quote or bracket is unbalanced.
 Result<std::vector<std::string_view>> split_tokens(std::string_view statement);
+
+using Tokens = std::span<const std::string_view>;
+
+/// Splits `tokens` at the commas, and omits empty elements.
+std::vector<Tokens> split_list(Tokens tokens);
+/// Returns the statement's text from the first of `tokens` to the last.
+std::string_view get_text(Tokens tokens);
+/// Removes the quotes or brackets of `token`, if it has any. Escape sequences stay.
+std::string_view strip_delimiters(std::string_view token);
+/// Whether ClickHouse reads the setting value `literal` as false.
+bool is_false_literal(std::string_view literal);
 
 }  // namespace blobpool::clickhouse

@@ -32,10 +32,10 @@ TEST(SqlTest, UnbalancedTextIsRefused) {
 TEST(DefinitionTest, MergeTreeTableMovesToTheViewDisk) {
   EXPECT_EQ(rewrite_statement("ATTACH TABLE _ UUID 'u'\n(\n    `SETTINGS` UInt8\n)\n"
                               "ENGINE = ReplacingMergeTree(v)\nORDER BY SETTINGS\n"
-                              "SETTINGS storage_policy = 'blobpool', a = 'x, y', "
+                              "SETTINGS storage_policy = 'blobpool', merge_workload = 'x, y', "
                               "refresh_parts_interval = 5\nCOMMENT 'SETTINGS {}'\n"),
             "ATTACH TABLE `d`.`t` UUID 'local' (\n    `SETTINGS` UInt8\n)\n"
-            "ENGINE = ReplacingMergeTree(v)\nORDER BY SETTINGS\nSETTINGS a = 'x, y', "
+            "ENGINE = ReplacingMergeTree(v)\nORDER BY SETTINGS\nSETTINGS merge_workload = 'x, y', "
             "non_replicated_deduplication_window = 0, refresh_parts_interval = 0, "
             "max_suspicious_broken_parts = 0, disk = 'view'\nCOMMENT 'SETTINGS {}'");
 }
@@ -44,13 +44,13 @@ TEST(DefinitionTest, MaterializedViewOnlyReadsItsTarget) {
   EXPECT_EQ(
       rewrite_statement("ATTACH MATERIALIZED VIEW _ UUID 'u' TO INNER UUID 'i'\n(\n a UInt8\n)\n"
                         "ENGINE = MergeTree\nORDER BY a\nAS SELECT a\nFROM d.s\n"),
-      "ATTACH MATERIALIZED VIEW `d`.`t` UUID 'local' TO `d`.`.inner_id.u` (\n a UInt8\n)  "
+      "ATTACH MATERIALIZED VIEW `d`.`t` UUID 'local' TO `d`.`.inner_id.u`\n(\n a UInt8\n)\n"
       "AS SELECT 1");
   EXPECT_EQ(
       rewrite_statement("ATTACH MATERIALIZED VIEW _ UUID 'u'\nREFRESH EVERY 1 HOUR APPEND TO "
                         "e.`x y`\n(\n a UInt8\n)\nSQL SECURITY NONE\nAS SELECT a\nFROM d.s\n"),
-      "ATTACH MATERIALIZED VIEW `d`.`t` UUID 'local' TO e.`x y` (\n a UInt8\n) "
-      "SQL SECURITY NONE AS SELECT 1");
+      "ATTACH MATERIALIZED VIEW `d`.`t` UUID 'local' TO e.`x y`\n(\n a UInt8\n)\n"
+      "SQL SECURITY NONE\nAS SELECT 1");
 }
 
 TEST(DefinitionTest, TableWithRowsOutsideThePoolIsUnsupported) {

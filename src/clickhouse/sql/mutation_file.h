@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string_view>
+
+namespace blobpool::clickhouse {
+
+/// Whether a command in `text`, the content of `mutation_N.txt`, renames or drops a column.
+bool is_schema_mutation(std::string_view text);
+
+}  // namespace blobpool::clickhouse
