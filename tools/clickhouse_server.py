@@ -4,7 +4,8 @@ The statement is the `query` parameter followed by the body. The reply is TabSep
 statement has a FORMAT clause or the request has `default_format`. Statements run concurrently. With
 $CLICKHOUSE_USER set, a request needs basic authentication with it and $CLICKHOUSE_PASSWORD.
 
-This file uses only the standard library and libchdb.so, which is unmodified ClickHouse.
+This file uses only the standard library and libchdb.so. That is ClickHouse with patches: it takes a
+failed read for the end of the file and ignores a failed write, where clickhouse-server throws.
 """
 
 import argparse
@@ -13,23 +14,47 @@ import ctypes
 import os
 import sys
 import traceback
+import uuid
 from collections import deque
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
+from xml.etree import ElementTree
 
 
 class StatementError(Exception):
     """ClickHouse's error message."""
 
 
+def find_database_disk(configuration_path: Path) -> Path | None:
+    """Returns the directory of the disk that the setting database_disk names, if it is set."""
+    for path in [configuration_path, *configuration_path.with_suffix(".d").glob("*.xml")]:
+        document = ElementTree.parse(path)
+        if disk := document.findtext("database_disk/disk"):
+            return Path(document.findtext(f"storage_configuration/disks/{disk}/path", ""))
+    return None
+
+
+def create_server_databases(disk_directory: Path) -> None:
+    """Creates the Atomic databases `system` and `default` if absent, as clickhouse-server does."""
+    for name in ("system", "default"):
+        path = disk_directory / f"metadata/{name}.sql"
+        if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
+            staging_path = path.with_suffix(".sql.tmp")
+            staging_path.write_text(f"ATTACH DATABASE _ UUID '{uuid.uuid4()}'\nENGINE = Atomic\n")
+            staging_path.rename(path)
+
+
 class Engine:
     """One ClickHouse instance, with a connection for each concurrent statement."""
 
     def __init__(self, library_path: Path, state_directory: Path, configuration_path: Path) -> None:
-        # The embedded build loads databases only if this directory exists.
+        create_server_databases(find_database_disk(configuration_path) or state_directory)
+        # The embedded build loads the databases, from any disk, only if this file exists.
         (state_directory / "metadata").mkdir(parents=True, exist_ok=True)
+        (state_directory / "metadata/system.sql").touch()
         self._library = ctypes.CDLL(str(library_path))
         pointer, text, size = ctypes.c_void_p, ctypes.c_char_p, ctypes.c_size_t
         for name, result_type, argument_types in [
@@ -45,6 +70,8 @@ class Engine:
         self._arguments = [
             b"clickhouse",
             b"--log-level=error",
+            # The embedded build gives this name to a database that ignores database_disk.
+            b"--default_database=.embedded",
             os.fsencode(f"--path={state_directory}"),
             os.fsencode(f"--config-file={configuration_path}"),
         ]

@@ -6,7 +6,7 @@ from harness import wait_until
 from harness.clickhouse import ClickHouseError, summarize_table
 
 _IS_USER_DATABASE = (
-    "lower({0}) NOT IN ('system', 'information_schema', 'default') AND NOT startsWith({0}, '.')"
+    "lower({0}) NOT IN ('system', 'information_schema') AND NOT startsWith({0}, '.')"
 )
 
 

@@ -275,15 +275,6 @@ def test_statement_is_durable_at_its_reply_whatever_the_settings(fleet, settings
     assert summarize_table(writer, "d.t") == expected != initial_summary
 
 
-def test_insert_into_the_embedded_default_database_is_refused(fleet):
-    writer = start_writer(fleet)
-    writer.run_query("CREATE TABLE default.t AS d.t")
-    with pytest.raises(ClickHouseError, match="Operation not permitted"):
-        writer.run_query("INSERT INTO default.t VALUES (1)")
-    assert "clickhouse_write_refused" in writer.member.read_log()
-    writer.run_query("INSERT INTO d.t VALUES (1)")
-
-
 def test_insert_never_replaces_a_part_of_another_interface(fleet):
     writer = start_writer(fleet)
     client = writer.member.client
