@@ -9,57 +9,52 @@ import argparse
 import os
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-import psutil
 from data_path.measurement import Report
 from database import phases
-from database.reports import print_report
+from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage, suspend_latency, time_call
 from database.traffic import Traffic
 
-from harness import Cluster, EmulatorControl, ServerProcess, map_in_parallel
+from harness import Cluster, EmulatorControl, map_in_parallel
 from harness.clickhouse import ClickHouse, ClickHouseClient
 from harness.clickhouse_fleet import Fleet
 
 PHASES = ["steady", "storm", "outage", "ceiling"]
 WARM_UP_SECONDS = 10
 
-ProcessGroups = dict[str, Sequence[ServerProcess]]
-
-
-def sum_cpu_seconds(processes: Sequence[ServerProcess]) -> float:
-    return float(sum(sum(psutil.Process(process.pid).cpu_times()[:2]) for process in processes))
-
 
 def run_phases(
     traffic: Traffic, emulator: EmulatorControl, groups: ProcessGroups, options: argparse.Namespace
 ) -> None:
-    def run_phase(name: str, function: Callable[..., Report], *arguments: float) -> None:
-        if name not in (options.phase or PHASES):
-            return
-        time.sleep(WARM_UP_SECONDS)
-        initial_seconds = {group: sum_cpu_seconds(groups[group]) for group in groups}
-        start_time = time.monotonic()
-        report = function(traffic, emulator, *arguments)
-        for group, processes in groups.items():
-            cpu_seconds = sum_cpu_seconds(processes) - initial_seconds[group]
-            report[f"{group}_cores"] = cpu_seconds / (time.monotonic() - start_time)
-        print_report(name, report)
+    def run_phase(name: str, function: Callable[..., Report], *arguments: object) -> None:
+        if name in (options.phase or PHASES):
+            time.sleep(WARM_UP_SECONDS)
+            print_report(name, measure_cores(groups, lambda: function(*arguments)))
 
     with suspend_latency(emulator):
         traffic.create_tables()
         map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
     rates = {"insert": options.insert_rate, "mutation": 0.2, "query": 100}
     with traffic.run_load(rates | ({"lag": 3} if traffic.readers else {})):
-        run_phase("steady", phases.measure_steady_state, options.duration)
+        run_phase(
+            "steady", phases.measure_steady_state, traffic.samples, emulator, options.duration
+        )
         if traffic.readers:
             print_report("without a fault", phases.measure_readiness(traffic))
-            run_phase("storm", phases.measure_recovery, options.duration, 0.8)
-            run_phase("outage", phases.measure_recovery, options.duration, 1)
-    run_phase("ceiling", phases.measure_ingest_ceiling, options.ceiling_duration, options.clients)
+            run_phase("storm", phases.measure_recovery, traffic, emulator, options.duration, 0.8)
+            run_phase("outage", phases.measure_recovery, traffic, emulator, options.duration, 1)
+    run_phase(
+        "ceiling",
+        phases.measure_ingest_ceiling,
+        traffic,
+        emulator,
+        options.ceiling_duration,
+        options.clients,
+    )
     map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
     if traffic.readers:
         seconds = time_call(map_in_parallel, traffic.read_every_table, traffic.readers)

@@ -2,8 +2,9 @@
 
 import time
 
-from data_path.measurement import Report, summarize_latencies
+from data_path.measurement import Report
 
+from database.arrivals import Sample, summarize_samples
 from database.shapes import Shape
 from database.traffic import LARGE_INSERT, SMALL_INSERT, Table, Traffic
 from harness import EmulatorControl, map_in_parallel, wait_until
@@ -23,7 +24,9 @@ def try_insert(traffic: Traffic, table: Table, shape: Shape) -> bool:
     return True
 
 
-def measure_steady_state(traffic: Traffic, emulator: EmulatorControl, seconds: float) -> Report:
+def measure_steady_state(
+    samples: list[Sample], emulator: EmulatorControl, seconds: float
+) -> Report:
     """The load must be running."""
     initial, start_time = emulator.get_statistics(), time.monotonic()
     time.sleep(seconds)
@@ -31,15 +34,12 @@ def measure_steady_state(traffic: Traffic, emulator: EmulatorControl, seconds: f
     report: Report = {
         "usd_per_month": (final["cost_usd"] - initial["cost_usd"]) / seconds * SECONDS_PER_MONTH,
         "uploaded_mb_per_s": (final["bytes_received"] - initial["bytes_received"]) / seconds / 1e6,
+        "downloaded_mb_per_s": (final["bytes_sent"] - initial["bytes_sent"]) / seconds / 1e6,
     }
     for method in ["PUT", "GET"]:
         request_count = final["requests"][method] - initial["requests"][method]
         report[f"{method.lower()}s_per_s"] = request_count / seconds
-    samples = [sample for sample in traffic.samples if sample.start_time >= start_time]
-    for kind in sorted({sample.kind for sample in samples if sample.is_success}):
-        latencies = [one.latency for one in samples if one.kind == kind and one.is_success]
-        report |= summarize_latencies(latencies, f"{kind}_")
-    return report | {"failed_count": sum(not sample.is_success for sample in samples)}
+    return report | summarize_samples([one for one in samples if one.start_time >= start_time])
 
 
 def measure_readiness(traffic: Traffic) -> Report:

@@ -15,12 +15,18 @@ class Shape:
         """The approximate size in bytes of an insert's part."""
         return 4 * self.column_count * self.row_count
 
+    def format_columns(self) -> str:
+        return "id UInt64" + "".join(f", c{index} UInt32" for index in range(1, self.column_count))
+
     def create_table(self, server: ClickHouseClient, table: str, settings: str = "") -> None:
-        columns = "".join(f", c{index} UInt32" for index in range(1, self.column_count))
-        server.run_query(f"CREATE TABLE {table} (id UInt64{columns}) ORDER BY id {settings}")
+        server.run_query(f"CREATE TABLE {table} ({self.format_columns()}) ORDER BY id {settings}")
 
     def insert_rows(self, server: ClickHouseClient, table: str, first_id: int) -> None:
-        server.run_query(f"INSERT INTO {table} {self._select_rows(first_id, self.row_count)}")
+        """Writes one part for each partition."""
+        server.run_query(
+            f"INSERT INTO {table} {self._select_rows(first_id, self.row_count)}"
+            f" SETTINGS min_insert_block_size_rows = {self.row_count}"
+        )
 
     def verify_rows(self, server: ClickHouseClient, table: str, insert_count: int) -> None:
         checksum = "SELECT count(), sum(cityHash64(*)) FROM"

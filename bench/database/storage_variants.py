@@ -9,6 +9,10 @@ from harness import BUCKET, SECRET_KEY, EmulatorControl
 from harness.clickhouse import ClickHouse
 from harness.clickhouse_fleet import Fleet, Server
 
+_CACHE_ON_WRITE_PROFILE = """<clickhouse><profiles><default>
+  <enable_filesystem_cache_on_write_operations>1</enable_filesystem_cache_on_write_operations>
+</default></profiles></clickhouse>"""
+
 
 @dataclass
 class StorageVariant:
@@ -39,7 +43,9 @@ class StorageVariant:
 def configure_direct_storage(server: ClickHouse, store_url: str, kind: str) -> None:
     """Makes a prefix of the bucket the default storage of `server`. `kind` is a variant's name."""
     cache_disk = f"""<cached><type>cache</type><disk>bucket</disk><max_size>20Gi</max_size>
-      <path>{server.directory}/state/cache/</path></cached>"""
+      <path>{server.directory}/state/cache/</path>
+      <cache_on_write_operations>1</cache_on_write_operations></cached>"""
+    server.write_configuration("storage", _CACHE_ON_WRITE_PROFILE, "users.d")
     server.write_configuration(
         "storage",
         f"""<clickhouse><storage_configuration>

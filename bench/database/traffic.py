@@ -1,22 +1,19 @@
 """A fleet's inserts, mutations and queries, on tables of Zipf popularity."""
 
-import itertools
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 
+from database.arrivals import Operation, Sample, make_zipf_weights, run_arrivals
 from database.shapes import SHAPES, Shape, format_value
 from harness import map_in_parallel, wait_until
-from harness.clickhouse import ClickHouseClient, ClickHouseError
+from harness.clickhouse import ClickHouseClient
 
 SMALL_INSERT, LARGE_INSERT = SHAPES["44kb"], Shape(10, 1_000_000)
 INSERT_WEIGHTS = {SMALL_INSERT: 80, SHAPES["2mb"]: 18, LARGE_INSERT: 2}
-# Of each kind. An arrival beyond this fails, as it would in a client's connection pool.
-MAX_PENDING_COUNT = 256
 TABLES_PER_QUERY = 10
 
 
@@ -26,14 +23,6 @@ class Table:
     writer: ClickHouseClient
     acknowledged_row_count: int = 0
     sent_row_count: int = 0
-
-
-@dataclass(frozen=True)
-class Sample:
-    kind: str
-    start_time: float
-    latency: float
-    is_success: bool
 
 
 class Traffic:
@@ -50,7 +39,7 @@ class Traffic:
             Table(f"d.t{index}", writers[index % len(writers)]) for index in range(table_count)
         ]
         self.samples: list[Sample] = []
-        self._weights = list(itertools.accumulate(1 / (rank + 1) for rank in range(table_count)))
+        self._weights = make_zipf_weights(table_count)
         self._generator = random.Random(1)
         self._lock = threading.Lock()
         self._next_id = 0
@@ -104,57 +93,15 @@ class Traffic:
 
         wait_until(has_rows, f"{server.url} has every row", timeout=300, interval=0.2)
 
-    @contextmanager
-    def run_load(self, rates: dict[str, float]) -> Iterator[None]:
+    def run_load(self, rates: dict[str, float]) -> AbstractContextManager[None]:
         """Runs Poisson arrivals of each kind in `rates`, per second, during the block."""
-        operations = {
-            "insert": self._run_insert,
-            "mutation": self._run_mutation,
-            "query": self._run_query,
-            "lag": self._measure_lag,
+        operations: dict[str, Operation] = {
+            "insert": lambda: self._run_insert(self.select_table()),
+            "mutation": lambda: self._run_mutation(self.select_table()),
+            "query": lambda: self._run_query(self.select_table()),
+            "lag": lambda: self._measure_lag(self.select_table()),
         }
-        is_stopped = threading.Event()
-        with ThreadPoolExecutor(len(rates)) as executor:
-            loops = [
-                executor.submit(self._run_arrivals, kind, operations[kind], rate, is_stopped)
-                for kind, rate in rates.items()
-            ]
-            try:
-                yield
-            finally:
-                is_stopped.set()
-        for loop in loops:
-            loop.result()
-
-    def _run_arrivals(
-        self,
-        kind: str,
-        operation: Callable[[Table], float | None],
-        rate: float,
-        is_stopped: threading.Event,
-    ) -> None:
-        slots = threading.Semaphore(MAX_PENDING_COUNT)
-
-        def run_operation(start_time: float) -> None:
-            try:
-                latency = operation(self.select_table()) or time.monotonic() - start_time
-                self.samples.append(Sample(kind, start_time, latency, is_success=True))
-            except ClickHouseError:
-                self.samples.append(Sample(kind, start_time, 0, is_success=False))
-            finally:
-                slots.release()
-
-        calls: list[Future[None]] = []
-        start_time = time.monotonic()
-        with ThreadPoolExecutor(MAX_PENDING_COUNT) as executor:
-            while not is_stopped.wait(start_time - time.monotonic()):
-                if slots.acquire(blocking=False):
-                    calls.append(executor.submit(run_operation, start_time))
-                else:
-                    self.samples.append(Sample(kind, start_time, 0, is_success=False))
-                start_time += self._generator.expovariate(rate)
-        for call in calls:
-            call.result()
+        return run_arrivals(operations, rates, self.samples)
 
     def _run_insert(self, table: Table) -> None:
         [shape] = self._generator.choices(list(INSERT_WEIGHTS), list(INSERT_WEIGHTS.values()))

@@ -1,0 +1,158 @@
+"""Inserts that are merged three times and then expire, and queries of the newest rows."""
+
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from database.arrivals import make_zipf_weights
+from database.shapes import Shape, format_value
+from harness import map_in_parallel, wait_until
+from harness.clickhouse import ClickHouseClient
+
+INSERT_SIZE = 60_000_000
+# Fixed, so that every kind of storage does the same work for each inserted byte.
+PARTS_PER_MERGE, MERGE_PASS_COUNT = 3, 3
+QUERY_ROW_COUNT = 100_000
+QUERY_COLUMN_INDEXES = (1, 2, 3)
+RECENT_INSERTS_PER_WRITER = 8
+
+
+@dataclass
+class Table:
+    name: str
+    writer: ClickHouseClient
+    next_id: int = 0
+
+
+@dataclass(frozen=True)
+class Insert:
+    table: Table
+    first_id: int
+    start_time: float
+
+
+class SustainedLoad:
+    """`readers` have every table. Without any, a table's writer is queried."""
+
+    def __init__(
+        self,
+        writers: Sequence[ClickHouseClient],
+        readers: Sequence[ClickHouseClient],
+        table_count: int,
+        column_count: int,
+        ttl_seconds: int,
+    ) -> None:
+        self.writers, self.readers = writers, readers
+        self.tables = [
+            Table(f"d.t{index}", writers[index % len(writers)]) for index in range(table_count)
+        ]
+        self.shape = Shape(column_count, INSERT_SIZE // (4 * column_count))
+        self.insert_count = 0
+        self._ttl_seconds = ttl_seconds
+        self._weights = make_zipf_weights(table_count)
+        self._generator = random.Random(1)
+        self._lock = threading.Lock()
+        self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
+
+    def create_tables(self) -> None:
+        partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
+        definition = f"""({self.shape.format_columns()}, time DateTime MATERIALIZED now())
+            PARTITION BY intDiv(id, {partition_row_count}) ORDER BY id
+            TTL time + INTERVAL {self._ttl_seconds} SECOND
+            SETTINGS ttl_only_drop_parts = 1, merge_with_ttl_timeout = 1, old_parts_lifetime = 0,
+              cleanup_delay_period = 1, cleanup_delay_period_random_add = 1,
+              max_cleanup_delay_period = 5, max_parts_to_merge_at_once = {PARTS_PER_MERGE},
+              min_parts_to_merge_at_once = {PARTS_PER_MERGE},
+              merge_selector_enable_heuristic_to_lower_max_parts_to_merge_at_once = 0,
+              merge_selector_base = {PARTS_PER_MERGE - 0.5}"""
+        for writer in self.writers:
+            writer.run_query("CREATE DATABASE IF NOT EXISTS d")
+        map_in_parallel(
+            lambda table: table.writer.run_query(f"CREATE TABLE {table.name} {definition}"),
+            self.tables,
+        )
+        query = "SELECT count() FROM system.tables WHERE database = 'd'"
+        wait_until(
+            lambda: all(one.fetch_value(query) == len(self.tables) for one in self.readers),
+            "every reader has every table",
+        )
+
+    def insert_part(self) -> None:
+        with self._lock:
+            [table] = self._generator.choices(self.tables, cum_weights=self._weights)
+            insert = Insert(table, table.next_id, time.monotonic())
+            table.next_id += self.shape.row_count
+        self.shape.insert_rows(table.writer, table.name, insert.first_id)
+        with self._lock:
+            self.insert_count += 1
+            self._recent_inserts.append(insert)
+
+    def query_recent_rows(self) -> None:
+        """Verifies a range of a recent insert, which a reader has whole or not yet."""
+        if not self._recent_inserts:
+            return
+        insert = self._generator.choice(self._recent_inserts)
+        server = self._generator.choice(self.readers or [insert.table.writer])
+        start = insert.first_id + self._generator.randrange(self.shape.row_count - QUERY_ROW_COUNT)
+        self._count_verified_rows(server, insert, start, QUERY_ROW_COUNT)
+
+    def measure_lag(self) -> float:
+        """Returns the seconds from the next acknowledgement until a reader has read its rows."""
+        insert_count = self.insert_count
+        wait_until(lambda: self.insert_count > insert_count, "an insert succeeds", interval=0.002)
+        insert, start_time = self._recent_inserts[-1], time.monotonic()
+        self.wait_for_insert(self._generator.choice(self.readers), insert)
+        return time.monotonic() - start_time
+
+    def wait_for_insert(self, server: ClickHouseClient, insert: Insert) -> None:
+        wait_until(
+            lambda: (
+                self._count_verified_rows(server, insert, insert.first_id, 1)
+                or self._may_have_expired(insert)
+            ),
+            f"server={server.url} has {insert}",
+            interval=0.02,
+        )
+
+    def verify_recent_inserts(self) -> None:
+        for insert in self._recent_inserts:
+            for server in [insert.table.writer, *self.readers]:
+                self.wait_for_insert(server, insert)
+            if self._may_have_expired(insert):
+                raise AssertionError(f"{insert} has expired before every server had it")
+
+    def sum_over_writers(self, query: str) -> int:
+        return sum(map_in_parallel(lambda writer: int(writer.fetch_value(query)), self.writers))
+
+    def count_merged_rows(self) -> int:
+        return self.sum_over_writers(
+            "SELECT sum(value) FROM system.events WHERE event = 'MergedRows'"
+        )
+
+    def count_pending_merges(self) -> int:
+        """Includes the running ones."""
+        return self.sum_over_writers(
+            "SELECT sum(merge_count)"
+            f" FROM (SELECT intDiv(count(), {PARTS_PER_MERGE}) AS merge_count"
+            " FROM system.parts WHERE active AND rows > 0 GROUP BY table, partition, level)"
+        )
+
+    def _may_have_expired(self, insert: Insert) -> bool:
+        # The column `time` is rounded down to a second.
+        return time.monotonic() > insert.start_time + self._ttl_seconds - 1
+
+    def _count_verified_rows(
+        self, server: ClickHouseClient, insert: Insert, first_id: int, row_count: int
+    ) -> int:
+        is_right = " AND ".join(f"c{one} = {format_value(one)}" for one in QUERY_COLUMN_INDEXES)
+        [[count, right_count]] = server.run_query(
+            f"SELECT count(), countIf({is_right}) FROM {insert.table.name}"
+            f" WHERE id >= {first_id} AND id < {first_id + row_count}"
+        )
+        may_be_absent = server is not insert.table.writer or self._may_have_expired(insert)
+        if right_count != count or count not in (row_count, 0 if may_be_absent else row_count):
+            raise AssertionError(f"server={server.url} has {count=} {right_count=} of {insert}")
+        return int(count)

@@ -1,0 +1,133 @@
+"""Sustained SQL inserts with their merges, TTL drops, the collector and queries of fresh rows.
+
+Each byte is merged three times. Without --rate, clients insert as fast as the merges keep up.
+Every answer is verified, and every request to the store is counted.
+"""
+
+import argparse
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from common.fleet import repeat_in_background
+from data_path.measurement import Report
+from database.arrivals import Operation, Sample, run_arrivals, time_operation
+from database.phases import SECONDS_PER_MONTH, measure_steady_state
+from database.reports import ProcessGroups, measure_cores, print_report
+from database.storage_variants import configure_direct_storage
+from database.sustained_load import INSERT_SIZE, SustainedLoad
+
+from harness import Cluster, EmulatorControl
+from harness.clickhouse import ClickHouse
+from harness.clickhouse_fleet import Fleet
+
+STORAGE_KINDS = ["pool", "s3_cached", "local"]
+# The size of a server's pool of merge threads.
+MAX_PENDING_MERGES_PER_WRITER = 16
+LAG_PROBES_PER_SECOND = 2
+
+
+def start_closed_loop(
+    stack: ExitStack, load: SustainedLoad, samples: list[Sample], client_count: int
+) -> None:
+    """Each client inserts whenever the merges are not behind."""
+    pending_merge_count = 0
+
+    def poll_merges() -> None:
+        nonlocal pending_merge_count
+        pending_merge_count = load.count_pending_merges()
+
+    def run_client() -> None:
+        if pending_merge_count <= MAX_PENDING_MERGES_PER_WRITER * len(load.writers):
+            samples.append(time_operation("insert", load.insert_part, time.monotonic()))
+
+    stack.enter_context(repeat_in_background(poll_merges, 0.2))
+    stack.enter_context(repeat_in_background(run_client, 0.005, client_count * len(load.writers)))
+
+
+def measure_load(
+    load: SustainedLoad,
+    emulator: EmulatorControl,
+    groups: ProcessGroups,
+    options: argparse.Namespace,
+) -> Report:
+    samples: list[Sample] = []
+    load.create_tables()
+    with ExitStack() as stack:
+        if options.rate:
+            insert_rate = {"insert": options.rate * 1e6 / INSERT_SIZE}
+            stack.enter_context(run_arrivals({"insert": load.insert_part}, insert_rate, samples))
+        else:
+            start_closed_loop(stack, load, samples, options.clients)
+        reads: dict[str, Operation] = {"query": load.query_recent_rows, "lag": load.measure_lag}
+        rates = {"query": options.query_rate, "lag": LAG_PROBES_PER_SECOND if load.readers else 0}
+        stack.enter_context(run_arrivals(reads, rates, samples))
+        time.sleep(options.warm_up)
+        insert_count, merged_row_count = load.insert_count, load.count_merged_rows()
+        report = measure_cores(
+            groups, lambda: measure_steady_state(samples, emulator, options.duration)
+        )
+        insert_count = load.insert_count - insert_count
+        merged_row_count = load.count_merged_rows() - merged_row_count
+        report["pending_merge_count"] = load.count_pending_merges()
+        report["bucket_gb"] = emulator.get_statistics()["stored_bytes"] / 1e9
+    load.verify_recent_inserts()
+    bytes_per_second = insert_count * INSERT_SIZE / options.duration
+    return {
+        "inserted_mb_per_s": bytes_per_second / 1e6,
+        "merges_per_row": merged_row_count / (insert_count * load.shape.row_count),
+        "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
+    } | report
+
+
+def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -> Report:
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = stack.enter_context(Cluster(directory, latency="s3", gc_grace="5s"))
+        groups: ProcessGroups = {"store": [cluster.store]}
+        writers: list[ClickHouse] = []
+        readers: list[ClickHouse] = []
+        if kind == "pool":
+            pool_writers, pool_readers = stack.enter_context(
+                Fleet(cluster)
+            ).start_writers_and_readers(
+                options.writers, options.readers, arguments=["--cache-size", "20GiB"]
+            )
+            writers += pool_writers
+            readers += pool_readers
+            groups["writer_member"] = [server.member for server in pool_writers]
+            groups["reader_member"] = [server.member for server in pool_readers]
+        else:
+            for index in range(options.writers):
+                server = ClickHouse(directory / f"writer-{index}")
+                if kind != "local":
+                    configure_direct_storage(server, cluster.store.url, kind)
+                writers.append(stack.enter_context(server))
+        groups |= {"writer": writers, "reader": readers}
+        load = SustainedLoad(writers, readers, options.tables, column_count, options.ttl)
+        return measure_load(load, cluster.emulator, groups, options)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--storage", choices=STORAGE_KINDS, action="append", help="default: all")
+    parser.add_argument("--columns", type=int, action="append", help="default: 10 and 100")
+    parser.add_argument("--writers", type=int, default=1)
+    parser.add_argument("--readers", type=int, default=2, help="only the pool has readers")
+    parser.add_argument("--tables", type=int, default=4)
+    parser.add_argument("--rate", type=float, help="of inserts in MB/s, open loop")
+    parser.add_argument("--clients", type=int, default=8, help="per writer, without --rate")
+    parser.add_argument("--query-rate", type=float, default=20, help="per second")
+    parser.add_argument("--ttl", type=int, default=30, help="of a row, in seconds")
+    parser.add_argument("--warm-up", type=float, default=40, help="in seconds")
+    parser.add_argument("--duration", type=float, default=60, help="in seconds")
+    options = parser.parse_args()
+    for column_count in options.columns or [10, 100]:
+        for kind in options.storage or STORAGE_KINDS:
+            report = measure_storage(kind, column_count, options)
+            print_report(f"{column_count} columns {kind}", report)
+
+
+if __name__ == "__main__":
+    main()
