@@ -1,0 +1,119 @@
+"""Checks that each answer is a state that its table had, and that no server goes back.
+
+The operations on one key never overlap, so each key has a sequence of versions. A cut selects one
+version of each key. An answer is valid if it equals a cut that
+- has no operation that started after the answer,
+- has all or none of each atomic operation,
+- has each operation that ended before one of the cut's operations started,
+- on the writer, has each operation that ended before the query started, and
+- includes the cut of that server's previous answer.
+All but the first are lower bounds, so advancing the keys to a fixed point finds the least such cut.
+"""
+
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+from generated_sql.history import Answer, History, Key, Operation, Value, ViolationError
+
+MAX_REPORTED_VERSION_COUNT = 6
+
+
+class Version(NamedTuple):
+    values: set[Value]
+    operation: Operation
+
+
+class LowerBound(NamedTuple):
+    """The least version of a key, and the check that an older version would violate."""
+
+    version_index: int = 0
+    check: str = "unknown_state"
+    cause: object = None
+
+
+Cut = defaultdict[Key, LowerBound]
+_INITIAL_VERSION = Version({None}, Operation(-math.inf, -math.inf, "initial state", {}))
+
+
+class TableChecker:
+    def __init__(self, table: str, operations: list[Operation]) -> None:
+        self._versions: dict[Key, list[Version]] = defaultdict(lambda: [_INITIAL_VERSION])
+        # Each operation, with the index of the last version that it gave each key.
+        self._effects: list[tuple[Operation, dict[Key, int]]] = []
+        for operation in sorted(operations, key=lambda operation: operation.start_time):
+            indexes = {}
+            for key, value in operation.changes.items():
+                if key.table == table:
+                    if key in operation.intermediate_values:
+                        values = operation.intermediate_values[key]
+                        self._versions[key].append(Version(values, operation))
+                    indexes[key] = len(self._versions[key])
+                    self._versions[key].append(Version({value}, operation))
+            if indexes:
+                self._effects.append((operation, indexes))
+
+    def advance_cut(self, cut: Cut, answer: Answer) -> None:
+        """Advances `cut` to the least valid cut that equals `answer`, or raises."""
+        if hidden_keys := [key for key in answer.state if not answer.covers_key(key)]:
+            raise ViolationError("row_policy", f"the policy hides keys={hidden_keys[:3]}\n{answer}")
+        keys = [key for key in {**self._versions, **answer.state} if answer.covers_key(key)]
+        while True:
+            for key in keys:
+                self._advance_key(cut, key, answer)
+            if not self._apply_lower_bounds(cut, answer):
+                break
+        for key, bound in cut.items():
+            if bound.version_index and bound.check != "went_back":
+                cut[key] = LowerBound(bound.version_index, "went_back", answer)
+
+    def _advance_key(self, cut: Cut, key: Key, answer: Answer) -> None:
+        versions, value, bound = self._versions[key], answer.state.get(key), cut[key]
+        for index in range(bound.version_index, len(versions)):
+            values, operation = versions[index]
+            if value in values and operation.start_time <= answer.end_time:
+                if index > bound.version_index:
+                    cut[key] = LowerBound(index)
+                return
+        is_older = any(value in version.values for version in versions[: bound.version_index])
+        lines = [f"{key} is {value or 'absent'} in", str(answer)]
+        if is_older:
+            lines += ["A later version is required by", str(bound.cause)]
+        started = [item for item in versions[1:] if item.operation.start_time <= answer.end_time]
+        lines.append("The versions of that key:")
+        lines += [f"{item.operation} => {item.values}" for item in started][
+            -MAX_REPORTED_VERSION_COUNT:
+        ]
+        raise ViolationError(bound.check if is_older else "unknown_state", "\n".join(lines))
+
+    def _apply_lower_bounds(self, cut: Cut, answer: Answer) -> bool:
+        """Returns whether `cut` has changed."""
+        newest_operation = max(
+            (self._versions[key][bound.version_index].operation for key, bound in cut.items()),
+            key=lambda operation: operation.start_time,
+            default=_INITIAL_VERSION.operation,
+        )
+        has_changed = False
+        for operation, indexes in self._effects:
+            missing_keys = [key for key, index in indexes.items() if cut[key].version_index < index]
+            reason: tuple[str, object]
+            if answer.is_from_writer and operation.end_time < answer.start_time:
+                reason = "lost_statement", operation
+            elif operation.is_atomic and len(missing_keys) < len(indexes):
+                reason = "partial_statement", operation
+            elif operation.end_time < newest_operation.start_time:
+                reason = "reordered_statements", newest_operation
+            else:
+                continue
+            for key in missing_keys:
+                cut[key] = LowerBound(indexes[key], *reason)
+                has_changed = True
+        return has_changed
+
+
+def check_answers(history: History) -> None:
+    tables = {answer.table for answer in history.answers}
+    checkers = {table: TableChecker(table, history.operations) for table in tables}
+    cuts: dict[tuple[str, str], Cut] = defaultdict(lambda: defaultdict(LowerBound))
+    for answer in sorted(history.answers, key=lambda answer: answer.end_time):
+        checkers[answer.table].advance_cut(cuts[answer.server, answer.table], answer)

@@ -1,0 +1,95 @@
+"""The arguments of one fault, and the recovery that must follow it."""
+
+import random
+import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from generated_sql.clients import list_servers, list_sources
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, Deployment
+from generated_sql.history import ViolationError
+from generated_sql.table_group import TableGroup
+from harness import Cluster, ServerProcess
+from harness.clickhouse_fleet import Server
+
+PROBE_DATABASE = "probe"
+
+
+@dataclass
+class FaultContext:
+    deployment: Deployment
+    # None on a local disk.
+    optional_cluster: Cluster | None
+    groups: list[TableGroup]
+    generator: random.Random
+
+    @property
+    def cluster(self) -> Cluster:
+        assert self.optional_cluster
+        return self.optional_cluster
+
+    @property
+    def writer(self) -> str:
+        return self.groups[0].writer
+
+    def get_server(self, name: str) -> Server:
+        server = self.deployment.servers[name]
+        assert isinstance(server, Server)
+        return server
+
+    def choose_server(self) -> str:
+        return self.generator.choice([self.writer, self.writer, *self.deployment.servers])
+
+    def record_event(self, description: str) -> None:
+        self.deployment.history.record_event(description)
+
+    def run_command(self, *arguments: str) -> str:
+        """Runs `blobpool`, which must succeed, and returns its output."""
+        result = self.cluster.run_cli(*arguments, check=False)
+        if result.returncode != 0:
+            raise ViolationError("failed_command", f"{' '.join(arguments)}: {result.stderr}")
+        return result.stdout + result.stderr
+
+    @contextmanager
+    def disrupt_servers(self, *servers: str, **properties: bool) -> Iterator[None]:
+        """Lets statements on `servers` fail, until they have recovered after the block."""
+        self.check_processes()
+        with self.deployment.record_disruption(*servers, **properties):
+            yield
+            self.record_event("the fault has ended")
+            self.deployment.wait_until(
+                "recovery",
+                lambda: next(filter(None, map(self._find_unmet_condition, servers)), None),
+                MAX_RECOVERY_SECONDS,
+            )
+        self.record_event(f"recovered: {', '.join(servers)}")
+
+    def check_processes(self) -> None:
+        """No process may end by itself."""
+        members = self.cluster.members if self.optional_cluster else []
+        processes: list[ServerProcess] = [*members, *self.deployment.servers.values()]
+        for process in processes:
+            if not process.is_running():
+                raise ViolationError("process_exit", process.format_log_tail(5))
+
+    def _find_unmet_condition(self, server: str) -> str | None:
+        """A server has recovered when its member is live, and it can read and write."""
+        self.check_processes()
+        if self.optional_cluster:
+            status = self.get_server(server).member.poll_status()
+            if not status or status.state != "live":
+                return f"the member of {server} is not live"
+        for group in self.groups:
+            for table, source in list_sources(group) if server in list_servers(group) else []:
+                if not group.fetch_state(server, table, source):
+                    return f"{server} lacks {source}"
+        if server != READER:
+            table = f"{PROBE_DATABASE}.t_{uuid.uuid4().hex[:8]}"
+            for statement in [
+                f"CREATE DATABASE IF NOT EXISTS {PROBE_DATABASE}",
+                f"CREATE TABLE {table} (id UInt8) ENGINE = MergeTree ORDER BY id",
+                f"INSERT INTO {table} VALUES (1)",
+            ]:
+                self.deployment.send_statement(server, statement)
+        return None

@@ -1,0 +1,47 @@
+"""Restores of a group's tables from a snapshot."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from generated_sql.claims import Claim
+from generated_sql.faults.context import FaultContext
+from generated_sql.operations.context import remove_keys
+from generated_sql.outcomes import Guarantee
+from generated_sql.rows import PARTITIONS
+from generated_sql.table_group import TableGroup
+
+
+@contextmanager
+def suspend_operations(group: TableGroup) -> Iterator[None]:
+    claim = Claim(PARTITIONS, is_exclusive=True)
+    group.claims.add_claim(claim)
+    group.deployment.wait_until("hang", lambda: group.claims.list_other_claims(claim))
+    yield
+    group.claims.release_claim(claim)
+
+
+def restore_snapshot(context: FaultContext) -> None:
+    """Rolls back both tables, or restores them after a DROP."""
+    group = context.generator.choice([g for g in context.groups if not g.definition.is_local])
+    definition, name = group.definition, f"snapshot-{next(group.ids)}"
+    is_dropped = context.generator.random() < 0.4
+    is_dropped &= not definition.views and not definition.materialized_view
+    server_arguments = ["--server", context.get_server(group.writer).member.url]
+    with suspend_operations(group):
+        context.record_event(f"create {name} on {group.writer}")
+        context.run_command("snapshot", "create", name, *server_arguments)
+        states = {table: group.get_state(table) for table in [group.main, group.twin]}
+    context.deployment.sleep(1)
+    with suspend_operations(group), context.disrupt_servers(group.writer, may_lack_tables=True):
+        for table, state in states.items():
+            if is_dropped:
+                dropped = remove_keys(group.get_state(table))
+                statement = f"DROP TABLE IF EXISTS {table} SYNC"
+                group.apply_with_retries(statement, dropped, Guarantee.ATOMIC)
+            arguments = ["snapshot", "restore", name, "--table", table]
+            context.record_event(" ".join(arguments))
+            changes = remove_keys(group.get_state(table)) | state
+            operation = group.begin_operation(" ".join(arguments), changes)
+            context.run_command(*arguments, *server_arguments)
+            group.commit_operation(operation)
+    context.run_command("snapshot", "delete", name, *server_arguments)

@@ -1,0 +1,81 @@
+"""The checks of the servers and of the pool after the clients have stopped."""
+
+import shutil
+
+from generated_sql.clients import fetch_answer, list_servers, list_sources
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, WRITERS, Deployment
+from generated_sql.faults.context import FaultContext
+from generated_sql.history import ViolationError
+from generated_sql.table_group import TableGroup
+from harness import BLOB_PREFIX, Cluster
+
+RECLAMATION_TIMEOUT_SECONDS = 60
+# The definitions and the probe tables remain, in blobs that may have held small parts too.
+MAX_REMAINING_BLOB_BYTES = 256 * 1024
+
+
+def find_difference(group: TableGroup) -> str | None:
+    """Describes a table or view of `group` that differs from the model on some server."""
+    for server in list_servers(group):
+        for table, source in list_sources(group):
+            answer, expected = fetch_answer(group, server, table, source), group.get_state(table)
+            expected = {key: value for key, value in expected.items() if answer.covers_key(key)}
+            for key in sorted(expected.keys() | answer.state.keys()):
+                if answer.state.get(key) != expected.get(key):
+                    actual = answer.state.get(key)
+                    return f"{key} is {actual or 'absent'}, expected={expected.get(key)}\n{answer}"
+    return None
+
+
+def wait_until_current(deployment: Deployment, groups: list[TableGroup]) -> None:
+    deployment.wait_until(
+        "not_current",
+        lambda: next(filter(None, map(find_difference, groups)), None),
+        MAX_RECOVERY_SECONDS,
+    )
+
+
+def check_parts(deployment: Deployment, groups: list[TableGroup]) -> None:
+    """No part is detached or damaged, and each frozen part exists."""
+    for server in deployment.servers:
+        query = "SELECT database, table, name FROM system.detached_parts"
+        if parts := deployment.send_statement(server, query):
+            raise ViolationError("detached_part", f"{server} has parts={parts}")
+    for group in groups:
+        for table in [group.main, group.twin] if group.definition.is_merge_tree else []:
+            query = f"CHECK TABLE {table} SETTINGS check_query_single_value_result = 0"
+            for part, is_intact, message in deployment.send_statement(group.writer, query):
+                if not is_intact:
+                    raise ViolationError("damaged_part", f"{table} part={part}: {message}")
+        for server, path in group.frozen_parts:
+            if not (path / "checksums.txt").exists():
+                raise ViolationError("lost_frozen_part", f"{server} lacks path={path}")
+
+
+def check_reader_uploads(cluster: Cluster) -> None:
+    statistics = cluster.emulator.get_statistics(BLOB_PREFIX)["by_access_key"]
+    if READER in statistics and (put_count := statistics[READER]["requests"]["PUT"]):
+        raise ViolationError(
+            "reader_upload", f"the reader has sent put_count={put_count} for blobs"
+        )
+
+
+def check_reclamation(context: FaultContext) -> None:
+    """Drops the tables. Their parts must leave every member, and their blobs the bucket."""
+    deployment, cluster = context.deployment, context.cluster
+    for group in context.groups:
+        for table in reversed(group.list_tables()):
+            statement = f"DROP TABLE {table} SYNC SETTINGS check_table_dependencies = 0"
+            deployment.send_statement(group.writer, statement)
+    for name in WRITERS:
+        for backup in context.get_server(name).mount_directory.glob(".clickhouse/shadow/g*"):
+            shutil.rmtree(backup)
+
+    def find_remaining_data() -> str | None:
+        stored_bytes = cluster.emulator.get_statistics(BLOB_PREFIX)["stored_bytes"]
+        if stored_bytes <= MAX_REMAINING_BLOB_BYTES:
+            return None
+        tables = {member.name: member.client.list_tables() for member in cluster.members}
+        return f"blobs have stored_bytes={stored_bytes}, and the members have tables={tables}"
+
+    deployment.wait_until("not_reclaimed", find_remaining_data, RECLAMATION_TIMEOUT_SECONDS)

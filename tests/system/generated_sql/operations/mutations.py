@@ -1,0 +1,26 @@
+"""Statements that change or delete the rows of some batches."""
+
+from generated_sql.history import Batch, State
+from generated_sql.operations.context import Context
+from generated_sql.outcomes import Guarantee
+
+MAX_BATCH_COUNT = 3
+
+
+def mutate_batches(template: str, context: Context) -> None:
+    """A `template` with the field `value` assigns that value. Any other deletes the rows."""
+    group, candidates = context.group, list(context.get_batches())
+    context.generator.shuffle(candidates)
+    batches = group.lock_keys(candidates, context.generator.randint(1, MAX_BATCH_COUNT))
+    if not batches:
+        return
+    value = next(group.ids)
+    condition = f"id IN {[key.batch_id for key in batches]}"
+    statement = template.format(table=context.table, value=value, condition=condition)
+    changes: State = {
+        key: Batch(batch.row_count, value * batch.row_count) if "{value}" in template else None
+        for key, batch in batches.items()
+    }
+    statement += " SETTINGS mutations_sync = 1"
+    group.apply_once([statement], changes, Guarantee.EVENTUALLY_WHOLE)
+    group.unlock_keys(batches)

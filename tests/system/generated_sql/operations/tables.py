@@ -1,0 +1,70 @@
+"""Statements on a whole table."""
+
+from generated_sql import rows
+from generated_sql.history import Key, State
+from generated_sql.operations.context import Context, move_keys, remove_keys
+from generated_sql.outcomes import Guarantee
+from generated_sql.table_group import TableGroup
+
+
+def truncate_table(context: Context) -> None:
+    context.group.apply_once(
+        [f"TRUNCATE TABLE {context.table}"],
+        remove_keys(context.get_batches()),
+        Guarantee.ATOMIC_UNLESS_CRASHED,
+    )
+
+
+def exchange_tables(context: Context) -> None:
+    group = context.group
+    main, twin = group.get_state(group.main), group.get_state(group.twin)
+    changes = remove_keys(main | twin) | move_keys(main, group.twin) | move_keys(twin, group.main)
+    group.apply_once([f"EXCHANGE TABLES {group.main} AND {group.twin}"], changes, Guarantee.ATOMIC)
+
+
+def rename_table(group: TableGroup, old_name: str, new_name: str) -> None:
+    state = group.get_state(old_name)
+    group.apply_with_retries(
+        f"RENAME TABLE IF EXISTS {old_name} TO {new_name}",
+        remove_keys(state) | move_keys(state, new_name),
+        Guarantee.ATOMIC,
+    )
+
+
+def rename_table_and_back(context: Context) -> None:
+    temporary_name = context.group.definition.get_name("renamed")
+    rename_table(context.group, context.table, temporary_name)
+    rename_table(context.group, temporary_name, context.table)
+
+
+def recreate_tables(context: Context) -> None:
+    """Both tables return to the initial definition."""
+    group = context.group
+    for table in [context.table, context.other_table]:
+        dropped = remove_keys(group.get_state(table))
+        created: State = {Key(table): rows.INITIAL_COLUMNS}
+        group.apply_with_retries(f"DROP TABLE IF EXISTS {table} SYNC", dropped, Guarantee.ATOMIC)
+        statement = f"CREATE TABLE IF NOT EXISTS {table} {group.definition.format_table()}"
+        group.apply_with_retries(statement, created, Guarantee.ATOMIC)
+
+
+def alter_tables(context: Context, command: str, columns: tuple[str, ...]) -> None:
+    for table in [context.table, context.other_table]:
+        statement = f"ALTER TABLE {table} {command}"
+        context.group.apply_with_retries(statement, {Key(table): columns}, Guarantee.ATOMIC)
+
+
+def add_or_drop_column(context: Context) -> None:
+    filler, *extra_columns = context.group.get_columns(context.table)
+    if extra_columns:
+        alter_tables(context, f"DROP COLUMN IF EXISTS {extra_columns[0]}", (filler,))
+    else:
+        name = f"extra_{next(context.group.ids)}"
+        alter_tables(context, f"ADD COLUMN IF NOT EXISTS {name} UInt32 DEFAULT id", (filler, name))
+
+
+def rename_column(context: Context) -> None:
+    old_name, *extra_columns = context.group.get_columns(context.table)
+    new_name = f"filler_{next(context.group.ids)}"
+    command = f"RENAME COLUMN IF EXISTS {old_name} TO {new_name}"
+    alter_tables(context, command, (new_name, *extra_columns))

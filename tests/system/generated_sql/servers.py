@@ -1,0 +1,71 @@
+"""Configures and starts the ClickHouse servers of a script."""
+
+from collections import defaultdict
+
+from generated_sql.deployment import READER, WRITERS
+from generated_sql.rows import ROW_POLICY
+from generated_sql.script import Script
+from harness import map_in_parallel
+from harness.clickhouse import ClickHouse
+from harness.clickhouse_fleet import Fleet, Server
+
+_ENCRYPTED_DISK = "<type>encrypted</type><path>encrypted/</path><key>0123456789abcdef</key>"
+_HOT_DISK = "<hot><type>local</type><path>{directory}/hot/</path></hot>"
+# The content of <storage_configuration>, by the name that a table's settings use.
+_STORAGE_CONFIGURATIONS = {
+    "tiered": f"<disks>{_HOT_DISK}</disks><policies><tiered><volumes><hot><disk>hot</disk></hot>"
+    "<cold><disk>blobpool</disk></cold></volumes></tiered></policies>",
+    "encrypted_local": f"<disks>{_HOT_DISK}<encrypted_local>{_ENCRYPTED_DISK}<disk>hot</disk>"
+    "</encrypted_local></disks>",
+    "encrypted_pool": f"<disks><encrypted_pool>{_ENCRYPTED_DISK}<disk>blobpool</disk>"
+    "</encrypted_pool></disks>",
+}
+_LOCAL_POOL_DISK = (
+    "<disks><blobpool><type>local</type><path>{directory}/pool/</path></blobpool></disks><policies>"
+    "<blobpool><volumes><main><disk>blobpool</disk></main></volumes></blobpool></policies>"
+)
+
+
+def write_storage_configuration(server: ClickHouse, name: str, template: str) -> None:
+    content = template.format(directory=server.directory)
+    document = f"<clickhouse><storage_configuration>{content}</storage_configuration></clickhouse>"
+    server.write_configuration(name, document)
+
+
+def configure_disks(server: ClickHouse, script: Script) -> None:
+    for name, template in _STORAGE_CONFIGURATIONS.items():
+        if any(name in workload.definition.storage.setting for workload in script.workloads):
+            write_storage_configuration(server, name, template)
+
+
+def configure_row_policies(server: ClickHouse, script: Script) -> None:
+    filters: dict[str, str] = defaultdict(str)
+    for definition, *_ in script.workloads:
+        for suffix in ["main", "twin", "copy"] if definition.has_row_policy else []:
+            database, table = definition.get_name(suffix).split(".")
+            filters[database] += f"<{table}><filter>{ROW_POLICY}</filter></{table}>"
+    databases = "".join(f"<{name}>{tables}</{name}>" for name, tables in filters.items())
+    user = f"<default><databases>{databases}</databases></default>"
+    server.write_configuration(
+        "policies", f"<clickhouse><users>{user}</users></clickhouse>", "users.d"
+    )
+
+
+def start_fleet_servers(fleet: Fleet, script: Script) -> dict[str, Server]:
+    """The writers follow each other, and the reader follows both."""
+    servers = {
+        name: fleet.create_server(name, follow=[writer for writer in WRITERS if writer != name])
+        for name in [*WRITERS, READER]
+    }
+    for name in WRITERS:
+        configure_disks(servers[name], script)
+    configure_row_policies(servers[READER], script)
+    map_in_parallel(Server.restart_with_member, servers.values())
+    return servers
+
+
+def start_local_server(server: ClickHouse, script: Script) -> None:
+    """Its disk `blobpool` is a local directory."""
+    write_storage_configuration(server, "blobpool", _LOCAL_POOL_DISK)
+    configure_disks(server, script)
+    server.restart()
