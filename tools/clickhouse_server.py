@@ -82,6 +82,16 @@ class Engine:
             connection = self._idle_connections.pop()
         except IndexError:
             connection = self._open_connection()
+        try:
+            return self._run_on_connection(connection, statement, output_format)
+        except StatementError:
+            # The library prepends a failed query's partial output to the connection's next result.
+            self._run_on_connection(connection, b"SELECT 1", output_format)
+            raise
+        finally:
+            self._idle_connections.append(connection)
+
+    def _run_on_connection(self, connection: int, statement: bytes, output_format: bytes) -> bytes:
         library = self._library
         result = library.chdb_query_n(
             connection, statement, len(statement), output_format, len(output_format)
@@ -94,7 +104,6 @@ class Engine:
             )
         finally:
             library.chdb_destroy_query_result(result)
-            self._idle_connections.append(connection)
 
     def _open_connection(self) -> int:
         arguments = (ctypes.c_char_p * len(self._arguments))(*self._arguments)
