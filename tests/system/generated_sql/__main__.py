@@ -17,7 +17,7 @@ from generated_sql.history import History, ViolationError
 from generated_sql.operations import OPERATIONS
 from generated_sql.report import format_failure, format_history
 from generated_sql.run import run_on_local_disk, run_on_pool
-from generated_sql.script import generate_script
+from generated_sql.script import Selection, generate_script
 
 
 class Result(NamedTuple):
@@ -37,6 +37,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--operation", choices=OPERATIONS, action="append", help="besides insert; default: all"
     )
+    parser.add_argument(
+        "--exclude", metavar="REGEX", help="omit definitions, as reports print them"
+    )
     parser.add_argument("--local-disk", action="store_true", help="run without the pool")
     parser.add_argument("--output-directory", type=Path, help="for the logs of failed scripts")
     return parser.parse_args()
@@ -44,9 +47,8 @@ def parse_options() -> argparse.Namespace:
 
 def run_seed(seed: int, options: argparse.Namespace) -> Result:
     faults = options.fault or (LOCAL_DISK_FAULTS if options.local_disk else FAULTS)
-    script = generate_script(
-        seed, {name: FAULTS[name].weight for name in faults}, options.operation
-    )
+    weights = {name: FAULTS[name].weight for name in faults}
+    script = generate_script(seed, Selection(weights, options.operation, options.exclude))
     run_script, history = run_on_local_disk if options.local_disk else run_on_pool, History()
     with tempfile.TemporaryDirectory(prefix="generated-sql-") as directory:
         try:

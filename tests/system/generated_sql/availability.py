@@ -7,7 +7,7 @@ from generated_sql.history import History, ViolationError
 MAX_OUTAGE_WAIT_SECONDS = 10
 # Concurrent statements get these on a local disk too, without any fault.
 _CONFLICT_ERRORS = re.compile(
-    "Cancelled mutating parts|unapplied patch parts|shadow/increment.txt is empty"
+    "Cancelled (mutating|merging) parts|unapplied patch parts|shadow/increment.txt is empty"
 )
 
 

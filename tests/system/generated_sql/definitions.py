@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple, TypeVar
 
-from generated_sql.rows import COLUMN_NAMES, COLUMNS
+from generated_sql.rows import COLUMN_NAMES, COLUMNS, UNPADDED_ROW_COUNT
 
 _Option = TypeVar("_Option")
 
@@ -81,6 +81,7 @@ FEATURE_SETTINGS = {
     "column_renames": "max_bytes_to_merge_at_max_space_in_pool = 1",
 }
 FEATURE_ELEMENTS = {
+    "padding": f"padding String DEFAULT randomString(200 * (n >= {UNPADDED_ROW_COUNT}))",
     "projection": "PROJECTION by_value (SELECT id, value ORDER BY value)",
     "skip_index": "INDEX value_range value TYPE minmax",
 }
@@ -124,6 +125,19 @@ class GroupDefinition:
     def has_copy(self) -> bool:
         return self.materialized_view in ("to", "inner")
 
+    @property
+    def final_twin_name(self) -> str:
+        return f"{self.storage.database}.final_{self.prefix}"
+
+    def __str__(self) -> str:
+        properties = [
+            *(self.engine, self.storage.placement.name, self.storage.setting),
+            *(*self.features, *(f"{kind}_source" for kind in self.views)),
+            self.materialized_view and f"materialized_view={self.materialized_view}",
+            "row_policy" if self.has_row_policy else "",
+        ]
+        return f"{self.get_name('*')}: {', '.join(filter(None, properties))}"
+
     def get_name(self, suffix: str) -> str:
         return f"{self.storage.database}.{self.prefix}_{suffix}"
 
@@ -153,7 +167,8 @@ class GroupDefinition:
                 f"CREATE {view} TO {copy} AS SELECT {COLUMN_NAMES} FROM {main}",
             ],
             "inner": [
-                f"CREATE MATERIALIZED VIEW {copy} {self.format_table()} AS SELECT {COLUMN_NAMES} FROM {main}"
+                f"CREATE MATERIALIZED VIEW {copy} {self.format_table()}"
+                f" AS SELECT {COLUMN_NAMES} FROM {main}"
             ],
             "null": [
                 f"CREATE TABLE {source} ({COLUMNS}) ENGINE = Null",

@@ -58,7 +58,7 @@ class Deployment:
         find_unmet_condition: Callable[[], object],
         timeout: float = STATEMENT_TIMEOUT_SECONDS,
     ) -> None:
-        """Calls `find_unmet_condition` until it returns a false value without a failed statement."""
+        """Calls `find_unmet_condition` until it returns a false value. It may fail meanwhile."""
         deadline = time.monotonic() + timeout
         while True:
             try:

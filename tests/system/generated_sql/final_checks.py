@@ -17,7 +17,7 @@ MAX_REMAINING_BLOB_BYTES = 256 * 1024
 def find_difference(group: TableGroup) -> str | None:
     """Describes a table or view of `group` that differs from the model on some server."""
     for server in list_servers(group):
-        for table, source in list_sources(group):
+        for table, source in list_sources(group) + [(name, name) for name in group.former_tables]:
             answer, expected = fetch_answer(group, server, table, source), group.get_state(table)
             expected = {key: value for key, value in expected.items() if answer.covers_key(key)}
             for key in sorted(expected.keys() | answer.state.keys()):
@@ -75,7 +75,12 @@ def check_reclamation(context: FaultContext) -> None:
         stored_bytes = cluster.emulator.get_statistics(BLOB_PREFIX)["stored_bytes"]
         if stored_bytes <= MAX_REMAINING_BLOB_BYTES:
             return None
-        tables = {member.name: member.client.list_tables() for member in cluster.members}
+        tables = {
+            f"{member.name}:{table.name}": table.bytes
+            for member in cluster.members
+            for table in member.client.list_tables()
+            if table.bytes > 1024
+        }
         return f"blobs have stored_bytes={stored_bytes}, and the members have tables={tables}"
 
     deployment.wait_until("not_reclaimed", find_remaining_data, RECLAMATION_TIMEOUT_SECONDS)

@@ -12,6 +12,7 @@ COLUMN_NAMES = "p, id, n, tenant, value, sign, day, filler"
 # The columns that statements add, rename and drop, in a new table.
 INITIAL_COLUMNS = ("filler",)
 ROW_POLICY = "tenant = 1"
+UNPADDED_ROW_COUNT = 10_000
 MAX_BATCH_ID = 5000
 ABSENT_TABLE_ERROR = r"\(UNKNOWN_(TABLE|DATABASE)\)|table expression identifier"
 

@@ -12,8 +12,13 @@ from generated_sql.consistency import check_answers
 from generated_sql.deployment import READER, WRITERS, AbortedError, Deployment
 from generated_sql.faults import FAULTS
 from generated_sql.faults.context import FaultContext
-from generated_sql.faults.processes import LEASE_TTL_SECONDS
+from generated_sql.faults.processes import (
+    LEASE_TTL_SECONDS,
+    create_tables_after_member_restart,
+    kill_writers,
+)
 from generated_sql.history import History, ViolationError
+from generated_sql.operations.tables import rename_twin_table
 from generated_sql.script import Script
 from generated_sql.servers import start_fleet_servers, start_local_server
 from generated_sql.table_group import TableGroup
@@ -65,6 +70,11 @@ class ScriptRun:
                 check_answers(deployment.history)
             context.check_processes()
             final_checks.wait_until_current(deployment, self._groups)
+            for group in context.groups:
+                rename_twin_table(group)
+            if self._cluster:
+                kill_writers(context)
+            final_checks.wait_until_current(deployment, self._groups)
             with self._record_violation():
                 final_checks.check_parts(deployment, context.groups)
             if self._cluster:
@@ -94,14 +104,14 @@ class ScriptRun:
     def _create_tables(self) -> None:
         for writer in WRITERS:
             groups = [group for group in self._groups if group.writer == writer]
-            if self._cluster and self._script.has_early_restart and writer != WRITERS[0]:
-                self._context.record_event(f"restart only the member of {writer}")
-                self._context.get_server(writer).restart_with_member()
-            map_in_parallel(TableGroup.create_tables, groups)
+            if self._cluster and self._script.has_early_restart and groups and writer != WRITERS[0]:
+                create_tables_after_member_restart(self._context, groups)
+            else:
+                map_in_parallel(TableGroup.create_tables, groups)
             # A follower can attach a view before its table, or a table before its view.
             with self._deployment.record_disruption(*self._deployment.servers.keys() - {writer}):
                 final_checks.wait_until_current(self._deployment, groups)
-        self._context.groups += [group for group in self._groups if not group.is_refused]
+            self._context.groups += [group for group in groups if not group.is_refused]
 
     def _run_workload(self) -> None:
         script, deployment, context = self._script, self._deployment, self._context

@@ -1,13 +1,30 @@
 """Derives a script from a seed: the tables, each one's mix of operations, and the faults."""
 
 import random
-from collections.abc import Collection, Mapping
+import re
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
-from generated_sql.definitions import GroupDefinition, choose_option, generate_definition
+from generated_sql.definitions import (
+    GroupDefinition,
+    Placement,
+    Storage,
+    choose_option,
+    generate_definition,
+)
 from generated_sql.deployment import WRITERS
 from generated_sql.operations import OPERATIONS, Scope, list_operations
+
+
+class Selection(NamedTuple):
+    """What a script may contain."""
+
+    fault_weights: dict[str, int]
+    # Besides "insert". None selects all.
+    operations: Collection[str] | None = None
+    # No definition's description matches this regular expression.
+    excluded_pattern: str | None = None
 
 
 class Workload(NamedTuple):
@@ -37,52 +54,50 @@ class Script:
             f" has_early_restart={self.has_early_restart} has_long_query={self.has_long_query}"
         ]
         for definition, writer, client_count, weights in self.workloads:
-            properties = [
-                *(definition.engine, definition.storage.placement.name, definition.storage.setting),
-                *(*definition.features, *definition.views),
-                definition.materialized_view
-                and f"materialized_view={definition.materialized_view}",
-                "row_policy" if definition.has_row_policy else "",
-            ]
-            lines += [
-                f"{definition.get_name('*')} on {writer}: {', '.join(filter(None, properties))}",
-                f"  {client_count} clients: {' '.join(f'{k}={v}' for k, v in weights.items())}",
-            ]
+            operations = " ".join(f"{name}={weight}" for name, weight in weights.items())
+            lines += [str(definition), f"  {client_count} clients on {writer}: {operations}"]
         return "\n".join(lines)
 
 
-def generate_workload(
-    generator: random.Random, index: int, operations: Collection[str] | None
-) -> Workload:
+# It has no merges, which would rewrite the part that the fault "repack" waits for.
+_REPACKED_WORKLOAD = Workload(
+    GroupDefinition(
+        "g9", "MergeTree", Storage(Placement.POOLED), ("wide_parts", "column_renames", "padding")
+    ),
+    WRITERS[0],
+    client_count=1,
+    operation_weights={"insert": 4, "alter_update": 1},
+)
+
+
+def generate_workload(generator: random.Random, index: int, selection: Selection) -> Workload:
     """Enables a random subset of the operations, so that each pair is frequent in some script."""
     definition = generate_definition(generator, index)
+    while selection.excluded_pattern and re.search(selection.excluded_pattern, str(definition)):
+        definition = generate_definition(generator, index)
     probability = generator.choice([0.2, 0.5, 1])
     weights = {
         name: 1 if OPERATIONS[name].scope is Scope.TABLE else generator.choice([2, 2, 8])
         for name in list_operations(definition)
         if generator.random() < probability
     }
-    if operations:
-        weights = {name: 4 for name in list_operations(definition) if name in operations}
+    if selection.operations:
+        weights = {name: 8 for name in list_operations(definition) if name in selection.operations}
     weights["insert"] = max(6, sum(weights.values()) * 2 // 3)
     writer = generator.choice(WRITERS) if index else WRITERS[0]
     return Workload(definition, writer, generator.choice([2, 4, 8]), weights)
 
 
-def generate_script(
-    seed: int, fault_weights: Mapping[str, int], operations: Collection[str] | None = None
-) -> Script:
-    """Neither `fault_weights` nor `operations` changes the tables of `seed`."""
+def generate_script(seed: int, selection: Selection) -> Script:
     generator = random.Random(seed)
+    group_count, fault_count = generator.randint(2, 3), generator.randint(1, 3)
+    workloads = [generate_workload(generator, index, selection) for index in range(group_count)]
+    faults = [choose_option(generator, selection.fault_weights) for _ in range(fault_count)]
     return Script(
         seed,
         latency="s3" if generator.random() < 0.6 else "none",
-        workloads=[
-            generate_workload(generator, i, operations) for i in range(generator.randint(2, 3))
-        ],
+        workloads=workloads + [_REPACKED_WORKLOAD] * ("repack" in faults),
+        faults=faults,
         has_early_restart=generator.random() < 0.1,
         has_long_query=generator.random() < 0.1,
-        faults=[
-            choose_option(generator, dict(fault_weights)) for _ in range(generator.randint(1, 3))
-        ],
     )

@@ -41,8 +41,9 @@ def configure_disks(server: ClickHouse, script: Script) -> None:
 def configure_row_policies(server: ClickHouse, script: Script) -> None:
     filters: dict[str, str] = defaultdict(str)
     for definition, *_ in script.workloads:
-        for suffix in ["main", "twin", "copy"] if definition.has_row_policy else []:
-            database, table = definition.get_name(suffix).split(".")
+        names = [*map(definition.get_name, ["main", "twin", "copy"]), definition.final_twin_name]
+        for name in names if definition.has_row_policy else []:
+            database, table = name.split(".")
             filters[database] += f"<{table}><filter>{ROW_POLICY}</filter></{table}>"
     databases = "".join(f"<{name}>{tables}</{name}>" for name, tables in filters.items())
     user = f"<default><databases>{databases}</databases></default>"

@@ -25,6 +25,7 @@ class TableGroup:
         self.is_being_promoted = False
         self.is_refused = False
         self.main, self.twin = definition.get_name("main"), definition.get_name("twin")
+        self.former_tables: list[str] = []
         self.claims = ClaimSet()
         self.ids = itertools.count(1)
         # Each directory that FREEZE has reported, with its server.

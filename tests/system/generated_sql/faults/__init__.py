@@ -7,6 +7,7 @@ from typing import NamedTuple
 from generated_sql.faults import processes, store
 from generated_sql.faults.context import FaultContext
 from generated_sql.faults.promotions import promote_writer
+from generated_sql.faults.repacking import repack_part
 from generated_sql.faults.restores import restore_snapshot
 
 
@@ -32,6 +33,7 @@ FAULTS = {
     "promote_from_live_writer": FaultKind(partial(promote_writer, old_writer_state="live"), 5),
     "promote_from_killed_writer": FaultKind(partial(promote_writer, old_writer_state="killed"), 1),
     "promote_from_paused_writer": FaultKind(partial(promote_writer, old_writer_state="paused"), 1),
+    "repack": FaultKind(repack_part, 1),
     "restore_snapshot": FaultKind(restore_snapshot, 3),
 }
 LOCAL_DISK_FAULTS = ("kill_clickhouse", "pause_clickhouse")

@@ -1,19 +1,16 @@
 """The arguments of one fault, and the recovery that must follow it."""
 
 import random
-import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
 from generated_sql.clients import list_servers, list_sources
-from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, Deployment
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, Deployment
 from generated_sql.history import ViolationError
 from generated_sql.table_group import TableGroup
 from harness import Cluster, ServerProcess
 from harness.clickhouse_fleet import Server
-
-PROBE_DATABASE = "probe"
 
 
 @dataclass
@@ -84,12 +81,16 @@ class FaultContext:
             for table, source in list_sources(group) if server in list_servers(group) else []:
                 if not group.fetch_state(server, table, source):
                     return f"{server} lacks {source}"
-        if server != READER:
-            table = f"{PROBE_DATABASE}.t_{uuid.uuid4().hex[:8]}"
-            for statement in [
-                f"CREATE DATABASE IF NOT EXISTS {PROBE_DATABASE}",
-                f"CREATE TABLE {table} (id UInt8) ENGINE = MergeTree ORDER BY id",
-                f"INSERT INTO {table} VALUES (1)",
-            ]:
-                self.deployment.send_statement(server, statement)
+        for group in self.groups:
+            if group.writer == server and not group.definition.is_local:
+                self.write_probe_table(group)
+                break
         return None
+
+    def write_probe_table(self, group: TableGroup) -> None:
+        table = group.definition.get_name(f"probe_{next(group.ids)}")
+        for statement in [
+            f"CREATE TABLE {table} (id UInt8) ENGINE = MergeTree ORDER BY id",
+            f"INSERT INTO {table} VALUES (1)",
+        ]:
+            self.deployment.send_statement(group.writer, statement)

@@ -1,7 +1,10 @@
 """Kills and pauses of ClickHouse and of members."""
 
 from generated_sql.faults.context import FaultContext
-from harness import ServerProcess
+from generated_sql.table_group import TableGroup
+from harness import ServerProcess, map_in_parallel
+from harness.clickhouse import ClickHouseError
+from harness.clickhouse_fleet import Server
 
 LEASE_TTL_SECONDS = 10
 # Longer than the lease, so that the collector fences the member.
@@ -27,6 +30,30 @@ def kill_member(context: FaultContext, *, is_disk_lost: bool = False) -> None:
         if is_disk_lost:
             server.member.erase_disk()
         server.restart_with_member(empty_disk=is_disk_lost and not has_local_tables)
+
+
+def kill_writers(context: FaultContext) -> None:
+    """Ends every script, so that the final comparison sees only what is durable."""
+    names = sorted({group.writer for group in context.groups})
+    with context.disrupt_servers(*names, is_crash=True, may_lack_tables=True):
+        context.record_event("kill the writers")
+        map_in_parallel(Server.restart_with_member, map(context.get_server, names))
+
+
+def create_tables_after_member_restart(context: FaultContext, groups: list[TableGroup]) -> None:
+    """A ClickHouse that has outlived its member may refuse writes, but must not lose any."""
+    server = context.get_server(groups[0].writer)
+    with context.disrupt_servers(server.name, is_crash=True, may_lack_tables=True):
+        context.record_event(f"restart only the member of {server.name}")
+        server.member.restart()
+        try:
+            for group in groups:
+                group.try_statement(group.definition.format_create_database())
+                context.write_probe_table(group)
+        except ClickHouseError:
+            server.restart()
+        map_in_parallel(TableGroup.create_tables, groups)
+        server.restart()
 
 
 def pause_process(context: FaultContext, process: ServerProcess, seconds: float) -> None:

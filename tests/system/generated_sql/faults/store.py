@@ -72,8 +72,8 @@ def throttle_store(context: FaultContext) -> None:
 
 def interrupt_store(context: FaultContext) -> None:
     history = context.deployment.history
-    with context.disrupt_servers(*context.deployment.servers):
-        with inject_rule(context, context.generator.choice(["throttle", "error"])):
-            start_time = history.get_time()
-            context.deployment.sleep(OUTAGE_SECONDS)
-            history.outages.append(Interval(start_time, history.get_time()))
+    kind = context.generator.choice(["throttle", "error"])
+    with context.disrupt_servers(*context.deployment.servers), inject_rule(context, kind):
+        start_time = history.get_time()
+        context.deployment.sleep(OUTAGE_SECONDS)
+        history.outages.append(Interval(start_time, history.get_time()))

@@ -37,6 +37,14 @@ def rename_table_and_back(context: Context) -> None:
     rename_table(context.group, temporary_name, context.table)
 
 
+def rename_twin_table(group: TableGroup) -> None:
+    """The new name is outside the pattern of any promotion. No client may be running."""
+    old_name, new_name = group.twin, group.definition.final_twin_name
+    rename_table(group, old_name, new_name)
+    group.twin = new_name
+    group.former_tables.append(old_name)
+
+
 def recreate_tables(context: Context) -> None:
     """Both tables return to the initial definition."""
     group = context.group
