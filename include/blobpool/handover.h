@@ -1,9 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "blobpool/part.h"
 #include "blobpool/result.h"
 #include "blobpool/task.h"
 
@@ -20,11 +24,38 @@ struct TableAccess {
   friend bool operator==(const TableAccess&, const TableAccess&) = default;
 };
 
+struct PromotionOptions {
+  /// A shell glob.
+  std::string table_pattern = "*";
+  /// Selects only the tables that the old writer has taken over from this member. Afterwards both
+  /// may create tables that match.
+  bool is_failback = false;
+  /// Reports the tables that would move, or the error, and changes nothing.
+  bool is_dry_run = false;
+  /// Further tables that move in the same transaction.
+  std::set<std::string> included_tables;
+  /// These stay with the old writer.
+  std::set<std::string> excluded_tables;
+};
+
 struct Promotion {
-  /// Above the term of every earlier handover of these tables.
+  /// Above the term of every earlier handover of these tables. Zero after a dry run.
   std::uint64_t term = 0;
-  /// The tables that the member now writes in place of the old writer.
+  /// The selected tables with parts that the member now writes in place of the old writer.
   std::vector<std::string> tables;
+};
+
+/// An empty field selects all.
+struct PartSelector {
+  std::string table;
+  std::string part;
+};
+
+struct WriterPart {
+  std::string table;
+  PartInfo info;
+  /// Thread-safe.
+  std::function<Task<Result<std::shared_ptr<const PartReader>>>()> open_part;
 };
 
 /// Lets a layer that buffers writes take part in a promotion. The methods are called on the

@@ -151,10 +151,7 @@ class Member {
   virtual Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) = 0;
 
   /// From the first call on, the member keeps a handle for every part in memory.
-  /// With `parse_table_id`, a feed omits the table of a dropped member while another table has its
-  /// name. The value of the first call applies to all feeds.
-  virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(TableIdParser parse_table_id) = 0;
-  Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() { return open_part_feed(nullptr); }
+  virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() = 0;
 
   /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
   /// bytes. Restoring it makes its tables equal to it: atomically, or above 100,000 differing parts
@@ -175,11 +172,22 @@ class Member {
   virtual Task<Status> configure_follow_rules(std::vector<FollowRule> rules) = 0;
 
   /// Makes this member the writer of the tables that `old_writer` writes, or would create, and that
-  /// match `table_pattern`, a shell glob. Afterwards `old_writer` refuses to write them, and it and
+  /// `options` select. Afterwards `old_writer` refuses to write them, and it and
   /// its followers follow this member. Idempotent, so repeat it after any transient error, which
   /// includes a dead `old_writer` whose lease still runs. Fails with `conflict` if other members
   /// write all matching tables, and with `not_found` for an unknown member or table.
-  virtual Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) = 0;
+  virtual Task<Result<Promotion>> promote(std::string old_writer, PromotionOptions options) = 0;
+  Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) {
+    return promote(std::move(old_writer), PromotionOptions{std::move(table_pattern)});
+  }
+  /// Call it before renaming `table`. If this member was promoted for that, it takes `new_name`
+  /// over from the same members, so that their followers keep the table. Errors are those of
+  /// promote().
+  virtual Task<Status> claim_table_name(std::string table, std::string new_name) = 0;
+  /// Returns parts of the tables that `writer` writes, as a promotion would find them. This member
+  /// need not follow it.
+  virtual Task<Result<std::vector<WriterPart>>> list_writer_parts(
+      std::string writer, std::vector<PartSelector> selectors) = 0;
   virtual Task<Result<TableAccess>> get_table_access(std::string table) = 0;
   /// Replaces the listener; nullptr removes it. Works in any state once the pool has been opened.
   virtual Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) = 0;

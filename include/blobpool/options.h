@@ -49,6 +49,17 @@ struct FollowRule {
   friend bool operator==(const FollowRule&, const FollowRule&) = default;
 };
 
+struct PartInfo;
+
+/// What a database engine has recorded in a part about its table.
+struct TableIdentity {
+  /// Opaque. Empty if the part has none.
+  std::string id;
+  /// The engine's table exists for as long as this part does.
+  bool is_definition = false;
+};
+using TableIdParser = TableIdentity (*)(std::string_view table, const PartInfo& part);
+
 struct MemberOptions {
   std::string name;
   /// The URL at which other members reach this one's peer endpoint. Without it they read this
@@ -74,6 +85,9 @@ struct MemberOptions {
   /// (journal/snapshots.md).
   std::optional<Duration> snapshot_interval;
   std::optional<Duration> snapshot_retention;
+  /// Tables of one name with different IDs never merge: a promotion or a restore that would merge
+  /// them fails with `conflict`, and a PartFeed omits that of a dropped member.
+  TableIdParser parse_table_id = nullptr;
 };
 
 }  // namespace blobpool

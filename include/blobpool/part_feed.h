@@ -33,9 +33,6 @@ class PartHandle {
   virtual Task<Result<std::shared_ptr<const StagedPart>>> stage_part() = 0;
 };
 
-/// Returns the id that an engine has given the table of `part`, or "" if it has none.
-using TableIdParser = std::string (*)(const PartHandle& part);
-
 struct VisibleChange {
   /// What the name now has, or, if `is_dropped`, what it had.
   std::shared_ptr<PartHandle> part;

@@ -32,9 +32,8 @@ std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,
                               std::unique_ptr<FileSystem>& result) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartFeed> feed,
-                      co_await retry_operation(runtime, {"mount_waits_for_member"}, [&] {
-                        return member.open_part_feed(options.parse_table_id);
-                      }));
+                      co_await retry_operation(runtime, {"mount_waits_for_member"},
+                                               [&] { return member.open_part_feed(); }));
   const MemberStatus status = co_await member.get_status();
   result = std::make_unique<FileSystem>(runtime, member, status.name, feed, options);
   runtime.spawn(result->contents_.cache.serve_eviction_requests(feed));

@@ -21,7 +21,6 @@ struct FileSystemOptions {
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
   ProcessFinder find_process = [](ThreadId /*thread*/) { return ProcessId(); };
   std::vector<PolicyRegistration> policies;
-  TableIdParser parse_table_id = [](const PartHandle& /*part*/) { return std::string(); };
 };
 
 /// A member's tables as a tree of files. docs/mount.md states its behaviour.

@@ -110,8 +110,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
         runtime_, member_,
-        {options_.spool_directory, options_.memory_limit, disk_, find_process, options_.policies,
-         options_.parse_table_id},
+        {options_.spool_directory, options_.memory_limit, disk_, find_process, options_.policies},
         file_system_));
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
     session_ = std::make_unique<Session>(runtime_, *file_system_, options_);

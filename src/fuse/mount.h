@@ -22,7 +22,6 @@ struct MountOptions {
   /// The name of a user who may use the mount besides this process's, or empty.
   std::string other_user;
   std::vector<filesystem::PolicyRegistration> policies;
-  TableIdParser parse_table_id = nullptr;
 };
 
 /// Fails with `invalid_argument` if the user does not exist.

@@ -223,10 +223,9 @@ Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Du
       call_services<ChangeList>(blobpool::read_changes, std::move(after_position), timeout));
 }
 
-Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed(TableIdParser parse_table_id) {
-  return call_services<std::shared_ptr<PartFeed>>([=](Services& services) {
-    return blobpool::open_part_feed(*services.request_services, services.part_tracker,
-                                    parse_table_id);
+Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed() {
+  return call_services<std::shared_ptr<PartFeed>>([](Services& services) {
+    return blobpool::open_part_feed(*services.request_services, services.part_tracker);
   });
 }
 
@@ -265,15 +264,27 @@ Task<Status> MemberCore::configure_follow_rules(std::vector<FollowRule> rules) {
       [&](Services& services) { return services.follower.configure_rules(std::move(rules)); });
 }
 
-Task<Result<Promotion>> MemberCore::promote(std::string old_writer, std::string table_pattern) {
+Task<Result<Promotion>> MemberCore::promote(std::string old_writer, PromotionOptions options) {
   CO_RETURN_IF_ERROR(check_member_name(old_writer));
-  CO_RETURN_IF_ERROR(check_name("table", table_pattern));
+  CO_RETURN_IF_ERROR(check_name("table", options.table_pattern));
   if (old_writer == options_.name) {
     co_return make_error(ErrorCode::invalid_argument,
                          "member={} cannot take over from itself; call the new writer", old_writer);
   }
   co_return co_await call_services<Promotion, ErrorCode::outcome_unknown>(
-      promote_member, old_writer, table_pattern);
+      promote_member, old_writer, std::move(options));
+}
+
+Task<Status> MemberCore::claim_table_name(std::string table, std::string new_name) {
+  CO_RETURN_IF_ERROR(check_name("table", new_name));
+  co_return co_await call_services<void, ErrorCode::outcome_unknown>(
+      [&](Services& services) { return services.promoter.claim_table_name(table, new_name); });
+}
+
+Task<Result<std::vector<WriterPart>>> MemberCore::list_writer_parts(
+    std::string writer, std::vector<PartSelector> selectors) {
+  return call_services<std::vector<WriterPart>>(blobpool::list_writer_parts, std::move(writer),
+                                                std::move(selectors));
 }
 
 Task<Result<TableAccess>> MemberCore::get_table_access(std::string table) {

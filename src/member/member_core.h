@@ -30,7 +30,7 @@ class MemberCore : public Member {
   Task<Result<std::shared_ptr<const PartReader>>> open_part(std::string table, std::string part,
                                                             ReadOptions options) override;
   Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) override;
-  Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(TableIdParser parse_table_id) override;
+  Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() override;
   Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
                                              std::string idempotency_key) override;
   Task<Result<RestoreResult>> restore_snapshot(std::string name, std::string idempotency_key,
@@ -40,7 +40,10 @@ class MemberCore : public Member {
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots() override;
   Task<Status> set_follow_rules(std::vector<FollowRule> rules) override;
   Task<Status> configure_follow_rules(std::vector<FollowRule> rules) override;
-  Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern) override;
+  Task<Result<Promotion>> promote(std::string old_writer, PromotionOptions options) override;
+  Task<Status> claim_table_name(std::string table, std::string new_name) override;
+  Task<Result<std::vector<WriterPart>>> list_writer_parts(
+      std::string writer, std::vector<PartSelector> selectors) override;
   Task<Result<TableAccess>> get_table_access(std::string table) override;
   Task<Status> set_handover_listener(std::shared_ptr<HandoverListener> listener) override;
   Task<Status> set_host_problems(std::vector<HealthProblem> problems) override;

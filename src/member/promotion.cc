@@ -2,62 +2,199 @@
 
 #include <ranges>
 
-#include "format/table_definition.h"
-#include "refs/state/ref_reader.h"
+#include "member/catalog.h"
+#include "member/part_reader.h"
+#include "refs/head/fence.h"
 
 namespace blobpool {
 namespace {
 
-using Definitions = std::map<RefName, RefList>;
+/// The tables of another member as this one would have them after a promotion: from that member's
+/// namespace, or from this member's replicas where that is dropped, is damaged or lacks the table.
+class WriterState {
+ public:
+  WriterState(const CatalogServices& services, std::string writer)
+      : services_(services),
+        writer_(std::move(writer)),
+        own_(services.own_namespace.get_memory().get_state()) {}
 
-Task<Result<Definitions>> read_own_definitions(Services& services, std::string table_pattern) {
-  const std::vector<std::string> tables =
-      services.follower.get_table_writers().list_own_tables({.table_pattern = table_pattern});
-  const auto read_definitions = [&](RefReader& reader) -> Result<Definitions> {
-    RETURN_IF_ERROR(services.own_namespace.get_live_commit_queue());
-    Definitions definitions;
-    for (const std::string& table : tables) {
-      if (!can_have_definition(table)) continue;
-      const RefList refs = reader.get_refs(table, kTableDefinitionRef);
-      if (!refs.empty()) definitions.emplace(RefName(table, kTableDefinitionRef), refs);
+  Task<Status> load_namespace() {
+    CO_RETURN_IF_ERROR(services_.own_namespace.get_live_commit_queue());
+    const Status status = co_await try_load();
+    co_return status || status.error().is_transient() ? status : Status();
+  }
+
+  /// What the two members know together.
+  [[nodiscard]] NamespaceSummary merge_summaries() const {
+    return merge_handover_records(stored_.summary, select_handover_records(own_.summary, {}));
+  }
+
+  /// Those that have parts.
+  [[nodiscard]] std::vector<std::string> list_tables() const {
+    const NamespaceSummary summary = merge_summaries();
+    const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
+    std::vector<std::string> tables;
+    for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
+      if (!is_hidden_table(table) && writers.get_writers(table).contains(writer_) &&
+          get_refs(table).get_tables().contains(table)) {
+        tables.push_back(table);
+      }
     }
-    return definitions;
-  };
-  co_return co_await read_with_nodes(services.own_namespace.get_memory().get_state().refs,
-                                     make_lookup_options(services.runtime), read_definitions);
-}
+    return tables;
+  }
 
-Task<Status> check_definitions(Services& services, std::string old_writer, Definitions own) {
-  const Result<RelinkProof> proof = co_await services.prover.prove_refs(
-      old_writer, own | std::views::keys | std::ranges::to<std::vector>());
-  if (!proof && proof.error().is_transient()) co_return std::unexpected(proof.error());
-  const TableWriters writers = services.follower.get_table_writers();
-  // Of a dropped or damaged member, this one takes over only the replicas that it has.
-  for (const auto& [name, refs] : proof ? proof->refs : own) {
-    const auto is_own = [&](const Ref& ref) {
-      return writers.is_own_origin(name.first, ref.version.origin);
-    };
-    const auto is_of_old_writer = [&](const Ref& ref) {
-      return writers.get_writer(name.first, ref.version.origin) == old_writer;
-    };
-    if (std::ranges::none_of(own.at(name), is_own) || std::ranges::none_of(refs, is_of_old_writer))
-      continue;
+  /// Returns the refs of which the member is the writer. Each selector names a table.
+  Task<Result<std::vector<NamedRef>>> read_refs(std::vector<PartSelector> selectors) const {
+    std::vector<NamedRef> refs;
+    for (const LayeredRefs* source : {&stored_.refs, &own_.refs}) {
+      const auto read_source = [&](RefReader& reader) -> Result<std::vector<NamedRef>> {
+        std::vector<NamedRef> found;
+        for (const auto& [table, part] : selectors) {
+          if (&get_refs(table) != source) continue;
+          if (part.empty()) found.append_range(reader.list_refs(table));
+          for (const Ref& ref : reader.get_refs(table, part)) found.push_back({table, part, ref});
+        }
+        return found;
+      };
+      CO_ASSIGN_OR_RETURN(
+          const auto found,
+          co_await read_with_nodes(*source, make_lookup_options(services_.runtime), read_source));
+      refs.append_range(found);
+    }
+    const NamespaceSummary summary = merge_summaries();
+    const TableWriters writers(summary, services_.pool.get_cached_state(), writer_);
+    std::erase_if(refs, [&](const NamedRef& named) {
+      return writers.get_writer(named.table, named.ref.version.origin) != writer_;
+    });
+    co_return refs;
+  }
+
+  Task<Result<std::set<std::string>>> read_table_ids(std::string table) const {
+    CO_ASSIGN_OR_RETURN(const auto refs, co_await read_refs({{.table = table}}));
+    std::set<std::string> ids;
+    for (const NamedRef& named : refs) {
+      TableIdentity identity =
+          services_.parse_table_id(table, make_part_info(named.part, named.ref));
+      if (identity.is_definition) ids.insert(std::move(identity.id));
+    }
+    co_return ids;
+  }
+
+ private:
+  Task<Status> try_load() {
+    Pool& pool = services_.pool;
+    const RequestOptions options = pool.make_request_options();
+    CO_ASSIGN_OR_RETURN(const PoolState pool_state, co_await pool.read_state(options));
+    const Registration* registration = pool_state.find_registration(writer_);
+    if (registration == nullptr) co_return Status();
+    CO_ASSIGN_OR_RETURN(const EffectiveHead current,
+                        co_await read_head(pool, registration->namespace_id, options));
+    if (current.head.state == HeadState::retired) co_return Status();
+    auto state = co_await load_state(std::make_shared<NodeCache>(pool), current.get_presumed_head(),
+                                     options);
+    if (!state) co_return std::unexpected(make_node_error_transient(state.error()));
+    stored_ = *std::move(state);
+    co_return Status();
+  }
+
+  [[nodiscard]] const LayeredRefs& get_refs(const std::string& table) const {
+    return stored_.summary.get_version_vectors().contains(table) ? stored_.refs : own_.refs;
+  }
+
+  const CatalogServices& services_;
+  std::string writer_;
+  const NamespaceState& own_;
+  NamespaceState stored_;
+};
+
+Task<Status> check_table_ids(const CatalogServices& services, const WriterState& old_state,
+                             std::string old_writer, std::vector<std::string> tables) {
+  const std::string& own_name = services.follower.get_own_name();
+  const WriterState own_state(services, own_name);
+  for (const std::string& table : own_state.list_tables()) {
+    if (services.parse_table_id == nullptr || !std::ranges::binary_search(tables, table)) continue;
+    CO_ASSIGN_OR_RETURN(const auto own_ids, co_await own_state.read_table_ids(table));
+    CO_ASSIGN_OR_RETURN(const auto old_ids, co_await old_state.read_table_ids(table));
+    if (own_ids.empty() || old_ids.empty()) continue;
+    // Equal IDs conflict too: two members that each restored one table have written it separately.
     co_return make_error(
         ErrorCode::conflict,
         "member={0} and member={1} each have a ClickHouse table={2}; rename it on {0} first",
-        services.follower.get_own_name(), old_writer, name.first);
+        own_name, old_writer, table);
   }
   co_return Status();
+}
+
+/// Returns the tables that would move, or fails as the promotion would.
+Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::string old_writer,
+                                          PromotionOptions options) {
+  WriterState old_state(services, old_writer);
+  CO_RETURN_IF_ERROR(co_await old_state.load_namespace());
+  const NamespaceSummary summary = old_state.merge_summaries();
+  const HandoverRequest request{.old_writer = old_writer,
+                                .new_writer = services.follower.get_own_name(),
+                                .options = options,
+                                .known = select_handover_records(summary, options)};
+  const auto pool_state = services.pool.get_cached_state();
+  CO_RETURN_IF_ERROR(check_old_writer_known(request, *pool_state));
+  CO_ASSIGN_OR_RETURN(const auto handovers, plan_handover(request, summary, pool_state, 1));
+  Promotion promotion{.tables = old_state.list_tables()};
+  std::erase_if(promotion.tables, [&](const std::string& table) {
+    return std::ranges::none_of(handovers, [&](const Handover& handover) {
+      return handover.old_writer == old_writer && handover.covers_table(table);
+    });
+  });
+  CO_RETURN_IF_ERROR(co_await check_table_ids(services, old_state, old_writer, promotion.tables));
+  co_return promotion;
+}
+
+Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServices& services,
+                                                                 NamedRef named) {
+  // The writer may have replaced or repacked the part since, and a retry then finds the new one.
+  const auto report_missing_blob = [](ManifestId, Error error) -> Task<Result<LoadedManifest>> {
+    co_return std::unexpected(make_node_error_transient(std::move(error)));
+  };
+  const auto manifest = co_await services.blobs.load_manifest(named.ref.manifest);
+  if (!manifest) co_return std::unexpected(make_node_error_transient(manifest.error()));
+  co_return make_part_reader(services, named.table, make_part_info(named.part, named.ref),
+                             {named.ref.manifest, *manifest}, report_missing_blob);
 }
 
 }  // namespace
 
 Task<Result<Promotion>> promote_member(Services& services, std::string old_writer,
-                                       std::string table_pattern) {
-  CO_ASSIGN_OR_RETURN(const Definitions own,
-                      co_await read_own_definitions(services, table_pattern));
-  if (!own.empty()) CO_RETURN_IF_ERROR(co_await check_definitions(services, old_writer, own));
-  co_return co_await services.promoter.promote(old_writer, table_pattern);
+                                       PromotionOptions options) {
+  const CatalogServices& catalog = *services.request_services;
+  const bool can_conflict =
+      catalog.parse_table_id != nullptr &&
+      !services.follower.get_table_writers().list_own_tables({.table_pattern = "*"}).empty();
+  if (options.is_dry_run || can_conflict) {
+    Result<Promotion> preview = co_await preview_promotion(catalog, old_writer, options);
+    if (options.is_dry_run || !preview) co_return preview;
+  }
+  co_return co_await services.promoter.promote({.old_writer = old_writer, .options = options});
+}
+
+Task<Result<std::vector<WriterPart>>> list_writer_parts(const PartServices& services,
+                                                        std::string writer,
+                                                        std::vector<PartSelector> selectors) {
+  WriterState state(services, std::move(writer));
+  CO_RETURN_IF_ERROR(co_await state.load_namespace());
+  std::vector<PartSelector> expanded_selectors;
+  for (const std::string& table : state.list_tables()) {
+    for (const PartSelector& selector : selectors) {
+      if (selector.table.empty() || selector.table == table)
+        expanded_selectors.push_back({table, selector.part});
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const auto refs, co_await state.read_refs(std::move(expanded_selectors)));
+  std::vector<WriterPart> parts;
+  for (const NamedRef& named : refs) {
+    parts.push_back({named.table, make_part_info(named.part, named.ref), [&services, named] {
+                       return services.runtime.call(open_writer_part(services, named));
+                     }});
+  }
+  co_return parts;
 }
 
 }  // namespace blobpool

@@ -18,6 +18,8 @@ struct CatalogServices {
   Namespace& own_namespace;
   const Follower& follower;
   PositionTracker& position_tracker;
+  /// May be null.
+  TableIdParser parse_table_id;
 };
 
 /// For requests that read or stage the content of parts.

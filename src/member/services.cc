@@ -66,8 +66,10 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()},
        .disk = environment.disk});
   request_services = std::make_unique<const CommitServices>(
-      PartServices{{runtime, *pool, own_namespace, follower, position_tracker}, *blobs}, prover,
-      replication_statistics);
+      PartServices{
+          {runtime, *pool, own_namespace, follower, position_tracker, options.parse_table_id},
+          *blobs},
+      prover, replication_statistics);
   peer_chunk_locator.serve_chunks(*blobs);
   serve_proofs(runtime, channel, own_namespace, rollback_recovery);
   channel.set_identity([this] {

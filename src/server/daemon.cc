@@ -121,6 +121,8 @@ Daemon::Daemon(DaemonOptions options)
       heap_trimmer_(options_.member.memory_limit),
       threads_(select_thread_count(options_), "api") {
   options_.member.memory_limit = get_budgeted_memory(options_.member.memory_limit);
+  // Also without a mount, because such a member can follow, promote and restore these tables.
+  options_.member.parse_table_id = clickhouse::parse_table_id;
   options_.listener.client_budget = std::make_shared<http::ClientBudget>(
       options_.member.memory_limit, options_.member.state_directory);
 }
@@ -168,8 +170,7 @@ Status Daemon::start_member() {
                                                  options_.member.state_directory,
                                                  options_.member.memory_limit / kMountMemoryDivisor,
                                                  options_.mount_user,
-                                                 {clickhouse::make_policy_registration()},
-                                                 clickhouse::parse_table_uuid}));
+                                                 {clickhouse::make_policy_registration()}}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,

@@ -58,8 +58,7 @@ struct FileSystemFixture : testing::MemberFixture {
   void collect_garbage(MountedMember& mount, int generation_count);
 
   FileSystemOptions options{.spool_directory = ::testing::TempDir(),
-                            .policies = {clickhouse::make_policy_registration()},
-                            .parse_table_id = clickhouse::parse_table_uuid};
+                            .policies = {clickhouse::make_policy_registration()}};
 
  private:
   std::list<MountedMember> mounts_;

@@ -45,10 +45,10 @@ api::ClickHouseStatusDocument SchemaAgent::get_status() const {
 }
 
 Task<> SchemaAgent::follow_feed(Member& member) {
-  Result<std::shared_ptr<PartFeed>> feed = co_await member.open_part_feed(parse_table_uuid);
+  Result<std::shared_ptr<PartFeed>> feed = co_await member.open_part_feed();
   while (!feed) {
     co_await runtime_.sleep_for(kReconnectInterval);
-    feed = co_await member.open_part_feed(parse_table_uuid);
+    feed = co_await member.open_part_feed();
   }
   while (!runtime_.is_stopped()) {
     const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);

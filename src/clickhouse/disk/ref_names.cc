@@ -41,8 +41,10 @@ std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                        fields.size() > 3};
 }
 
-std::string parse_table_uuid(const PartHandle& part) {
-  return parse_clickhouse_ref(part.get_table(), part.get_info()).value_or(ClickHouseRef()).uuid;
+TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part) {
+  std::optional<ClickHouseRef> ref = parse_clickhouse_ref(pool_table, part);
+  if (!ref) return {};
+  return {std::move(ref->uuid), part.name == kDefinitionRef};
 }
 
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file) {

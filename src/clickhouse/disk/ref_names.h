@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "blobpool/options.h"
 #include "blobpool/part_feed.h"
-#include "format/table_definition.h"
 
 // ClickHouse's table `t` in database `d` is the pool table `d.t`. Its refs are kDefinitionRef, and
 // the entries of the table's directory under their own names.
@@ -25,7 +25,7 @@ inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-800
 inline constexpr std::string_view kUuidReservationPrefix = "uuid_reservation_";
 
 /// The table's `.sql` file, and the flag of DETACH TABLE PERMANENTLY.
-inline constexpr std::string_view kDefinitionRef = kTableDefinitionRef;
+inline constexpr std::string_view kDefinitionRef = "table.sql";
 inline constexpr std::string_view kDetachedFlagRef = "table.sql.detached";
 
 struct ClickHouseRef {
@@ -43,7 +43,7 @@ struct ClickHouseRef {
 std::optional<ClickHouseRef> parse_clickhouse_ref(std::string_view pool_table,
                                                   const PartInfo& part);
 /// A TableIdParser.
-std::string parse_table_uuid(const PartHandle& part);
+TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part);
 
 /// The inverses of parse_clickhouse_ref(). Both names are escaped as in ClickHouse's file names.
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file);

@@ -16,9 +16,17 @@ bool supersedes_definition(const TableWriters& writers, const std::string& table
 
 }  // namespace
 
+TableIdentity CurrentDefinitions::get_identity(const TrackedPart& part) const {
+  return parse_table_id_ == nullptr ? TableIdentity()
+                                    : parse_table_id_(part.get_table(), part.get_info());
+}
+
+void CurrentDefinitions::observe_part(const TrackedPart& part) {
+  if (get_identity(part).is_definition) definition_names_.insert(part.get_info().name);
+}
+
 bool CurrentDefinitions::update_table(const TableWriters& writers, const std::string& table,
                                       std::vector<std::shared_ptr<TrackedPart>> definitions) {
-  if (parse_table_id_ == nullptr) return false;
   std::erase_if(definitions, [](const auto& part) { return part->get_info().is_conflicted; });
   std::vector<Definition> current;
   for (const auto& part : definitions) {
@@ -26,7 +34,7 @@ bool CurrentDefinitions::update_table(const TableWriters& writers, const std::st
       return supersedes_definition(writers, table, other->get_version(), part->get_version());
     };
     if (std::ranges::none_of(definitions, is_successor))
-      current.emplace_back(part->get_version().origin, parse_table_id_(*part));
+      current.emplace_back(part->get_version().origin, get_identity(*part).id);
   }
   const auto previous = definitions_.extract(table);
   if (current.size() != 1 || current.front().table_id.empty()) return !previous.empty();
@@ -38,7 +46,7 @@ bool CurrentDefinitions::is_superseded(const TrackedPart& part) const {
   const auto current = definitions_.find(part.get_table());
   if (current == definitions_.end() || current->second.origin == part.get_version().origin)
     return false;
-  const std::string table_id = parse_table_id_(part);
+  const std::string table_id = get_identity(part).id;
   return !table_id.empty() && table_id != current->second.table_id;
 }
 

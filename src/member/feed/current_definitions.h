@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "member/feed/tracked_part.h"
 
@@ -12,7 +13,14 @@ class CurrentDefinitions {
  public:
   explicit CurrentDefinitions(TableIdParser parse_table_id) : parse_table_id_(parse_table_id) {}
 
-  /// `definitions` are all refs of `table` named kTableDefinitionRef. Returns true if
+  /// Call it for each new part.
+  void observe_part(const TrackedPart& part);
+  /// True if a definition has had this part name.
+  [[nodiscard]] bool is_definition_name(const std::string& name) const {
+    return definition_names_.contains(name);
+  }
+
+  /// `definitions` are all refs of `table` with such a name. Returns true if
   /// is_superseded() may have changed for its parts.
   bool update_table(const TableWriters& writers, const std::string& table,
                     std::vector<std::shared_ptr<TrackedPart>> definitions);
@@ -27,7 +35,10 @@ class CurrentDefinitions {
     friend bool operator==(const Definition&, const Definition&) = default;
   };
 
+  [[nodiscard]] TableIdentity get_identity(const TrackedPart& part) const;
+
   TableIdParser parse_table_id_;
+  std::set<std::string> definition_names_;
   /// Lacks the tables whose definitions are conflicted.
   std::map<std::string, Definition> definitions_;
 };

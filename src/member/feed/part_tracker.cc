@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "base/retry.h"
-#include "format/table_definition.h"
 #include "member/catalog.h"
 #include "member/commit.h"
 #include "member/conflicts.h"
@@ -94,8 +93,8 @@ class PartTracker::Feed final : public PartFeed {
   Condition evictions_changed_{services_.runtime};
 };
 
-PartTracker::PartTracker(const CommitServices& services, TableIdParser parse_table_id)
-    : services_(services), definitions_(parse_table_id) {
+PartTracker::PartTracker(const CommitServices& services)
+    : services_(services), definitions_(services.parse_table_id) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   memory.set_transaction_observer([this](const Transaction* transaction) {
     if (transaction != nullptr) {
@@ -198,7 +197,7 @@ void PartTracker::put_part(const RefName& name, const Ref& ref, ChangedNames& ch
     part->set_manifest(ref.manifest);
     return;
   }
-  add_part(name.first, make_part_info(name.second, ref), ref);
+  definitions_.observe_part(*add_part(name.first, make_part_info(name.second, ref), ref));
   changed.try_emplace(name);
 }
 
@@ -234,7 +233,7 @@ void PartTracker::add_ownership_changes(ChangedNames& changed) const {
 
 void PartTracker::add_definition_changes(ChangedNames& changed) {
   for (const RefName& name : changed | std::views::keys) {
-    if (name.second != kTableDefinitionRef) continue;
+    if (!definitions_.is_definition_name(name.second)) continue;
     const auto [begin, end] = parts_.equal_range(name);
     if (!definitions_.update_table(services_.follower.get_table_writers(), name.first,
                                    {begin, end}))
@@ -312,10 +311,9 @@ Task<> PartTracker::maintain_pins() {
 }
 
 Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
-                                                       std::shared_ptr<PartTracker>& tracker,
-                                                       TableIdParser parse_table_id) {
+                                                       std::shared_ptr<PartTracker>& tracker) {
   CO_RETURN_IF_ERROR(services.own_namespace.get_live_state());
-  if (!tracker) tracker = std::make_shared<PartTracker>(services, parse_table_id);
+  if (!tracker) tracker = std::make_shared<PartTracker>(services);
   CO_RETURN_IF_ERROR(co_await tracker->reconcile_with_state());
   co_return tracker->open_feed();
 }

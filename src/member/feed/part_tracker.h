@@ -10,7 +10,7 @@ namespace blobpool {
 /// whose handles are still held. It exists from the first feed until the member stops.
 class PartTracker {
  public:
-  PartTracker(const CommitServices& services, TableIdParser parse_table_id);
+  explicit PartTracker(const CommitServices& services);
 
   /// The member must be live.
   std::shared_ptr<PartFeed> open_feed();
@@ -61,7 +61,6 @@ class PartTracker {
 
 /// Creates the member's `tracker` if it is null.
 Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
-                                                       std::shared_ptr<PartTracker>& tracker,
-                                                       TableIdParser parse_table_id);
+                                                       std::shared_ptr<PartTracker>& tracker);
 
 }  // namespace blobpool

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "blobpool/names.h"
-#include "format/table_definition.h"
+#include "member/catalog.h"
 #include "member/idempotency.h"
 #include "member/position.h"
 #include "member/snapshots/snapshot_tables.h"
@@ -74,15 +74,17 @@ RestoredTables count_changes(const Transaction& transaction) {
   return {std::from_range, tables | std::views::values};
 }
 
-/// Two writers can use one name, and the changes would reach the other's running ClickHouse.
-Status check_definition_writers(TransactionBuilder& builder, const TableWriters& writers,
-                                const RestoredTables& changes) {
+/// Fails if a changed table has a part with a table ID from another writer, whose engine would get
+/// the restored parts among its own.
+Status check_table_ids(TransactionBuilder& builder, const TableWriters& writers,
+                       TableIdParser parse_table_id, const RestoredTables& changes) {
   for (const RestoredTable& table : changes) {
-    if (!can_have_definition(table.name)) continue;
-    for (const Ref& ref : builder.get_previous_refs(RefName(table.name, kTableDefinitionRef))) {
-      const NamespaceId origin = ref.version.origin;
+    if (parse_table_id == nullptr || !writers.find_other_writer(table.name)) continue;
+    for (const NamedRef& named : builder.list_stored_refs(table.name)) {
+      const NamespaceId origin = named.ref.version.origin;
       if (origin == builder.get_version().origin || writers.is_own_origin(table.name, origin) ||
-          !writers.is_live_origin(table.name, origin))
+          !writers.is_live_origin(table.name, origin) ||
+          parse_table_id(table.name, make_part_info(named.part, named.ref)).id.empty())
         continue;
       return make_error(
           ErrorCode::conflict,
@@ -98,7 +100,6 @@ Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const Ta
                                            const RestoreOptions& options) {
   RETURN_IF_ERROR(copy_table(builder, writers, stored_table, options.to_table, options.origin));
   RestoredTables changes = count_changes(builder.make_transaction());
-  RETURN_IF_ERROR(check_definition_writers(builder, writers, changes));
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
     if (table.dropped_part_count == 0 || table.source == table.name) continue;
@@ -135,7 +136,13 @@ struct RestoreStep {
   std::vector<std::string> skipped_tables;
   std::string next_table;
 
-  Status build(TransactionBuilder& builder, const TableWriters& writers) {
+  Status build(TransactionBuilder& builder, const CatalogServices& services) {
+    const TableWriters writers = services.follower.get_table_writers();
+    RETURN_IF_ERROR(copy_tables(builder, writers));
+    return check_table_ids(builder, writers, services.parse_table_id, changes);
+  }
+
+  Status copy_tables(TransactionBuilder& builder, const TableWriters& writers) {
     next_table.clear();
     ASSIGN_OR_RETURN(std::vector<std::string> tables, select_tables(builder, snapshot, options));
     const bool is_void = snapshot.starts_with(kVoidSnapshotPrefix);
@@ -162,7 +169,7 @@ struct RestoreStep {
                               : copy_table(builder, writers, *table, target, options.origin));
     }
     changes = count_changes(builder.make_transaction());
-    return check_definition_writers(builder, writers, changes);
+    return {};
   }
 };
 
@@ -177,7 +184,7 @@ Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<Resto
     const RefOverlay empty_batch;
     TransactionBuilder builder(reader, empty_batch, {head.namespace_id, head.get_next_sequence()},
                                head.generation, services.runtime.get_wall_time());
-    RETURN_IF_ERROR(step->build(builder, services.follower.get_table_writers()));
+    RETURN_IF_ERROR(step->build(builder, services));
     for (const std::string& table : builder.get_written_tables()) {
       RETURN_IF_ERROR(memory.check_table_writer(table, head.namespace_id));
     }
@@ -190,7 +197,7 @@ Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<Resto
 Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<RestoreStep> step) {
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   const auto build = [step, &services](TransactionBuilder& builder) {
-    return step->build(builder, services.follower.get_table_writers());
+    return step->build(builder, services);
   };
   CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
   co_return Status();
@@ -250,7 +257,7 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   }
   if (options.is_dry_run) co_return co_await run_steps(services, *step, preview_step);
   const auto build = [step, &services](TransactionBuilder& builder) -> Status {
-    RETURN_IF_ERROR(step->build(builder, services.follower.get_table_writers()));
+    RETURN_IF_ERROR(step->build(builder, services));
     if (step->next_table.empty()) return {};
     return make_error(ErrorCode::too_large, "the restore exceeds max_part_count={}",
                       step->max_part_count);

@@ -38,6 +38,8 @@ class TransactionBuilder {
   /// Returns the tables that have a part and whose names start with `prefix`.
   std::vector<std::string> list_tables(const std::string& prefix);
   std::vector<RefName> list_parts(const std::string& table);
+  /// The refs before this batch.
+  std::vector<NamedRef> list_stored_refs(const std::string& table);
   /// Includes every part whose refs differ between the tables.
   std::set<std::string> list_differing_parts(const std::string& table,
                                              const std::string& other_table);
@@ -89,7 +91,6 @@ class TransactionBuilder {
   [[nodiscard]] Transaction make_transaction() const;
 
  private:
-  std::vector<NamedRef> list_stored_refs(const std::string& table);
   [[nodiscard]] bool has_part(const RefName& name) const;
   RefList& access_refs(const RefName& name);
   RefList& modify_refs(const RefName& name);

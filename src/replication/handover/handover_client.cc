@@ -22,7 +22,12 @@ Task<HandoverResult> ask_holder(PeerChannel& channel, const EffectiveHead& curre
   proto::HandoverRequest message;
   message.set_namespace_id(std::to_underlying(request.old_namespace_id));
   message.set_new_writer(request.new_writer);
-  message.set_table_pattern(request.table_pattern);
+  const PromotionOptions& options = request.options;
+  message.set_table_pattern(options.table_pattern);
+  message.set_is_failback(options.is_failback);
+  for (const std::string& table : options.included_tables) message.add_included_tables(table);
+  for (const std::string& table : options.excluded_tables) message.add_excluded_tables(table);
+  message.set_is_name_claim(request.is_name_claim);
   message.set_summary(encode_summary(request.known).get_view());
   Result<proto::HandoverReply> reply =
       make_error(ErrorCode::storage_unavailable, "it advertises no address");
@@ -117,14 +122,8 @@ Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, Handover
     if (current.head.state != HeadState::retired) {
       co_return co_await fence_with_handover(pool, std::move(current), request, options);
     }
-  } else if (!std::ranges::contains(state.former_members | std::views::values,
-                                    request.old_writer) &&
-             !std::ranges::contains(request.known.handovers, request.old_writer,
-                                    &Handover::new_writer) &&
-             !std::ranges::contains(request.known.handovers, request.old_writer,
-                                    &Handover::old_writer)) {
-    co_return make_error(ErrorCode::not_found, "member={} is not registered", request.old_writer);
   }
+  CO_RETURN_IF_ERROR(check_old_writer_known(request, state));
   co_return co_await take_from_dropped_member(pool, request, options);
 }
 

@@ -1,5 +1,7 @@
 #include "replication/handover/handover_plan.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -9,6 +11,9 @@
 
 namespace blobpool {
 namespace {
+
+// No member name has a slash.
+constexpr std::string_view kGrantorPrefix = "failback/";
 
 /// Returns the accepted handovers with which the two members of `handover` have last exchanged its
 /// tables in turn, while neither took part in another handover. The newest is first.
@@ -63,29 +68,33 @@ void supersede_exchanges(Handover& handover, NamespaceSummary summary,
   }
 }
 
-}  // namespace
-
-SummaryRecords select_handover_records(const NamespaceSummary& summary,
-                                       const std::string& table_pattern) {
-  SummaryRecords records{.handovers = summary.get_handover_set().get_handovers()};
-  for (const auto& [table, vector] : summary.get_version_vectors()) {
-    if (!matches_table_pattern(table_pattern, table)) continue;
-    for (const auto& [origin, sequence] : vector) {
-      records.table_versions.push_back({table, {origin, sequence}});
-    }
-  }
-  return records;
+/// Returns a pattern that matches `table` alone.
+std::string escape_pattern(std::string_view table) {
+  return absl::StrReplaceAll(table, {{"\\", "\\\\"}, {"*", "\\*"}, {"?", "\\?"}, {"[", "\\["}});
 }
 
-Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
-                                            const NamespaceSummary& summary,
-                                            const std::shared_ptr<const PoolState>& pool_state,
-                                            Sequence sequence) {
-  const auto& [old_writer, old_namespace_id, new_writer, pattern, known] = request;
-  SummaryRecords records = select_handover_records(summary, pattern);
-  records.table_versions.append_range(known.table_versions);
-  records.handovers.append_range(known.handovers);
-  const NamespaceSummary merged(records);
+/// True if `request` leaves `table`, which matches its pattern, to the old writer.
+bool is_retained(const HandoverRequest& request, const NamespaceSummary& merged,
+                 const TableWriters& writers, const std::string& table) {
+  const PromotionOptions& options = request.options;
+  if (options.excluded_tables.contains(table)) return true;
+  if (!options.is_failback || options.included_tables.contains(table)) return false;
+  const auto is_old_writer = [&](NamespaceId origin) {
+    return writers.get_origin_name(origin) == request.old_writer;
+  };
+  return merged.get_handover_set().find_successor(table, request.new_writer) == nullptr ||
+         std::ranges::all_of(merged.get_version_vectors().at(table) | std::views::keys,
+                             is_old_writer);
+}
+
+/// Returns the handover of `pattern`, or nullopt if the new writer already has its tables.
+Result<std::optional<Handover>> plan_pattern(const HandoverRequest& request,
+                                             const std::string& pattern,
+                                             const NamespaceSummary& merged,
+                                             const std::shared_ptr<const PoolState>& pool_state,
+                                             Sequence sequence) {
+  const std::string& old_writer = request.old_writer;
+  const std::string& new_writer = request.new_writer;
   const HandoverSet& handovers = merged.get_handover_set();
   const TableWriters table_writers(merged, pool_state, old_writer);
 
@@ -93,8 +102,14 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
                     .old_writer = old_writer,
                     .new_writer = new_writer,
                     .table_pattern = pattern,
-                    .old_namespace_id = old_namespace_id,
+                    .old_namespace_id = request.old_namespace_id,
                     .sequence = sequence};
+  if (request.is_name_claim) {
+    handover.table_pattern = escape_pattern(pattern);
+    if (!table_writers.get_writers(pattern).contains(old_writer)) return handover;
+    return make_error(ErrorCode::conflict, "the writer of table={} is member={}", pattern,
+                      old_writer);
+  }
   bool writes_table = false;
   // The new writer must accept such a handover even if it has handed the pattern on meanwhile.
   bool is_repeated = std::ranges::any_of(handovers.get_handovers(), [&](const Handover& earlier) {
@@ -108,13 +123,14 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
     foreign_table_and_writer.emplace(table, writer);
   };
   for (const std::string& table : merged.get_version_vectors() | std::views::keys) {
+    if (!Handover{.table_pattern = pattern}.covers_table(table)) continue;
     const std::set<std::string> writers = table_writers.get_writers(table);
-    if (writers.contains(old_writer)) {
+    if (writers.contains(old_writer) && !is_retained(request, merged, table_writers, table)) {
       writes_table = true;
-    } else {
-      handover.excluded_tables.push_back(compute_checksum(table));
-      add_foreign_table(table, *writers.begin());
+      continue;
     }
+    handover.excluded_tables.push_back(compute_checksum(table));
+    if (!writers.contains(old_writer)) add_foreign_table(table, *writers.begin());
   }
   std::ranges::sort(handover.excluded_tables);
   // The pattern stands for the matching tables that do not exist yet.
@@ -125,7 +141,7 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
     writes_table = writes_table || !handovers.list_unaccepted(old_writer).empty();
   }
 
-  if (!writes_table && is_repeated) return {};
+  if (!writes_table && is_repeated) return std::nullopt;
   if (!writes_table && foreign_table_and_writer) {
     return make_error(ErrorCode::conflict,
                       "member={} writes no table that matches {:?}; the writer of table={} is "
@@ -140,18 +156,138 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
     return make_error(ErrorCode::not_found, "member={} has no table that matches {:?}", old_writer,
                       pattern);
   }
+  supersede_exchanges(handover, merged, pool_state);
+  return handover;
+}
+
+/// A failback without a pattern uses those with which the new writer has handed tables over.
+std::set<std::string> list_patterns(const HandoverRequest& request, const HandoverSet& handovers) {
+  const PromotionOptions& options = request.options;
+  if (!options.is_failback || options.table_pattern != "*") return {options.table_pattern};
+  std::set<std::string> patterns;
+  for (const Handover& handover : handovers.get_handovers()) {
+    if (handover.old_writer == request.new_writer) patterns.insert(handover.table_pattern);
+  }
+  return patterns;
+}
+
+/// Returns the handover that lets the old writer of `failback` keep creating matching tables. Every
+/// name starts with the right to write every table, so it takes that right from an unused name. It
+/// covers no existing table, and so needs no acceptance.
+Handover make_creation_grant(const Handover& failback, const NamespaceSummary& merged) {
+  Handover grant{
+      .term = failback.term + 1,
+      .old_writer = fmt::format("{}{}/{}", kGrantorPrefix, failback.old_writer, failback.term),
+      .new_writer = failback.old_writer,
+      .table_pattern = failback.table_pattern,
+      .accepted_sequence = failback.sequence,
+      .new_namespace_id = failback.old_namespace_id};
+  for (const std::string& table : merged.get_version_vectors() | std::views::keys) {
+    if (!is_hidden_table(table) && matches_table_pattern(grant.table_pattern, table))
+      grant.excluded_tables.push_back(compute_checksum(table));
+  }
+  std::ranges::sort(grant.excluded_tables);
+  return grant;
+}
+
+/// Returns the new handovers, and applies them to `merged`.
+Result<std::vector<Handover>> plan_patterns(const HandoverRequest& request,
+                                            NamespaceSummary& merged,
+                                            const std::shared_ptr<const PoolState>& pool_state,
+                                            Sequence sequence) {
+  const bool is_failback = request.options.is_failback;
+  std::vector<Handover> planned;
+  const auto add_handover = [&](const Handover& handover) {
+    planned.push_back(handover);
+    merged.apply_transaction({.handovers = {handover}});
+  };
+  Status status =
+      make_error(ErrorCode::not_found, "member={} has handed no table over", request.new_writer);
+  for (const std::string& pattern : list_patterns(request, merged.get_handover_set())) {
+    const auto handover = plan_pattern(request, pattern, merged, pool_state, sequence);
+    // Of a failback's patterns, some may have gone to other members.
+    if (!status) status = handover.transform([](const auto&) {});
+    if (!handover || !*handover) continue;
+    const bool can_create_tables =
+        merged.get_handover_set().find_successor(pattern, request.old_writer) == nullptr &&
+        !merged.get_version_vectors().contains(pattern);
+    add_handover(**handover);
+    if (is_failback && can_create_tables && sequence != 0)
+      add_handover(make_creation_grant(**handover, merged));
+  }
+  RETURN_IF_ERROR(status);
+  for (const std::string& table : request.options.included_tables) {
+    if (merged.get_handover_set().find_successor(table, request.old_writer) != nullptr) continue;
+    ASSIGN_OR_RETURN(const auto handover,
+                     plan_pattern(request, escape_pattern(table), merged, pool_state, sequence));
+    if (handover) add_handover(*handover);
+  }
+  return planned;
+}
+
+}  // namespace
+
+SummaryRecords select_handover_records(const NamespaceSummary& summary,
+                                       const PromotionOptions& options) {
+  SummaryRecords records{.handovers = summary.get_handover_set().get_handovers()};
+  for (const auto& [table, vector] : summary.get_version_vectors()) {
+    if (!is_table_selected(options, table)) continue;
+    for (const auto& [origin, sequence] : vector) {
+      records.table_versions.push_back({table, {origin, sequence}});
+    }
+  }
+  return records;
+}
+
+bool is_creation_grant(const Handover& handover) {
+  return handover.old_writer.starts_with(kGrantorPrefix);
+}
+
+bool is_table_selected(const PromotionOptions& options, const std::string& table) {
+  return matches_table_pattern(options.table_pattern, table) ||
+         options.included_tables.contains(table);
+}
+
+NamespaceSummary merge_handover_records(const NamespaceSummary& summary,
+                                        const SummaryRecords& records) {
+  SummaryRecords merged = select_handover_records(summary, {});
+  merged.table_versions.append_range(records.table_versions);
+  merged.handovers.append_range(records.handovers);
+  return NamespaceSummary(merged);
+}
+
+Status check_old_writer_known(const HandoverRequest& request, const PoolState& pool_state) {
+  const std::string& name = request.old_writer;
+  if (pool_state.find_registration(name) != nullptr ||
+      std::ranges::contains(pool_state.former_members | std::views::values, name) ||
+      std::ranges::any_of(request.known.handovers, [&](const Handover& handover) {
+        return handover.involves_member(name);
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::not_found, "member={} is not registered", name);
+}
+
+Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
+                                            const NamespaceSummary& summary,
+                                            const std::shared_ptr<const PoolState>& pool_state,
+                                            Sequence sequence) {
+  const std::vector<Handover>& known = request.known.handovers;
+  NamespaceSummary merged = merge_handover_records(summary, request.known);
+  ASSIGN_OR_RETURN(const auto planned, plan_patterns(request, merged, pool_state, sequence));
+  if (planned.empty()) return {};
   // A request that was delayed past its retry and a failback must not move the tables again.
   const auto is_newer_than_request = [&](const Handover& other) {
-    return other.old_writer == new_writer &&
-           (known.handovers.empty() || other.term > known.handovers.back().term);
+    return other.old_writer == request.new_writer &&
+           (known.empty() || other.term > known.back().term);
   };
-  if (std::ranges::any_of(handovers.get_handovers(), is_newer_than_request)) {
+  if (std::ranges::any_of(summary.get_handover_set().get_handovers(), is_newer_than_request)) {
     return make_error(ErrorCode::overloaded,
-                      "member={} has handed tables over since it sent the request", new_writer);
+                      "member={} has handed tables over since it sent the request",
+                      request.new_writer);
   }
-  supersede_exchanges(handover, merged, pool_state);
-  std::vector<Handover> appended = summary.get_handover_set().select_unknown(known.handovers);
-  appended.push_back(std::move(handover));
+  std::vector<Handover> appended = summary.get_handover_set().select_unknown(known);
+  appended.append_range(planned);
   return appended;
 }
 

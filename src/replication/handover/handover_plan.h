@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "blobpool/handover.h"
 #include "format/pool.h"
 #include "refs/state/namespace_summary.h"
 
@@ -14,14 +15,16 @@ struct HandoverRequest {
   std::string old_writer;
   NamespaceId old_namespace_id{};
   std::string new_writer;
-  std::string table_pattern;
+  PromotionOptions options;
   /// The new writer's handovers, and its version vectors of the matching tables.
   SummaryRecords known;
+  /// The pattern is one name, which moves although the old writer has no such table.
+  bool is_name_claim = false;
 };
 
 /// Returns the handovers to append to the old writer's log, whose summary is `summary`, as
-/// transaction `sequence`: those that only the new writer knows, and last the new one. Returns none
-/// if the new writer already has the tables. Errors are those of Member::promote().
+/// transaction `sequence`: those that only the new writer knows, and last the new ones. Returns
+/// none if the new writer already has the tables. Errors are those of Member::promote().
 Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
                                             const NamespaceSummary& summary,
                                             const std::shared_ptr<const PoolState>& pool_state,
@@ -29,6 +32,15 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
 
 /// Returns what `summary` contributes to the plan of a handover.
 SummaryRecords select_handover_records(const NamespaceSummary& summary,
-                                       const std::string& table_pattern);
+                                       const PromotionOptions& options);
+/// True for the handover with which a failback lets its old writer keep creating tables.
+bool is_creation_grant(const Handover& handover);
+/// True if `table` matches the pattern, or is included.
+bool is_table_selected(const PromotionOptions& options, const std::string& table);
+/// Returns the handovers and version vectors of both arguments.
+NamespaceSummary merge_handover_records(const NamespaceSummary& summary,
+                                        const SummaryRecords& records);
+/// Fails with `not_found` if the old writer has never been a member.
+Status check_old_writer_known(const HandoverRequest& request, const PoolState& pool_state);
 
 }  // namespace blobpool

@@ -53,8 +53,14 @@ Promoter::Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, F
       own_name_(follower.get_own_name()) {
   const auto answer_request =
       [this](proto::HandoverRequest message) -> Task<Result<proto::HandoverReply>> {
-    HandoverRequest request{own_name_, NamespaceId{message.namespace_id()}, message.new_writer(),
-                            message.table_pattern()};
+    HandoverRequest request{own_name_,
+                            NamespaceId{message.namespace_id()},
+                            message.new_writer(),
+                            {.table_pattern = message.table_pattern(),
+                             .is_failback = message.is_failback(),
+                             .included_tables = {std::from_range, message.included_tables()},
+                             .excluded_tables = {std::from_range, message.excluded_tables()}}};
+    request.is_name_claim = message.is_name_claim();
     CO_ASSIGN_OR_RETURN(request.known, decode_summary(Bytes(message.summary())));
     CO_RETURN_IF_ERROR(co_await hand_over(std::move(request)));
     proto::HandoverReply reply;
@@ -71,10 +77,10 @@ Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
   if (const std::string* successor = get_handover_set().find_successor(table, own_name_)) {
     return TableAccess{*successor, false};
   }
-  const bool is_in_handover = !get_handover_set().check_write(table, own_name_) ||
-                              std::ranges::any_of(frozen_handovers_, [&](const Handover& handover) {
-                                return handover.covers_table(table);
-                              });
+  const bool is_in_handover =
+      !get_handover_set().check_write(table, own_name_) ||
+      std::ranges::any_of(frozen_handovers_ | std::views::join,
+                          [&](const Handover& handover) { return handover.covers_table(table); });
   const std::set<std::string> writers = follower_.get_table_writers().get_writers(table);
   if (writers.contains(own_name_)) return TableAccess{own_name_, !is_in_handover};
   const bool is_replica = follower_.is_replica(table);
@@ -85,21 +91,20 @@ Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
   return TableAccess{writers.empty() ? "" : *writers.begin(), !is_in_handover && !is_replica};
 }
 
-Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string table_pattern) {
+Task<Result<Promotion>> Promoter::promote(HandoverRequest request) {
+  const std::string& old_writer = request.old_writer;
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   for (const std::string& table : get_summary().get_version_vectors() | std::views::keys) {
     if (const Status status = follower_.check_table_history(table);
-        !status && matches_table_pattern(table_pattern, table) &&
+        !status && is_table_selected(request.options, table) &&
         follower_.get_table_writers().get_writers(table).contains(old_writer)) {
       co_return std::unexpected(status.error());
     }
   }
-  HandoverRequest request{.old_writer = old_writer,
-                          .new_writer = own_name_,
-                          .table_pattern = table_pattern,
-                          .known = select_handover_records(get_summary(), table_pattern)};
+  request.new_writer = own_name_;
+  request.known = select_handover_records(get_summary(), request.options);
   CO_ASSIGN_OR_RETURN(std::vector<Handover> handovers,
-                      co_await request_handover(pool_, channel_, std::move(request)));
+                      co_await request_handover(pool_, channel_, request));
   if (const Status status = co_await complete_promotion(std::move(handovers), old_writer);
       !status) {
     co_return make_error(ErrorCode::outcome_unknown,
@@ -111,15 +116,31 @@ Task<Result<Promotion>> Promoter::promote(std::string old_writer, std::string ta
   for (const Handover& handover : get_handover_set().get_handovers()) {
     if (handover.new_writer == own_name_) promotion.term = handover.term;
   }
-  promotion.tables =
-      follower_.get_table_writers().list_own_tables({.table_pattern = table_pattern});
+  promotion.tables = follower_.get_table_writers().list_own_tables({.table_pattern = "*"});
   std::erase_if(promotion.tables, [&](const std::string& table) {
     const std::string* successor = get_handover_set().find_successor(table, old_writer);
     // A table that came through a third member may not be accepted yet.
     return successor == nullptr || *successor != own_name_ ||
+           !is_table_selected(request.options, table) ||
+           !memory_.get_state().refs.get_tables().contains(table) ||
            !get_handover_set().check_write(table, own_name_);
   });
   co_return promotion;
+}
+
+Task<Status> Promoter::claim_table_name(std::string table, std::string new_name) {
+  std::set<std::string> holders;
+  for (const Handover& handover : get_handover_set().get_handovers()) {
+    if (is_creation_grant(handover) || !handover.covers_table(table)) continue;
+    const std::string* successor = get_handover_set().find_successor(new_name, handover.old_writer);
+    holders.insert(successor == nullptr ? handover.old_writer : *successor);
+  }
+  holders.erase(own_name_);
+  for (const std::string& holder : holders) {
+    CO_RETURN_IF_ERROR(
+        co_await promote({.old_writer = holder, .options = {new_name}, .is_name_claim = true}));
+  }
+  co_return Status();
 }
 
 Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::string old_writer) {
@@ -134,7 +155,7 @@ Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::
   const Lease& lease = commit_queue->get_lease();
   const auto is_decided = [&] {
     std::vector<Handover> incomplete = get_handover_set().list_unaccepted(own_name_);
-    incomplete.append_range(frozen_handovers_);
+    incomplete.append_range(frozen_handovers_ | std::views::join);
     return !lease.is_valid() ||
            !std::ranges::contains(incomplete, old_writer, &Handover::old_writer);
   };
@@ -161,16 +182,17 @@ Task<Status> Promoter::hand_over(HandoverRequest request) {
     for (Handover& handover : handovers) builder.add_handover(std::move(handover));
     return {};
   };
-  CO_ASSIGN_OR_RETURN(const std::vector<Handover> plan, make_plan(0));
+  CO_ASSIGN_OR_RETURN(std::vector<Handover> plan, make_plan(0));
+  std::erase_if(plan,
+                [this](const Handover& handover) { return handover.old_writer != own_name_; });
   if (plan.empty()) co_return Status();
-  co_return co_await run_with_frozen_tables(plan.back(), [&]() -> Task<Status> {
+  co_return co_await run_with_frozen_tables(plan, [&]() -> Task<Status> {
     if (const auto listener = listener_) {
-      auto tables = follower_.get_table_writers().list_own_tables(plan.back());
-      CO_RETURN_IF_ERROR(co_await listener->drain_tables(std::move(tables)));
+      CO_RETURN_IF_ERROR(co_await listener->drain_tables(list_own_tables(plan)));
     }
     CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
     log_event(LogLevel::info, "tables_handed_over", "new_writer={} table_pattern={:?}",
-              request.new_writer, request.table_pattern);
+              request.new_writer, request.options.table_pattern);
     co_return Status();
   });
 }
@@ -187,9 +209,12 @@ Task<> Promoter::accept_handovers() {
       });
       return !ready.empty();
     });
-    const Handover& handover = ready.front();
+    const Handover handover = ready.front();
+    std::erase_if(ready, [&](const Handover& other) {
+      return other.old_writer != handover.old_writer || other.sequence != handover.sequence;
+    });
     const Status status =
-        co_await run_with_frozen_tables(handover, [&] { return accept_handover(handover); });
+        co_await run_with_frozen_tables(ready, [&] { return accept_promotion(ready); });
     if (status) continue;
     log_event(LogLevel::warning, "handover_acceptance_failed", "old_writer={}: {}",
               handover.old_writer, status.error());
@@ -197,13 +222,22 @@ Task<> Promoter::accept_handovers() {
   }
 }
 
-Task<Status> Promoter::accept_handover(Handover handover) {
+std::vector<std::string> Promoter::list_own_tables(std::span<const Handover> handovers) const {
+  std::vector<std::string> tables;
+  for (const Handover& handover : handovers)
+    tables.append_range(follower_.get_table_writers().list_own_tables(handover));
+  return tables;
+}
+
+Task<Status> Promoter::accept_promotion(std::vector<Handover> handovers) {
+  // The last one has the prerequisites of the others.
+  const Handover& handover = handovers.back();
   // This can also reveal that the old writer, which the cached state lacked, is registered.
   CO_RETURN_IF_ERROR(
       co_await publish_handovers(pool_, get_handover_set(), pool_.make_request_options()));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (!follower_.has_handed_over_state(handover)) co_return Status();
-  follower_.stop_following_for(handover);
+  for (const Handover& copied : handovers) follower_.stop_following_for(copied);
   std::vector<IdempotencyRecord> keys;
   const auto load_keys = [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(
@@ -213,12 +247,13 @@ Task<Status> Promoter::accept_handover(Handover handover) {
   CO_RETURN_IF_ERROR(co_await when_all(runtime_, load_keys(),
                                        flush_relinks(memory_, *commit_queue, runtime_.get_time())));
   CO_RETURN_IF_ERROR(co_await commit_excess_keys(*commit_queue, get_summary(), keys));
-  const auto build = [handover, keys = std::move(keys)](TransactionBuilder& builder) {
+  const auto build = [handovers, keys = std::move(keys)](TransactionBuilder& builder) {
     builder.inherit_keys(keys);
-    Handover accepted = handover;
-    accepted.accepted_sequence = builder.get_version().sequence;
-    accepted.new_namespace_id = builder.get_version().origin;
-    builder.add_handover(std::move(accepted));
+    for (Handover accepted : handovers) {
+      accepted.accepted_sequence = builder.get_version().sequence;
+      accepted.new_namespace_id = builder.get_version().origin;
+      builder.add_handover(std::move(accepted));
+    }
     return Status();
   };
   // A commit of unknown outcome can still land, and the recovery must then follow it.
@@ -237,8 +272,7 @@ Task<Status> Promoter::accept_handover(Handover handover) {
             [&] { return own_namespace_.get_live_commit_queue().has_value(); });
         if (!is_accepted()) co_return Status();
         if (const auto listener = listener_) {
-          auto tables = follower_.get_table_writers().list_own_tables(handover);
-          CO_RETURN_IF_ERROR(co_await listener->recover_tables(std::move(tables)));
+          CO_RETURN_IF_ERROR(co_await listener->recover_tables(list_own_tables(handovers)));
         }
         log_event(LogLevel::info, "promoted", "old_writer={} table_pattern={:?} term={}",
                   handover.old_writer, handover.table_pattern, handover.term);
@@ -247,9 +281,9 @@ Task<Status> Promoter::accept_handover(Handover handover) {
   co_return Status();
 }
 
-Task<Status> Promoter::run_with_frozen_tables(Handover handover,
+Task<Status> Promoter::run_with_frozen_tables(std::vector<Handover> handovers,
                                               std::function<Task<Status>()> work) {
-  const auto frozen = frozen_handovers_.insert(frozen_handovers_.end(), std::move(handover));
+  const auto frozen = frozen_handovers_.insert(frozen_handovers_.end(), std::move(handovers));
   const Status status = co_await work();
   frozen_handovers_.erase(frozen);
   notify_listener();

@@ -19,7 +19,9 @@ class Promoter {
   /// Starts its loop on the pool's runtime, and answers requests for a handover on `channel`.
   Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower);
 
-  Task<Result<Promotion>> promote(std::string old_writer, std::string table_pattern);
+  /// Sets the fields of `request` that describe this member.
+  Task<Result<Promotion>> promote(HandoverRequest request);
+  Task<Status> claim_table_name(std::string table, std::string new_name);
   [[nodiscard]] Result<TableAccess> get_table_access(const std::string& table) const;
   void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }
 
@@ -31,11 +33,14 @@ class Promoter {
 
   Task<Status> hand_over(HandoverRequest request);
   Task<> accept_handovers();
-  Task<Status> accept_handover(Handover handover);
+  /// Accepts the handovers of one promotion in one transaction.
+  Task<Status> accept_promotion(std::vector<Handover> handovers);
+  [[nodiscard]] std::vector<std::string> list_own_tables(std::span<const Handover> handovers) const;
   /// Stores what the old writer has answered, and waits until this member writes the tables.
   Task<Status> complete_promotion(std::vector<Handover> handovers, std::string old_writer);
-  /// Runs `work`, during which the tables of `handover` are not writable.
-  Task<Status> run_with_frozen_tables(Handover handover, std::function<Task<Status>()> work);
+  /// Runs `work`, during which the tables of `handovers` are not writable.
+  Task<Status> run_with_frozen_tables(std::vector<Handover> handovers,
+                                      std::function<Task<Status>()> work);
   void notify_listener() const;
 
   Pool& pool_;
@@ -47,7 +52,7 @@ class Promoter {
   const std::string& own_name_;
   std::shared_ptr<HandoverListener> listener_;
   /// The handovers whose tables the listener is draining or recovering.
-  std::list<Handover> frozen_handovers_;
+  std::list<std::vector<Handover>> frozen_handovers_;
 };
 
 }  // namespace blobpool

@@ -13,7 +13,7 @@ TEST(HandoverPlanTest, RequestThatIsDelayedPastAFailbackIsRefused) {
   pool_state->registrations.push_back({.name = "old", .namespace_id = kOldId});
   NamespaceSummary summary(SummaryRecords{.table_versions = {{"t", {kOldId, 1}}}});
   const auto make_request = [&] {
-    return HandoverRequest{"old", kOldId, "new", "*", select_handover_records(summary, "*")};
+    return HandoverRequest{"old", kOldId, "new", {}, select_handover_records(summary, {})};
   };
   const HandoverRequest delayed = make_request();
   summary.apply_transaction({.handovers = plan_handover(delayed, summary, pool_state, 2).value()});
