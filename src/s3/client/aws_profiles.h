@@ -17,7 +17,7 @@ inline constexpr std::chrono::seconds kCredentialQueryTimeout{10};
 std::string get_first_variable(std::initializer_list<const char*> names);
 
 /// The merged AWS configuration and credentials files, in the syntax that the AWS CLI accepts. The
-/// parser of the AWS C libraries skips indented keys, upper-case keys and `key: value` silently.
+/// parser of the AWS C libraries silently skips much of it (journal/aws-profile-files.md).
 class AwsProfiles {
  public:
   /// Fails with `invalid_argument` if a file is malformed or unreadable, or if the profile that
