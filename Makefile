@@ -23,9 +23,6 @@ ifdef SANITIZER
   CTEST_OPTIONS ?= --exclude-regex SafetyRuleTest
   TEST_SUITES := test-unit test-system
   export BLOBPOOL_SIMULATION_SEEDS ?= 50
-  # The prebuilt libprotobuf grows a RepeatedField without updating the annotations of its header,
-  # and the prebuilt Abseil reuses a hash table's slot without undoing its header's poisoning.
-  export ASAN_OPTIONS ?= detect_container_overflow=0:allow_user_poisoning=0
   export UBSAN_OPTIONS ?= print_stacktrace=1
   export TSAN_OPTIONS ?= suppressions=$(CURDIR)/tests/tsan_suppressions.txt
 else

@@ -14,6 +14,9 @@ endif()
 if(BLOBPOOL_SANITIZERS MATCHES "address")
   # A recycled coroutine frame would hide a use after free.
   add_compile_definitions(BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING)
+  # Annotates the unused capacity of each std::vector, for the container-overflow check.
+  add_compile_definitions(_GLIBCXX_SANITIZE_VECTOR)
+  include_directories(BEFORE ${PROJECT_SOURCE_DIR}/cmake/address_sanitizer)
 endif()
 
 # Builds everything that clang-tidy reads apart from the sources.

@@ -3,6 +3,7 @@
 #include <absl/base/no_destructor.h>
 #include <absl/container/flat_hash_map.h>
 #include <malloc.h>
+#include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -113,7 +114,12 @@ std::shared_ptr<char> allocate_buffer(std::size_t size) {
     return {storage, storage.get()};
   }
   const std::span<char> buffer = get_pool().acquire_buffer(size);
-  return {buffer.data(), [buffer](char* /*data*/) { get_pool().release_buffer(buffer); }};
+  ASAN_POISON_MEMORY_REGION(buffer.data(), buffer.size());
+  ASAN_UNPOISON_MEMORY_REGION(buffer.data(), size);
+  return {buffer.data(), [buffer](char* /*data*/) {
+            ASAN_POISON_MEMORY_REGION(buffer.data(), buffer.size());
+            get_pool().release_buffer(buffer);
+          }};
 }
 
 void set_max_idle_buffer_bytes(std::size_t byte_count) {
