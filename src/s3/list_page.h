@@ -38,9 +38,9 @@ class ListPageBuilder {
   explicit ListPageBuilder(ListQuery query) : query_(std::move(query)) {
     page_.next_start_after = query_.start_after;
     if (query_.start_after.starts_with(query_.prefix) && !query_.start_after.empty()) {
-      // A page that ended with a common prefix must not report it again.
-      const bool is_group = find_common_prefix(query_.start_after) == query_.start_after;
-      lower_bound_ = query_.start_after + (is_group ? kGroupEnd : '\0');
+      // The common prefix of `start_after` does not sort after it, so its keys are omitted.
+      const std::string group(find_common_prefix(query_.start_after));
+      lower_bound_ = group.empty() ? query_.start_after + '\0' : group + kGroupEnd;
     } else {
       lower_bound_ = std::max(query_.prefix, query_.start_after);
     }

@@ -36,8 +36,7 @@ inline std::vector<std::string> list_expected_names(const std::set<std::string>&
                                    : key.find(query.delimiter, query.prefix.size());
     names.insert(offset == std::string::npos ? key : key.substr(0, offset + 1));
   }
-  names.erase(query.start_after);
-  return {names.begin(), names.end()};
+  return {names.upper_bound(query.start_after), names.end()};
 }
 
 /// Returns the keys and common prefixes of all pages, sorted within each page only.

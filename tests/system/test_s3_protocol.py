@@ -6,6 +6,7 @@ import hashlib
 import random
 import zlib
 
+import pyarrow.fs
 import pytest
 import urllib3
 
@@ -99,6 +100,38 @@ def test_paged_listing(client, operation):
     assert list_keys(client, Delimiter="/", **options) == ["a", "b-c", "b/", "b0", "c/", "é"]
     assert list_keys(client, Delimiter="/", Prefix="b/", **options) == ["b/1", "b/2/", "b/3"]
     assert list_keys(client, StartAfter="b/2/y") == keys[5:]
+    start = {"StartAfter" if operation == "list_objects_v2" else "Marker": "b/1"}
+    assert list_keys(client, Delimiter="/", **start, **options) == ["b0", "c/", "é"]
+
+
+def test_pyarrow_deletes_keys_with_control_characters(s3_endpoint, client):
+    """Unlike boto3, it does not ask for URL-encoded keys."""
+    for key in ["d/a\rb", "d/a\r\nb", "d/a\nb", "d/a\tb", "d/Icon\r"]:
+        put_body(client, key)
+    file_system = pyarrow.fs.S3FileSystem(
+        access_key=s3_endpoint.access_key,
+        secret_key=s3_endpoint.secret_key,
+        endpoint_override=s3_endpoint.url,
+        region="us-east-1",
+    )
+    file_system.delete_dir(f"{BUCKET}/d")
+    assert list_keys(client) == []
+
+
+def test_failed_precondition_names_its_header(client):
+    put_body(client, "key")
+    copy = {"CopySource": f"{BUCKET}/key", "MetadataDirective": "REPLACE"}
+    for call, options, expected in [
+        (client.put_object, {"IfNoneMatch": "*"}, "If-None-Match"),
+        (client.put_object, {"IfMatch": '"other"'}, "If-Match"),
+        (client.delete_object, {"IfMatch": '"other"'}, "If-Match"),
+        (client.get_object, {"IfMatch": '"other"', "IfNoneMatch": '"other"'}, "If-Match"),
+        (client.get_object, {"IfUnmodifiedSince": "2000-01-01"}, "If-Unmodified-Since"),
+        (client.copy_object, {**copy, "CopySourceIfMatch": '"x"'}, "x-amz-copy-source-If-Match"),
+    ]:
+        with pytest.raises(client.exceptions.ClientError) as raised:
+            call(Bucket=BUCKET, Key="key", **options)
+        assert raised.value.response["Error"]["Condition"] == expected
 
 
 def test_batch_delete_reports_each_key(client):

@@ -111,23 +111,26 @@ void add_metadata_headers(const Request& request, const Metadata& metadata, bool
 }
 
 // The order of evaluation is that of RFC 9110, section 13.2.2.
-ReadCondition evaluate_read_condition(const http::Headers& headers, std::string_view header_prefix,
-                                      const ObjectInfo& info) {
+std::optional<UnmetCondition> find_unmet_condition(const http::Headers& headers,
+                                                   std::string_view header_prefix,
+                                                   const ObjectInfo& info) {
+  std::string last_name;
   const auto find_header = [&](std::string_view name) {
-    return headers.find(std::string(header_prefix).append(name));
+    last_name = std::string(header_prefix).append(name);
+    return headers.find(last_name);
   };
   const WallTime modified = std::chrono::floor<std::chrono::seconds>(info.last_modified);
-  if (const auto etags = find_header("if-match")) {
-    if (!contains_etag(*etags, info.etag)) return ReadCondition::failed;
-  } else if (const auto time = find_header("if-unmodified-since").and_then(http::parse_date)) {
-    if (modified > *time) return ReadCondition::failed;
+  if (const auto etags = find_header("If-Match")) {
+    if (!contains_etag(*etags, info.etag)) return UnmetCondition{last_name};
+  } else if (const auto time = find_header("If-Unmodified-Since").and_then(http::parse_date)) {
+    if (modified > *time) return UnmetCondition{last_name};
   }
-  if (const auto etags = find_header("if-none-match")) {
-    if (contains_etag(*etags, info.etag)) return ReadCondition::not_modified;
-  } else if (const auto time = find_header("if-modified-since").and_then(http::parse_date)) {
-    if (modified <= *time) return ReadCondition::not_modified;
+  if (const auto etags = find_header("If-None-Match")) {
+    if (contains_etag(*etags, info.etag)) return UnmetCondition{last_name, true};
+  } else if (const auto time = find_header("If-Modified-Since").and_then(http::parse_date)) {
+    if (modified <= *time) return UnmetCondition{last_name, true};
   }
-  return ReadCondition::satisfied;
+  return std::nullopt;
 }
 
 }  // namespace blobpool::s3

@@ -18,10 +18,15 @@ Reply<http::QueryParameters> parse_tags(const Metadata& metadata);
 void add_metadata_headers(const Request& request, const Metadata& metadata, bool is_whole_object,
                           http::Headers& headers);
 
-enum class ReadCondition : std::uint8_t { satisfied, not_modified, failed };
+struct UnmetCondition {
+  std::string header_name;
+  /// A GET answers 304 instead of 412.
+  bool is_not_modified = false;
+};
 
 /// Evaluates If-Match and its three relatives, whose names begin with `header_prefix`.
-ReadCondition evaluate_read_condition(const http::Headers& headers, std::string_view header_prefix,
-                                      const ObjectInfo& info);
+std::optional<UnmetCondition> find_unmet_condition(const http::Headers& headers,
+                                                   std::string_view header_prefix,
+                                                   const ObjectInfo& info);
 
 }  // namespace blobpool::s3

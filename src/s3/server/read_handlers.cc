@@ -8,9 +8,13 @@
 namespace blobpool::s3 {
 namespace {
 
-std::unexpected<Error> make_condition_error(const ObjectInfo& info) {
-  return make_error(ErrorCode::precondition_failed, "a condition does not hold for etag={}",
-                    info.etag);
+std::unexpected<ServiceError> make_condition_error(const UnmetCondition& condition,
+                                                   const ObjectInfo& info) {
+  ServiceError error(
+      Error{ErrorCode::precondition_failed,
+            fmt::format("{} does not hold for etag={}", condition.header_name, info.etag)});
+  error.condition = condition.header_name;
+  return std::unexpected(std::move(error));
 }
 
 // A malformed Range header is ignored, as RFC 9110 permits and Amazon S3 does.
@@ -52,9 +56,8 @@ Task<Response> get_object(RequestContext context) {
       .headers = {{"ETag", info.etag},
                   {"Last-Modified", http::format_date(info.last_modified)},
                   {"Accept-Ranges", "bytes"}}};
-  const ReadCondition condition = evaluate_read_condition(request.headers, "", info);
-  if (condition == ReadCondition::failed) co_return make_condition_error(info);
-  if (condition == ReadCondition::not_modified) {
+  if (const auto condition = find_unmet_condition(request.headers, "", info)) {
+    if (!condition->is_not_modified) co_return make_condition_error(*condition, info);
     response.status = 304;
     co_return response;
   }
@@ -107,9 +110,9 @@ Task<Reply<OpenObject>> open_copy_source(RequestContext context) {
   }
   CO_RETURN_IF_ERROR(co_await context.backend.check_bucket(name.bucket));
   CO_ASSIGN_OR_RETURN(OpenObject source, co_await context.backend.open_object(name));
-  if (evaluate_read_condition(request.headers, "x-amz-copy-source-", source.info) !=
-      ReadCondition::satisfied) {
-    co_return make_condition_error(source.info);
+  if (const auto condition =
+          find_unmet_condition(request.headers, "x-amz-copy-source-", source.info)) {
+    co_return make_condition_error(*condition, source.info);
   }
   co_return source;
 }

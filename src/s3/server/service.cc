@@ -43,7 +43,13 @@ Task<Response> Service::execute_request(Request& request, Backend& backend) {
   }
   const Handler handler =
       std::ranges::find(kHandlers, request.action, &std::pair<Action, Handler>::first)->second;
-  co_return co_await handler({request, backend, uploads_, etag_mode_});
+  Response response = co_await handler({request, backend, uploads_, etag_mode_});
+  // The backend checks the conditions of a write, If-None-Match first.
+  if (!response && response.error().status == 412 && response.error().condition.empty()) {
+    response.error().condition =
+        request.headers.find("If-None-Match") ? "If-None-Match" : "If-Match";
+  }
+  co_return response;
 }
 
 }  // namespace blobpool::s3

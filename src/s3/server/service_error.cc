@@ -57,6 +57,7 @@ std::unexpected<ServiceError> make_bucket_not_empty_error(std::string_view bucke
 http::ServerResponse make_error_response(const ServiceError& error) {
   XmlReply reply("Error", /*has_namespace=*/false);
   reply.get_root().add_text("Code", error.code).add_text("Message", error.message);
+  if (!error.condition.empty()) reply.get_root().add_text("Condition", error.condition);
   http::ServerResponse response = reply.make_response();
   response.status = error.status;
   if (error.status == 503) response.headers.add("Retry-After", "1");

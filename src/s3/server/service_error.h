@@ -18,6 +18,8 @@ struct ServiceError {
   int status;
   std::string code;
   std::string message;
+  /// With status 412, the name of the header that does not hold.
+  std::string condition;
 };
 
 template <typename T = void>

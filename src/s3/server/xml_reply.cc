@@ -1,5 +1,6 @@
 #include "s3/server/xml_reply.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 
 #include <sstream>
@@ -31,7 +32,8 @@ XmlReply::XmlReply(const char* root_name, bool has_namespace) {
 http::ServerResponse XmlReply::make_response() const {
   std::ostringstream stream;
   document_.save(stream, "", pugi::format_raw);
-  return make_xml_response(std::move(stream).str());
+  // A parser turns a literal carriage return into a line feed, which would name another key.
+  return make_xml_response(absl::StrReplaceAll(stream.view(), {{"\r", "&#xD;"}}));
 }
 
 http::ServerResponse make_xml_response(std::string xml) {
