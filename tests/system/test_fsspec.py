@@ -77,6 +77,17 @@ def test_every_write_is_refused(writer):
             getattr(file_system, method)("fixed/p/a")
 
 
+@pytest.mark.parametrize("prefix", ["", "/", "blobpool://", "blobpool:///"])
+def test_leading_slash_selects_the_same_paths(writer, prefix):
+    writer.client.insert_part("slash", "p", {"a.bin": b"1", "b.txt": b"2"})
+    file_system = BlobpoolFileSystem(writer.url)
+    assert file_system.glob(f"{prefix}slash/*/*.bin") == ["slash/p/a.bin"]
+    assert file_system.glob(f"{prefix}sla*") == ["slash"]
+    assert file_system.cat(f"{prefix}slash/p/*.txt") == {"slash/p/b.txt": b"2"}
+    assert file_system.cat(f"{prefix}slash/p/b.txt") == b"2"
+    assert file_system.find(f"{prefix}slash/p/a.bin") == ["slash/p/a.bin"]
+
+
 def test_engines_read_blobpool_urls(writer, monkeypatch):
     rows = pandas.DataFrame({"id": range(100)})
     for part in ["a", "b"]:

@@ -48,11 +48,11 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Entry] | list[str]:
         with _translate_not_found(path):
-            entries = self._list_entries(self._normalize_path(path))
+            entries = self._list_entries(self._strip_protocol(path))
         return entries if detail else [entry["name"] for entry in entries]
 
     def info(self, path: str, **kwargs: Any) -> Entry:
-        path = self._normalize_path(path)
+        path = self._strip_protocol(path)
         with _translate_not_found(path):
             entries = self._list_entries(path)
         files = (entry for entry in entries if entry["name"] == path)
@@ -109,7 +109,7 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> "BlobpoolFile":
         if mode != "rb":
             self._refuse_write(path)
-        return BlobpoolFile(self, self._normalize_path(path), **kwargs)
+        return BlobpoolFile(self, self._strip_protocol(path), **kwargs)
 
     def _refuse_write(self, path: str, *args: Any, **kwargs: Any) -> NoReturn:
         raise OSError(errno.EROFS, "write parts with Client.insert_part()", path)
@@ -117,8 +117,12 @@ class BlobpoolFileSystem(AbstractFileSystem):  # type: ignore[misc]
     # The base class's versions do nothing, or raise NotImplementedError.
     mkdir = makedirs = rmdir = rm_file = cp_file = _refuse_write
 
-    def _normalize_path(self, path: str) -> str:
-        return str(self._strip_protocol(path)).strip("/")
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        """Returns the path as listings name it, which glob() matches against."""
+        if isinstance(path, list):
+            return [cls._strip_protocol(element) for element in path]
+        return super()._strip_protocol(path).lstrip("/")
 
     def _list_entries(self, path: str) -> list[Entry]:
         if not path:
