@@ -15,12 +15,10 @@ namespace blobpool::cli {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
-constexpr std::string_view kUsagePrefix = "wrong usage: ";
-constexpr std::string_view kReportedSuffix = "; see the report";
 
-Status run_to_completion(Task<Status> task) {
+CommandStatus run_to_completion(Task<CommandStatus> task) {
   asio::io_context context(1);
-  std::future<Status> status = asio::co_spawn(context, std::move(task), asio::use_future);
+  std::future<CommandStatus> status = asio::co_spawn(context, std::move(task), asio::use_future);
   context.run();
   try {
     return status.get();
@@ -32,7 +30,7 @@ Status run_to_completion(Task<Status> task) {
 
 /// An unset shell variable must not select the live tables, all tables, or another store. CLI11
 /// would also take the argument after "--name=" for its value.
-Status check_empty_arguments(std::span<char*> arguments) {
+CommandStatus check_empty_arguments(std::span<char*> arguments) {
   bool has_options = true;
   for (std::size_t index = 1; index < arguments.size(); ++index) {
     const std::string_view argument = arguments[index];
@@ -54,12 +52,13 @@ void CommandContext::print_result(const json::value& document, std::string_view 
   write_output(stdout, is_json ? json::serialize(document) + '\n' : text);
 }
 
-std::unexpected<Error> make_usage_error(std::string_view message) {
-  return make_error(ErrorCode::invalid_argument, "{}{}", kUsagePrefix, message);
+std::unexpected<CommandError> make_usage_error(std::string message) {
+  return std::unexpected(
+      CommandError({ErrorCode::invalid_argument, std::move(message)}, FailureKind::usage));
 }
 
-std::unexpected<Error> make_reported_error(ErrorCode code, std::string_view message) {
-  return make_error(code, "{}{}", message, kReportedSuffix);
+std::unexpected<CommandError> make_reported_error(ErrorCode code, std::string message) {
+  return std::unexpected(CommandError({code, std::move(message)}, FailureKind::reported));
 }
 
 CommandLine::CommandLine()
@@ -90,11 +89,11 @@ CLI::App& CommandLine::add_group(const std::string& name, const std::string& des
 
 int CommandLine::run(int argument_count, char** arguments) {
   context_.arguments = std::span(arguments, argument_count);
-  const auto report_usage_error = [this](const Error& error) {
+  const auto report_usage_error = [this](const CommandError& error) {
     context_.is_json = std::ranges::contains(context_.arguments, std::string_view("--json"));
     return report_error(error);
   };
-  if (const Status status = check_empty_arguments(context_.arguments); !status)
+  if (const CommandStatus status = check_empty_arguments(context_.arguments); !status)
     return report_usage_error(status.error());
   try {
     root_.parse(argument_count, arguments);
@@ -111,19 +110,21 @@ int CommandLine::run(int argument_count, char** arguments) {
     write_output(stderr, command->help());
     return kUsageExitStatus;
   }
-  const Status status = run_to_completion(function->second(context_));
+  const CommandStatus status = run_to_completion(function->second(context_));
   return status ? 0 : report_error(status.error());
 }
 
-int CommandLine::report_error(const Error& error) const {
-  const bool is_usage_error = error.message.starts_with(kUsagePrefix);
-  write_output(stderr,
-               fmt::format("blobpool: {}\n", is_usage_error ? error.message : format_as(error)));
-  if (context_.is_json && !error.message.ends_with(kReportedSuffix)) {
-    context_.print_result(api::encode_error(error), "");
+int CommandLine::report_error(const CommandError& error) const {
+  const auto& [cause, kind] = error;
+  std::string text =
+      kind == FailureKind::usage ? "wrong usage: " + cause.message : format_as(cause);
+  if (kind == FailureKind::reported) text += "; see the report";
+  write_output(stderr, fmt::format("blobpool: {}\n", text));
+  if (context_.is_json && kind != FailureKind::reported) {
+    context_.print_result(api::encode_error(cause), "");
   }
-  if (is_usage_error) return kUsageExitStatus;
-  return error.is_transient() ? EX_TEMPFAIL : 1;
+  if (kind == FailureKind::usage) return kUsageExitStatus;
+  return cause.is_transient() ? EX_TEMPFAIL : 1;
 }
 
 }  // namespace blobpool::cli

@@ -21,15 +21,30 @@ struct CommandContext {
   void print_result(const json::value& document, std::string_view text) const;
 };
 
+enum class FailureKind : std::uint8_t {
+  operation,
+  usage,     ///< The arguments are wrong; the exit status is 2.
+  reported,  ///< The printed result is the failure, so --json prints nothing more.
+};
+
+struct CommandError {
+  /// Implicit, so that RETURN_IF_ERROR propagates a Result into a CommandStatus.
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  CommandError(Error error, FailureKind failure_kind = FailureKind::operation)
+      : cause(std::move(error)), kind(failure_kind) {}
+
+  Error cause;
+  FailureKind kind;
+};
+
+using CommandStatus = std::expected<void, CommandError>;
+
+std::unexpected<CommandError> make_usage_error(std::string message);
+std::unexpected<CommandError> make_reported_error(ErrorCode code, std::string message);
+
 /// Runs on the main thread's event loop, which it may block. A command keeps the targets of its
 /// options in a shared_ptr that the function captures.
-using CommandFunction = std::function<Task<Status>(const CommandContext&)>;
-
-/// Returned by a command whose arguments are wrong; the exit status is 2.
-std::unexpected<Error> make_usage_error(std::string_view message);
-
-/// Returned by a command whose printed result is a failure, so that --json prints nothing more.
-std::unexpected<Error> make_reported_error(ErrorCode code, std::string_view message);
+using CommandFunction = std::function<Task<CommandStatus>(const CommandContext&)>;
 
 /// Parses the arguments, runs one command, and maps its result to output and an exit status.
 class CommandLine {
@@ -50,7 +65,7 @@ class CommandLine {
   int run(int argument_count, char** arguments);
 
  private:
-  [[nodiscard]] int report_error(const Error& error) const;
+  [[nodiscard]] int report_error(const CommandError& error) const;
 
   CLI::App root_;
   CommandContext context_;

@@ -149,7 +149,8 @@ CLI::App& add_client_command(CommandLine& command_line, CLI::App& parent, const 
   };
   CLI::App& command = command_line.add_command(
       parent, name, description,
-      [options, function = std::move(function)](const CommandContext& context) -> Task<Status> {
+      [options,
+       function = std::move(function)](const CommandContext& context) -> Task<CommandStatus> {
         IoThreads threads(1, "client");
         const Result<api::Client> client = api::Client::create(threads, *options);
         if (!client) co_return make_usage_error(client.error().message);

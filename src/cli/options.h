@@ -39,7 +39,8 @@ void add_client_options(CLI::App& command, api::ClientOptions& options);
 /// Returns "" if the variable is not set.
 std::string get_environment_variable(const char* name);
 
-using ClientFunction = std::function<Task<Status>(const CommandContext&, const api::Client&)>;
+using ClientFunction =
+    std::function<Task<CommandStatus>(const CommandContext&, const api::Client&)>;
 
 /// Adds a command that talks to one member, with the options of add_client_options().
 CLI::App& add_client_command(CommandLine& command_line, CLI::App& parent, const std::string& name,

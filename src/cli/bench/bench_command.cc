@@ -68,7 +68,7 @@ Task<bench::Report> run_with_progress(Runtime& runtime, bench::Benchmark& benchm
   co_return report.get_value();
 }
 
-Task<Status> run_bench(const CommandContext& context, const BenchArguments& arguments) {
+Task<CommandStatus> run_bench(const CommandContext& context, const BenchArguments& arguments) {
   const bench::BenchmarkOptions options = make_benchmark_options(arguments);
   IoThreads threads(arguments.thread_count, "bench-io");
   asio::thread_pool workers(arguments.thread_count);

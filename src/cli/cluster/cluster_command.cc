@@ -50,7 +50,7 @@ std::string format_summary(const LocalCluster& cluster, const ClusterOptions& op
       options.has_gateways ? "The AWS credentials in that file are the gateways' key too.\n" : "");
 }
 
-Task<Status> run_cluster(const CommandContext& context, ClusterOptions options) {
+Task<CommandStatus> run_cluster(const CommandContext& context, ClusterOptions options) {
   fs::create_directories(options.directory);
   const fs::path lock_path = options.directory / "cluster.lock";
   fmt::output_file(lock_path.string()).close();

@@ -33,7 +33,7 @@ StoreOptions resolve_target(const BackupArguments& arguments) {
   return target;
 }
 
-Task<Status> run_backup(const CommandContext& context, BackupArguments arguments) {
+Task<CommandStatus> run_backup(const CommandContext& context, BackupArguments arguments) {
   auto bar = std::make_unique<ProgressBar>("backup");
   CO_ASSIGN_OR_RETURN(
       const BackupReport report,

@@ -18,7 +18,7 @@ void print_check(const StoreCheck& check) {
                            escape_name(check.message)));
 }
 
-Task<Status> run_store_checks(const CommandContext& context, StoreOptions store) {
+Task<CommandStatus> run_store_checks(const CommandContext& context, StoreOptions store) {
   StopSignals signals(co_await asio::this_coro::executor);
   const std::stop_source stop_source;
   const StoreCheckOptions options{context.is_json ? nullptr : print_check, stop_source.get_token()};

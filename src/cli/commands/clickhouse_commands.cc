@@ -8,7 +8,7 @@
 namespace blobpool::cli {
 namespace {
 
-Task<Status> print_configuration(const CommandContext& context, const api::Client& client) {
+Task<CommandStatus> print_configuration(const CommandContext& context, const api::Client& client) {
   const api::Request request{.segments = {"v1", "clickhouse", "config"}};
   CO_ASSIGN_OR_RETURN(const auto document,
                       co_await client.fetch_document<api::ClickHouseConfigDocument>(request));
@@ -16,7 +16,7 @@ Task<Status> print_configuration(const CommandContext& context, const api::Clien
   co_return Status();
 }
 
-Task<Status> print_agent_status(const CommandContext& context, const api::Client& client) {
+Task<CommandStatus> print_agent_status(const CommandContext& context, const api::Client& client) {
   const api::Request request{.segments = {"v1", "clickhouse", "status"}};
   CO_ASSIGN_OR_RETURN(const auto status,
                       co_await client.fetch_document<api::ClickHouseStatusDocument>(request));

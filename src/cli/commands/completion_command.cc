@@ -56,7 +56,7 @@ void add_completion_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<CompletionArguments>();
   CLI::App& command = command_line.add_command(
       "completion", "Print a shell's completion script",
-      [arguments, &command_line](const CommandContext& context) -> Task<Status> {
+      [arguments, &command_line](const CommandContext& context) -> Task<CommandStatus> {
         const std::string text = arguments->words.empty()
                                      ? get_scripts().at(arguments->shell)
                                      : list_candidates(command_line.get_root(), arguments->words);

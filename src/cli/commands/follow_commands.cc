@@ -12,8 +12,8 @@ namespace {
 // Outlasts the lease of a dead old writer.
 constexpr Duration kPromotionRetryTimeout = 5min;
 
-Task<Status> send_follow_request(const CommandContext& context, const api::Client& client,
-                                 std::string method, api::FollowListDocument rules) {
+Task<CommandStatus> send_follow_request(const CommandContext& context, const api::Client& client,
+                                        std::string method, api::FollowListDocument rules) {
   api::Request request{.method = method, .segments = {"v1", "follows"}};
   if (method != "GET") request.make_body = api::make_json_body(json::value_from(rules));
   CO_ASSIGN_OR_RETURN(const auto list,
@@ -24,8 +24,8 @@ Task<Status> send_follow_request(const CommandContext& context, const api::Clien
   co_return Status();
 }
 
-Task<Status> promote_member(const CommandContext& context, const api::Client& client,
-                            api::PromotionRequestDocument arguments) {
+Task<CommandStatus> promote_member(const CommandContext& context, const api::Client& client,
+                                   api::PromotionRequestDocument arguments) {
   const api::Request request{.method = "POST",
                              .segments = {"v1", "promotions"},
                              .make_body = api::make_json_body(json::value_from(arguments))};

@@ -14,7 +14,7 @@ struct InitArguments {
   Duration timeout = 30s;
 };
 
-Task<Status> create_pool(const CommandContext& context, InitArguments arguments) {
+Task<CommandStatus> create_pool(const CommandContext& context, InitArguments arguments) {
   CO_ASSIGN_OR_RETURN(const PoolDescription pool,
                       initialize_pool(arguments.store, arguments.settings, arguments.timeout));
   for (const std::string& warning : pool.warnings) {

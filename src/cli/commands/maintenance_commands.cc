@@ -80,7 +80,7 @@ class MaintenanceCommands {
         server::get_maintenance_operations(), full_name, &MaintenanceOperation::command);
     const auto run = [&parent, name, &operation, format, needs_confirmation,
                       arguments = arguments_](const CommandContext& context,
-                                              const api::Client& client) -> Task<Status> {
+                                              const api::Client& client) -> Task<CommandStatus> {
       const auto run_operation = [&](const SharedArguments& values) {
         return uses_bucket(*parent.get_subcommand(name), values.store)
                    ? run_on_bucket(operation, values)

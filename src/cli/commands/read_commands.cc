@@ -33,8 +33,8 @@ struct ReadArguments {
 
 using Rows = std::vector<std::vector<std::string>>;
 
-Task<Status> list_entries(const CommandContext& context, const api::Client& client,
-                          ReadArguments arguments) {
+Task<CommandStatus> list_entries(const CommandContext& context, const api::Client& client,
+                                 ReadArguments arguments) {
   const api::FileRequest& target = arguments.file;
   if (target.table.empty()) {
     CO_ASSIGN_OR_RETURN(const auto list,
@@ -65,8 +65,8 @@ Task<Status> list_entries(const CommandContext& context, const api::Client& clie
   co_return Status();
 }
 
-Task<Status> print_file(const CommandContext& /*context*/, const api::Client& client,
-                        ReadArguments arguments) {
+Task<CommandStatus> print_file(const CommandContext& /*context*/, const api::Client& client,
+                               ReadArguments arguments) {
   api::FileRequest& request = arguments.file;
   CO_ASSIGN_OR_RETURN(const api::PartDetailDocument part, co_await client.get_part(request));
   const auto file = std::ranges::find(part.files, request.path, &api::FileDocument::path);
@@ -128,8 +128,8 @@ Task<Status> export_files(const api::Client& client, api::FileRequest request,
       });
 }
 
-Task<Status> export_part(const CommandContext& context, const api::Client& client,
-                         ReadArguments arguments) {
+Task<CommandStatus> export_part(const CommandContext& context, const api::Client& client,
+                                ReadArguments arguments) {
   const api::FileRequest& request = arguments.file;
   const fs::path directory = (fs::absolute(arguments.directory) / "").parent_path();
   const bool is_existing = fs::exists(directory);
@@ -164,7 +164,8 @@ Task<Status> export_part(const CommandContext& context, const api::Client& clien
   co_return Status();
 }
 
-using ReadFunction = Task<Status> (*)(const CommandContext&, const api::Client&, ReadArguments);
+using ReadFunction = Task<CommandStatus> (*)(const CommandContext&, const api::Client&,
+                                             ReadArguments);
 
 std::pair<CLI::App&, ReadArguments&> add_read_command(CommandLine& command_line,
                                                       const std::string& name,

@@ -81,7 +81,7 @@ Task<Status> run_daemon(const CommandContext& context, const ServeArguments& arg
   co_return result;
 }
 
-Task<Status> serve_member(const CommandContext& context, ServeArguments& arguments) {
+Task<CommandStatus> serve_member(const CommandContext& context, ServeArguments& arguments) {
   Result<server::DaemonOptions> options = resolve_options(arguments);
   if (!options) co_return make_usage_error(options.error().message);
   if (arguments.command->count("--check") > 0) {
@@ -101,7 +101,7 @@ void add_serve_command(CommandLine& command_line) {
       [arguments](const CommandContext& context) { return serve_member(context, *arguments); });
   add_serve_options(command, *arguments);
 
-  const auto run_watchdog = [](const CommandContext& /*context*/) -> Task<Status> {
+  const auto run_watchdog = [](const CommandContext& /*context*/) -> Task<CommandStatus> {
     fuse::run_reader_watchdog();
     co_return Status();
   };

@@ -27,7 +27,7 @@ Task<Result<api::SnapshotListDocument>> fetch_snapshots(const api::Client& clien
   return client.fetch_document<api::SnapshotListDocument>({.segments = {"v1", "snapshots"}});
 }
 
-Task<Status> list_snapshots(const CommandContext& context, const api::Client& client) {
+Task<CommandStatus> list_snapshots(const CommandContext& context, const api::Client& client) {
   CO_ASSIGN_OR_RETURN(const auto list, co_await fetch_snapshots(client));
   Rows rows = {{"SNAPSHOT", "TABLES", "PARTS", "SIZE"}};
   for (const api::SnapshotDocument& snapshot : list.snapshots) {
@@ -38,8 +38,8 @@ Task<Status> list_snapshots(const CommandContext& context, const api::Client& cl
   co_return Status();
 }
 
-Task<Status> create_snapshot(const CommandContext& context, const api::Client& client,
-                             SnapshotArguments arguments) {
+Task<CommandStatus> create_snapshot(const CommandContext& context, const api::Client& client,
+                                    SnapshotArguments arguments) {
   CO_ASSIGN_OR_RETURN(const api::WriteResult result,
                       co_await client.send_write({.method = "PUT",
                                                   .segments = {"v1", "snapshots", arguments.name},
@@ -69,8 +69,8 @@ std::string format_restore(const api::RestoreDocument& restore) {
   return text;
 }
 
-Task<Status> restore_snapshot(const CommandContext& context, const api::Client& client,
-                              SnapshotArguments arguments) {
+Task<CommandStatus> restore_snapshot(const CommandContext& context, const api::Client& client,
+                                     SnapshotArguments arguments) {
   const auto send_request = [&](bool is_dry_run) {
     api::Request request{
         .method = "POST",
@@ -93,8 +93,8 @@ Task<Status> restore_snapshot(const CommandContext& context, const api::Client& 
   co_return Status();
 }
 
-Task<Status> delete_snapshot(const CommandContext& context, const api::Client& client,
-                             SnapshotArguments arguments) {
+Task<CommandStatus> delete_snapshot(const CommandContext& context, const api::Client& client,
+                                    SnapshotArguments arguments) {
   CO_ASSIGN_OR_RETURN(const auto list, co_await fetch_snapshots(client));
   const auto snapshot =
       std::ranges::find(list.snapshots, arguments.name, &api::SnapshotDocument::name);

@@ -96,7 +96,7 @@ Task<Result<Document>> fetch_document(IoThreads& threads, api::ClientOptions opt
   co_return co_await client.fetch_document<Document>({.segments = {"v1", name}});
 }
 
-Task<Status> print_status(const CommandContext& context, StatusArguments arguments) {
+Task<CommandStatus> print_status(const CommandContext& context, StatusArguments arguments) {
   IoThreads threads(1, "client");
   const auto fetch_status = [&](const std::string& url, Duration timeout) {
     api::ClientOptions options = arguments.client;

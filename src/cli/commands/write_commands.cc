@@ -24,8 +24,8 @@ void add_idempotency_key_option(CLI::App& command, std::string& key) {
       ->type_name("KEY");
 }
 
-Task<Status> insert_part(const CommandContext& context, const api::Client& client,
-                         InsertArguments arguments) {
+Task<CommandStatus> insert_part(const CommandContext& context, const api::Client& client,
+                                InsertArguments arguments) {
   api::InsertRequest& request = arguments.request;
   CO_ASSIGN_OR_RETURN(const auto files, list_local_files(arguments.directory));
   if (files.empty() && request.base_part.empty()) {
@@ -105,8 +105,9 @@ struct TransactionArguments {
   std::string idempotency_key;
 };
 
-Task<Status> commit_transaction(const CommandContext& context, const api::Client& client,
-                                TransactionArguments arguments, std::string past_tense_verb) {
+Task<CommandStatus> commit_transaction(const CommandContext& context, const api::Client& client,
+                                       TransactionArguments arguments,
+                                       std::string past_tense_verb) {
   // `rename` stays in its table unless --to-table is given.
   if (const auto target = arguments.fields.find("to_table");
       target != arguments.fields.end() && target->second.empty()) {
@@ -147,8 +148,8 @@ struct DropArguments {
   Confirmation confirmation;
 };
 
-Task<Status> drop_parts(const CommandContext& context, const api::Client& client,
-                        DropArguments arguments) {
+Task<CommandStatus> drop_parts(const CommandContext& context, const api::Client& client,
+                               DropArguments arguments) {
   CO_ASSIGN_OR_RETURN(
       const DropPlan plan,
       co_await confirm_drops(client, arguments.table, arguments.parts, arguments.confirmation));
