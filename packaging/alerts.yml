@@ -17,6 +17,34 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests. See mount_error in /v1/status."
 
+      - alert: BlobpoolMountDown
+        expr: blobpool_mount_up == 0 and ignoring (state) blobpool_member_state{state="live"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is live, but its directory is not mounted."
+
+      - alert: BlobpoolMountCommitLag
+        expr: blobpool_mount_commit_lag_seconds > 30
+        labels: {severity: page}
+        annotations:
+          summary: "A change on the mount of {{ $labels.instance }} has waited {{ $value }} s for its commit."
+
+      # Such as a ClickHouse that is down or cannot write, blocked calls, or a full state disk.
+      - alert: BlobpoolStatementsFail
+        expr: blobpool_problems{kind=~"(clickhouse|mount|state_disk)_.*", severity="critical"} > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}. `blobpool status` shows the cause."
+
+      - alert: BlobpoolHostDegraded
+        expr: blobpool_problems{kind=~"(clickhouse|mount|state_disk)_.*", severity="warning"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.kind }}. `blobpool status` shows the cause."
+
       - alert: BlobpoolLeaseLapsed
         expr: increase(blobpool_lease_lapses_total[15m]) > 0
         labels: {severity: warning}

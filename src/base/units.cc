@@ -25,7 +25,7 @@ std::string format_count(std::uint64_t count, std::string_view noun) {
 }
 
 std::string format_duration(Duration duration) {
-  return absl::FormatDuration(absl::FromChrono(duration));
+  return duration == 0s ? "0s" : absl::FormatDuration(absl::FromChrono(duration));
 }
 
 }  // namespace blobpool

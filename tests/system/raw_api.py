@@ -41,6 +41,11 @@ def send_request(member, method, target, body=None, headers=None):
         connection.close()
 
 
+def list_problem_kinds(member):
+    problems = send_request(member, "GET", "/v1/status").document["problems"]
+    return [problem["kind"] for problem in problems]
+
+
 def begin_upload(member, target, body):
     """Sends half of `body` once the member is reading it. Returns the connection and the rest."""
     connection = open_connection(member)

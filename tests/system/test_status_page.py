@@ -1,5 +1,7 @@
 """The status page, and other pages' requests to a member, in Chromium."""
 
+import json
+
 import pytest
 
 from browser import Browser
@@ -90,6 +92,8 @@ def test_first_screen_names_dead_and_lagging_members(start_cluster, browser):
         )
         assert browser.evaluate_script("document.documentElement.scrollWidth") <= 390
         assert browser.evaluate_script("document.querySelector('#health').offsetTop") < 200
+        assert browser.evaluate_script("document.querySelector('#pool').offsetTop") < 600
+        browser.wait_for_text("#members", "degraded")
 
 
 def test_page_shows_an_outage_and_the_age_of_its_data(cluster, member, browser):
@@ -119,6 +123,44 @@ def test_page_agrees_with_du_and_shows_conflicts_and_failed_rounds(cluster, brow
         cluster.store.make_s3_client().delete_object(Bucket=BUCKET, Key=key)
     cluster.run_cli("gc", "--full", "--server", writer.url, check=False)
     browser.wait_for_text("#health", "the collector's last round failed")
+
+
+def test_refreshes_keep_the_focus_and_show_a_failed_measurement(cluster, member, browser):
+    browser.open_page(member.url)
+    browser.wait_for_text("#usage", "measured just now")
+    text = browser.evaluate_script(
+        "document.querySelector('#members a').focus(); document.querySelector('#members').innerText"
+    )
+    browser.wait_for_value(f"document.querySelector('#members').innerText != {json.dumps(text)}")
+    assert browser.evaluate_script("document.activeElement.tagName") == "A"
+
+    with cluster.emulator.refuse_connections():
+        browser.evaluate_script("measure.focus(); measure.click()")
+        browser.wait_for_text("#usage-error", "The measurement failed: ")
+    assert browser.evaluate_script("document.activeElement.id") == "measure"
+
+
+def test_page_stays_healthy_after_its_tab_was_hidden(member, browser):
+    browser.open_page(member.url)
+    browser.wait_for_text("#health", "The pool is healthy")
+    severities = browser.evaluate_script("""(async () => {
+        const severities = new Set();
+        const observe = async (isHidden) => {
+            Object.defineProperty(document, "hidden", {value: isHidden, configurable: true});
+            document.dispatchEvent(new Event("visibilitychange"));
+            for (let index = 0; index < 100; ++index) {
+                await new Promise((resolve) => setTimeout(resolve, 10));
+                severities.add(document.querySelector("#health").dataset.severity);
+            }
+        };
+        await observe(true);
+        const getTime = Date.now;
+        Date.now = () => getTime() + 600_000;
+        await observe(true);
+        await observe(false);
+        return [...severities];
+    })()""")
+    assert severities == ["healthy"]
 
 
 def test_page_asks_for_a_token(cluster, browser):

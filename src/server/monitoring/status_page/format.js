@@ -2,6 +2,7 @@
 
 export const formatNumber = (value) =>
   value.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 2 : 0 });
+export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatRate = (value) => `${formatNumber(+value.toFixed(1))}/s`;
 
 export function formatSeconds(value) {
@@ -11,6 +12,8 @@ export function formatSeconds(value) {
 }
 
 export const formatAge = (timeMs) => formatSeconds(Math.round((Date.now() - timeMs) / 1000));
+export const formatTimeAgo = (seconds) =>
+  seconds < 1 ? "just now" : `${formatSeconds(Math.round(seconds))} ago`;
 
 export function formatBytes(value) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];

@@ -1,7 +1,7 @@
 // Polls the member's read-only routes, and shows their replies with their age.
 
 import { createElement } from "./chart.js";
-import { formatAge, formatBytes, formatNumber, formatSeconds } from "./format.js";
+import { formatAge, formatBytes, formatNumber, formatSeconds, formatTimeAgo } from "./format.js";
 import { addSamples, getLastSampleTime } from "./plots.js";
 import { getElement, setChildren, showCollector, showMembers, showSources } from "./tables.js";
 
@@ -9,8 +9,8 @@ import { getElement, setChildren, showCollector, showMembers, showSources } from
 const STATUS_POLL_INTERVAL_MS = 400;
 const HEALTH_POLL_INTERVAL_MS = 1500;
 const HISTORY_POLL_INTERVAL_MS = 2000;
-const MAX_STATUS_AGE_MS = 3000;
-const MAX_HEALTH_AGE_MS = 6000;
+const MAX_STATUS_DELAY_MS = 2500;
+const MAX_HEALTH_DELAY_MS = 4500;
 const REQUEST_TIMEOUT_MS = 15000;
 const SHOWN_PROBLEM_COUNT = 8;
 // A measurement reads every manifest, so in a larger pool it waits for a click.
@@ -22,6 +22,7 @@ class Resource {
   document = null;
   error = null;
   receivedAt = Date.now();
+  requestedAt = Date.now();
   isLoading = false;
 
   constructor(getPath, { hasTimeout = true, onReply = () => {} } = {}) {
@@ -30,25 +31,30 @@ class Resource {
 
   async refresh() {
     const token = sessionStorage.getItem("token");
-    this.isLoading = true;
+    Object.assign(this, { isLoading: true, requestedAt: Date.now() });
     try {
       const response = await fetch(this.getPath(), {
         headers: token ? { Authorization: `Bearer ${token}` } : {},
         signal: this.hasTimeout ? AbortSignal.timeout(REQUEST_TIMEOUT_MS) : null,
       });
       const body = await response.json();
-      this.error = response.ok ? (body.pool_error ?? null) : { code: body.error.code };
+      this.error = response.ok ? (body.pool_error ?? null) : body.error;
       if (!this.error) Object.assign(this, { document: body, receivedAt: Date.now() });
     } catch {
-      this.error = { code: "unreachable" };
+      this.error = { code: "unreachable", message: "the member does not answer" };
     }
     this.isLoading = false;
     if (!this.error) this.onReply(this.document);
     renderPage();
   }
 
-  isStale(maxAgeMs) {
-    return this.error !== null || Date.now() - this.receivedAt > maxAgeMs;
+  /** Only a failed or overdue request counts, because a hidden tab makes none. */
+  isStale(maxDelayMs) {
+    return this.error !== null || (this.isLoading && Date.now() - this.requestedAt > maxDelayMs);
+  }
+
+  getAgeSeconds() {
+    return (Date.now() - this.receivedAt) / 1000;
   }
 }
 
@@ -63,23 +69,27 @@ let tokenError = "";
 function refreshUsageIfSmall({ members, collector }) {
   const counts = members.map((member) => member.status?.part_count ?? member.retained_part_count);
   const isSmall = Math.max(collector.indexed_blob_count, ...counts) <= MAX_AUTOMATIC_USAGE_PART_COUNT;
-  const isDue = !usage.document || usage.isStale(USAGE_POLL_INTERVAL_MS);
+  const isDue = !(usage.document || usage.error) || Date.now() - usage.requestedAt > USAGE_POLL_INTERVAL_MS;
   if (isSmall && isDue && !usage.isLoading) usage.refresh();
 }
 
 function listProblems() {
   const makeCritical = (message) => ({ severity: "critical", message });
-  if (status.isStale(MAX_STATUS_AGE_MS)) {
+  if (status.isStale(MAX_STATUS_DELAY_MS)) {
     const age = status.document ? `; this page is ${formatAge(status.receivedAt)} old` : "";
     return [makeCritical(`${status.document?.member ?? "the member"} does not answer${age}`)];
   }
   const { member, state, problems } = status.document;
-  if (health.isStale(MAX_HEALTH_AGE_MS)) {
+  if (health.isStale(MAX_HEALTH_DELAY_MS)) {
     const age = formatAge(health.receivedAt);
-    return [...problems, makeCritical(`the pool's state has been unavailable for ${age}`)];
+    const cause = health.error?.message ?? "the request is pending";
+    return [...problems, makeCritical(`the pool's state has been unavailable for ${age}: ${cause}`)];
   }
   // The status has this process's own problems sooner.
-  const isOther = (problem) => problem.member !== member || state === "standby";
+  const ownStatus = health.document?.members.find(({ name }) => name === member)?.status;
+  const ownProblems = [...problems, ...(state === "standby" ? [] : (ownStatus?.problems ?? []))];
+  const isOther = (problem) =>
+    problem.member !== member || !ownProblems.some(({ kind }) => kind === problem.kind);
   return [...problems, ...(health.document?.problems.filter(isOther) ?? [])];
 }
 
@@ -119,7 +129,7 @@ function showStatus(member) {
   setChildren("member", [member.member]);
   const hasOutage = member.state === "live" && ["unavailable", "stalled"].includes(member.store.state);
   const ownState = hasOutage ? "storage outage" : member.state;
-  const state = status.isStale(MAX_STATUS_AGE_MS) ? "unreachable" : ownState;
+  const state = status.isStale(MAX_STATUS_DELAY_MS) ? "unreachable" : ownState;
   getElement("state").textContent = getElement("state").dataset.state = state;
   setChildren("details", [
     `epoch ${member.epoch} · generation ${member.generation} · version ${member.version}`,
@@ -142,22 +152,23 @@ function formatUsage(pool) {
     `${formatBytes(pool.physical_bytes)} stored`,
     `${formatBytes(pool.reclaimable_bytes)} reclaimable`,
     ...(pool.retained_bytes > 0 ? [`${formatBytes(pool.retained_bytes)} only in stopped members`] : []),
-    `measured ${formatAge(usage.receivedAt)} ago`,
+    `measured ${formatTimeAgo(usage.getAgeSeconds())}`,
   ].join(" · ");
 }
 
 function showPool() {
-  const isStale = health.isStale(MAX_HEALTH_AGE_MS);
+  const isStale = health.isStale(MAX_HEALTH_DELAY_MS);
   getElement("pool").classList.toggle("stale", isStale);
-  const age = health.document ? `as of ${formatAge(health.receivedAt)} ago` : "unknown";
+  const age = health.document ? `as of ${formatTimeAgo(health.getAgeSeconds())}` : "unknown";
   for (const id of ["members-age", "collector-age"]) setChildren(id, isStale ? [age] : []);
   if (health.document) {
     showMembers(health.document.members);
     showCollector(health.document.collector);
   }
-  const fallback = usage.error ? "The pool's size could not be measured" : "The pool is not measured yet";
-  setChildren("usage", [usage.document ? formatUsage(usage.document) : fallback]);
-  getElement("measure").disabled = usage.isLoading;
+  setChildren("usage", [usage.document ? formatUsage(usage.document) : "The pool is not measured yet"]);
+  setChildren("usage-error", usage.error ? [`The measurement failed: ${usage.error.message}`] : []);
+  // A disabled button would lose the focus.
+  getElement("measure").ariaDisabled = usage.isLoading;
 }
 
 function renderPage() {
@@ -170,11 +181,15 @@ function renderPage() {
   getElement("health").hidden = needsToken || !(status.document || status.error);
   const main = document.querySelector("main");
   main.hidden = needsToken || !status.document;
-  main.classList.toggle("stale", status.isStale(MAX_STATUS_AGE_MS));
+  main.classList.toggle("stale", status.isStale(MAX_STATUS_DELAY_MS));
   if (!getElement("health").hidden) showHealth();
   if (main.hidden) return;
   showStatus(status.document);
   showPool();
+}
+
+function refreshResources() {
+  for (const resource of [status, health, history]) resource.refresh();
 }
 
 /** A hidden tab makes no requests. */
@@ -191,13 +206,14 @@ getElement("login").onsubmit = (event) => {
   const code = token.match(/[^ -~]/u)?.[0].codePointAt(0).toString(16).toUpperCase();
   tokenError = code ? `The token is not valid: it has the character U+${code.padStart(4, "0")}.` : "";
   if (!code) sessionStorage.setItem("token", token);
-  for (const resource of [status, health, history]) resource.refresh();
+  refreshResources();
 };
 getElement("sign-out").onclick = () => {
   sessionStorage.removeItem("token");
   location.reload();
 };
-getElement("measure").onclick = () => usage.refresh();
+getElement("measure").onclick = () => usage.isLoading || usage.refresh();
+document.onvisibilitychange = () => document.hidden || refreshResources();
 
 pollForever(status, STATUS_POLL_INTERVAL_MS);
 pollForever(health, HEALTH_POLL_INTERVAL_MS);

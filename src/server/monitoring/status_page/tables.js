@@ -1,17 +1,26 @@
 // The tables of members, collector rounds and followed members.
 
 import { createElement, formatTime } from "./chart.js";
-import { formatBytes, formatNumber, formatSeconds } from "./format.js";
+import { formatBytes, formatCount, formatSeconds, formatTimeAgo } from "./format.js";
 
 const SHOWN_ROUND_COUNT = 8;
 
 export const getElement = (id) => document.getElementById(id);
 
-/** Leaves equal content alone, which keeps the user's selection and focus. */
+/** Replaces only the nodes that differ, which keeps the user's selection and focus. */
+function updateChildren(element, updated) {
+  const children = [...updated.childNodes];
+  for (const [index, child] of children.entries()) {
+    const current = element.childNodes[index];
+    if (!current) element.append(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) updateChildren(current, child);
+    else current.replaceWith(child);
+  }
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+}
+
 export function setChildren(id, children) {
-  const updated = getElement(id).cloneNode();
-  updated.append(...children);
-  if (!updated.isEqualNode(getElement(id))) getElement(id).replaceChildren(...updated.childNodes);
+  updateChildren(getElement(id), createElement("div", {}, ...children));
 }
 
 function showTable(id, header, rows) {
@@ -21,10 +30,10 @@ function showTable(id, header, rows) {
   setChildren(id, [createRow("th", header), ...rows.map((row) => createRow("td", row))]);
 }
 
-function getMemberState(member) {
-  if (member.is_dead) return "dead";
-  if (member.stopped_seconds !== null) return "stopped";
-  return member.error ? "unreachable" : (member.status ?? member).state;
+function createBadge({ condition, severity }) {
+  const names = { critical: "unhealthy", warning: "degraded" };
+  const state = (condition === "live" && names[severity]) || condition;
+  return createElement("span", { class: "badge", "data-state": state }, state);
 }
 
 function formatLag(status) {
@@ -36,20 +45,19 @@ function formatLag(status) {
 export function showMembers(members) {
   const createName = ({ name, address }) =>
     /^https?:\/\//.test(address) ? createElement("a", { href: address }, name) : name;
-  const createBadge = (state) => createElement("span", { class: "badge", "data-state": state }, state);
   showTable(
     "members",
     ["Member", "State", "Lag", "Parts", "Lease"],
     members.map((member) => [
       createName(member),
-      createBadge(getMemberState(member)),
+      createBadge(member),
       formatLag(member.status),
       member.retained_part_count > 0
         ? `alone retains ${formatBytes(member.retained_logical_bytes)}`
         : (member.status?.part_count.toLocaleString("en-US") ?? ""),
       member.stopped_seconds === null
         ? formatSeconds(member.lease_remaining_seconds)
-        : `ended ${formatSeconds(Math.round(member.stopped_seconds))} ago`,
+        : `ended ${formatTimeAgo(member.stopped_seconds)}`,
     ]),
   );
 }
@@ -73,7 +81,7 @@ export function showCollector(collector) {
     collector.leader ? `leader ${collector.leader}` : "no leader",
     `generation ${collector.generation}`,
     progress.phase,
-    `${formatNumber(collector.backlog_key_count)} keys to delete`,
+    `${formatCount(collector.backlog_key_count, "key")} to delete`,
     ...(laggingMembers.length > 0 ? [`waiting for ${laggingMembers.join(", ")}`] : []),
   ];
   setChildren("collector", [facts.join(" · ")]);
@@ -92,7 +100,7 @@ export function showCollector(collector) {
         `${round.generation}${round.is_full ? " (full)" : ""}${round.error ? " (failed)" : ""}`,
         formatTime(round.started_at),
         formatSeconds(round.duration_seconds),
-        `${formatNumber(round.deleted_blob_count)} blobs, ${formatBytes(round.deleted_bytes)}`,
+        `${formatCount(round.deleted_blob_count, "blob")}, ${formatBytes(round.deleted_bytes)}`,
       ]),
   );
 }

@@ -1,0 +1,75 @@
+"""Every view of the pool's health shows the same problems, with their causes."""
+
+import pytest
+
+from harness import wait_until
+from raw_api import list_problem_kinds, send_request
+
+
+def wait_for_problem(observer, kind):
+    """Returns the problem, and the entry of its member."""
+
+    def find_problem():
+        health = observer.client.request_json("GET", "/v1/health")
+        entries = {entry["name"]: entry for entry in health["members"]}
+        matches = (problem for problem in health["problems"] if problem["kind"] == kind)
+        return next(((problem, entries[problem["member"]]) for problem in matches), None)
+
+    return wait_until(find_problem, f"{observer} reports {kind}", interval=0.2)
+
+
+def wait_until_healthy(observer):
+    wait_until(
+        lambda: observer.client.request_json("GET", "/v1/health")["is_healthy"],
+        "the pool is healthy",
+        interval=0.2,
+    )
+
+
+def test_standby_shows_the_problems_of_other_members(cluster, member):
+    standby = cluster.start_member("writer", state="standby")
+    wait_until_healthy(standby)
+    cluster.start_member("reader", follow=["misspelled"])
+    _, entry = wait_for_problem(standby, "source_unknown")
+    assert (entry["name"], entry["condition"], entry["severity"]) == ("reader", "live", "warning")
+
+
+def test_member_that_has_lost_the_bucket_is_not_dead(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    observer, isolated = cluster.start_member("observer"), cluster.start_member("isolated")
+    with cluster.emulator.inject_fault("throttle", access_key=isolated.access_key):
+        wait_until(
+            lambda: observer.client.request_json("GET", "/v1/members")["members"][0]["is_dead"],
+            "the lease has expired",
+        )
+        _, entry = wait_for_problem(observer, "store_unavailable")
+        assert (entry["condition"], entry["is_dead"]) == ("lapsed", False)
+        for arguments in [["--server", observer.url], cluster.pool_arguments]:
+            output = cluster.run_cli("status", *arguments).stdout
+            assert "the store is unavailable for isolated" in output
+            assert "dead" not in output
+        isolated.kill()
+    assert wait_for_problem(observer, "member_dead")[1]["condition"] == "dead"
+
+
+@pytest.mark.parametrize("name", ["writer", "reader"])
+def test_every_view_reports_an_idle_clickhouse_that_is_down(fleet, name):
+    observer = fleet.cluster.start_member("observer")
+    [server] = fleet.start_servers({name: ["observer"] if name == "reader" else []})
+    wait_until_healthy(observer)
+    server.kill()
+
+    problem, entry = wait_for_problem(observer, "clickhouse_unreachable")
+    assert "Connection refused" in problem["message"]
+    assert (entry["name"], entry["severity"]) == (name, "critical")
+    assert list_problem_kinds(server.member) == ["clickhouse_unreachable"]
+    output = fleet.cluster.run_cli("status", "--server", observer.url).stdout
+    assert "Connection refused" in output.splitlines()[0]
+    assert "live (unhealthy)" in output
+    metrics = send_request(server.member, "GET", "/metrics").body.decode()
+    assert 'blobpool_problems{kind="clickhouse_unreachable",severity="critical"} 1' in metrics
+
+    server.restart()
+    wait_until_healthy(observer)
+    server.pause()
+    wait_for_problem(observer, "clickhouse_unreachable")
