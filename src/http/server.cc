@@ -1,5 +1,7 @@
 #include "http/server.h"
 
+#include <poll.h>
+
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/use_future.hpp>
@@ -7,6 +9,7 @@
 #include <future>
 #include <mutex>
 
+#include "base/clock.h"
 #include "base/errors.h"
 #include "base/log.h"
 #include "http/server_session.h"
@@ -17,7 +20,10 @@ namespace {
 constexpr auto kAsTuple = asio::as_tuple(asio::use_awaitable);
 
 // Connections beyond the limit plus this many are closed without a reply.
-constexpr std::size_t kMaxRefusalCount = 1024;
+constexpr std::size_t kMaxExcessCount = 1024;
+// Of those, this many can be connections whose client has left while their request waits.
+constexpr std::size_t kMaxAbandonedCount = 768;
+constexpr Duration kMinAbandonedScanInterval = 50ms;
 // An accept fails at once for as long as the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 20ms;
 
@@ -55,7 +61,7 @@ class AcceptingServer final : public Server {
 
   [[nodiscard]] std::size_t get_connection_count() const override {
     const std::scoped_lock lock(mutex_);
-    return sessions_.size() - refusal_count_;
+    return sessions_.size() - excess_count_;
   }
 
   Status load_certificate(const std::string& certificate_file,
@@ -82,7 +88,13 @@ class AcceptingServer final : public Server {
   }
 
  private:
-  using SessionList = std::list<std::shared_ptr<ServerSession>>;
+  struct SessionEntry {
+    int descriptor = -1;
+    std::shared_ptr<ServerSession> session;
+    /// Refused or abandoned, and so not counted against `max_connection_count`.
+    bool is_excess = false;
+  };
+  using SessionList = std::list<SessionEntry>;
 
   Task<> accept_connections() {
     asio::steady_timer timer(acceptor_.get_executor());
@@ -100,40 +112,61 @@ class AcceptingServer final : public Server {
     }
   }
 
+  /// Requires `mutex_`.
+  [[nodiscard]] bool is_at_limit() const {
+    return sessions_.size() - excess_count_ >= context_.options.max_connection_count;
+  }
+
+  /// A handler can wait for minutes after its client has closed the connection. Requires `mutex_`.
+  void discount_abandoned_sessions() {
+    if (get_boot_time() < next_scan_time_) return;
+    for (SessionEntry& entry : sessions_) {
+      if (excess_count_ >= kMaxAbandonedCount) break;
+      pollfd request{.fd = entry.descriptor, .events = POLLRDHUP};
+      if (entry.is_excess || ::poll(&request, 1, 0) <= 0) continue;
+      entry.is_excess = true;
+      ++excess_count_;
+    }
+    next_scan_time_ = get_boot_time() + kMinAbandonedScanInterval;
+  }
+
   void start_session(Tcp::socket socket) {
     const std::scoped_lock lock(mutex_);
-    const bool is_refused =
-        sessions_.size() - refusal_count_ >= context_.options.max_connection_count;
-    if (is_refused && refusal_count_ >= kMaxRefusalCount) return;
-    if (is_refused) ++refusal_count_;
-    sessions_.push_front(
-        std::make_shared<ServerSession>(context_, tls_context_, std::move(socket)));
-    asio::post(sessions_.front()->get_executor(), [this, entry = sessions_.begin(), is_refused] {
-      asio::co_spawn((*entry)->get_executor(), run_session(entry, is_refused), asio::detached);
+    if (is_at_limit()) discount_abandoned_sessions();
+    const bool is_refused = is_at_limit();
+    if (is_refused && excess_count_ >= kMaxExcessCount) return;
+    if (is_refused) ++excess_count_;
+    const int descriptor = socket.native_handle();
+    auto session = std::make_shared<ServerSession>(context_, tls_context_, std::move(socket));
+    const Executor executor = session->get_executor();
+    sessions_.push_front({descriptor, std::move(session), is_refused});
+    asio::post(executor, [this, executor, entry = sessions_.begin(), is_refused] {
+      asio::co_spawn(executor, run_session(entry, is_refused), asio::detached);
     });
   }
 
   Task<> run_session(SessionList::iterator entry, bool is_refused) {
     try {
-      co_await (is_refused ? (*entry)->refuse_request() : (*entry)->serve_requests());
+      co_await (is_refused ? entry->session->refuse_request() : entry->session->serve_requests());
     } catch (const std::exception& exception) {
       log_event(LogLevel::error, "http_connection_failed", "exception={}", exception.what());
     }
-    (*entry)->close_connection();
+    entry->session->close_connection();
     std::shared_ptr<ServerSession> session;  // Its destruction must not delay the accept thread.
     const std::scoped_lock lock(mutex_);
-    session = std::move(*entry);
+    session = std::move(entry->session);
+    if (entry->is_excess) --excess_count_;
     sessions_.erase(entry);
-    if (is_refused) --refusal_count_;
     session_ended_.notify_all();
   }
 
   /// Requires `mutex_`.
   void post_to_sessions(void (ServerSession::*action)()) {
-    for (const auto& session : sessions_) {
-      asio::post(session->get_executor(), [weak_session = std::weak_ptr(session), action] {
-        if (const auto locked = weak_session.lock()) std::invoke(action, *locked);
-      });
+    for (const SessionEntry& entry : sessions_) {
+      asio::post(entry.session->get_executor(),
+                 [weak_session = std::weak_ptr(entry.session), action] {
+                   if (const auto locked = weak_session.lock()) std::invoke(action, *locked);
+                 });
     }
   }
 
@@ -148,7 +181,8 @@ class AcceptingServer final : public Server {
   mutable std::mutex mutex_;
   std::condition_variable session_ended_;
   SessionList sessions_;
-  std::size_t refusal_count_ = 0;
+  std::size_t excess_count_ = 0;
+  TimePoint next_scan_time_;
   TlsContext tls_context_;
   // Last, because the loop starts at once on another thread.
   std::future<void> accept_loop_;

@@ -106,7 +106,7 @@ Task<ApiResult> ApiService::run_route(const Route& route, const ApiRequest& requ
   if (!route.is_public) {
     CO_RETURN_IF_ERROR(access_policy_.load()->check_request(request.message.headers, is_write));
   }
-  if (is_write) CO_RETURN_IF_ERROR(check_parameter_names(route, request.target));
+  CO_RETURN_IF_ERROR(check_parameter_names(route, request.target));
   CO_RETURN_IF_ERROR(check_empty_values(request));
   if (!route.is_drained) co_return co_await route.handler(request);
 

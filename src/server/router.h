@@ -52,8 +52,8 @@ struct Route {
   /// As in "/v1/tables/{table}". A last "{name...}" matches all remaining segments.
   std::string pattern;
   std::function<Task<ApiResult>(const ApiRequest&)> handler;
-  /// A request other than GET is refused if it has any other query parameter, so that a misspelled
-  /// one cannot silently change what it writes.
+  /// A request with any other query parameter is refused, so that a misspelled one cannot silently
+  /// change what it reads or writes.
   std::vector<std::string> parameter_names;
   /// Needs no token.
   bool is_public = false;

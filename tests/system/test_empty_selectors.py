@@ -6,7 +6,7 @@ import pytest
 
 from blobpool import InvalidArgumentError
 from blobpool.filesystem import BlobpoolFileSystem
-from raw_api import PART_PATH, send_request
+from raw_api import PART_PATH, assert_error, send_request
 
 
 @pytest.fixture(autouse=True)
@@ -65,3 +65,18 @@ def test_python_client_and_fsspec_refuse_empty_arguments(member):
     for name in ["server", "snapshot", "ca_file"]:
         with pytest.raises(InvalidArgumentError, match=f'"{name}" is empty'):
             BlobpoolFileSystem(member.url, **{name: ""})
+
+
+def test_reads_refuse_a_misspelled_parameter(member):
+    for path in [
+        "/v1/tables",
+        "/v1/tables/events/parts",
+        PART_PATH,
+        f"{PART_PATH}/files/a",
+        "/v1/changes",
+        "/v1/snapshots",
+        "/v1/gc",
+        "/readyz",
+    ]:
+        reply = send_request(member, "GET", f"{path}?snapshott=daily")
+        assert_error(reply, 400, "invalid_argument", '"snapshott"')

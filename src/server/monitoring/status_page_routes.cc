@@ -63,9 +63,10 @@ void add_status_page_routes(Router& router, const History& history) {
   add_asset("/format.js", "text/javascript; charset=utf-8", kFormatScript);
   add_asset("/plots.js", "text/javascript; charset=utf-8", kPlotsScript);
   add_asset("/tables.js", "text/javascript; charset=utf-8", kTablesScript);
-  router.add_route({"GET", "/v1/history", [&history](const ApiRequest& request) {
-                      return get_history(request, history);
-                    }});
+  router.add_route({"GET",
+                    "/v1/history",
+                    [&history](const ApiRequest& request) { return get_history(request, history); },
+                    {"after"}});
 }
 
 }  // namespace blobpool::server

@@ -12,6 +12,7 @@ namespace {
 // Below the idle timeout of common proxies.
 constexpr double kDefaultPollSeconds = 25;
 constexpr double kMaxPollSeconds = 300;
+constexpr Duration kClientCheckInterval = 2s;
 constexpr std::uint64_t kMaxBufferedListSize = 256 * kKiB;
 // A shorter listing never waits for memory.
 constexpr std::uint64_t kMaxUnreservedListSize = 8 * kKiB;
@@ -119,6 +120,21 @@ Task<ApiResult> list_files(const ApiRequest& request) {
   co_return make_json_response(json::value_from(part));
 }
 
+/// Waits in short calls, so that the member keeps no waiter for a client that has disconnected.
+Task<Result<ChangeList>> poll_changes(const ApiRequest& request, Duration timeout) {
+  std::string position = request.get_parameter("after");
+  for (Duration remaining = position.empty() ? 0s : timeout;; remaining -= kClientCheckInterval) {
+    CO_ASSIGN_OR_RETURN(
+        ChangeList changes,
+        co_await request.member.read_changes(position, std::min(remaining, kClientCheckInterval)));
+    if (!changes.transactions.empty() || remaining <= kClientCheckInterval ||
+        request.message.is_client_gone()) {
+      co_return changes;
+    }
+    position = changes.position;
+  }
+}
+
 Task<ApiResult> list_changes(const ApiRequest& request) {
   double timeout_seconds = kDefaultPollSeconds;
   if (const auto text = request.target.find_parameter("timeout")) {
@@ -131,8 +147,7 @@ Task<ApiResult> list_changes(const ApiRequest& request) {
     }
   }
   CO_ASSIGN_OR_RETURN(const ChangeList changes,
-                      co_await request.member.read_changes(request.get_parameter("after"),
-                                                           from_seconds(timeout_seconds)));
+                      co_await poll_changes(request, from_seconds(timeout_seconds)));
   api::ChangeListDocument list{.position = changes.position};
   for (const CommittedTransaction& transaction : changes.transactions) {
     list.transactions.push_back({transaction.position, describe_changes(transaction.drops),
@@ -144,10 +159,11 @@ Task<ApiResult> list_changes(const ApiRequest& request) {
 }  // namespace
 
 void add_list_routes(Router& router) {
-  router.add_route({"GET", "/v1/tables", list_tables});
-  router.add_route({"GET", "/v1/tables/{table}/parts", list_parts});
-  router.add_route({"GET", "/v1/tables/{table}/parts/{part}", list_files});
-  router.add_route({"GET", "/v1/changes", list_changes});
+  const std::vector<std::string> list_parameters{"prefix", "start_after", "limit", "snapshot"};
+  router.add_route({"GET", "/v1/tables", list_tables, list_parameters});
+  router.add_route({"GET", "/v1/tables/{table}/parts", list_parts, list_parameters});
+  router.add_route({"GET", "/v1/tables/{table}/parts/{part}", list_files, {"origin", "snapshot"}});
+  router.add_route({"GET", "/v1/changes", list_changes, {"after", "timeout"}});
 }
 
 }  // namespace blobpool::server
