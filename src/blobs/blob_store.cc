@@ -131,6 +131,7 @@ class PackingBlobStore final : public BlobStore {
     statistics.buffered_bytes = context_.bulk_upload_memory.get_used_units() +
                                 context_.small_upload_memory.get_used_units() +
                                 context_.read_memory.get_used_units();
+    statistics.disk_cache_bytes = disk_.get_allocated_bytes();
     return statistics;
   }
 

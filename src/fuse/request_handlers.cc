@@ -198,6 +198,10 @@ Task<FileStatus> get_space(fuse_req_t request) {
   if (::statvfs(context.options.spool_directory.c_str(), &space) != 0) {
     co_return filesystem::make_errno(errno);
   }
+  const std::uint64_t evictable_block_count = std::min(
+      context.options.get_evictable_bytes() / space.f_frsize, space.f_blocks - space.f_bfree);
+  space.f_bfree += evictable_block_count;
+  space.f_bavail += evictable_block_count;
   space.f_namemax = NAME_MAX;
   fuse_reply_statfs(request, &space);
   co_return FileStatus();

@@ -1,5 +1,6 @@
 #include "member/services.h"
 
+#include "base/memory_shares.h"
 #include "member/feed/part_tracker.h"
 #include "member/maintenance/member_maintenance.h"
 #include "replication/handover/succession.h"
@@ -9,14 +10,12 @@
 namespace blobpool {
 namespace {
 
-// 102 MiB by default: the indexes of 35 million refs, or the leaves of one million.
-constexpr std::uint64_t kMemoryToNodeCacheRatio = 20;
 constexpr std::uint64_t kCacheToNodeFilesRatio = 2;
 
 LogLimits make_log_limits(const MemberTuning& tuning, const MemberOptions& options) {
   LogLimits limits = tuning.log_limits;
   limits.max_node_cache_size =
-      std::min(limits.max_node_cache_size, options.memory_limit / kMemoryToNodeCacheRatio);
+      std::min(limits.max_node_cache_size, MemoryShares(options.memory_limit).ref_cache);
   return limits;
 }
 
@@ -54,10 +53,9 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
         [&] { return follower.get_source_blobs().find_blob(key); });
   };
   const bool has_disk = !options.state_directory.empty();
-  // The rest of the memory is for refs, the collector and connections.
   blobs = BlobStore::create(
       runtime, pool->get_store(),
-      {.memory_limit = options.memory_limit / 16 * 9 / environment.tuning.memory_divisor,
+      {.memory_limit = MemoryShares(options.memory_limit).blobs / environment.tuning.memory_divisor,
        .cache_directory = has_disk ? options.state_directory / "cache" : "",
        .cache_size = options.cache_size,
        .chunk_size = environment.tuning.chunk_size,

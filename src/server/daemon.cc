@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/log.h"
+#include "base/memory_shares.h"
 #include "blobpool/names.h"
 #include "clickhouse/agent/agent_thread.h"
 #include "clickhouse/disk/ref_names.h"
@@ -23,21 +24,13 @@ namespace {
 // One thread moves about 3 GB/s or 70,000 requests/s.
 constexpr unsigned kMinThreadCount = 2;
 constexpr unsigned kMaxThreadCount = 8;
-// Of the seven sixteenths of the memory limit that blobs do not use.
-constexpr std::uint64_t kMountMemoryDivisor = 4;
 // If storage is down, waiting longer gains nothing over letting the lease expire.
 constexpr Duration kReleaseTimeout = 5s;
 // For the replies to calls that the release has ended.
 constexpr Duration kFinalReplyTimeout = 500ms;
 
-/// Returns the limit from which the budgets take their shares. Those add up to seven eighths, and
-/// the last eighth of a small `memory_limit` would not hold the program and its connections.
-std::uint64_t get_budgeted_memory(std::uint64_t memory_limit) {
-  // 64 MiB of code and thread state, and 2,000 TLS connections.
-  constexpr std::uint64_t kUnbudgetedMemory = 144 * kMiB;
-  constexpr std::uint64_t kMinBudgetedMemory = 128 * kMiB;
-  const std::uint64_t available = memory_limit - std::min(memory_limit, kUnbudgetedMemory);
-  return std::min(memory_limit, std::max(kMinBudgetedMemory, available / 7 * 8));
+MemoryShares get_memory_shares(const DaemonOptions& options) {
+  return MemoryShares(options.member.memory_limit, !options.mount_directory.empty());
 }
 
 std::size_t select_thread_count(const DaemonOptions& options) {
@@ -124,7 +117,7 @@ Daemon::Daemon(DaemonOptions options)
   // Also without a mount, because such a member can follow, promote and restore these tables.
   options_.member.parse_table_id = clickhouse::parse_table_id;
   options_.listener.client_budget = std::make_shared<http::ClientBudget>(
-      options_.member.memory_limit, options_.member.state_directory);
+      get_memory_shares(options_).http_clients, options_.member.state_directory);
 }
 
 Daemon::~Daemon() {
@@ -165,11 +158,13 @@ Status Daemon::start_services() {
 Status Daemon::start_member() {
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   if (options_.mount_directory.empty()) return {};
+  const auto get_evictable_bytes = [this] { return disk_monitor_.get_evictable_bytes(); };
   ASSIGN_OR_RETURN(mount_,
                    fuse::Mount::start(*member_, {options_.mount_directory,
                                                  options_.member.state_directory,
-                                                 options_.member.memory_limit / kMountMemoryDivisor,
+                                                 get_memory_shares(options_).mount,
                                                  options_.mount_user,
+                                                 get_evictable_bytes,
                                                  {clickhouse::make_policy_registration()}}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
@@ -245,6 +240,8 @@ Task<> Daemon::apply_follow_rules() {
 
 Task<Status> Daemon::check_host() {
   std::vector<HealthProblem> problems;
+  if (auto problem = co_await disk_monitor_.find_problem(mount_ != nullptr))
+    problems.push_back(*std::move(problem));
   if (mount_) {
     const fuse::MountStatus status = co_await mount_->get_status();
     CO_RETURN_IF_ERROR(status.failure);
@@ -264,6 +261,7 @@ Task<Status> Daemon::check_member() {
   if (!are_follow_rules_applied_) co_await apply_follow_rules();
   const MemberObservation observation = co_await observe_member(*member_);
   service_->get_history().record_observation(observation, get_system_wall_time());
+  disk_monitor_.set_evictable_bytes(observation.status.statistics.blobs.disk_cache_bytes);
   CO_RETURN_IF_ERROR(co_await check_host());
   if (!observation.status.has_failed) co_return Status();
   co_return std::unexpected(observation.status.mount_error.value_or(Error{}));

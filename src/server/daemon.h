@@ -13,6 +13,7 @@
 #include "http/url.h"
 #include "server/access_policy.h"
 #include "server/heap_trimmer.h"
+#include "server/monitoring/state_disk_monitor.h"
 
 namespace blobpool::clickhouse {
 class AgentThread;
@@ -94,6 +95,7 @@ class Daemon {
 
   DaemonOptions options_;
   HeapTrimmer heap_trimmer_;
+  StateDiskMonitor disk_monitor_{options_.member.state_directory};
   IoThreads threads_;
   /// The member needs the listener's port, so the first requests can arrive before it exists.
   std::latch startup_ended_{1};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/disk_space.h"
 #include "base/log.h"
 
 namespace blobpool {
@@ -13,8 +14,8 @@ constexpr std::uint64_t kMinFileCost = 64 * kKiB;
 constexpr std::uint64_t kMaxConcurrentWriteCount = 2;
 // A pending write also holds a coroutine frame and a copy of the chunk's description.
 constexpr std::uint64_t kPendingWriteOverhead = 2 * kKiB;
-// The fraction of the cache that is evicted when the disk is full.
-constexpr std::uint64_t kFullDiskEvictionDivisor = 16;
+constexpr Duration kFreeSpaceCheckInterval = 250ms;
+constexpr Duration kFullDiskCheckInterval = 10ms;
 
 /// Each run with a copy of its chunk, because a call can outlive the manifest.
 using OwnedRuns = std::vector<std::pair<Chunk, BlockRun>>;
@@ -44,6 +45,7 @@ DiskCache::DiskCache(BlobContext& context)
       disk_(*context.options.disk),
       files_(std::make_shared<const CacheFiles>(context.options.cache_directory)),
       is_enabled_(!context.options.cache_directory.empty() && context.options.cache_size > 0),
+      disk_usage_(context.runtime, UINT64_MAX),
       index_(context.options.cache_size),
       is_index_loaded_(context.runtime),
       write_memory_(context.runtime, context.budget.disk_writes),
@@ -64,12 +66,31 @@ Task<> DiskCache::load_index() {
   }
   co_await remove_files(std::move(evicted));
   is_index_loaded_.set_value({});
+  co_await evict_for_free_space();
+}
+
+Task<> DiskCache::evict_for_free_space() {
+  while (const auto space = co_await disk_.run_call(
+             std::bind_front(measure_disk_space, context_.options.cache_directory))) {
+    is_disk_full_ = space->available_bytes < space->reserved_bytes;
+    const std::uint64_t missing_bytes =
+        is_disk_full_ ? space->reserved_bytes - space->available_bytes : 0;
+    const std::uint64_t size = index_.get_total_cost();
+    std::vector<Hash> evicted;
+    index_.shrink_to(size - std::min(size, missing_bytes),
+                     [&](const Hash& hash) { evicted.push_back(hash); });
+    const Duration interval = evicted.empty() ? kFreeSpaceCheckInterval : kFullDiskCheckInterval;
+    co_await remove_files(std::move(evicted));
+    co_await context_.runtime.sleep_for(interval);
+  }
 }
 
 void DiskCache::index_file(const CacheFiles::FileUsage& usage, BlockMask mask,
                            std::vector<Hash>& evicted) {
   if (const Entry* previous = index_.find_value(usage.hash)) mask |= previous->mask;
-  index_.insert_value(usage.hash, {mask, usage.tag}, std::max(usage.allocated_bytes, kMinFileCost),
+  index_.insert_value(usage.hash,
+                      {mask, usage.tag, disk_usage_.try_acquire(usage.allocated_bytes).value()},
+                      std::max(usage.allocated_bytes, kMinFileCost),
                       [&](const Hash& hash) { evicted.push_back(hash); });
 }
 
@@ -108,7 +129,7 @@ Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, Ca
 }
 
 void DiskCache::add_blocks(const BlockRun& run, Bytes content, CacheTag tag) {
-  if (!is_enabled_) return;
+  if (!is_enabled_ || is_disk_full_) return;
   if (auto memory = write_memory_.try_acquire(content.size() + kPendingWriteOverhead)) {
     context_.runtime.spawn(
         write_blocks(*run.chunk, run, std::move(content), tag, *std::move(memory)));
@@ -133,11 +154,6 @@ Task<> DiskCache::write_blocks(Chunk chunk, BlockRun run, Bytes content, CacheTa
               context_.options.cache_directory.native(), error.message());
     index_.erase_value(chunk.hash);
     evicted.push_back(chunk.hash);
-    if (error == std::errc::no_space_on_device) {
-      const std::uint64_t size = index_.get_total_cost();
-      index_.shrink_to(size - size / kFullDiskEvictionDivisor,
-                       [&](const Hash& hash) { evicted.push_back(hash); });
-    }
   }
   co_await remove_files(std::move(evicted));
 }

@@ -11,6 +11,9 @@ constexpr std::uint64_t kAccountMemoryDivisor = 4;
 constexpr std::uint64_t kBlockOverhead = 256;
 constexpr std::uint64_t kMaxSharedAccountSize = 4 * kMiB;
 constexpr std::uint64_t kMaxSharedFileSize = 64 * kMiB;
+// The disk cache needs a fraction of this to notice a full disk, and to evict.
+constexpr Duration kFullDiskTimeout = 3s;
+constexpr Duration kFullDiskRetryInterval = 20ms;
 
 }  // namespace
 
@@ -39,11 +42,22 @@ Task<FileResult<Extent>> Spool::store_bytes(SpoolAccount& account, Bytes bytes) 
     current_file = file;
   }
   const ByteRange range = file->allocate_range(size);
-  const auto status = co_await file->write_bytes(range.offset, std::move(bytes));
+  const auto status = co_await write_range(*file, range.offset, std::move(bytes));
   if (status) co_return Extent{std::move(file), range};
   log_event(LogLevel::error, "spool_write_failed", "directory={} error={}", directory_.native(),
             status.error().message());
   co_return make_errno(status.error().value());
+}
+
+Task<IoResult<void>> Spool::write_range(const SpoolFile& file, std::uint64_t offset, Bytes bytes) {
+  const TimePoint deadline = runtime_.get_time() + kFullDiskTimeout;
+  while (true) {
+    const IoResult<void> status = co_await file.write_bytes(offset, bytes);
+    if (status || status.error() != std::errc::no_space_on_device ||
+        runtime_.get_time() >= deadline)
+      co_return status;
+    co_await runtime_.sleep_for(kFullDiskRetryInterval);
+  }
 }
 
 Task<Result<Bytes>> Spool::read_range(const SpoolFile& file, ByteRange range) {

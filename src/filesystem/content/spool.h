@@ -41,7 +41,8 @@ class Spool {
  public:
   Spool(Runtime& runtime, std::shared_ptr<DiskQueue> disk, std::filesystem::path directory,
         std::uint64_t memory_limit)
-      : disk_(std::move(disk)),
+      : runtime_(runtime),
+        disk_(std::move(disk)),
         directory_(std::move(directory)),
         memory_limit_(memory_limit),
         memory_(runtime, memory_limit) {}
@@ -53,6 +54,10 @@ class Spool {
   [[nodiscard]] std::uint64_t get_disk_size() const { return disk_size_; }
 
  private:
+  /// On a full disk, waits for the disk cache to yield its space.
+  Task<IoResult<void>> write_range(const SpoolFile& file, std::uint64_t offset, Bytes bytes);
+
+  Runtime& runtime_;
   std::shared_ptr<DiskQueue> disk_;
   std::filesystem::path directory_;
   std::uint64_t memory_limit_;

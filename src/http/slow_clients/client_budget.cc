@@ -6,8 +6,9 @@
 namespace blobpool::http {
 namespace {
 
-// An upload holds up to 60 MiB with its unfilled packs.
-constexpr std::uint64_t kMemoryPerSlowUpload = 512 * kMiB;
+// An upload holds up to 60 MiB of the member's upload memory, which is at least as large as this
+// budget.
+constexpr std::uint64_t kMemoryPerSlowUpload = 160 * kMiB;
 constexpr std::size_t kDiskThreadCount = 4;
 constexpr std::uint64_t kMaxTransferCount = 4 * kDiskThreadCount;
 // Three times the timeout of a request to the store, after which a holder has given up.
@@ -18,16 +19,16 @@ constexpr std::size_t kDirectoryShareCount = 4096;
 }  // namespace
 
 ClientBudget::ClientBudget(std::uint64_t memory_limit, std::filesystem::path directory)
-    : small_bodies(memory_limit / 16),
-      large_bodies(memory_limit / 8),
-      listings(memory_limit / 16),
-      replies(memory_limit / 16),
+    : small_bodies(memory_limit / 5),
+      large_bodies(memory_limit / 5 * 2),
+      listings(memory_limit / 5),
+      replies(memory_limit / 5),
       slow_uploads(memory_limit / kMemoryPerSlowUpload),
       spool_transfers(kMaxTransferCount),
       spool_directory(std::move(directory)),
       disk(kDiskThreadCount) {
   while (directory_shares_.size() < kDirectoryShareCount) {
-    directory_shares_.emplace_back(memory_limit / 16 / 4 * 3);
+    directory_shares_.emplace_back(memory_limit / 5 / 4 * 3);
   }
 }
 

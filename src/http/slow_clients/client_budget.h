@@ -15,7 +15,7 @@ struct ClientBudget {
   /// The buffer of one of `spool_transfers`.
   static constexpr std::uint64_t kTransferSize = 128 * kKiB;
 
-  /// Takes its shares of the process's `memory_limit`.
+  /// Divides `memory_limit` among the four budgets below.
   ClientBudget(std::uint64_t memory_limit, std::filesystem::path directory);
 
   /// Waits for `size` bytes of one of the budgets below, and fails with `overloaded`.

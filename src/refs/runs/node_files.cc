@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/disk_space.h"
 #include "base/hashing.h"
 #include "format/envelope.h"
 
@@ -26,6 +27,7 @@ std::optional<Bytes> read_object(const std::filesystem::path& path, const Hash& 
 bool write_object(const std::filesystem::path& path, const Bytes& object) {
   std::error_code error;
   std::filesystem::create_directories(path.parent_path(), error);
+  if (measure_disk_space(path.parent_path()).is_nearly_full()) return false;
   return (std::ofstream(path, std::ios::binary) << object.get_view()).good();
 }
 

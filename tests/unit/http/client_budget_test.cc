@@ -22,7 +22,7 @@ class ClientBudgetTest : public HttpFixture {
           co_await wait_until([this] { return is_released_.load(); });
           co_return ServerResponse();
         },
-        {.client_budget = std::make_shared<ClientBudget>(128 * kBodySize, ::testing::TempDir())});
+        {.client_budget = std::make_shared<ClientBudget>(40 * kBodySize, ::testing::TempDir())});
     for (int index = 0; index < kHotCount; ++index) {
       hot_responses_.push_back(start_put(fmt::format("/hot/{}?replace={}/", index, index)));
     }
