@@ -1,5 +1,6 @@
 #include "filesystem/file_system.h"
 
+#include <climits>
 #include <set>
 
 #include "base/retry.h"
@@ -85,19 +86,25 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
   for (const auto& [inode, node] : state_.open_nodes) files_.flush_writes(*node);
   const auto table_set =
       tables.transform([](auto& names) { return std::set(std::from_range, names); });
+  std::set<CommitGroupId> groups;
   tree_.get_root().visit_subtree([&](Node& node) {
-    const bool is_held = node.held_until != TimePoint::min() && node.held_until != kNoDeadline;
-    if ((is_held || node.is_committed_early) &&
+    const bool is_in_statement = node.role == DirectoryRole::staging ||
+                                 node.commit_group != kNoCommitGroup ||
+                                 node.has_state<ProvisionalState>();
+    if (is_in_statement &&
         (!table_set ||
          table_set->contains(
              editor_.get_policy(node).find_table(*node.parent, node.name, &node).value_or("")))) {
       // The rename of an early commit will now fail, so its caller expects no effect.
       node.is_committed_early = false;
-      node.held_until = TimePoint::min();
+      node.abandoned_at = TimePoint::min();
+      if (node.has_state<ProvisionalState>()) node.policy_state = {};
+      groups.insert(node.commit_group);
       tree_.mark_dirty(node);
     }
     return node.is_plain_directory();
   });
+  for (const CommitGroupId group : groups) state_.groups.end_group(group, GroupOutcome::aborted);
   std::ignore = co_await committer_.commit_changes();
   co_return get_status();
 }
@@ -150,7 +157,7 @@ Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory));
   Node* node = directory->find_child(entry.name);
-  if (node == nullptr) co_return make_errno(ENOENT);
+  if (node == nullptr) co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
   co_return describe_node(*node);
 }
 

@@ -15,11 +15,13 @@ struct TreeState {
         tree(context.runtime),
         loader(context.runtime, tree, context.contents.cache, node_memory_limit),
         access(context.runtime, context.member),
-        policies({context.runtime, tree, refs, context.contents, private_table, find_process},
-                 registrations) {}
+        policies(
+            {context.runtime, tree, groups, refs, context.contents, private_table, find_process},
+            registrations) {}
 
   std::string private_table;
   Tree tree;
+  CommitGroups groups{tree};
   RefIndex refs;
   PartLoader loader;
   TableAccessCache access;

@@ -13,10 +13,13 @@ namespace blobpool::filesystem {
 using Inode = std::uint64_t;
 inline constexpr Inode kRootInode = 1;
 
+using CommitGroupId = std::uint64_t;
+inline constexpr CommitGroupId kNoCommitGroup = 0;
+
 /// The calling thread.
 using ThreadId = std::int64_t;
 using ProcessId = std::int64_t;
-/// Returns 0 if the process is unknown.
+/// Returns 0 if the process is unknown, or if the thread has exited or is being killed.
 using ProcessFinder = ProcessId (*)(ThreadId);
 
 using FileTime = std::chrono::sys_time<std::chrono::nanoseconds>;

@@ -20,7 +20,8 @@ namespace {
 constexpr std::size_t kWorkerCount = 6;
 
 filesystem::ProcessId find_process(filesystem::ThreadId thread) {
-  return read_thread_status(static_cast<pid_t>(thread)).process;
+  const ThreadStatus status = read_thread_status(static_cast<pid_t>(thread));
+  return status.has_fatal_signal || status.is_zombie ? 0 : status.process;
 }
 
 class ThreadedMount final : public Mount, public HandoverListener {

@@ -63,7 +63,7 @@ fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
   struct stat& attributes = entry.attr;
   attributes.st_ino = status.inode;
   attributes.st_mode = status.metadata.get_posix_mode();
-  attributes.st_nlink = 1;
+  attributes.st_nlink = status.link_count;
   attributes.st_uid = user;
   attributes.st_gid = group;
   attributes.st_size = static_cast<off_t>(status.size);

@@ -143,7 +143,8 @@ Task<FileStatus> read_file(fuse_req_t request, fuse_ino_t inode, ByteRange range
 
 Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
   RequestContext& context = get_context(request);
-  CO_RETURN_IF_ERROR(co_await context.file_system.open_node(inode, OpenMode::read));
+  CO_RETURN_IF_ERROR(
+      co_await context.file_system.open_node(inode, OpenMode::read, get_thread(request)));
   file.fh = ++context.directory_handle_count;
   if (fuse_reply_open(request, &file) != 0) context.file_system.close_node(inode, OpenMode::read);
   co_return FileStatus();

@@ -12,13 +12,15 @@ ThreadStatus read_thread_status(pid_t thread) {
   std::ifstream file(fmt::format("/proc/{}/status", thread));
   pid_t process = 0;
   std::uint64_t signals = 0;
+  char state = 0;
   for (std::string key; file >> key;
        file.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
+    if (key == "State:") file >> state;
     if (key == "Tgid:") file >> std::dec >> process;
     if (key == "SigPnd:") file >> std::hex >> signals;
   }
   // The kernel turns every fatal signal into a SIGKILL for each thread of the process.
-  return {process, (signals & (1U << (SIGKILL - 1U))) != 0};
+  return {process, (signals & (1U << (SIGKILL - 1U))) != 0, state == 'Z'};
 }
 
 }  // namespace blobpool::fuse

@@ -7,6 +7,7 @@ namespace blobpool::fuse {
 struct ThreadStatus {
   pid_t process = 0;
   bool has_fatal_signal = false;
+  bool is_zombie = false;
 };
 
 /// Returns the default values for a thread that /proc does not show.

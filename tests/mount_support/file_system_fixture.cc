@@ -1,11 +1,6 @@
 #include "mount_support/file_system_fixture.h"
 
 namespace blobpool::filesystem {
-namespace {
-
-constexpr ThreadId kThread = 1;
-
-}  // namespace
 
 Task<FileResult<NodeStatus>> MountedMember::find_path(std::string path) {
   if (path.empty()) co_return file_system->get_node_status(kRootInode);
@@ -24,7 +19,7 @@ Task<FileStatus> MountedMember::make_directories(std::string path) {
   CO_RETURN_IF_ERROR(co_await make_directories(std::filesystem::path(path).parent_path()));
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_parent(path));
   CO_RETURN_IF_ERROR(co_await file_system->create_entry(entry, NodeType::directory,
-                                                        kDefaultDirectoryMode, kThread));
+                                                        kDefaultDirectoryMode, thread));
   co_return FileStatus();
 }
 
@@ -33,7 +28,7 @@ Task<FileResult<NodeStatus>> MountedMember::create_file(std::string path) {
     co_return co_await file_system->open_node(existing->inode, OpenMode::write);
   }
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_parent(path));
-  co_return co_await file_system->create_entry(entry, NodeType::file, kDefaultFileMode, kThread);
+  co_return co_await file_system->create_entry(entry, NodeType::file, kDefaultFileMode, thread);
 }
 
 Task<FileStatus> MountedMember::write_file(std::string path, std::string content, bool is_append) {
@@ -79,7 +74,7 @@ Task<FileStatus> MountedMember::rename_path(std::string source, std::string targ
                                             RenameMode mode) {
   CO_ASSIGN_OR_RETURN(const EntryName old_entry, co_await find_parent(source));
   CO_ASSIGN_OR_RETURN(const EntryName new_entry, co_await find_parent(target));
-  co_return co_await file_system->rename_entry(old_entry, new_entry, mode, kThread);
+  co_return co_await file_system->rename_entry(old_entry, new_entry, mode, thread);
 }
 
 Task<FileStatus> MountedMember::remove_path(std::string path) {

@@ -36,6 +36,8 @@ class MountedMember {
 
   testing::MemberFixture::Process& process;
   std::unique_ptr<FileSystem> file_system;
+  /// Makes the calls.
+  ThreadId thread = 1;
 
  private:
   Task<FileResult<EntryName>> find_parent(std::string path);

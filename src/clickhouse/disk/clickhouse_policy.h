@@ -1,22 +1,11 @@
 #pragma once
 
-#include <map>
-
-#include "clickhouse/disk/covering_drops.h"
 #include "clickhouse/disk/disk_layout.h"
-#include "clickhouse/disk/held_files.h"
+#include "clickhouse/disk/statements/statement_model.h"
 
 namespace blobpool::clickhouse {
 
-/// When ClickHouse's changes are committed. ClickHouse publishes a part by a rename under the
-/// table's parts lock, so a commit there would serialize a table's INSERTs and block its SELECTs.
-///
-/// - An INSERT is committed at its fsync, before that lock, as `tmp_insert_*`. Its rename is
-///   deferred, and recovery repeats it.
-/// - The renames of merges and mutations are deferred, because ClickHouse repeats that work.
-///   That of a mutation's last part is not, because ClickHouse then reports the mutation as done.
-/// - What must not be durable alone is held until the change that completes it: a record of the
-///   deduplication log, a mutation that renames or drops a column, and the parts of one statement.
+/// ClickHouse's disk. DiskLayout decides which ref a node has, and StatementModel when it gets it.
 class ClickHousePolicy final : public filesystem::Policy {
  public:
   explicit ClickHousePolicy(const filesystem::PolicyContext& context)
@@ -24,7 +13,8 @@ class ClickHousePolicy final : public filesystem::Policy {
         tree_(context.tree),
         contents_(context.contents),
         loads_(context.find_process),
-        layout_(runtime_, tree_, context.refs, loads_, context.private_table) {}
+        layout_(runtime_, tree_, context.refs, loads_, context.private_table),
+        statements_(context, *this) {}
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
     return layout_.locate_ref(ref_root);
@@ -55,40 +45,31 @@ class ClickHousePolicy final : public filesystem::Policy {
     return loads_.check_definition_read(node, thread);
   }
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
-  [[nodiscard]] bool is_uploaded_at_set_time(const Node& staging) const override;
+  [[nodiscard]] bool is_committed_at_set_time(const Node& staging) const override;
 
-  Durability observe_creation(Node& ref_root, ThreadId thread) override;
+  Durability observe_creation(Node& node, ThreadId thread, const Node* link_source) override {
+    return statements_.observe_creation(node, thread, link_source);
+  }
   Durability observe_removal(Node& ref_root) override;
   void observe_open(Node& node, ThreadId thread) override;
-  void observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override;
-  Durability observe_sync(Node& ref_root) override;
+  Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {
+    return statements_.observe_write(ref_root, offset, bytes);
+  }
+  Durability observe_sync(Node& ref_root) override { return statements_.observe_sync(ref_root); }
   Task<FileStatus> prepare_rename(NodePointer node, NodePointer new_parent, std::string new_name,
                                   ThreadId thread) override;
   Durability observe_rename(const CompletedRename& rename) override;
-  void observe_durable_rename(Node& node) override;
+  Task<> prepare_reply(NodePointer node) override;
 
  private:
-  /// The parts that one thread stages for a statement, and then publishes one by one.
-  struct PartGroup {
-    std::vector<std::weak_ptr<Node>> parts;
-    bool is_publishing = false;
-  };
-
   Task<> recover_definition(NodePointer definition);
-  Durability observe_part_rename(const CompletedRename& rename);
-  void add_to_group(Node& part, ThreadId thread);
-  Durability publish_from_group(Node& part, ThreadId thread);
-  /// Delays the commit that clears the tags of the published replacements.
-  void hold_replacements(Node& directory, Duration duration);
 
   Runtime& runtime_;
   Tree& tree_;
   ContentStore& contents_;
   TableLoads loads_;
   DiskLayout layout_;
-  CoveringDrops covering_drops_{runtime_, tree_};
-  HeldFiles held_files_{runtime_, tree_};
-  std::map<ThreadId, PartGroup> groups_;
+  StatementModel statements_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -10,9 +10,6 @@
 
 namespace blobpool::clickhouse {
 
-/// The origin of a part whose tag says that it is a replacement.
-inline constexpr std::string_view kReplacementPrefix = "tmp_replace_from_";
-
 /// Maps ClickHouse's disk, where directories are named by UUIDs, to pool tables that are named as
 /// in SQL.
 ///

@@ -31,10 +31,6 @@ bool is_set_file_name(std::string_view name) {
   return absl::ConsumeSuffix(&name, ".bin") && http::parse_decimal(name).has_value();
 }
 
-bool is_engine_file_name(std::string_view name) {
-  return name.ends_with(".bin") || name.ends_with(".mrk") || name == kLogSizesFile;
-}
-
 bool has_file_engine(std::string_view statement) {
   const std::string_view engine_clause = find_clause(statement, "\nENGINE = ");
   // A second argument of File is its path.

@@ -15,8 +15,6 @@ inline constexpr std::string_view kSetStagingDirectory = "tmp";
 
 /// NUMBER.bin, which has the rows of one INSERT into a Set or Join table.
 bool is_set_file_name(std::string_view name);
-/// True for every file of these engines.
-bool is_engine_file_name(std::string_view name);
 
 /// Whether the definition `statement` has one of these engines, File or EmbeddedRocksDB.
 bool has_file_engine(std::string_view statement);

@@ -9,6 +9,8 @@
 
 namespace blobpool::clickhouse {
 
+using filesystem::CommitGroupId;
+using filesystem::CommitGroups;
 using filesystem::CompletedRename;
 using filesystem::ContentStore;
 using filesystem::DefinitionState;
@@ -17,20 +19,25 @@ using filesystem::Durability;
 using filesystem::FileContent;
 using filesystem::FileResult;
 using filesystem::FileStatus;
+using filesystem::GroupOutcome;
 using filesystem::Inode;
+using filesystem::kNoCommitGroup;
 using filesystem::make_errno;
 using filesystem::Node;
 using filesystem::NodePointer;
 using filesystem::NodeType;
+using filesystem::ObsoleteState;
 using filesystem::Path;
 using filesystem::PolicyState;
 using filesystem::ProcessFinder;
 using filesystem::ProcessId;
+using filesystem::ProvisionalState;
 using filesystem::RefIndex;
 using filesystem::RefLocation;
 using filesystem::RefPath;
 using filesystem::split_path;
 using filesystem::ThreadId;
+using filesystem::to_durability;
 using filesystem::Tree;
 
 /// Returns an empty string unless `node` is, or has been, a definition.
@@ -38,11 +45,6 @@ inline const std::string& get_definition_uuid(const Node& node) {
   static const std::string kNoUuid;
   const auto* state = std::get_if<DefinitionState>(&node.policy_state);
   return state != nullptr ? state->uuid : kNoUuid;
-}
-
-inline std::string_view get_origin(const Node& node) {
-  const auto* state = std::get_if<filesystem::PublicationState>(&node.policy_state);
-  return state != nullptr ? state->origin : std::string_view();
 }
 
 }  // namespace blobpool::clickhouse

@@ -1,42 +1,32 @@
 #include "clickhouse/disk/table_directory.h"
 
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
-#include "base/log.h"
+#include <ranges>
+
 #include "http/fields.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
-std::uint64_t get_max_block(std::string_view name) {
-  const std::optional<PartName> part = PartName::parse(name);
-  return part ? std::max(part->max_block, part->mutation) : parse_mutation_number(name).value_or(0);
-}
-
-using NamedPart = std::pair<PartName, const Node*>;
-
-/// The least data version of the parts that ClickHouse will certainly mutate. It may have outdated
-/// an empty one, although no other covers it.
-std::uint64_t get_min_data_version(std::vector<NamedPart> parts) {
+/// The least data version of the uncovered parts for which `is_included` holds. ClickHouse may have
+/// outdated an empty one, although no other covers it.
+std::uint64_t get_min_data_version(std::vector<NamedPart> parts, bool (*is_included)(const Node&)) {
   // A part then directly precedes those that it covers.
   const auto is_before = [](const PartName& left, const PartName& right) {
     return std::tie(left.partition, left.min_block, right.max_block, right.level, right.mutation) <
            std::tie(right.partition, right.min_block, left.max_block, left.level, left.mutation);
   };
-  std::ranges::sort(parts, is_before, &NamedPart::first);
+  std::ranges::sort(parts, is_before, &NamedPart::name);
   std::uint64_t version = std::numeric_limits<std::uint64_t>::max();
   const PartName* active = nullptr;
   for (const auto& [name, node] : parts) {
     if (active != nullptr && active->covers(name)) continue;
     active = &name;
-    if (has_rows(*node)) version = std::min(version, name.get_data_version());
+    if (!name.partition.starts_with("patch-") && is_included(*node))
+      version = std::min(version, name.get_data_version());
   }
   return version;
-}
-
-std::optional<PartName> parse_insert_name(const Node& insert) {
-  return PartName::parse(absl::StripPrefix(insert.name, kInsertPrefix));
 }
 
 }  // namespace
@@ -49,9 +39,67 @@ bool is_part_name(std::string_view name) {
   return !std::ranges::search_n(std::span(fields).subspan(1), 3, true, {}, is_number).empty();
 }
 
+std::vector<Node*> list_entries(const Node& directory, std::string_view prefix) {
+  std::vector<Node*> entries;
+  for (auto entry = directory.children.lower_bound(prefix);
+       entry != directory.children.end() && entry->first.starts_with(prefix); ++entry) {
+    entries.push_back(entry->second.get());
+  }
+  return entries;
+}
+
+std::vector<NamedPart> list_parts(const Node& directory,
+                                  std::optional<std::string_view> partition) {
+  std::vector<NamedPart> parts;
+  for (Node* entry : list_entries(directory, partition ? fmt::format("{}_", *partition) : "")) {
+    if (entry->has_state<ObsoleteState>()) continue;
+    if (auto name = PartName::parse(entry->name)) parts.emplace_back(*std::move(name), entry);
+  }
+  return parts;
+}
+
+void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartName& name) {
+  for (const NamedPart& part : list_parts(directory, name.partition)) {
+    if (name == part.name || !name.covers(part.name)) continue;
+    part.node->policy_state = ObsoleteState();
+    tree.mark_dirty(*part.node);
+  }
+}
+
+void restore_covered_parts(Tree& tree, const Node& directory, const PartName& name) {
+  for (Node* entry : list_entries(directory, name.partition)) {
+    const std::optional<PartName> other = PartName::parse(entry->name);
+    if (!other || !name.covers(*other) || !entry->has_state<ObsoleteState>()) continue;
+    entry->policy_state = {};
+    tree.mark_dirty(*entry);
+  }
+}
+
+std::uint64_t get_max_block(std::string_view name) {
+  const std::optional<PartName> part = PartName::parse(name);
+  return part ? std::max(part->max_block, part->mutation) : parse_mutation_number(name).value_or(0);
+}
+
+std::uint64_t get_max_block(const Node& directory) {
+  std::uint64_t block = 0;
+  for (const std::string_view name : std::views::keys(directory.children))
+    block = std::max(block, get_max_block(name));
+  return block;
+}
+
+// Only the sizes of the files are in memory. An empty part has the count "0" and empty columns.
 bool has_rows(const Node& part) {
-  const Node* count = part.find_child("count.txt");
-  return count != nullptr && count->content && count->content->get_size() > 1;
+  return std::ranges::any_of(std::views::values(part.children), [](const NodePointer& file) {
+    const std::uint64_t size = file->content ? file->content->get_size() : 0;
+    return file->name == "count.txt" ? size > 1 : size > 0 && file->name.ends_with(".bin");
+  });
+}
+
+bool is_finished_mutation(const Node& file) {
+  const std::optional<std::uint64_t> number = parse_mutation_number(file.name);
+  return number && *number <= get_min_data_version(list_parts(*file.parent), [](const Node& part) {
+           return !part.is_loaded || has_rows(part);
+         });
 }
 
 bool completes_mutation(const Node& part) {
@@ -69,26 +117,10 @@ bool completes_mutation(const Node& part) {
       old_version = std::max(old_version, other->get_data_version());
     }
   }
-  const std::uint64_t new_version = get_min_data_version(std::move(parts));
+  const std::uint64_t new_version = get_min_data_version(std::move(parts), has_rows);
   return std::ranges::any_of(mutations, [&](std::uint64_t mutation) {
     return old_version < mutation && mutation <= new_version;
   });
-}
-
-void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts) {
-  std::uint64_t block = 0;
-  for (const auto& [name, child] : directory.children) block = std::max(block, get_max_block(name));
-  std::erase_if(inserts, [](const NodePointer& insert) { return !parse_insert_name(*insert); });
-  std::ranges::sort(
-      inserts, {}, [](const NodePointer& insert) { return parse_insert_name(*insert)->max_block; });
-  for (const NodePointer& insert : inserts) {
-    const PartName part = parse_insert_name(*insert).value();
-    const std::string name = fmt::format("{0}_{1}_{1}_{2}", part.partition, ++block, part.level);
-    log_event(LogLevel::info, "mount_insert_recovered", "table={} part={} new_part={}",
-              insert->ref->get_table(), insert->name, name);
-    Tree::link_node(directory, name, Tree::unlink_node(*insert));
-    tree.mark_dirty(*insert);
-  }
 }
 
 }  // namespace blobpool::clickhouse

@@ -8,16 +8,34 @@
 namespace blobpool::clickhouse {
 
 inline constexpr std::string_view kInsertPrefix = "tmp_insert_";
+inline constexpr std::string_view kMutationPrefix = "mutation_";
+inline constexpr std::string_view kDetachedDirectory = "detached";
 
 /// [PREFIX_]PARTITION_MIN_MAX_LEVEL[_MUTATION], or a name that ClickHouse derives from that.
 bool is_part_name(std::string_view name);
 
-/// Publishes the committed `tmp_insert_*` parts of a table's directory, in their order, with block
-/// numbers above every block and mutation. Their INSERTs may have been acknowledged.
-void publish_committed_inserts(Tree& tree, Node& directory, std::vector<NodePointer> inserts);
+struct NamedPart {
+  PartName name;
+  Node* node = nullptr;
+};
 
-/// False if that is unknown, or if there are under ten: only the size of the count is in memory.
+std::vector<Node*> list_entries(const Node& directory, std::string_view prefix);
+/// Omits the obsolete parts.
+std::vector<NamedPart> list_parts(const Node& directory,
+                                  std::optional<std::string_view> partition = {});
+/// Makes the next transaction drop the parts that `name` covers. They stay in the tree.
+void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartName& name);
+void restore_covered_parts(Tree& tree, const Node& directory, const PartName& name);
+
+/// The highest block number in the name of a part or a mutation, or 0.
+std::uint64_t get_max_block(std::string_view name);
+std::uint64_t get_max_block(const Node& directory);
+
+/// False if that is unknown, because the part is not loaded.
 bool has_rows(const Node& part);
+
+/// Whether `file` is a mutation that every part with rows has.
+bool is_finished_mutation(const Node& file);
 
 /// True if `part`, which a mutation has just published, is the last that some mutation lacked.
 bool completes_mutation(const Node& part);

@@ -15,6 +15,7 @@ struct NodeStatus {
   bool is_stable = false;
   /// See Node::retries_failed_reads. Valid once the node has been opened.
   bool retries_failed_reads = false;
+  std::uint32_t link_count = 1;
 };
 
 struct DirectoryEntry {

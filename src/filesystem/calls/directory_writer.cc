@@ -25,7 +25,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
           node.is_new = node.role == DirectoryRole::plain;
           editor_.invalidate_version(node);
         }
-        return policy.observe_creation(node, thread);
+        return policy.observe_creation(node, thread, /*link_source=*/nullptr);
       });
 }
 
@@ -39,7 +39,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
     // Two files must not append to one scratch file.
     node.content->streamed = {};
     editor_.convert_to_part(*node.parent);
-    return Durability::deferred;
+    return editor_.get_policy(node).observe_creation(node, /*thread=*/0, original.get());
   });
 }
 

@@ -46,9 +46,10 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   if ((is_resized || is_stored) && !node->has_unflushed_writes) tree_.mark_dirty(*node);
 
   if (change.modified_at && node->role == DirectoryRole::staging &&
-      policy.is_uploaded_at_set_time(*node) && policy.locate_ref(*node)) {
+      policy.is_committed_at_set_time(*node) && policy.locate_ref(*node)) {
     const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
     co_await version->prepare_commit().wait();
+    if (node->write_error == 0) CO_RETURN_IF_ERROR(co_await commit_staging(node));
   }
   CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability));
   co_return describe_node(*node);
@@ -87,7 +88,7 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
                                          upload->get_spool_account(), bytes));
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file));
 
-  const Durability durability = editor_.invalidate_version(*file);
+  Durability durability = editor_.invalidate_version(*file);
   FileContent& content = file->get_mutable_content();
   content.write_extent(offset, std::move(extent));
   file->metadata.modified_at = tree_.get_time();
@@ -95,7 +96,9 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   if (!file->is_linked()) co_return FileStatus();
   Policy& policy = editor_.get_policy(*file);
   const bool is_ref_root = &file->get_ref_root() == file.get();
-  if (is_ref_root) policy.observe_write(*file, offset, bytes.get_view());
+  if (is_ref_root) {
+    durability = std::max(durability, policy.observe_write(*file, offset, bytes.get_view()));
+  }
   upload = get_upload(file->get_ref_root());
   upload->stream_file(content, !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
                                    policy.is_final_size(content.get_size()));
@@ -135,16 +138,21 @@ Task<FileStatus> FileWriter::sync_node(Inode inode) {
   if (ref_root.role == DirectoryRole::discarded && !node->is_directory())
     co_return make_errno(ESTALE);
   flush_writes(*node);
-  if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
-    co_return co_await editor_.finish_call(policy->observe_sync(ref_root));
+  // What is synchronized must be durable, under a staging name too.
+  if (ref_root.role == DirectoryRole::staging && policy->keeps_abandoned_staging()) {
+    ref_root.role = DirectoryRole::part;
+    tree_.mark_dirty(ref_root);
   }
-  if (node->role == DirectoryRole::staging && policy->is_committed_at_sync(ref_root) &&
-      policy->locate_ref(ref_root)) {
+  if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
+    CO_RETURN_IF_ERROR(co_await editor_.finish_call(policy->observe_sync(ref_root)));
+  } else if (node->role == DirectoryRole::staging && policy->is_committed_at_sync(ref_root) &&
+             policy->locate_ref(ref_root)) {
     const FileStatus status = co_await commit_staging(node);
     // The engine may ignore the error of a directory's fsync.
     if (!status) node->write_error = status.error();
-    co_return status;
+    CO_RETURN_IF_ERROR(status);
   }
+  if (node->is_linked()) co_await policy->prepare_reply(node);
   co_return FileStatus();
 }
 
@@ -160,6 +168,8 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging) {
   if (staging->version != version || staging->role != DirectoryRole::staging) {
     co_return FileStatus();
   }
+  last_early_commit_time_ = std::max(last_early_commit_time_ + 1ns, tree_.get_time());
+  staging->metadata.modified_at = last_early_commit_time_;
   staging->is_committed_early = true;
   tree_.mark_dirty(*staging);
   co_return co_await editor_.finish_call(Durability::immediate);

@@ -23,12 +23,14 @@ class FileWriter {
   Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end);
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
+  /// Commits the directory under its staging name, with a later time than the previous one.
   Task<FileStatus> commit_staging(NodePointer staging);
 
   UploadContext& uploads_;
   TreeState& state_;
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
+  FileTime last_early_commit_time_;
 };
 
 }  // namespace blobpool::filesystem

@@ -93,7 +93,6 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
         move.node->get_ref_root().role != ref_root.role &&
         editor_.get_policy(ref_root).keeps_abandoned_staging()) {
       ref_root.role = DirectoryRole::part;
-      ref_root.held_until = TimePoint::min();
     }
   }
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
@@ -106,11 +105,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, editor_.record_entry_change(*parent));
   }
-  if (durability == Durability::deferred) co_return FileStatus();
-  CO_RETURN_IF_ERROR(co_await editor_.finish_call(Durability::immediate));
-  if (co_await editor_.check_node_writable(node) && node->is_linked())
-    editor_.get_policy(*node).observe_durable_rename(*node);
-  co_return FileStatus();
+  const FileStatus status = co_await editor_.finish_call(durability);
+  if (node->is_linked()) co_await editor_.get_policy(*node).prepare_reply(node);
+  co_return status;
 }
 
 Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
@@ -149,19 +146,19 @@ Durability RenameOperation::finish_move(Node& node, std::string_view old_name) {
   const bool was_committed_early = std::exchange(node.is_committed_early, false);
   const ChangedEntry entry{node.parent->shared_from_this(), node.name, node.shared_from_this()};
   Policy& policy = editor_.get_policy(node);
-  const TimePoint held_until = std::exchange(node.held_until, TimePoint::min());
+
   if (const Node& ref_root = node.parent->get_ref_root(); !ref_root.is_plain_directory()) {
+    state_.groups.end_groups(node, GroupOutcome::complete);
     tree_.merge_subtree(node, DirectoryRole::plain);
     return ref_root.role == DirectoryRole::part ? Durability::immediate : Durability::deferred;
   }
   const DirectoryRole role = node.is_directory() ? get_role_at(entry) : DirectoryRole::plain;
   if (is_merged_by_move(entry)) {
+    state_.groups.end_groups(node, GroupOutcome::complete);
     tree_.merge_subtree(node, role);
   } else if (node.role == DirectoryRole::plain) {
     editor_.convert_to_part(node);
-  } else if (role == DirectoryRole::staging && node.role == role) {
-    node.held_until = held_until;
-  } else {
+  } else if (role != node.role) {
     // A part that gets a staging name keeps its ref.
     node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;
   }

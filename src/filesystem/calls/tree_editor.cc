@@ -4,6 +4,7 @@
 
 #include "blobpool/names.h"
 #include "filesystem/tree/part_layout.h"
+#include "filesystem/view_host.h"
 
 namespace blobpool::filesystem {
 namespace {
@@ -15,11 +16,23 @@ constexpr Duration kStagingTimeout = 60s;
 constexpr Duration kOutageStoreAge = 2s;
 constexpr Duration kOutageCommitLag = 3s;
 
+// A program such as find takes 1 for an unknown number of subdirectories.
+std::uint32_t get_link_count(const Node& node) {
+  if (!node.is_linked()) return 0;
+  if (!node.is_directory() || !node.is_loaded) return 1;
+  const Path path = node.get_path();
+  return !path.empty() && path.front() == kSnapshotDirectory ? 1 : 2 + node.subdirectory_count;
+}
+
 }  // namespace
 
 NodeStatus describe_node(Node& node) {
-  return {node.inode, node.metadata, node.content ? node.content->get_size() : 0,
-          &node.get_ref_root() != &node, node.retries_failed_reads};
+  return {node.inode,
+          node.metadata,
+          node.content ? node.content->get_size() : 0,
+          &node.get_ref_root() != &node,
+          node.retries_failed_reads,
+          get_link_count(node)};
 }
 
 FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,
@@ -97,7 +110,7 @@ Durability TreeEditor::invalidate_version(Node& node) {
   BLOBPOOL_ASSERT(ref_root.is_loaded);
   if (!ref_root.is_plain_directory()) ref_root.version.reset();
   if (ref_root.role == DirectoryRole::staging && get_policy(ref_root).keeps_abandoned_staging()) {
-    ref_root.held_until = runtime_.get_time() + kStagingTimeout;
+    ref_root.abandoned_at = runtime_.get_time() + kStagingTimeout;
   }
   if (!std::exchange(ref_root.is_committed_early, false)) return Durability::deferred;
   tree_.mark_dirty(ref_root);

@@ -11,6 +11,10 @@ constexpr Duration kCommitDelay = 100ms;
 // staging name stays one only up to this size.
 constexpr std::size_t kMaxImplicitPartSize = 1000;
 
+bool is_staging_in_use(const Node& node, TimePoint now) {
+  return node.role == DirectoryRole::staging && node.is_linked() && now < node.abandoned_at;
+}
+
 bool needs_marker(const Node& directory) {
   return directory.has_explicit_metadata ||
          std::ranges::none_of(directory.children, [](const auto& entry) {
@@ -60,7 +64,8 @@ void TreeCommitter::seal_transaction() {
   for (const bool is_directory_pass : {false, true}) {
     for (const auto& [inode, node] : nodes) {
       if (node->is_plain_directory() != is_directory_pass || node->is_followed) continue;
-      node->held_until > now ? state_.tree.mark_dirty(*node) : add_update(*node, updates);
+      if (node->commit_group != kNoCommitGroup) continue;
+      is_staging_in_use(*node, now) ? state_.tree.mark_dirty(*node) : add_update(*node, updates);
     }
   }
   feed_.expect_updates(updates);
@@ -71,7 +76,8 @@ void TreeCommitter::split_large_parts() {
   std::vector<Node*> parts;
   for (const auto& [inode, node] : state_.tree.get_dirty_nodes()) {
     if (node->role == DirectoryRole::plain || node->version ||
-        node->held_until > context_.runtime.get_time()) {
+        node->commit_group != kNoCommitGroup ||
+        is_staging_in_use(*node, context_.runtime.get_time())) {
       continue;
     }
     std::size_t node_count = 0;
@@ -112,8 +118,9 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
     value.attributes.inline_content = get_inline_content(node);
   }
   value.version = get_current_version(context_, node);
+  // An early commit keeps its time, which orders it among the others.
   if (has_same_name && node.ref->get_version() == value.version &&
-      node.ref->get_attributes() == value.attributes) {
+      (node.is_committed_early || node.ref->get_attributes() == value.attributes)) {
     return;
   }
   updates[location->name] = value;

@@ -5,7 +5,7 @@
 namespace blobpool::filesystem {
 
 /// Turns the tree's dirty nodes into transactions. Each has every change since the previous one,
-/// except those of staging directories and held ref roots.
+/// except those of staging directories and open commit groups.
 class TreeCommitter {
  public:
   TreeCommitter(UploadContext& context, TreeState& state, FeedApplier& feed, CommitLog& log);

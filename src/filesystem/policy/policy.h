@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "filesystem/content/content_store.h"
+#include "filesystem/tree/commit_groups.h"
 #include "filesystem/tree/ref_index.h"
-#include "filesystem/tree/tree.h"
 
 namespace blobpool::filesystem {
 
@@ -27,6 +27,10 @@ struct RefPath {
 /// Whether a call returns only once it, and every earlier change, is committed.
 enum class Durability : bool { deferred, immediate };
 
+inline Durability to_durability(bool is_immediate) {
+  return is_immediate ? Durability::immediate : Durability::deferred;
+}
+
 struct CompletedRename {
   Node& node;
   std::string_view old_name;
@@ -38,6 +42,7 @@ struct CompletedRename {
 struct PolicyContext {
   Runtime& runtime;
   Tree& tree;
+  CommitGroups& groups;
   RefIndex& refs;
   ContentStore& contents;
   const std::string& private_table;
@@ -96,19 +101,23 @@ class Policy {
   }
   /// Whether the fsync of a staging directory commits it under its staging name.
   [[nodiscard]] virtual bool is_committed_at_sync(const Node& /*staging*/) const { return false; }
-  /// Whether setting the time of a staging directory waits for its upload.
-  [[nodiscard]] virtual bool is_uploaded_at_set_time(const Node& /*staging*/) const {
+  /// The same for a change of its time.
+  [[nodiscard]] virtual bool is_committed_at_set_time(const Node& /*staging*/) const {
     return false;
   }
 
-  virtual Durability observe_creation(Node& /*ref_root*/, ThreadId /*thread*/) {
+  /// Called for a new ref root, and for every new hard link.
+  virtual Durability observe_creation(Node& /*node*/, ThreadId /*thread*/,
+                                      const Node* /*link_source*/) {
     return Durability::deferred;
   }
   /// Called before `ref_root` is removed.
   virtual Durability observe_removal(Node& /*ref_root*/) { return Durability::deferred; }
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
-  virtual void observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
-                             std::string_view /*bytes*/) {}
+  virtual Durability observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
+                                   std::string_view /*bytes*/) {
+    return Durability::deferred;
+  }
   virtual Durability observe_sync(Node& /*ref_root*/) { return Durability::immediate; }
   /// May read `node`, and refuse its rename.
   virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,
@@ -118,8 +127,8 @@ class Policy {
   virtual Durability observe_rename(const CompletedRename& /*rename*/) {
     return Durability::immediate;
   }
-  /// Called just before an `immediate` rename returns.
-  virtual void observe_durable_rename(Node& /*node*/) {}
+  /// Awaited after the commit, if any, of a rename or a successful fsync of `node`.
+  virtual Task<> prepare_reply(NodePointer /*node*/) { co_return; }
 };
 
 }  // namespace blobpool::filesystem

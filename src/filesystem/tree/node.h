@@ -36,6 +36,10 @@ struct Node : std::enable_shared_from_this<Node> {
     return is_directory() && role == DirectoryRole::plain;
   }
   [[nodiscard]] bool is_linked() const { return parent != nullptr || inode == kRootInode; }
+  template <typename State>
+  [[nodiscard]] bool has_state() const {
+    return std::holds_alternative<State>(policy_state);
+  }
   /// Returns nullptr if there is no such entry, or if the node is a part that is not loaded.
   [[nodiscard]] Node* find_child(std::string_view child_name) const;
   /// The ref root that this node is, or is inside.
@@ -59,6 +63,7 @@ struct Node : std::enable_shared_from_this<Node> {
   /// Of a file, and the target of a symlink.
   std::shared_ptr<FileContent> content;
   std::uint32_t open_count = 0;
+  std::uint32_t subdirectory_count = 0;
   bool is_listed = true;
   /// Its mode or time was set by a call, so it must be stored.
   bool has_explicit_metadata = false;
@@ -81,8 +86,10 @@ struct Node : std::enable_shared_from_this<Node> {
   bool is_committed_early = false;
   /// The errno of the first failed write, with which its rename and fsync fail.
   int write_error = 0;
-  /// Until then its changes stay out of transactions.
-  TimePoint held_until = TimePoint::min();
+  /// While that group is open, its changes stay out of transactions.
+  CommitGroupId commit_group = kNoCommitGroup;
+  /// When a staging directory counts as abandoned, if its policy keeps those.
+  TimePoint abandoned_at = TimePoint::min();
   PolicyState policy_state;
   /// Its current content, or null if that has changed since the last version.
   std::shared_ptr<PartVersion> version;

@@ -10,12 +10,20 @@ struct DefinitionState {
   std::string uuid;
 };
 
-/// Of an entry that a rename has published.
-struct PublicationState {
-  std::string origin;
-};
+/// Of a part that has the rows of the parts that it has made obsolete.
+struct SuccessorState {};
+
+/// Of a part that another has replaced. It has no ref, and stays readable.
+struct ObsoleteState {};
+
+/// Of a part that is durable before it is known whether its statement has ended. Its ref says so.
+struct ProvisionalState {};
+
+/// Of a file that is valid only together with the next definition of its table.
+struct SchemaChangeState {};
 
 /// What a Policy has learned about a ref root, beyond its path.
-using PolicyState = std::variant<std::monostate, DefinitionState, PublicationState>;
+using PolicyState = std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState,
+                                 ProvisionalState, SchemaChangeState>;
 
 }  // namespace blobpool::filesystem

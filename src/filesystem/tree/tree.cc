@@ -52,7 +52,7 @@ Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, 
 void Tree::remove_node(Node& node) {
   remove_children(node);
   const NodePointer removed = unlink_node(node);
-  if (node.role != DirectoryRole::discarded) node.held_until = TimePoint::min();
+  node.commit_group = kNoCommitGroup;
   if (node.ref) add_dirty_node(node);
   if (node.open_count == 0) nodes_.erase(node.inode);
 }
@@ -68,6 +68,7 @@ void Tree::close_node(Node& node) {
 
 NodePointer Tree::unlink_node(Node& node) {
   NodePointer unlinked = node.shared_from_this();
+  if (node.is_directory()) --node.parent->subdirectory_count;
   std::exchange(node.parent, nullptr)->children.erase(node.name);
   return unlinked;
 }
@@ -75,6 +76,7 @@ NodePointer Tree::unlink_node(Node& node) {
 void Tree::link_node(Node& parent, std::string_view name, NodePointer node) {
   node->parent = &parent;
   node->name = name;
+  if (node->is_directory()) ++parent.subdirectory_count;
   const std::string_view key = node->name;
   BLOBPOOL_ASSERT(parent.is_directory() && parent.children.emplace(key, std::move(node)).second);
 }

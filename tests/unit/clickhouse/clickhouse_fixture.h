@@ -51,6 +51,7 @@ struct ClickHouseFixture {
 
   void stage_part(const std::string& name, int row_count = 100) {
     run(mount->write_directory(make_table_path(name), {{"checksums.txt", name},
+                                                       {"data.bin", std::string(row_count, 'x')},
                                                        {"count.txt", std::to_string(row_count)}}));
     run(mount->sync_path(make_table_path(name)));
   }
@@ -69,7 +70,8 @@ struct ClickHouseFixture {
   void load_table() {
     const Inode version_file =
         fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;
-    ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(version_file, OpenMode::read)));
+    ASSERT_TRUE(fixture.time.run(
+        mount->file_system->open_node(version_file, OpenMode::read, mount->thread)));
   }
 
   void crash_and_restart() {

@@ -77,33 +77,6 @@ TEST_F(ClickHousePolicyTest, TableLoadRollsBackWhatAKilledEngineLeftIncomplete) 
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")), expected);
 }
 
-TEST_F(ClickHousePolicyTest, PartsOfOneStatementAreOneTransaction) {
-  stage_part("tmp_empty_1_1_1_1");
-  stage_part("tmp_empty_2_2_2_1");
-  rename_part("tmp_empty_1_1_1_1", "1_1_1_1");
-  commit_other_change();
-  EXPECT_THAT(list_refs(), IsEmpty());
-  rename_part("tmp_empty_2_2_2_1", "2_2_2_1");
-  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_1"));
-}
-
-TEST_F(ClickHousePolicyTest, CoveringPartIsNotDroppedBeforeThePartsThatItCovers) {
-  stage_part("tmp_insert_all_1_1_0");
-  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
-  stage_part("tmp_empty_all_1_1_1", 0);
-  rename_part("tmp_empty_all_1_1_1", "all_1_1_1");
-  rename_part("all_1_1_1", "delete_tmp_all_1_1_1");
-  for (const char* suffix : {"/checksums.txt", "/count.txt", ""}) {
-    run(mount->remove_path(make_table_path("delete_tmp_all_1_1_1") + suffix));
-  }
-  fixture.time.run_for(60s);
-  EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0", "all_1_1_1"));
-
-  rename_part("all_1_1_0", "delete_tmp_all_1_1_0");
-  fixture.time.run_for(1s);
-  EXPECT_THAT(list_refs(), IsEmpty());
-}
-
 TEST_F(ClickHousePolicyTest, LoadOfTableRemovesThePartsOfRemovedCoveringPart) {
   for (const std::string name : {"all_1_1_0", "all_2_2_0"}) {
     stage_part("tmp_insert_" + name);
@@ -115,48 +88,6 @@ TEST_F(ClickHousePolicyTest, LoadOfTableRemovesThePartsOfRemovedCoveringPart) {
   load_table();
   fixture.time.run_for(1s);
   EXPECT_THAT(list_refs(), ElementsAre("all_2_2_0"));
-}
-
-TEST_F(ClickHousePolicyTest, MutationIsDurableWithItsLastPart) {
-  for (const std::string name : {"all_1_1_0", "all_2_2_0", "all_1_2_1", "all_3_3_0"}) {
-    stage_part("tmp_merge_" + name);
-    rename_part("tmp_merge_" + name, name);
-  }
-  stage_part("tmp_empty_other_0_0_1", 0);
-  rename_part("tmp_empty_other_0_0_1", "other_0_0_1");
-  publish_file(make_table_path("mutation_4.txt"), "commands: DELETE WHERE 1");
-  stage_part("tmp_mut_all_1_2_1_4");
-  rename_part("tmp_mut_all_1_2_1_4", "all_1_2_1_4");
-  EXPECT_EQ(list_refs().size(), 6);
-  stage_part("tmp_clone_all_3_3_0_4");
-  rename_part("tmp_clone_all_3_3_0_4", "all_3_3_0_4");
-  EXPECT_EQ(list_refs().size(), 8);
-}
-
-TEST_F(ClickHousePolicyTest, PartIsAReplacementOnlyWhileItsCoveringPartMayFollow) {
-  const auto is_replacement = [&](const std::string& name) {
-    const auto part = fixture.time.run(mount->process.member->find_part("d.t", name, {}));
-    return parse_clickhouse_ref("d.t", part.value()).value().is_replacement;
-  };
-  const auto publish_replacement = [&](const std::string& name) {
-    stage_part("tmp_replace_from_" + name);
-    rename_part("tmp_replace_from_" + name, name);
-    EXPECT_TRUE(is_replacement(name));
-  };
-  publish_replacement("1_2_2_0");
-  stage_part("tmp_empty_1_0_1_9");
-  fixture.time.run_for(5s);
-  EXPECT_TRUE(is_replacement("1_2_2_0"));
-  rename_part("tmp_empty_1_0_1_9", "1_0_1_9");
-  EXPECT_FALSE(is_replacement("1_2_2_0"));
-
-  publish_replacement("1_3_3_0");
-  fixture.time.run_for(2s);
-  EXPECT_FALSE(is_replacement("1_3_3_0"));
-
-  publish_replacement("1_4_4_0");
-  crash_and_restart();
-  EXPECT_FALSE(is_replacement("1_4_4_0"));
 }
 
 TEST_F(ClickHousePolicyTest, OldWriterKeepsItsDatabaseAndItsPrivateTable) {

@@ -1,0 +1,43 @@
+#include "clickhouse/disk/statements/deduplication_logs.h"
+
+#include <absl/strings/str_split.h>
+
+namespace blobpool::clickhouse {
+
+// A record is "TYPE\tPART\tBLOCK\n", where type 1 adds the block.
+Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
+                                            std::string_view record) {
+  tree_.mark_dirty(log);
+  const std::vector<std::string_view> fields = absl::StrSplit(record, '\t');
+  const std::optional<PartName> part =
+      fields.size() > 2 ? PartName::parse(fields[1]) : std::nullopt;
+  if (!part) return Durability::immediate;
+  auto& blocks = newest_blocks_[log.parent->parent->inode];
+  if (fields[0] == "1") {
+    blocks[part->partition] = {*part};
+    if (log.commit_group == kNoCommitGroup) {
+      groups_.add_member(groups_.allocate_id(), log, filesystem::RestoreSize{offset});
+    }
+    return Durability::deferred;
+  }
+  const auto newest = blocks.find(part->partition);
+  if (newest == blocks.end()) return Durability::immediate;
+  if (newest->second.part != *part) return to_durability(!newest->second.is_covered);
+  blocks.erase(newest);
+  return Durability::immediate;
+}
+
+void DeduplicationLogs::observe_insert(const Node& directory) {
+  if (Node* logs = directory.find_child(kDeduplicationLogDirectory))
+    groups_.end_groups(*logs, GroupOutcome::complete);
+}
+
+void DeduplicationLogs::observe_covering_part(const Node& directory, const PartName& name) {
+  const auto blocks = newest_blocks_.find(directory.inode);
+  if (blocks == newest_blocks_.end()) return;
+  const auto newest = blocks->second.find(name.partition);
+  if (newest != blocks->second.end() && name.covers(newest->second.part))
+    newest->second.is_covered = true;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include "clickhouse/disk/file_system_types.h"
+#include "clickhouse/disk/part_name.h"
+
+namespace blobpool::clickhouse {
+
+inline constexpr std::string_view kDeduplicationLogDirectory = "deduplication_logs";
+
+/// ClickHouse discards an INSERT whose block is in the table's deduplication log, so the log must
+/// never have a block whose rows the table lacks.
+///
+/// The record that adds a block precedes its part, and is one commit group until that is published.
+/// The records that remove blocks are a statement's last calls, so the last of them is committed.
+class DeduplicationLogs {
+ public:
+  DeduplicationLogs(Tree& tree, CommitGroups& groups) : tree_(tree), groups_(groups) {}
+
+  Durability observe_write(Node& log, std::uint64_t offset, std::string_view record);
+  void observe_insert(const Node& directory);
+  void observe_covering_part(const Node& directory, const PartName& name);
+  void reset_table(const Node& directory) { newest_blocks_.erase(directory.inode); }
+
+ private:
+  struct Block {
+    PartName part;
+    /// ClickHouse is about to remove it from the log, after the partition's older blocks.
+    bool is_covered = false;
+  };
+
+  Tree& tree_;
+  CommitGroups& groups_;
+  /// By table and partition.
+  std::map<Inode, std::map<std::string, Block>> newest_blocks_;
+};
+
+}  // namespace blobpool::clickhouse

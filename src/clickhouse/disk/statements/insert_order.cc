@@ -1,0 +1,75 @@
+#include "clickhouse/disk/statements/insert_order.h"
+
+#include "base/log.h"
+#include "clickhouse/disk/statements/staging_name.h"
+#include "clickhouse/disk/table_directory.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kPredecessorTimeout = 100ms;
+
+filesystem::FileTime get_commit_time(const Node& part) {
+  BLOBPOOL_ASSERT(part.ref != nullptr);
+  return part.ref->get_attributes().metadata.modified_at;
+}
+
+}  // namespace
+
+Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
+  const Inode directory = insert->parent->inode;
+  const filesystem::FileTime time = get_commit_time(*insert);
+  tables_[directory].unpublished.insert(time);
+  const auto get_first = [&] {
+    const auto table = tables_.find(directory);
+    return table == tables_.end() || table->second.unpublished.empty()
+               ? time
+               : *table->second.unpublished.begin();
+  };
+  for (auto first = get_first(); first < time; first = get_first()) {
+    if (!co_await changed_.wait_until([&] { return get_first() != first; },
+                                      runtime_.get_time() + kPredecessorTimeout)) {
+      tables_[directory].unpublished.erase(first);
+      changed_.notify_all();
+    }
+  }
+}
+
+Durability InsertOrder::observe_publication(const Node& insert) {
+  Table& table = tables_[insert.parent->inode];
+  const filesystem::FileTime time = get_commit_time(insert);
+  table.unpublished.erase(time);
+  changed_.notify_all();
+  table.last_published = std::max(table.last_published, time);
+  return to_durability(time < table.last_published);
+}
+
+void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts) {
+  std::erase_if(parts, [](const NodePointer& part) {
+    const PartOrigin origin = StagingName::parse(part->name).origin;
+    return !part->is_directory() || (origin != PartOrigin::insert && origin != PartOrigin::merge);
+  });
+  std::ranges::stable_sort(parts, {},
+                           [](const NodePointer& part) { return get_commit_time(*part); });
+  std::map<Inode, std::uint64_t> last_blocks;
+  for (const NodePointer& part : parts) {
+    Node& directory = *part->parent;
+    const StagingName staging = StagingName::parse(part->name);
+    std::string name(staging.part_name);
+    if (staging.origin == PartOrigin::insert) {
+      runtime.record_probe("mount_insert_recovered");
+      const auto [block, is_new] = last_blocks.try_emplace(directory.inode);
+      if (is_new) block->second = get_max_block(directory);
+      const PartName temporary = PartName::parse(name).value();
+      name = fmt::format("{0}_{1}_{1}_{2}", temporary.partition, ++block->second, temporary.level);
+    }
+    // ClickHouse removes a part that keeps its staging name.
+    if (directory.find_child(name) != nullptr) continue;
+    log_event(LogLevel::info, "mount_insert_recovered", "table={} part={} new_part={}",
+              part->ref->get_table(), part->name, name);
+    Tree::link_node(directory, name, Tree::unlink_node(*part));
+    tree.mark_dirty(*part);
+  }
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include "clickhouse/disk/file_system_types.h"
+
+namespace blobpool::clickhouse {
+
+/// Recovery numbers the inserts that were committed under their staging names in the order of those
+/// commits. ReplacingMergeTree keeps the row with the highest block number, so the rename of an
+/// insert can be deferred only if ClickHouse has numbered it in that order too.
+class InsertOrder {
+ public:
+  explicit InsertOrder(Runtime& runtime) : runtime_(runtime), changed_(runtime) {}
+
+  /// Delays the reply to a committed insert until ClickHouse has numbered the earlier ones. This
+  /// only saves commits, so it has a timeout.
+  Task<> wait_for_predecessors(NodePointer insert);
+  /// Returns the durability of the rename of a committed insert.
+  Durability observe_publication(const Node& insert);
+  void reset_table(const Node& directory) { tables_.erase(directory.inode); }
+
+ private:
+  /// An insert is identified by the time of its commit.
+  struct Table {
+    std::set<filesystem::FileTime> unpublished;
+    filesystem::FileTime last_published;
+  };
+
+  Runtime& runtime_;
+  Condition changed_;
+  std::map<Inode, Table> tables_;
+};
+
+/// Publishes those of `parts` that were committed under their staging names. Their statements may
+/// have been acknowledged. Inserts get block numbers above every block and mutation.
+void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts);
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include "clickhouse/disk/file_system_types.h"
+
+namespace blobpool::clickhouse {
+
+/// ClickHouse synchronizes a mutation's file, numbers it, renames it, and only then registers it,
+/// without a lock. It skips a mutation that it registers after it has applied a later one, and the
+/// rename's commit makes that likely. So one mutation per table passes from its fsync to its reply.
+class MutationOrder {
+ public:
+  explicit MutationOrder(Runtime& runtime) : runtime_(runtime), released_(runtime) {}
+
+  /// Call it before the fsync of `tmp_mutation_N.txt` returns.
+  Task<> acquire_lock(NodePointer file);
+  /// The holder of the table's lock waits for a commit, so the lock does not expire.
+  void extend_lock(const Node& directory, Inode holder);
+  void release_lock(const Node& directory, Inode holder);
+  /// Returns 0 if there is none.
+  [[nodiscard]] Inode find_holder(const Node& directory) const;
+
+ private:
+  struct Lock {
+    Inode holder = 0;
+    TimePoint expires_at;
+  };
+
+  Runtime& runtime_;
+  Condition released_;
+  std::map<Inode, Lock> locks_;
+};
+
+/// Fails with EAGAIN if `directory` has a later mutation than `number`, as it can after a lock has
+/// expired.
+FileStatus check_mutation_number(const Node& directory, std::uint64_t number);
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include "clickhouse/disk/file_system_types.h"
+#include "clickhouse/disk/statements/staging_name.h"
+
+namespace blobpool::clickhouse {
+
+/// TRUNCATE, and DROP, DETACH, ATTACH, REPLACE and MOVE PARTITION. One thread stages all parts of
+/// such a statement, and then publishes them in the same order. They are one commit group.
+///
+/// The group is complete when the part that the thread staged last is published or removed. That
+/// part is always of the running statement, so the remains of a failed one never delay a commit.
+class PartitionStatements {
+ public:
+  PartitionStatements(Tree& tree, CommitGroups& groups) : tree_(tree), groups_(groups) {}
+
+  void add_staged_part(Node& part, ThreadId thread, filesystem::UndoRecord undo);
+  /// `part` stays in its group only if its statement has yet to publish another.
+  void observe_publication(Node& part, ThreadId thread);
+  /// Call it for any other rename of a part, and before its removal.
+  void release_part(Node& part);
+  /// ATTACH PARTITION activates its parts one by one, so another job can derive the part `name` of
+  /// `directory` from the first ones. They must then be committed before it.
+  void release_covered_parts(const Node& directory, const PartName& name);
+
+  /// Fails if a write to another part of the statement of `part` has failed, so that the statement
+  /// fails before it has published any.
+  [[nodiscard]] FileStatus check_publication(const Node& part) const;
+  [[nodiscard]] bool has_open_statement(ThreadId thread) const;
+
+ private:
+  struct Statement {
+    CommitGroupId group = kNoCommitGroup;
+    Inode last_staged_part = 0;
+    bool is_publishing = false;
+  };
+  using Statements = std::map<ThreadId, Statement>;
+
+  /// Lets the next transaction have `part`, in place of those that it covers.
+  void commit_part(Node& part);
+  void complete_statement(Statements::iterator statement);
+
+  Tree& tree_;
+  CommitGroups& groups_;
+  Statements statements_;
+};
+
+}  // namespace blobpool::clickhouse

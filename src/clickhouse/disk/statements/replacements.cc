@@ -1,0 +1,142 @@
+#include "clickhouse/disk/statements/replacements.h"
+
+#include <ranges>
+#include "clickhouse/disk/table_directory.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kThreadPollInterval = 500ms;
+// A table's cleanup task lists its directory, and then takes the parts lock.
+constexpr int kListingCountAroundLock = 2;
+
+// The covering part of any other statement ends with the block of the part that it covers.
+bool ends_with_reserved_block(const PartName& covering, const PartName& first_part,
+                              const Node& directory) {
+  return covering.partition == first_part.partition && covering.max_block < first_part.min_block &&
+         std::ranges::none_of(
+             list_parts(directory, covering.partition),
+             [&](const NamedPart& part) { return part.name.max_block == covering.max_block; });
+}
+
+bool has_older_part(const Node& directory, const PartName& name) {
+  return std::ranges::any_of(list_parts(directory, name.partition), [&](const NamedPart& part) {
+    return part.name.max_block < name.min_block;
+  });
+}
+
+std::vector<NodePointer> list_provisional_parts(const Tree& tree, std::span<const Inode> inodes) {
+  std::vector<NodePointer> parts;
+  for (const Inode inode : inodes) {
+    const NodePointer part = tree.find_node(inode).value_or(nullptr);
+    if (part && part->is_linked() && part->has_state<ProvisionalState>()) parts.push_back(part);
+  }
+  return parts;
+}
+
+}  // namespace
+
+void Replacements::observe_creation(const Node& entry, ThreadId thread) {
+  const Node& directory = *entry.parent;
+  const StagingName staging = StagingName::parse(entry.name);
+  if (const auto statement = statements_.find(directory.inode); statement != statements_.end()) {
+    const std::optional<PartName> name = PartName::parse(staging.part_name);
+    const bool is_replaced =
+        staging.origin == PartOrigin::covering &&
+        ends_with_reserved_block(name.value(), statement->second.first_part, directory);
+    // ClickHouse has already outdated the old parts, even if it fails to publish the covering one.
+    if (is_replaced) mark_covered_parts_obsolete(tree_, directory, name.value());
+    if (is_replaced || (thread != 0 && thread == statement->second.thread))
+      end_statement(directory.inode);
+  }
+  if (staging.origin != PartOrigin::replacement) return;
+  const auto [counter, is_new] = counters_.try_emplace(directory.inode);
+  if (is_new) counter->second.last_block = get_max_block(directory);
+  counter->second.has_gap_by_thread[thread] = false;
+}
+
+void Replacements::observe_publication(Node& entry, const StagingName& staging, ThreadId thread) {
+  const Inode directory = entry.parent->inode;
+  const std::optional<PartName> part = PartName::parse(entry.name);
+  const std::uint64_t block = get_max_block(entry.name);
+  const bool is_replacement = part && staging.origin == PartOrigin::replacement;
+  bool has_gap = false;
+  if (!staging.is_derived() && block > 0) {
+    BlockCounter& counter = counters_[directory];
+    if (std::exchange(counter.last_block, block) != block - 1) {
+      std::ranges::fill(std::views::values(counter.has_gap_by_thread), true);
+    }
+    if (is_replacement) {
+      has_gap = counter.has_gap_by_thread[thread];
+      counter.has_gap_by_thread.erase(thread);
+    }
+  }
+  if (!part) return;
+
+  if (const auto open = statements_.find(directory); open != statements_.end()) {
+    const Statement& statement = open->second;
+    const bool is_next_part = is_replacement && thread == statement.thread &&
+                              part->partition == statement.first_part.partition &&
+                              block == statement.first_part.max_block + statement.parts.size();
+    // Whoever has made a part with a later number has had the parts lock since.
+    if (!is_next_part && (is_replacement || block >= statement.first_part.max_block))
+      end_statement(directory);
+  }
+  if (has_gap && has_older_part(*entry.parent, *part) &&
+      statements_.try_emplace(directory, thread, *part).second) {
+    runtime_.spawn(watch_thread(directory, thread));
+  }
+  if (const auto open = statements_.find(directory); is_replacement && open != statements_.end()) {
+    entry.policy_state = ProvisionalState();
+    open->second.parts.push_back(entry.inode);
+    open->second.has_reply = false;
+  }
+}
+
+void Replacements::observe_reply(const Node& part) {
+  const auto statement = statements_.find(part.parent->inode);
+  BLOBPOOL_ASSERT(statement != statements_.end());
+  if (engine_.has_thread(statement->second.thread)) statement->second.has_reply = true;
+}
+
+void Replacements::observe_listing(const Node& directory, ThreadId thread) {
+  const auto statement = statements_.find(directory.inode);
+  if (statement != statements_.end() && engine_.has_thread(thread) &&
+      ++statement->second.listing_count == kListingCountAroundLock) {
+    end_statement(directory.inode);
+  }
+}
+
+void Replacements::reset_table(const Node& directory) {
+  if (statements_.contains(directory.inode)) end_interrupted_statement(directory.inode);
+  counters_.erase(directory.inode);
+}
+
+bool Replacements::has_open_statement(ThreadId thread) const {
+  return std::ranges::contains(std::views::values(statements_), thread, &Statement::thread);
+}
+
+void Replacements::end_statement(Inode directory) {
+  for (const NodePointer& part : list_provisional_parts(tree_, statements_.at(directory).parts)) {
+    part->policy_state = {};
+    tree_.mark_dirty(*part);
+  }
+  statements_.erase(directory);
+}
+
+void Replacements::end_interrupted_statement(Inode directory) {
+  if (const Statement& statement = statements_.at(directory); !statement.has_reply) {
+    for (const NodePointer& part : list_provisional_parts(tree_, statement.parts))
+      tree_.remove_node(*part);
+  }
+  end_statement(directory);
+}
+
+Task<> Replacements::watch_thread(Inode directory, ThreadId thread) {
+  while (statements_.contains(directory) && statements_.at(directory).thread == thread) {
+    if (!engine_.has_thread(thread)) co_return end_interrupted_statement(directory);
+    co_await runtime_.sleep_for(kThreadPollInterval);
+  }
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "clickhouse/disk/part_name.h"
+
+namespace blobpool::clickhouse {
+
+/// What has made a part, according to the name under which ClickHouse prepares it.
+enum class PartOrigin : std::uint8_t {
+  unknown,
+  insert,
+  merge,
+  mutation,
+  /// An empty part, with which a statement removes the parts that it covers.
+  covering,
+  /// REPLACE PARTITION or ATTACH PARTITION FROM.
+  replacement,
+  move,
+  attachment,
+};
+
+struct StagingName {
+  PartOrigin origin = PartOrigin::unknown;
+  /// The rest of the name. Only a merged, mutated or covering part is published under it.
+  std::string_view part_name;
+
+  static StagingName parse(std::string_view name);
+
+  /// Whether it takes the block numbers of existing parts.
+  [[nodiscard]] bool is_derived() const {
+    return origin == PartOrigin::merge || origin == PartOrigin::mutation ||
+           origin == PartOrigin::covering;
+  }
+};
+
+}  // namespace blobpool::clickhouse

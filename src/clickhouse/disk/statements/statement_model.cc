@@ -1,0 +1,213 @@
+#include "clickhouse/disk/statements/statement_model.h"
+
+#include "clickhouse/disk/table_directory.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+/// DETACH copies each part and then covers it. A copy of a covered part has no later call.
+bool is_copy_of_active_part(const Node& node) {
+  if (node.role != DirectoryRole::part || node.parent->name != kDetachedDirectory) return false;
+  const Node* original = node.parent->parent->find_child(node.name);
+  return original != nullptr && !original->has_state<ObsoleteState>();
+}
+
+}  // namespace
+
+Durability StatementModel::get_default_durability(const Node& ref_root) const {
+  return to_durability(ref_root.commit_group == kNoCommitGroup &&
+                       (ref_root.ref || policy_.locate_ref(ref_root)));
+}
+
+Durability StatementModel::observe_creation(Node& node, ThreadId thread, const Node* link_source) {
+  if (link_source != nullptr) {
+    // FREEZE links a part file by file, and makes no call after that.
+    const bool is_incomplete = link_source->is_linked() &&
+                               node.get_ref_root().role == DirectoryRole::part &&
+                               node.parent->children.size() < link_source->parent->children.size();
+    return is_incomplete || node.get_ref_root().role == DirectoryRole::staging
+               ? Durability::deferred
+               : get_default_durability(node.get_ref_root());
+  }
+  const StagingName staging = node.is_directory() ? StagingName::parse(node.name) : StagingName();
+  const bool is_group_member = staging.origin == PartOrigin::covering ||
+                               staging.origin == PartOrigin::replacement ||
+                               staging.origin == PartOrigin::move || is_copy_of_active_part(node);
+  if (is_group_member || node.name.starts_with("tmp_")) engine_.record_thread(thread);
+  if (staging.is_derived())
+    partitions_.release_covered_parts(*node.parent, PartName::parse(staging.part_name).value());
+  replacements_.observe_creation(node, thread);
+  if (is_group_member) partitions_.add_staged_part(node, thread, filesystem::RemoveEntry());
+  return node.name.ends_with(".sql.detached") ? get_default_durability(node) : Durability::deferred;
+}
+
+Durability StatementModel::observe_removal(Node& ref_root) {
+  if (ref_root.is_plain_directory()) reset_table(ref_root);
+  const bool is_cleanup =
+      ref_root.role == DirectoryRole::discarded ||
+      (ref_root.role == DirectoryRole::staging && !ref_root.is_committed_early) ||
+      ref_root.parent->name == kDeduplicationLogDirectory || is_finished_mutation(ref_root);
+  const Durability durability =
+      is_cleanup ? Durability::deferred : get_default_durability(ref_root);
+  mutations_.release_lock(*ref_root.parent, ref_root.inode);
+  partitions_.release_part(ref_root);
+  return durability;
+}
+
+void StatementModel::observe_open(Node& node, ThreadId thread) {
+  if (node.is_plain_directory()) replacements_.observe_listing(node, thread);
+  // A program such as tar reads this file too, while ClickHouse's statements are running.
+  if (node.name == "format_version.txt" && (engine_.has_thread(thread) || !engine_.is_running())) {
+    observe_table_load(*node.parent);
+  }
+}
+
+void StatementModel::observe_table_load(Node& directory) {
+  groups_.end_groups(directory, GroupOutcome::aborted);
+  reset_table(directory);
+  for (Node* entry : list_entries(directory, "")) {
+    if (entry->has_state<ObsoleteState>()) tree_.remove_node(*entry);
+  }
+}
+
+void StatementModel::reset_table(const Node& directory) {
+  replacements_.reset_table(directory);
+  deduplication_.reset_table(directory);
+  inserts_.reset_table(directory);
+  mutations_.release_lock(directory, mutations_.find_holder(directory));
+}
+
+Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
+                                         std::string_view bytes) {
+  if (ref_root.parent->name != kDeduplicationLogDirectory || !policy_.locate_ref(ref_root))
+    return Durability::deferred;
+  return deduplication_.observe_write(ref_root, offset, bytes);
+}
+
+// A directory's own rename has decided. Its fsync follows under the parts lock.
+Durability StatementModel::observe_sync(const Node& ref_root) const {
+  return ref_root.is_directory() ? Durability::deferred : get_default_durability(ref_root);
+}
+
+FileStatus StatementModel::check_rename(const Node& node, const Node& new_parent,
+                                        std::string_view new_name) const {
+  if (PartName::parse(new_name) && new_parent.name != kDetachedDirectory)
+    return partitions_.check_publication(node);
+  const std::optional<std::uint64_t> mutation = parse_mutation_number(new_name);
+  return mutation && new_parent.find_child(new_name) == nullptr
+             ? check_mutation_number(new_parent, *mutation)
+             : FileStatus();
+}
+
+Durability StatementModel::observe_rename(const CompletedRename& rename) {
+  Node& node = rename.node;
+  if (node.is_plain_directory()) return Durability::immediate;
+  if (node.is_directory()) {
+    return node.role == DirectoryRole::part ? observe_part_rename(rename)
+                                            : observe_part_removal(rename);
+  }
+  groups_.release_member(node);
+  if (parse_mutation_number(node.name)) {
+    replacements_.observe_publication(node, {}, rename.thread);
+    node.has_state<filesystem::SchemaChangeState>()
+        ? groups_.add_member(groups_.allocate_id(), node, filesystem::RemoveEntry())
+        : mutations_.extend_lock(*node.parent, node.inode);
+  }
+  return get_default_durability(node);
+}
+
+Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
+  Node& part = rename.node;
+  Node& directory = *part.parent;
+  part.policy_state = {};
+  const std::optional<PartName> name = PartName::parse(part.name);
+  const StagingName staging = StagingName::parse(rename.old_name);
+  if (!name || directory.name == kDetachedDirectory) {
+    partitions_.release_part(part);
+    if (StagingName::parse(part.name).origin == PartOrigin::attachment) {
+      engine_.record_thread(rename.thread);
+      partitions_.add_staged_part(
+          part, rename.thread,
+          filesystem::RestoreEntry{directory.inode, std::string(rename.old_name)});
+    }
+    return get_default_durability(part);
+  }
+  if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
+  replacements_.observe_publication(part, staging, rename.thread);
+  partitions_.observe_publication(part, rename.thread);
+  const bool is_committed = rename.was_committed_early && part.ref;
+  switch (staging.origin) {
+    case PartOrigin::insert:
+      deduplication_.observe_insert(directory);
+      if (is_committed && directory.find_child(kDeduplicationLogDirectory) == nullptr)
+        return inserts_.observe_publication(part);
+      break;
+    case PartOrigin::merge:
+      if (is_committed && staging.part_name == part.name) return Durability::deferred;
+      break;
+    case PartOrigin::mutation:
+      for (Node* file : list_entries(directory, kMutationPrefix)) {
+        if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
+      }
+      if (!completes_mutation(part)) return Durability::deferred;
+      break;
+    case PartOrigin::covering:
+      deduplication_.observe_covering_part(directory, *name);
+      break;
+    case PartOrigin::unknown:
+      deduplication_.observe_insert(directory);
+      break;
+    case PartOrigin::replacement:
+    case PartOrigin::move:
+    case PartOrigin::attachment:
+      break;
+  }
+  return get_default_durability(part);
+}
+
+Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
+  Node& part = rename.node;
+  const Node& directory = *part.parent;
+  partitions_.release_part(part);
+  const bool is_successor = part.has_state<filesystem::SuccessorState>();
+  if (std::holds_alternative<ObsoleteState>(std::exchange(part.policy_state, {})))
+    return Durability::deferred;
+  const std::optional<PartName> name = PartName::parse(rename.old_name);
+  if (!name || directory.name == kDetachedDirectory) return to_durability(part.ref != nullptr);
+  // ClickHouse removes a part with rows that nothing covers only to roll it back. It can remove an
+  // empty part before those that it covers, whose rows must not return.
+  (is_successor ? restore_covered_parts : mark_covered_parts_obsolete)(tree_, directory, *name);
+  if (const Node* detached = directory.find_child(kDetachedDirectory)) {
+    if (Node* copy = detached->find_child(rename.old_name)) partitions_.release_part(*copy);
+  }
+  return Durability::deferred;
+}
+
+Task<> StatementModel::prepare_reply(NodePointer node) {
+  if (node->has_state<ProvisionalState>()) {
+    replacements_.observe_reply(*node);
+  } else if (node->is_committed_early && node->ref &&
+             StagingName::parse(node->name).origin == PartOrigin::insert) {
+    co_await inserts_.wait_for_predecessors(node);
+  } else if (node->name.starts_with("tmp_mutation_")) {
+    co_await mutations_.acquire_lock(node);
+  } else if (node->commit_group == kNoCommitGroup) {
+    mutations_.release_lock(*node->parent, node->inode);
+  }
+}
+
+void StatementModel::begin_definition_commit(const Node& directory) {
+  for (Node* file : list_entries(directory, kMutationPrefix)) {
+    if (file->commit_group != kNoCommitGroup) mutations_.extend_lock(directory, file->inode);
+    groups_.release_member(*file);
+  }
+}
+
+void StatementModel::end_definition_commit(const Node& directory) {
+  for (const Node* file : list_entries(directory, kMutationPrefix)) {
+    if (file->has_state<filesystem::SchemaChangeState>())
+      mutations_.release_lock(directory, file->inode);
+  }
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "clickhouse/disk/statements/deduplication_logs.h"
+#include "clickhouse/disk/statements/insert_order.h"
+#include "clickhouse/disk/statements/mutation_order.h"
+#include "clickhouse/disk/statements/partition_statements.h"
+#include "clickhouse/disk/statements/replacements.h"
+
+namespace blobpool::clickhouse {
+
+/// Decides when ClickHouse's changes are committed. journal/statement-model.md has the reasons.
+///
+/// A rename, link or removal is durable before its reply, unless it is recognized as one of these:
+/// - The publication of an insert or a merge that is committed under its staging name. Recovery
+///   repeats it. A commit in the rename would block the table's other statements.
+/// - Work that ClickHouse repeats if it is lost: a mutated part other than the last, or a cleanup.
+/// - A step of a statement with a later call, which commits their commit group.
+///
+/// A group is aborted only when ClickHouse's own state of the table is gone: at the table's next
+/// load, or when it is handed over.
+class StatementModel {
+ public:
+  StatementModel(const filesystem::PolicyContext& context, const filesystem::Policy& policy)
+      : runtime_(context.runtime),
+        tree_(context.tree),
+        groups_(context.groups),
+        policy_(policy),
+        engine_(context.find_process) {}
+
+  // These implement the hooks of Policy.
+  Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
+  Durability observe_removal(Node& ref_root);
+  void observe_open(Node& node, ThreadId thread);
+  Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes);
+  [[nodiscard]] Durability observe_sync(const Node& ref_root) const;
+  [[nodiscard]] FileStatus check_rename(const Node& node, const Node& new_parent,
+                                        std::string_view new_name) const;
+  Durability observe_rename(const CompletedRename& rename);
+  Task<> prepare_reply(NodePointer node);
+
+  /// Call them before and after the commit of a new definition of the table in `directory`.
+  void begin_definition_commit(const Node& directory);
+  void end_definition_commit(const Node& directory);
+
+  /// Whether the thread's next call may belong to a statement that has already changed something.
+  [[nodiscard]] bool has_open_statement(ThreadId thread) const {
+    return partitions_.has_open_statement(thread) || replacements_.has_open_statement(thread);
+  }
+
+ private:
+  /// Immediate, unless the change of `ref_root` would not be in the next transaction.
+  [[nodiscard]] Durability get_default_durability(const Node& ref_root) const;
+  Durability observe_part_rename(const CompletedRename& rename);
+  Durability observe_part_removal(const CompletedRename& rename);
+  void observe_table_load(Node& directory);
+  void reset_table(const Node& directory);
+
+  Runtime& runtime_;
+  Tree& tree_;
+  CommitGroups& groups_;
+  const filesystem::Policy& policy_;
+  EngineProcess engine_;
+  PartitionStatements partitions_{tree_, groups_};
+  Replacements replacements_{runtime_, tree_, engine_};
+  DeduplicationLogs deduplication_{tree_, groups_};
+  InsertOrder inserts_{runtime_};
+  MutationOrder mutations_{runtime_};
+};
+
+}  // namespace blobpool::clickhouse

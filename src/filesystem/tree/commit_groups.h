@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <variant>
+#include "filesystem/tree/tree.h"
+
+namespace blobpool::filesystem {
+
+struct RemoveEntry {};
+struct RestoreEntry {
+  Inode directory = 0;
+  std::string name;
+};
+struct RestoreSize {
+  std::uint64_t size = 0;
+};
+/// Reverts what a group has changed in one ref root.
+using UndoRecord = std::variant<RemoveEntry, RestoreEntry, RestoreSize>;
+
+/// The ref roots that several calls change, and that must reach the pool together or not at all.
+/// While the group is open, their refs stay as they are. No timer ends it.
+using CommitGroup = std::map<Inode, UndoRecord>;
+
+enum class GroupOutcome : bool {
+  /// The next transaction has the changes.
+  complete,
+  /// The changes are reverted in the tree.
+  aborted,
+};
+
+/// The open groups. Invariant: a linked node is a member of exactly the group that its
+/// `commit_group` names.
+class CommitGroups {
+ public:
+  explicit CommitGroups(Tree& tree) : tree_(tree) {}
+
+  /// The group opens with its first member.
+  CommitGroupId allocate_id() { return ++last_id_; }
+  /// A node that already is a member keeps its first record. It leaves any other group.
+  void add_member(CommitGroupId id, Node& ref_root, UndoRecord undo);
+  /// Lets the next transaction have the changes of `node`, if it is a member of a group.
+  void release_member(Node& node);
+  /// Does nothing unless the group is open.
+  void end_group(CommitGroupId id, GroupOutcome outcome);
+  /// Ends every group that has a member in the subtree of `node`.
+  void end_groups(Node& node, GroupOutcome outcome);
+  [[nodiscard]] bool is_open(CommitGroupId id) const { return groups_.contains(id); }
+  /// In the order of their creation.
+  [[nodiscard]] std::vector<NodePointer> list_members(CommitGroupId id) const;
+
+ private:
+  void undo_change(Node& node, const UndoRecord& undo);
+
+  Tree& tree_;
+  std::map<CommitGroupId, CommitGroup> groups_;
+  CommitGroupId last_id_ = kNoCommitGroup;
+};
+
+}  // namespace blobpool::filesystem

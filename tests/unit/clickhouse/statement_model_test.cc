@@ -1,0 +1,302 @@
+// Replays ClickHouse's statements, with pauses and kills between their calls.
+
+#include "clickhouse/disk/disk_layout.h"
+#include "clickhouse_fixture.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+using filesystem::ProcessId;
+using filesystem::ThreadId;
+using ::testing::Contains;
+using ::testing::Not;
+
+constexpr Duration kPause = 15min;
+constexpr ThreadId kThreadsPerProcess = 100;
+
+struct StatementModelTest : ClickHouseFixture, ::testing::Test {
+  /// The threads below this one have exited.
+  static inline ThreadId first_live_thread = 0;
+
+  StatementModelTest() {
+    first_live_thread = 0;
+    fixture.options.find_process = [](ThreadId thread) -> ProcessId {
+      return thread < first_live_thread ? 0 : thread - (thread % kThreadsPerProcess);
+    };
+    crash_and_restart();
+    restart_engine();
+  }
+
+  static void kill_engine() { first_live_thread += kThreadsPerProcess; }
+  void restart_engine() {
+    kill_engine();
+    mount->thread = first_live_thread + 1;
+    load_table();
+    fixture.time.run_for(1s);
+  }
+
+  void publish_part(const std::string& prefix, const std::string& name, int row_count = 100) {
+    stage_part(prefix + name, row_count);
+    rename_part(prefix + name, name);
+  }
+  void insert_parts(const std::vector<std::string>& names) {
+    for (const std::string& name : names) publish_part("tmp_insert_", name, 1);
+    fixture.time.run_for(1s);
+  }
+
+  Inode find_inode(const std::string& name) {
+    return fixture.time.run(mount->find_path(make_table_path(name))).value().inode;
+  }
+  bool has_entry(const std::string& name) {
+    return fixture.time.run(mount->find_path(make_table_path(name))).has_value();
+  }
+  void set_time(const std::string& name) {
+    ASSERT_TRUE(fixture.time.run(mount->file_system->set_attributes(
+        find_inode(name), {.modified_at = filesystem::FileTime()})));
+  }
+  void link_part(const std::string& name, const std::string& target) {
+    run(mount->make_directories(target));
+    for (const auto& [file, content] : fixture.read_tree(*mount, make_table_path(name))) {
+      run(mount->link_path(fmt::format("{}/{}", make_table_path(name), file),
+                           fmt::format("{}/{}", target, file)));
+    }
+  }
+  bool is_provisional(const std::string& name) {
+    const auto part = fixture.time.run(mount->process.member->find_part("d.t", name, {}));
+    return parse_clickhouse_ref("d.t", part.value()).value().is_replacement;
+  }
+  void start_attach() {
+    for (const std::string name : {"1_1_1_0", "1_2_2_0"}) stage_part("detached/" + name);
+    commit_other_change();
+    for (const std::string name : {"1_1_1_0", "1_2_2_0"})
+      rename_part("detached/" + name, "detached/attaching_" + name);
+    rename_part("detached/attaching_1_1_1_0", "1_3_3_0");
+  }
+  void start_replace() {
+    insert_parts({"1_1_1_0"});
+    publish_part("tmp_replace_from_", "1_3_3_0");
+    ASSERT_TRUE(is_provisional("1_3_3_0"));
+  }
+};
+
+TEST_F(StatementModelTest, PausedDropIsOneTransactionWhileAnotherProgramReadsTheTable) {
+  insert_parts({"1_1_1_0", "2_2_2_0"});
+  stage_part("tmp_empty_1_1_1_1", 0);
+  stage_part("tmp_empty_2_2_2_1", 0);
+  rename_part("tmp_empty_1_1_1_1", "1_1_1_1");
+  mount->thread += kThreadsPerProcess;
+  load_table();
+  mount->thread -= kThreadsPerProcess;
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "2_2_2_0"));
+
+  rename_part("tmp_empty_2_2_2_1", "2_2_2_1");
+
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1", "2_2_2_1"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("1_1_1_0")).at("count.txt"), "1");
+}
+
+TEST_F(StatementModelTest, RemainsOfAFailedStatementDoNotDelayTheNextCommit) {
+  insert_parts({"1_1_1_0", "2_2_2_0"});
+  stage_part("tmp_empty_1_1_1_1", 0);
+  publish_part("tmp_empty_", "2_2_2_1", 0);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "2_2_2_1"));
+}
+
+TEST_F(StatementModelTest, UnknownNameOrOrderOrThreadIsDurableBeforeTheReply) {
+  publish_part("tmp_unknown_", "1_1_1_0");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+  stage_part("tmp_move_from_1_2_2_0");
+  publish_part("tmp_move_from_", "1_3_3_0");
+  EXPECT_THAT(list_refs(), Contains("1_3_3_0"));
+  mount->thread = 0;
+  stage_part("tmp_move_from_1_4_4_0");
+  stage_part("tmp_move_from_1_5_5_0");
+  rename_part("tmp_move_from_1_4_4_0", "1_4_4_0");
+  EXPECT_THAT(list_refs(), Contains("1_4_4_0"));
+}
+
+TEST_F(StatementModelTest, KilledAttachCanBeRepeated) {
+  start_attach();
+  fixture.time.run_for(kPause);
+  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
+  EXPECT_TRUE(has_entry("detached/1_1_1_0") && has_entry("detached/1_2_2_0"));
+  EXPECT_FALSE(has_entry("1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, AttachedPartIsCommittedBeforeItsMutation) {
+  start_attach();
+  publish_part("tmp_mut_", "1_3_3_0_4");
+  fixture.time.run_for(1s);
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0_4", "detached/1_2_2_0"));
+}
+
+TEST_F(StatementModelTest, DrainAbortsAnOpenStatement) {
+  start_attach();
+  ASSERT_TRUE(fixture.time.run(mount->file_system->drain_tables(std::nullopt)));
+  EXPECT_THAT(list_refs(), ElementsAre("detached/1_1_1_0", "detached/1_2_2_0"));
+  EXPECT_FALSE(has_entry("1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, KilledDetachLeavesNoCopy) {
+  insert_parts({"1_1_1_0"});
+  link_part("1_1_1_0", make_table_path("detached/1_1_1_0"));
+  stage_part("tmp_empty_1_1_1_1", 0);
+  commit_other_change();
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+  EXPECT_FALSE(has_entry("detached/1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, CopyOfACoveredPartIsDurableWithItsLastLink) {
+  insert_parts({"1_1_1_0"});
+  publish_part("tmp_empty_", "1_1_1_1", 0);
+  link_part("1_1_1_0", make_table_path("detached/1_1_1_0"));
+  crash_and_restart();
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("detached/1_1_1_0")).size(), 3);
+}
+
+TEST_F(StatementModelTest, PausedReplaceStaysProvisionalUntilItsOldPartsAreDropped) {
+  start_replace();
+  fixture.time.run_for(kPause);
+  EXPECT_TRUE(is_provisional("1_3_3_0"));
+  stage_part("tmp_empty_1_1_2_1", 0);
+  restart_engine();
+  EXPECT_FALSE(is_provisional("1_3_3_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0"));
+  EXPECT_FALSE(has_entry("1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, AttachWithoutASkippedBlockIsNotProvisional) {
+  insert_parts({"1_1_1_0"});
+  publish_part("tmp_replace_from_", "1_2_2_0");
+  EXPECT_FALSE(is_provisional("1_2_2_0"));
+}
+
+TEST_F(StatementModelTest, LaterInsertEndsAProvisionalAttach) {
+  start_replace();
+  ++mount->thread;
+  insert_parts({"2_4_4_0"});
+  EXPECT_FALSE(is_provisional("1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, ExitOfTheProcessEndsAProvisionalAttach) {
+  start_replace();
+  kill_engine();
+  fixture.time.run_for(1s);
+  EXPECT_FALSE(is_provisional("1_3_3_0"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, DropAfterAProvisionalAttachIsNotItsCoveringPart) {
+  start_replace();
+  stage_part("tmp_empty_1_1_1_1", 0);
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, ReplaceThatIsKilledDuringItsCommitIsReverted) {
+  insert_parts({"1_1_1_0"});
+  stage_part("tmp_replace_from_1_3_3_0");
+  const auto rename = FileSystemFixture::start_call(
+      *mount,
+      mount->rename_path(make_table_path("tmp_replace_from_1_3_3_0"), make_table_path("1_3_3_0")));
+  kill_engine();
+  fixture.time.run(rename.wait());
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, RecoveryKeepsTheOrderOfAcknowledgedInserts) {
+  for (const bool is_in_commit_order : {true, false}) {
+    const std::string partition = is_in_commit_order ? "a" : "b";
+    std::vector names{fmt::format("tmp_insert_{}_9_9_0", partition),
+                      fmt::format("tmp_insert_{}_8_8_0", partition)};
+    for (const std::string& name : names) stage_part(name);
+    if (!is_in_commit_order) std::ranges::reverse(names);
+    int block = is_in_commit_order ? 0 : 2;
+    for (const std::string& name : names) {
+      set_time(name);
+      rename_part(name, fmt::format("{0}_{1}_{1}_0", partition, ++block));
+    }
+    crash_and_restart();
+    restart_engine();
+    const std::string last_part = make_table_path(fmt::format("{0}_{1}_{1}_0", partition, block));
+    EXPECT_EQ(fixture.read_tree(*mount, last_part).at("checksums.txt"), names.back());
+  }
+}
+
+TEST_F(StatementModelTest, MergeIsDurableBeforeItsRename) {
+  insert_parts({"1_1_1_0", "1_2_2_0"});
+  stage_part("tmp_merge_1_1_2_1");
+  set_time("tmp_merge_1_1_2_1");
+  const TimePoint start_time = fixture.time.get_time();
+  rename_part("tmp_merge_1_1_2_1", "1_1_2_1");
+  EXPECT_EQ(fixture.time.get_time(), start_time);
+  crash_and_restart();
+  EXPECT_THAT(list_refs(), Contains("1_1_2_1"));
+}
+
+TEST_F(StatementModelTest, RollbackOfAMergeRestoresItsSources) {
+  insert_parts({"1_1_1_0", "1_2_2_0"});
+  publish_part("tmp_merge_", "1_1_2_1", 2);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_2_1"));
+  rename_part("1_1_2_1", "delete_tmp_1_1_2_1");
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "1_2_2_0"));
+}
+
+TEST_F(StatementModelTest, MutationOfSmallPartsIsCommittedOnlyWithTheLast) {
+  insert_parts({"1_1_1_0", "1_2_2_0"});
+  publish_part("tmp_empty_", "2_0_0_1", 0);
+  publish_file(make_table_path("mutation_3.txt"), "commands: DELETE WHERE 1");
+  publish_part("tmp_mut_", "1_1_1_0_3", 1);
+  EXPECT_THAT(list_refs(), Not(Contains("1_1_1_0_3")));
+  publish_part("tmp_clone_", "1_2_2_0_3", 1);
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0_3", "1_2_2_0_3", "2_0_0_1", "mutation_3.txt"));
+}
+
+TEST_F(StatementModelTest, MutationsAreNumberedOneAtATimeAndNeverOutOfOrder) {
+  const std::string first = make_table_path("tmp_mutation_1.txt");
+  const std::string second = make_table_path("tmp_mutation_2.txt");
+  for (const std::string& path : {first, second})
+    run(mount->write_file(path, "commands: DELETE WHERE 1"));
+  run(mount->sync_path(first));
+  const auto second_sync = FileSystemFixture::start_call(*mount, mount->sync_path(second));
+  run(mount->rename_path(first, make_table_path("mutation_2.txt")));
+  EXPECT_FALSE(second_sync.is_ready());
+  fixture.time.run_for(100ms);
+  EXPECT_TRUE(second_sync.is_ready());
+  EXPECT_EQ(fixture.time.run(mount->rename_path(second, make_table_path("mutation_1.txt"))),
+            make_errno(EAGAIN));
+}
+
+TEST_F(StatementModelTest, LastRemovalFromTheDeduplicationLogIsDurable) {
+  const std::string log_path = make_table_path("deduplication_logs/1.txt");
+  std::string expected;
+  const auto append_record = [&](int type, const std::string& part) {
+    const std::string record = fmt::format("{0}\t{1}\tblock_{1}\n", type, part);
+    expected += record;
+    run(mount->write_file(log_path, record, /*is_append=*/true));
+  };
+  run(mount->make_directories(make_table_path("deduplication_logs")));
+  for (const std::string name : {"1_1_1_0", "1_2_2_0"}) {
+    append_record(1, name);
+    publish_part("tmp_insert_", name);
+  }
+  publish_part("tmp_empty_", "1_1_2_1", 0);
+  const TimePoint start_time = fixture.time.get_time();
+  append_record(2, "1_1_1_0");
+  EXPECT_EQ(fixture.time.get_time(), start_time);
+  append_record(2, "1_2_2_0");
+  crash_and_restart();
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("deduplication_logs")).at("1.txt"), expected);
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
