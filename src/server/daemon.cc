@@ -61,6 +61,15 @@ Status validate_gateway_keys(const std::vector<GatewayKey>& keys) {
   return {};
 }
 
+Result<clickhouse::QueryRunner> make_query_runner(IoThreads& threads,
+                                                  clickhouse::ConnectionOptions options) {
+  if (options.url.empty()) return {};
+  options.statement_timeout = clickhouse::kQueryRunnerTimeout;
+  ASSIGN_OR_RETURN(const std::shared_ptr<clickhouse::Connection> connection,
+                   clickhouse::open_connection(threads, options));
+  return [connection](std::string query) { return connection->run_statement(std::move(query)); };
+}
+
 }  // namespace
 
 Status DaemonOptions::validate() const {
@@ -159,13 +168,15 @@ Status Daemon::start_member() {
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   if (options_.mount_directory.empty()) return {};
   const auto get_evictable_bytes = [this] { return disk_monitor_.get_evictable_bytes(); };
-  ASSIGN_OR_RETURN(mount_,
-                   fuse::Mount::start(*member_, {options_.mount_directory,
-                                                 options_.member.state_directory,
-                                                 get_memory_shares(options_).mount,
-                                                 options_.mount_user,
-                                                 get_evictable_bytes,
-                                                 {clickhouse::make_policy_registration()}}));
+  ASSIGN_OR_RETURN(auto run_query, make_query_runner(query_thread_, options_.clickhouse));
+  ASSIGN_OR_RETURN(
+      mount_,
+      fuse::Mount::start(*member_, {options_.mount_directory,
+                                    options_.member.state_directory,
+                                    get_memory_shares(options_).mount,
+                                    options_.mount_user,
+                                    get_evictable_bytes,
+                                    {clickhouse::make_policy_registration(std::move(run_query))}}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,

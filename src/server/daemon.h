@@ -97,6 +97,8 @@ class Daemon {
   HeapTrimmer heap_trimmer_;
   StateDiskMonitor disk_monitor_{options_.member.state_directory};
   IoThreads threads_;
+  /// For the mount's queries to ClickHouse, so it outlives the mount.
+  IoThreads query_thread_{1, "mount_query"};
   /// The member needs the listener's port, so the first requests can arrive before it exists.
   std::latch startup_ended_{1};
   std::unique_ptr<Member> member_;

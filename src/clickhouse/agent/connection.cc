@@ -9,14 +9,12 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// A statement that loads parts blocks through an outage of the store.
-constexpr Duration kStatementTimeout = 10min;
 constexpr std::size_t kMaxReportedReplySize = 500;
 
 class HttpConnection final : public Connection {
  public:
   HttpConnection(std::shared_ptr<http::Client> client, const ConnectionOptions& options)
-      : client_(std::move(client)) {
+      : client_(std::move(client)), statement_timeout_(options.statement_timeout) {
     if (options.user.empty() && options.password.empty()) return;
     const std::string user = options.user.empty() ? "default" : options.user;
     headers_.add("Authorization", "Basic " + absl::Base64Escape(user + ":" + options.password));
@@ -27,7 +25,7 @@ class HttpConnection final : public Connection {
                                 .target = "/",
                                 .headers = headers_,
                                 .body = {.bytes = Bytes(std::move(statement))},
-                                .deadline = get_boot_time() + kStatementTimeout};
+                                .deadline = get_boot_time() + statement_timeout_};
     CO_ASSIGN_OR_RETURN(const http::ClientResponse response,
                         co_await client_->send(std::move(request)));
     const std::string_view output = absl::StripTrailingAsciiWhitespace(response.body.get_view());
@@ -40,6 +38,7 @@ class HttpConnection final : public Connection {
 
  private:
   std::shared_ptr<http::Client> client_;
+  Duration statement_timeout_;
   http::Headers headers_;
 };
 

@@ -13,6 +13,8 @@ struct ConnectionOptions {
   /// If both are empty, requests carry no credentials.
   std::string user;
   std::string password;
+  /// A statement that loads parts blocks through an outage of the store.
+  Duration statement_timeout = 10min;
 };
 
 /// Runs statements on one ClickHouse server.

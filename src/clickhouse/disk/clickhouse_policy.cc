@@ -107,11 +107,12 @@ bool ClickHousePolicy::is_committed_at_set_time(const Node& staging) const {
          staging.find_child("checksums.txt") != nullptr;
 }
 
-Durability ClickHousePolicy::observe_removal(Node& ref_root) {
-  const Durability durability = statements_.observe_removal(ref_root);
-  if (&ref_root == layout_.find_uuid_directory(ref_root.name)) layout_.unbind_directory(ref_root);
-  layout_.unbind_definition(ref_root);
-  layout_.drop_detached_tables(ref_root);
+Durability ClickHousePolicy::observe_removal(Node& node) {
+  const Durability durability = statements_.observe_removal(node);
+  if (&node.get_ref_root() != &node) return durability;
+  if (&node == layout_.find_uuid_directory(node.name)) layout_.unbind_directory(node);
+  layout_.unbind_definition(node);
+  layout_.drop_detached_tables(node);
   return durability;
 }
 
@@ -130,7 +131,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
     if (directory != nullptr) CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
   }
-  CO_RETURN_IF_ERROR(statements_.check_rename(*node, *new_parent, new_name));
+  CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");

@@ -8,13 +8,13 @@ namespace blobpool::clickhouse {
 /// ClickHouse's disk. DiskLayout decides which ref a node has, and StatementModel when it gets it.
 class ClickHousePolicy final : public filesystem::Policy {
  public:
-  explicit ClickHousePolicy(const filesystem::PolicyContext& context)
+  ClickHousePolicy(const filesystem::PolicyContext& context, QueryRunner run_query)
       : runtime_(context.runtime),
         tree_(context.tree),
         contents_(context.contents),
         loads_(context.find_process),
         layout_(runtime_, tree_, context.refs, loads_, context.private_table),
-        statements_(context, *this) {}
+        statements_(context, *this, std::move(run_query)) {}
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
     return layout_.locate_ref(ref_root);
@@ -50,7 +50,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source) override {
     return statements_.observe_creation(node, thread, link_source);
   }
-  Durability observe_removal(Node& ref_root) override;
+  Durability observe_removal(Node& node) override;
   void observe_open(Node& node, ThreadId thread) override;
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {
     return statements_.observe_write(ref_root, offset, bytes);

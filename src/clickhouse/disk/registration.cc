@@ -4,9 +4,10 @@
 
 namespace blobpool::clickhouse {
 
-filesystem::PolicyRegistration make_policy_registration() {
-  return {std::string(kClickHouseDisk), [](const filesystem::PolicyContext& context) {
-            return std::make_unique<ClickHousePolicy>(context);
+filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query) {
+  return {std::string(kClickHouseDisk),
+          [run_query = std::move(run_query)](const filesystem::PolicyContext& context) {
+            return std::make_unique<ClickHousePolicy>(context, run_query);
           }};
 }
 

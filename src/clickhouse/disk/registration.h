@@ -1,10 +1,11 @@
 #pragma once
 
+#include "clickhouse/disk/statements/running_statement.h"
 #include "filesystem/policy/policy_registration.h"
 
 namespace blobpool::clickhouse {
 
 /// Makes kClickHouseDisk a directory of the mount.
-filesystem::PolicyRegistration make_policy_registration();
+filesystem::PolicyRegistration make_policy_registration(QueryRunner run_query = {});
 
 }  // namespace blobpool::clickhouse

@@ -85,9 +85,7 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
   CO_RETURN_IF_ERROR(editor_.get_policy(*node).check_removal(*node, thread));
 
-  const Durability durability = &node->get_ref_root() == node.get()
-                                    ? editor_.get_policy(*node).observe_removal(*node)
-                                    : Durability::deferred;
+  const Durability durability = editor_.get_policy(*node).observe_removal(*node);
   tree_.remove_node(*node);
   co_return co_await editor_.finish_call(
       std::max(durability, editor_.record_entry_change(*directory)));

@@ -111,8 +111,8 @@ class Policy {
                                       const Node* /*link_source*/) {
     return Durability::deferred;
   }
-  /// Called before `ref_root` is removed.
-  virtual Durability observe_removal(Node& /*ref_root*/) { return Durability::deferred; }
+  /// Called before `node` is removed.
+  virtual Durability observe_removal(Node& /*node*/) { return Durability::deferred; }
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
   virtual Durability observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
                                    std::string_view /*bytes*/) {

@@ -52,7 +52,16 @@ void Replacements::observe_creation(const Node& entry, ThreadId thread) {
   if (staging.origin != PartOrigin::replacement) return;
   const auto [counter, is_new] = counters_.try_emplace(directory.inode);
   if (is_new) counter->second.last_block = get_max_block(directory);
-  counter->second.has_gap_by_thread[thread] = false;
+  counter->second.stagings[thread] = {};
+}
+
+Task<> Replacements::prepare_publication(Inode directory, ThreadId thread) {
+  const auto has_staged = [&] {
+    return counters_.contains(directory) && counters_.at(directory).stagings.contains(thread);
+  };
+  if (!has_staged()) co_return;
+  const CopyCommand command = co_await fetch_copy_command(run_query_, thread);
+  if (has_staged()) counters_.at(directory).stagings.at(thread).command = command;
 }
 
 void Replacements::observe_publication(Node& entry, const StagingName& staging, ThreadId thread) {
@@ -60,15 +69,11 @@ void Replacements::observe_publication(Node& entry, const StagingName& staging, 
   const std::optional<PartName> part = PartName::parse(entry.name);
   const std::uint64_t block = get_max_block(entry.name);
   const bool is_replacement = part && staging.origin == PartOrigin::replacement;
-  bool has_gap = false;
-  if (!staging.is_derived() && block > 0) {
-    BlockCounter& counter = counters_[directory];
-    if (std::exchange(counter.last_block, block) != block - 1) {
-      std::ranges::fill(std::views::values(counter.has_gap_by_thread), true);
-    }
-    if (is_replacement) {
-      has_gap = counter.has_gap_by_thread[thread];
-      counter.has_gap_by_thread.erase(thread);
+  BlockCounter& counter = counters_[directory];
+  if (!staging.is_derived() && block > counter.last_block) {
+    const std::uint64_t next_block = std::exchange(counter.last_block, block) + 1;
+    for (Staging& other : std::views::values(counter.stagings)) {
+      if (block != next_block) other.gaps.push_back(next_block);
     }
   }
   if (!part) return;
@@ -82,15 +87,35 @@ void Replacements::observe_publication(Node& entry, const StagingName& staging, 
     if (!is_next_part && (is_replacement || block >= statement.first_part.max_block))
       end_statement(directory);
   }
-  if (has_gap && has_older_part(*entry.parent, *part) &&
-      statements_.try_emplace(directory, thread, *part).second) {
-    runtime_.spawn(watch_thread(directory, thread));
+  if (!is_replacement) return;
+  if (const auto staged = counter.stagings.extract(thread))
+    begin_statement(*entry.parent, *part, staged.mapped(), thread);
+  const auto open = statements_.find(directory);
+  if (open == statements_.end()) return;
+  Statement& statement = open->second;
+  entry.policy_state = ProvisionalState();
+  statement.parts.push_back(entry.inode);
+  statement.has_reply = false;
+  if (statement.replaced_range && entry.commit_group == kNoCommitGroup) {
+    mark_covered_parts_obsolete(tree_, *entry.parent, *statement.replaced_range);
+    end_statement(directory);
   }
-  if (const auto open = statements_.find(directory); is_replacement && open != statements_.end()) {
-    entry.policy_state = ProvisionalState();
-    open->second.parts.push_back(entry.inode);
-    open->second.has_reply = false;
+}
+
+void Replacements::begin_statement(const Node& directory, const PartName& first_part,
+                                   const Staging& staging, ThreadId thread) {
+  if (staging.gaps.empty() || staging.command == CopyCommand::attach_partition ||
+      !has_older_part(directory, first_part)) {
+    return;
   }
+  Statement statement{thread, first_part};
+  if (staging.command == CopyCommand::replace_partition && staging.gaps.size() == 1 &&
+      staging.gaps.front() < first_part.min_block) {
+    constexpr std::uint64_t kMax = std::numeric_limits<std::uint64_t>::max();
+    statement.replaced_range = {first_part.partition, 0, staging.gaps.front(), kMax, kMax};
+  }
+  BLOBPOOL_ASSERT(statements_.emplace(directory.inode, std::move(statement)).second);
+  runtime_.spawn(watch_thread(directory.inode, thread));
 }
 
 void Replacements::observe_reply(const Node& part) {
@@ -99,11 +124,16 @@ void Replacements::observe_reply(const Node& part) {
   if (engine_.has_thread(statement->second.thread)) statement->second.has_reply = true;
 }
 
-void Replacements::observe_listing(const Node& directory, ThreadId thread) {
-  const auto statement = statements_.find(directory.inode);
-  if (statement != statements_.end() && engine_.has_thread(thread) &&
-      ++statement->second.listing_count == kListingCountAroundLock) {
-    end_statement(directory.inode);
+void Replacements::observe_open(Node& node, ThreadId thread) {
+  if (statements_.empty()) return;
+  const Node& ref_root = node.get_ref_root();
+  const bool is_read = ref_root.has_state<ProvisionalState>();
+  const auto statement = statements_.find(is_read ? ref_root.parent->inode : node.inode);
+  if (statement == statements_.end() || !engine_.has_thread(thread)) return;
+  // Another thread learns of the part only under the parts lock.
+  if (is_read ? thread != statement->second.thread
+              : ++statement->second.listing_count == kListingCountAroundLock) {
+    end_statement(statement->first);
   }
 }
 

@@ -21,7 +21,7 @@ Durability StatementModel::get_default_durability(const Node& ref_root) const {
 
 Durability StatementModel::observe_creation(Node& node, ThreadId thread, const Node* link_source) {
   if (link_source != nullptr) {
-    // FREEZE links a part file by file, and makes no call after that.
+    // FREEZE links a part file by file, and never synchronizes or renames it.
     const bool is_incomplete = link_source->is_linked() &&
                                node.get_ref_root().role == DirectoryRole::part &&
                                node.parent->children.size() < link_source->parent->children.size();
@@ -41,7 +41,14 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   return node.name.ends_with(".sql.detached") ? get_default_durability(node) : Durability::deferred;
 }
 
-Durability StatementModel::observe_removal(Node& ref_root) {
+Durability StatementModel::observe_removal(Node& node) {
+  Node& ref_root = node.get_ref_root();
+  if (&ref_root != &node) {
+    // The last call of FREEZE for a part. The removal of any other file precedes that of its part.
+    const bool is_last_call =
+        ref_root.role == DirectoryRole::part && node.name == "metadata_version.txt";
+    return is_last_call ? get_default_durability(ref_root) : Durability::deferred;
+  }
   if (ref_root.is_plain_directory()) reset_table(ref_root);
   const bool is_cleanup =
       ref_root.role == DirectoryRole::discarded ||
@@ -55,7 +62,7 @@ Durability StatementModel::observe_removal(Node& ref_root) {
 }
 
 void StatementModel::observe_open(Node& node, ThreadId thread) {
-  if (node.is_plain_directory()) replacements_.observe_listing(node, thread);
+  replacements_.observe_open(node, thread);
   // A program such as tar reads this file too, while ClickHouse's statements are running.
   if (node.name == "format_version.txt" && (engine_.has_thread(thread) || !engine_.is_running())) {
     observe_table_load(*node.parent);
@@ -89,14 +96,15 @@ Durability StatementModel::observe_sync(const Node& ref_root) const {
   return ref_root.is_directory() ? Durability::deferred : get_default_durability(ref_root);
 }
 
-FileStatus StatementModel::check_rename(const Node& node, const Node& new_parent,
-                                        std::string_view new_name) const {
-  if (PartName::parse(new_name) && new_parent.name != kDetachedDirectory)
-    return partitions_.check_publication(node);
+Task<FileStatus> StatementModel::prepare_rename(const Node& node, const Node& new_parent,
+                                                std::string_view new_name, ThreadId thread) {
+  if (PartName::parse(new_name) && new_parent.name != kDetachedDirectory) {
+    co_await replacements_.prepare_publication(new_parent.inode, thread);
+    co_return partitions_.check_publication(node);
+  }
   const std::optional<std::uint64_t> mutation = parse_mutation_number(new_name);
-  return mutation && new_parent.find_child(new_name) == nullptr
-             ? check_mutation_number(new_parent, *mutation)
-             : FileStatus();
+  if (!mutation || new_parent.find_child(new_name) != nullptr) co_return FileStatus();
+  co_return check_mutation_number(new_parent, *mutation);
 }
 
 Durability StatementModel::observe_rename(const CompletedRename& rename) {
@@ -133,8 +141,9 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
     return get_default_durability(part);
   }
   if (staging.is_derived() && has_rows(part)) part.policy_state = filesystem::SuccessorState();
-  replacements_.observe_publication(part, staging, rename.thread);
   partitions_.observe_publication(part, rename.thread);
+  replacements_.observe_publication(part, staging, rename.thread);
+
   const bool is_committed = rename.was_committed_early && part.ref;
   switch (staging.origin) {
     case PartOrigin::insert:

@@ -20,21 +20,23 @@ namespace blobpool::clickhouse {
 /// load, or when it is handed over.
 class StatementModel {
  public:
-  StatementModel(const filesystem::PolicyContext& context, const filesystem::Policy& policy)
+  StatementModel(const filesystem::PolicyContext& context, const filesystem::Policy& policy,
+                 QueryRunner run_query)
       : runtime_(context.runtime),
         tree_(context.tree),
         groups_(context.groups),
         policy_(policy),
-        engine_(context.find_process) {}
+        engine_(context.find_process),
+        replacements_(runtime_, tree_, engine_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
-  Durability observe_removal(Node& ref_root);
+  Durability observe_removal(Node& node);
   void observe_open(Node& node, ThreadId thread);
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes);
   [[nodiscard]] Durability observe_sync(const Node& ref_root) const;
-  [[nodiscard]] FileStatus check_rename(const Node& node, const Node& new_parent,
-                                        std::string_view new_name) const;
+  Task<FileStatus> prepare_rename(const Node& node, const Node& new_parent,
+                                  std::string_view new_name, ThreadId thread);
   Durability observe_rename(const CompletedRename& rename);
   Task<> prepare_reply(NodePointer node);
 
@@ -61,7 +63,7 @@ class StatementModel {
   const filesystem::Policy& policy_;
   EngineProcess engine_;
   PartitionStatements partitions_{tree_, groups_};
-  Replacements replacements_{runtime_, tree_, engine_};
+  Replacements replacements_;
   DeduplicationLogs deduplication_{tree_, groups_};
   InsertOrder inserts_{runtime_};
   MutationOrder mutations_{runtime_};

@@ -1,0 +1,224 @@
+"""A statement is durable at its reply, and takes effect whole, in ClickHouse's order, or not at all.
+
+A writer has no --clickhouse-url unless its test says so.
+"""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+
+from clickhouse_checks import count_detached_parts, run_statements, summarize_server, wait_for_rows
+from harness import map_in_parallel, wait_until
+from harness.clickhouse import ClickHouseError
+from mount_support import get_metric
+
+pytestmark = pytest.mark.fleet
+
+STRUCTURE = (
+    "(p UInt8, id UInt32, value UInt32) ENGINE = MergeTree PARTITION BY p ORDER BY id"
+    " SETTINGS max_bytes_to_merge_at_max_space_in_pool = 1"
+)
+ID_QUERY = "SELECT id FROM d.t ORDER BY id"
+DURABILITY_SCRIPTS = {
+    "partitions": [
+        "ALTER TABLE d.t ATTACH PARTITION 1 FROM d.source",
+        "ALTER TABLE d.t REPLACE PARTITION 1 FROM d.source",
+        "ALTER TABLE d.source MOVE PARTITION 1 TO TABLE d.t",
+        "ALTER TABLE d.t DETACH PARTITION ALL",
+        "ALTER TABLE d.t ATTACH PARTITION 1",
+        "ALTER TABLE d.t DROP DETACHED PARTITION 2 SETTINGS allow_drop_detached = 1",
+        "OPTIMIZE TABLE d.t FINAL DEDUPLICATE",
+        "TRUNCATE TABLE d.t",
+    ],
+    "freeze": [
+        "ALTER TABLE d.t ADD PROJECTION by_value (SELECT * ORDER BY value)",
+        "ALTER TABLE d.t MATERIALIZE PROJECTION by_value SETTINGS mutations_sync = 1",
+        "ALTER TABLE d.t FREEZE WITH NAME 'backup'",
+        "ALTER TABLE d.t UNFREEZE PARTITION 1 WITH NAME 'backup'",
+    ],
+    "mutations": [
+        "DELETE FROM d.t WHERE id = 1",
+        "ALTER TABLE d.t RENAME COLUMN value TO amount",
+        "SYSTEM STOP MERGES d.t; ALTER TABLE d.t DELETE WHERE 1 SETTINGS mutations_sync = 0;"
+        " KILL MUTATION WHERE NOT is_done",
+        "ALTER TABLE d.t MODIFY SETTING enable_block_number_column = 1,"
+        " enable_block_offset_column = 1; UPDATE d.t SET amount = 7 WHERE 1",
+    ],
+    "deduplication": [
+        "ALTER TABLE d.t MODIFY SETTING non_replicated_deduplication_window = 10;"
+        " INSERT INTO d.t VALUES (3, 1, 1); INSERT INTO d.t VALUES (3, 2, 2); TRUNCATE TABLE d.t",
+        "INSERT INTO d.t VALUES (3, 2, 2); SELECT throwIf(count() != 1) FROM d.t",
+    ],
+    "tables": [
+        "EXCHANGE TABLES d.t AND d.source",
+        "DETACH TABLE d.t PERMANENTLY",
+        "ATTACH TABLE d.t",
+        "CREATE TABLE d.copy CLONE AS d.t",
+        "CREATE TABLE d.log ENGINE = Log SETTINGS disk = 'blobpool' AS SELECT 1",
+        "TRUNCATE TABLE d.log",
+        "DROP DATABASE d",
+    ],
+}
+
+
+def start_writer(fleet, has_agent=False):
+    [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        f"CREATE TABLE d.t {STRUCTURE}",
+        f"CREATE TABLE d.source {STRUCTURE}",
+        "INSERT INTO d.t VALUES (1, 1, 1), (2, 2, 2)",
+        "INSERT INTO d.source VALUES (1, 10, 1)",
+        "INSERT INTO d.source VALUES (1, 11, 1)",
+        "ALTER TABLE d.source MODIFY COMMENT 'commits the deferred renames'",
+    )
+    return writer
+
+
+def start_reader(fleet):
+    [reader] = fleet.start_servers({"reader": ["writer"]})
+    wait_for_rows(reader, ID_QUERY, [[1], [2]])
+    return reader
+
+
+def stall_commits(fleet, seconds):
+    return fleet.cluster.emulator.inject_fault(
+        "stall", operations=["conditional_put"], delay_seconds=seconds
+    )
+
+
+def interrupt_replace(fleet, writer, executor, signal_number):
+    """Signals ClickHouse while it waits for the commit of the new parts, and returns a future."""
+    with stall_commits(fleet, 1):
+        statement = "ALTER TABLE d.t REPLACE PARTITION 1 FROM d.source"
+        result = executor.submit(writer.run_query, statement, timeout=30)
+        wait_until(
+            lambda: (
+                get_metric(writer.member, "mount_pending_transactions") > 0
+                and fleet.cluster.emulator.get_statistics()["fault_count"] > 0
+            ),
+            "a commit is stalled",
+            interval=0.01,
+        )
+        writer.send_signal(signal_number)
+    return result
+
+
+@pytest.mark.parametrize("script_name", DURABILITY_SCRIPTS)
+def test_acknowledged_statement_survives_a_kill_of_the_member(fleet, script_name):
+    writer = start_writer(fleet)
+
+    def read_state():
+        frozen_files = writer.mount_directory.glob(".clickhouse/shadow/**/*.*")
+        return (
+            summarize_server(writer),
+            count_detached_parts(writer),
+            writer.run_query("SELECT command FROM system.mutations WHERE NOT is_done"),
+            {path: path.stat().st_size for path in frozen_files},
+        )
+
+    emulator = fleet.cluster.emulator
+    for statements in DURABILITY_SCRIPTS[script_name]:
+        run_statements(writer, *statements.split("; "))
+        # No deferred commit can follow the reply.
+        fault_id = emulator.add_fault("throttle", operations=["put", "conditional_put"])
+        expected = read_state()
+        writer.member.kill()
+        emulator.remove_fault(fault_id)
+        writer.restart_with_member()
+        assert read_state() == expected, statements
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL], ids=["pause", "kill"])
+def test_interrupted_replace_never_shows_old_and_new_rows(fleet, signal_number):
+    writer = start_writer(fleet)
+    reader = start_reader(fleet)
+    with ThreadPoolExecutor() as executor:
+        result = interrupt_replace(fleet, writer, executor, signal_number)
+        end_time = time.monotonic() + 4
+        while time.monotonic() < end_time:
+            assert reader.run_query(ID_QUERY) == [[1], [2]]
+        if signal_number == signal.SIGSTOP:
+            writer.resume()
+            result.result()
+            expected = [[2], [10], [11]]
+        else:
+            assert isinstance(result.exception(), ClickHouseError)
+            writer.restart()
+            expected = [[1], [2]]
+    assert writer.run_query(ID_QUERY) == expected
+    wait_for_rows(reader, ID_QUERY, expected)
+
+
+def test_replace_is_one_transaction_if_the_member_can_ask_clickhouse(fleet):
+    writer = start_writer(fleet, has_agent=True)
+    reader = start_reader(fleet)
+    expected = [[2], [10], [11]]
+    with ThreadPoolExecutor() as executor:
+        interrupt_replace(fleet, writer, executor, signal.SIGSTOP)
+        wait_for_rows(reader, ID_QUERY, expected)
+        writer.restart_with_member()
+    assert writer.run_query(ID_QUERY) == expected
+
+
+@pytest.mark.parametrize("evidence", ["query", "read", "cleanup"])
+def test_follower_gets_an_attach_after_a_skipped_block_number(fleet, evidence):
+    writer = start_writer(fleet, has_agent=evidence == "query")
+    reader = start_reader(fleet)
+    if evidence == "cleanup":
+        writer.run_query(
+            "ALTER TABLE d.t MODIFY SETTING cleanup_delay_period = 1, max_cleanup_delay_period = 1,"
+            " cleanup_delay_period_random_add = 0,"
+            " merge_tree_clear_old_temporary_directories_interval_seconds = 1"
+        )
+        writer.restart()
+    run_statements(
+        writer,
+        "ALTER TABLE d.t MODIFY SETTING non_replicated_deduplication_window = 10",
+        *["INSERT INTO d.t VALUES (1, 3, 3)"] * 2,
+        "ALTER TABLE d.t ATTACH PARTITION 1 FROM d.source",
+    )
+    if evidence == "read":
+        writer.run_query(ID_QUERY)
+    wait_for_rows(reader, ID_QUERY, [[1], [2], [3], [10], [11]])
+
+
+def test_concurrent_mutations_are_all_applied_after_a_stall(fleet):
+    writer = start_writer(fleet)
+
+    def delete_row(index):
+        time.sleep(index * 0.12)
+        writer.run_query(f"ALTER TABLE d.t DELETE WHERE id = {index} SETTINGS mutations_sync = 1")
+
+    for _ in range(4):
+        writer.run_query("INSERT INTO d.t SELECT 1, number, 0 FROM numbers(8)")
+        with ThreadPoolExecutor(8) as executor:
+            with stall_commits(fleet, 1):
+                results = [executor.submit(delete_row, index) for index in range(8)]
+                wait(results, timeout=0.9)
+            for result in results:
+                result.result()
+        assert writer.run_query(ID_QUERY) == []
+
+
+def test_last_of_concurrent_inserts_of_one_key_is_the_same_after_a_kill(start_fleet):
+    fleet = start_fleet(latency="s3")
+    writer = start_writer(fleet)
+    writer.run_query(
+        "CREATE TABLE d.latest (id UInt8, value UInt32) ENGINE = ReplacingMergeTree ORDER BY id"
+        " SETTINGS max_bytes_to_merge_at_max_space_in_pool = 1"
+    )
+    for first_value in range(0, 32, 8):
+        map_in_parallel(
+            lambda value: writer.run_query(f"INSERT INTO d.latest SELECT 1, {value}"),
+            range(first_value, first_value + 8),
+        )
+        fault_id = fleet.cluster.emulator.add_fault("throttle", operations=["conditional_put"])
+        expected = writer.run_query("SELECT value FROM d.latest FINAL")
+        writer.member.kill()
+        fleet.cluster.emulator.remove_fault(fault_id)
+        writer.restart_with_member()
+        assert writer.run_query("SELECT value FROM d.latest FINAL") == expected
