@@ -48,7 +48,9 @@ def parse_options() -> argparse.Namespace:
 def run_seed(seed: int, options: argparse.Namespace) -> Result:
     faults = options.fault or (LOCAL_DISK_FAULTS if options.local_disk else FAULTS)
     weights = {name: FAULTS[name].weight for name in faults}
-    script = generate_script(seed, Selection(weights, options.operation, options.exclude))
+    # Without the pool, nothing refuses a Memory database, which forgets its tables in a kill.
+    patterns = filter(None, [options.exclude, options.local_disk and "^memory"])
+    script = generate_script(seed, Selection(weights, options.operation, "|".join(patterns)))
     run_script, history = run_on_local_disk if options.local_disk else run_on_pool, History()
     with tempfile.TemporaryDirectory(prefix="generated-sql-") as directory:
         try:

@@ -27,12 +27,14 @@ DATABASE_ENGINES = {
     "default": "Atomic",
     "shop": "Atomic",
     "archive": "Atomic",
-    "ordinary": "Ordinary SETTINGS allow_deprecated_database_ordinary = 1",
+    "ordinary": "Ordinary",
+    "memory": "Memory",
     "local": "Atomic SETTINGS disk = 'default'",
 }
 POOLED_STORAGES = {
     Storage(Placement.POOLED): 6,
     Storage(Placement.POOLED, database="archive"): 2,
+    Storage(Placement.POOLED, database="default"): 1,
     Storage(Placement.POOLED, "disk = 'blobpool'"): 1,
     Storage(Placement.POOLED, "storage_policy = 'blobpool'"): 1,
 }
@@ -43,6 +45,8 @@ MERGE_TREE_STORAGES = POOLED_STORAGES | {
     Storage(Placement.POOLED_OR_REFUSED, "storage_policy = 'tiered'"): 1,
     Storage(Placement.POOLED_OR_REFUSED, "disk = 'encrypted_pool'"): 1,
     Storage(Placement.POOLED_OR_REFUSED, database="ordinary"): 1,
+    Storage(Placement.POOLED_OR_REFUSED, database="memory"): 1,
+    Storage(Placement.POOLED_OR_REFUSED, "disk = 'blobpool'", "local"): 1,
 }
 FILE_STORAGES = {
     Storage(Placement.POOLED, "disk = 'blobpool'"): 4,
@@ -91,6 +95,7 @@ VIEW_STATEMENTS = {
     "parameterized": "CREATE VIEW {name} AS SELECT p, id, value, filler FROM {database}.{table}"
     " WHERE id >= {{min_id:UInt32}}",
     "merge": "CREATE TABLE {name} ({columns}) ENGINE = Merge('{database}', '^{table}$')",
+    "alias": "CREATE TABLE {name} ENGINE = Alias('{database}', '{table}')",
     "dictionary": "CREATE DICTIONARY {name} ({columns}) PRIMARY KEY id, n"
     " SOURCE(CLICKHOUSE(DB '{database}' TABLE '{table}')) LAYOUT(COMPLEX_KEY_DIRECT())",
 }
@@ -143,7 +148,10 @@ class GroupDefinition:
 
     def format_create_database(self) -> str:
         database = self.storage.database
-        return f"CREATE DATABASE IF NOT EXISTS {database} ENGINE = {DATABASE_ENGINES[database]}"
+        return (
+            "SET allow_deprecated_database_ordinary = 1;"
+            f" CREATE DATABASE IF NOT EXISTS {database} ENGINE = {DATABASE_ENGINES[database]}"
+        )
 
     def format_table(self) -> str:
         """Returns the text that follows the name in CREATE TABLE."""

@@ -12,6 +12,8 @@ from harness import BLOB_PREFIX, Cluster
 RECLAMATION_TIMEOUT_SECONDS = 60
 # The definitions and the probe tables remain, in blobs that may have held small parts too.
 MAX_REMAINING_BLOB_BYTES = 256 * 1024
+# CHECK TABLE reports this of a rebuilt projection on a local disk too.
+_SPURIOUS_DAMAGE = "Unexpected file columns_substreams.txt"
 
 
 def find_difference(group: TableGroup) -> str | None:
@@ -45,8 +47,8 @@ def check_parts(deployment: Deployment, groups: list[TableGroup]) -> None:
         for table in [group.main, group.twin] if group.definition.is_merge_tree else []:
             query = f"CHECK TABLE {table} SETTINGS check_query_single_value_result = 0"
             for part, is_intact, message in deployment.send_statement(group.writer, query):
-                if not is_intact:
-                    raise ViolationError("damaged_part", f"{table} part={part}: {message}")
+                if not is_intact and _SPURIOUS_DAMAGE not in message:
+                    raise ViolationError("damaged_part", f"{table} part={part}: {message[:300]}")
         for server, path in group.frozen_parts:
             if not (path / "checksums.txt").exists():
                 raise ViolationError("lost_frozen_part", f"{server} lacks path={path}")
@@ -64,7 +66,13 @@ def check_reclamation(context: FaultContext) -> None:
     """Drops the tables. Their parts must leave every member, and their blobs the bucket."""
     deployment, cluster = context.deployment, context.cluster
     for group in context.groups:
-        for table in reversed(group.list_tables()):
+        # An interrupted CREATE OR REPLACE leaves a table with a temporary name.
+        query = (
+            "SELECT database || '.' || name FROM system.tables"
+            " WHERE startsWith(name, '_tmp_replace') AND data_paths[1] LIKE '%/.clickhouse/%'"
+        )
+        temporary_tables = [name for [name] in deployment.send_statement(group.writer, query)]
+        for table in reversed(group.list_tables() + temporary_tables):
             statement = f"DROP TABLE {table} SYNC SETTINGS check_table_dependencies = 0"
             deployment.send_statement(group.writer, statement)
     for name in WRITERS:

@@ -30,8 +30,10 @@ FAULT_INTERVAL_SECONDS = (0.5, 2)
 
 
 def run_on_pool(script: Script, directory: Path, history: History) -> list[ViolationError]:
-    settings = {"lease_ttl": f"{LEASE_TTL_SECONDS}s", "gc_grace": "1s"}
-    with Cluster(directory, latency=script.latency, **settings) as cluster, Fleet(cluster) as fleet:
+    cluster = Cluster(
+        directory, latency=script.latency, lease_ttl=f"{LEASE_TTL_SECONDS}s", gc_grace="1s"
+    )
+    with cluster, Fleet(cluster) as fleet:
         deployment = Deployment(start_fleet_servers(fleet, script), history)
         return ScriptRun(script, deployment, cluster).find_violations()
 

@@ -20,6 +20,10 @@ _STORAGE_CONFIGURATIONS = {
     "encrypted_pool": f"<disks><encrypted_pool>{_ENCRYPTED_DISK}<disk>blobpool</disk>"
     "</encrypted_pool></disks>",
 }
+# By default, the data of a replaced table remains for 8 minutes.
+_DROP_DELAY_CONFIGURATION = """<clickhouse>
+  <database_atomic_delay_before_drop_table_sec>2</database_atomic_delay_before_drop_table_sec>
+</clickhouse>"""
 _LOCAL_POOL_DISK = (
     "<disks><blobpool><type>local</type><path>{directory}/pool/</path></blobpool></disks><policies>"
     "<blobpool><volumes><main><disk>blobpool</disk></main></volumes></blobpool></policies>"
@@ -32,7 +36,8 @@ def write_storage_configuration(server: ClickHouse, name: str, template: str) ->
     server.write_configuration(name, document)
 
 
-def configure_disks(server: ClickHouse, script: Script) -> None:
+def configure_writer(server: ClickHouse, script: Script) -> None:
+    server.write_configuration("drop_delay", _DROP_DELAY_CONFIGURATION)
     for name, template in _STORAGE_CONFIGURATIONS.items():
         if any(name in workload.definition.storage.setting for workload in script.workloads):
             write_storage_configuration(server, name, template)
@@ -59,7 +64,7 @@ def start_fleet_servers(fleet: Fleet, script: Script) -> dict[str, Server]:
         for name in [*WRITERS, READER]
     }
     for name in WRITERS:
-        configure_disks(servers[name], script)
+        configure_writer(servers[name], script)
     configure_row_policies(servers[READER], script)
     map_in_parallel(Server.restart_with_member, servers.values())
     return servers
@@ -68,5 +73,5 @@ def start_fleet_servers(fleet: Fleet, script: Script) -> dict[str, Server]:
 def start_local_server(server: ClickHouse, script: Script) -> None:
     """Its disk `blobpool` is a local directory."""
     write_storage_configuration(server, "blobpool", _LOCAL_POOL_DISK)
-    configure_disks(server, script)
+    configure_writer(server, script)
     server.restart()

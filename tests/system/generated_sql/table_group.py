@@ -95,7 +95,10 @@ class TableGroup:
 
     def fetch_state(self, server: str, table: str, source: str | None = None) -> State:
         """Reads `table`, directly or through the view `source`. An absent table has no key."""
-        source = rows.format_set_source(table) if self.definition.engine == "Set" else source
+        if self.definition.engine == "Set":
+            source = rows.format_set_source(table)
+        elif source == self.twin and self.definition.is_merge_tree:
+            source = f"{table} WHERE _database || '.' || _table = '{table}'"
         query = rows.format_summary_query(source or table, is_final=self.definition.is_replacing)
         result = self.deployment.send_statement(server, query, rows.ABSENT_TABLE_ERROR)
         return {} if result is None else rows.parse_summary(table, result)

@@ -7,6 +7,16 @@ from generated_sql.outcomes import Guarantee
 MAX_BATCH_COUNT = 3
 
 
+def rebuild_element(element: str, context: Context) -> None:
+    """Rebuilds a projection or an index."""
+    statement = (
+        f"ALTER TABLE {context.table} MATERIALIZE {element} IN PARTITION {context.partition}"
+    )
+    context.group.apply_once(
+        [f"{statement} SETTINGS mutations_sync = 1"], {}, Guarantee.EVENTUALLY_WHOLE
+    )
+
+
 def mutate_batches(template: str, context: Context) -> None:
     """A `template` with the field `value` assigns that value. Any other deletes the rows."""
     group, candidates = context.group, list(context.get_batches())

@@ -14,12 +14,6 @@ def alter_partition(
     changes: State,
     guarantee: Guarantee = Guarantee.ATOMIC_UNLESS_CRASHED,
 ) -> bool:
-    if "lightweight_updates" in context.group.definition.features and "DROP" not in template:
-        source = context.other_table if "FROM" in template else context.table
-        context.group.try_statement(
-            f"ALTER TABLE {source} APPLY PATCHES IN PARTITION {context.partition}"
-            " SETTINGS mutations_sync = 1"
-        )
     command = template.format(f"PARTITION {context.partition}")
     return context.group.apply_once([f"ALTER TABLE {context.table} {command}"], changes, guarantee)
 
@@ -78,6 +72,8 @@ def freeze_partition(context: Context) -> None:
 def detach_and_attach_partition(context: Context) -> None:
     """Whatever interrupts either statement, each batch is in the table or can be attached."""
     group, batches = context.group, context.get_batches()
+    if "lightweight_updates" in group.definition.features:
+        alter_partition(context, "APPLY PATCHES IN {} SETTINGS mutations_sync = 1", {})
     alter_partition(context, "DETACH {}", remove_keys(batches))
 
     def attach_missing_batches() -> object:

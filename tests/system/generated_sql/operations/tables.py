@@ -56,6 +56,22 @@ def recreate_tables(context: Context) -> None:
         group.apply_with_retries(statement, created, Guarantee.ATOMIC)
 
 
+def replace_tables(context: Context) -> None:
+    group = context.group
+    for table in [context.table, context.other_table]:
+        changes = remove_keys(group.get_state(table)) | {Key(table): rows.INITIAL_COLUMNS}
+        statement = f"CREATE OR REPLACE TABLE {table} {group.definition.format_table()}"
+        group.apply_with_retries(statement, changes, Guarantee.ATOMIC)
+
+
+def detach_and_attach_table(context: Context) -> None:
+    group, state = context.group, context.group.get_state(context.table)
+    mode = context.generator.choice(["SYNC", "PERMANENTLY SYNC"])
+    statement = f"DETACH TABLE IF EXISTS {context.table} {mode}"
+    group.apply_with_retries(statement, remove_keys(state), Guarantee.ATOMIC)
+    group.apply_with_retries(f"ATTACH TABLE IF NOT EXISTS {context.table}", state, Guarantee.ATOMIC)
+
+
 def alter_tables(context: Context, command: str, columns: tuple[str, ...]) -> None:
     for table in [context.table, context.other_table]:
         statement = f"ALTER TABLE {table} {command}"
@@ -69,6 +85,11 @@ def add_or_drop_column(context: Context) -> None:
     else:
         name = f"extra_{next(context.group.ids)}"
         alter_tables(context, f"ADD COLUMN IF NOT EXISTS {name} UInt32 DEFAULT id", (filler, name))
+
+
+def change_column_type(context: Context) -> None:
+    command = f"MODIFY COLUMN tenant UInt{context.generator.choice([8, 16, 32])}"
+    alter_tables(context, command, context.group.get_columns(context.table))
 
 
 def rename_column(context: Context) -> None:
