@@ -84,6 +84,10 @@ void LeaseChecker::update_leases(NamespaceHistory& history, const Head& head,
   const Head& previous = history.head;
   const bool is_mounted = head.state == HeadState::mounted;
   const bool is_mount = is_mounted && head.epoch > previous.epoch;
+  // A fence publishes its writer's finding that the lease has ended, on which other processes rely.
+  if (history.holder != nullptr && head.lease_expires_at < previous.lease_expires_at) {
+    history.fence_clock_jump = std::max(history.fence_clock_jump, writer.clock_jump);
+  }
   // A fence alone stops writes, and leaves the holder's state valid.
   if (is_mount ||
       (!is_mounted && (head.state != HeadState::fenced || head.generation > previous.generation))) {
@@ -101,11 +105,12 @@ void LeaseChecker::update_leases(NamespaceHistory& history, const Head& head,
 void LeaseChecker::end_lease(NamespaceHistory& history, const ProcessHistory& writer) {
   ProcessHistory* holder = std::exchange(history.holder, nullptr);
   if (holder == nullptr) return;
+  const Duration clock_jump =
+      std::max(writer.clock_jump, std::exchange(history.fence_clock_jump, {}));
   // Rounded up, because a call can have begun earlier in this millisecond.
   holder->lease_end = std::min(holder->lease_end, loop_.get_wall_time() + 1ms);
-  holder->service_end =
-      std::min(holder->service_end,
-               std::chrono::ceil<WallTime::duration>(holder->lease_end + writer.clock_jump));
+  holder->service_end = std::min(
+      holder->service_end, std::chrono::ceil<WallTime::duration>(holder->lease_end + clock_jump));
   history.replaced_holders.emplace_back(holder, holder->lease_end, holder->service_end,
                                         history.confirmed_index);
 }

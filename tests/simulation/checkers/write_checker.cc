@@ -105,15 +105,17 @@ RefState WriteChecker::end_attempt(TrackedWrite& write, const ProcessHistory& pr
   write.open_attempts.erase(write.open_attempts.find(&process));
   const bool is_retriable = !status && (status.error().is_transient() ||
                                         history_.is_explained_by_damage(status.error(), start));
+  // check_lease() accepts an answer from a stale state only after a fault of a monotonic clock.
+  const bool is_definitive = !is_retriable && check_lease(recorder_, process, start);
   if (!status) {
     const bool is_settled = write.open_attempts.empty() && write.acknowledging_namespace == nullptr;
     // A retry of a committed write may fail, but only with a transient error.
     retract_matches(write, [&](TransactionId transaction) {
-      return is_settled || (!is_retriable && transaction.first == process.mounted_namespace &&
+      return is_settled || (is_definitive && transaction.first == process.mounted_namespace &&
                             transaction.second <= start.get_index(*transaction.first));
     });
   }
-  if (is_retriable || !check_lease(recorder_, process, start)) return {};
+  if (!is_definitive) return {};
 
   NamespaceHistory& own = *process.mounted_namespace;
   if (has_error(status, ErrorCode::conflict) &&

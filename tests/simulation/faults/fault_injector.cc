@@ -68,6 +68,10 @@ Task<> FaultInjector::inject_faults(Duration duration, double mean_interval_seco
 }
 
 Task<> FaultInjector::wait_for_faulted_requests(LivenessChecker& liveness) {
+  while (cluster_.get_bucket().get_faulted_request_count() > 0 &&
+         cluster_.get_time() < stall_end_time_) {
+    co_await cluster_.get_runtime().sleep_for(100ms);
+  }
   co_await liveness.wait_for_collector("call_hangs", [this]() -> Task<std::string> {
     if (cluster_.get_bucket().get_faulted_request_count() > 0) co_return "a store request";
     if (cluster_.get_network().has_pending_request(end_time_)) co_return "a peer request";

@@ -77,6 +77,10 @@ class FaultInjector {
   RandomGenerator& random_;
   Recorder& recorder_;
   std::vector<std::size_t> fault_mix_;
+  /// The delay of each store rule, by the end of that rule.
+  std::multimap<TimePoint, Duration> rule_delays_;
+  /// No injected stall lasts longer. The delays of overlapping rules add up.
+  TimePoint stall_end_time_;
   TimePoint end_time_;
   std::size_t pending_drop_count_ = 0;
   bool has_omitted_keys_ = false;

@@ -124,6 +124,11 @@ void FaultInjector::add_store_rule(FaultRule rule) {
   rule.duration = std::min(rule.duration.value(), end_time_ - cluster_.get_time());
   const TimePoint rule_end_time = cluster_.get_time() + *rule.duration;
   rule.delay = std::min(rule.delay, end_time_ + kMaxStallAfterFaults - rule_end_time);
+  rule_delays_.erase(rule_delays_.begin(), rule_delays_.lower_bound(cluster_.get_time()));
+  rule_delays_.emplace(rule_end_time, rule.delay);
+  stall_end_time_ = std::max(
+      stall_end_time_,
+      std::ranges::fold_left(rule_delays_ | std::views::values, rule_end_time, std::plus()));
   recorder_.record_event(
       "store fault: kind={} duration={:.3f} probability={} max_count={} access_key={} "
       "key_prefix={} operations={} delay={:.3f}",

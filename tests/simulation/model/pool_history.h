@@ -64,6 +64,8 @@ struct NamespaceHistory {
   std::optional<LastBatch> last_batch;
   /// Null while no process may serve it.
   ProcessHistory* holder = nullptr;
+  /// ProcessHistory::clock_jump of the process whose fence has shortened the holder's lease.
+  Duration fence_clock_jump{};
   /// The holder may not know of later states yet, because their reply is in flight.
   StateIndex confirmed_index = 0;
   /// The newest state that a client or another namespace has depended on.
