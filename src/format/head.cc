@@ -177,6 +177,7 @@ Bytes encode_head(const Head& head) {
   message.set_namespace_id(std::to_underlying(head.namespace_id));
   message.set_location(head.location);
   message.set_is_drained(head.is_drained);
+  message.set_fenced_lease_end_ms(head.fenced_lease_end.time_since_epoch().count());
   message.set_epoch(head.epoch);
   message.set_state(static_cast<proto::Head::State>(head.state));
   message.set_holder_instance_id(head.holder.instance_id);
@@ -241,6 +242,7 @@ Result<Head> decode_head(const Bytes& object) {
                     verdict.last_sequence()};
   }
   head.is_drained = message.is_drained();
+  head.fenced_lease_end = WallTime(WallTime::duration(message.fenced_lease_end_ms()));
   head.has_unreliable_stamps = message.has_unreliable_stamps();
   head.required_blobs = read_messages<BlobKey>(message.required_blobs(), read_message);
   head.successor_instance_id = message.successor_instance_id();

@@ -138,6 +138,8 @@ struct Head {
   /// The standby that may take over once its promises to the holder have ended. Zero if there is
   /// none.
   std::uint64_t successor_instance_id = 0;
+  /// Only for reports: `lease_expires_at` before a fence shortened it. Zero otherwise.
+  WallTime fenced_lease_end;
 
   /// Marks the whole log as confirmed.
   void confirm_log();

@@ -37,6 +37,15 @@ static SkippedVersions read_skipped_versions(const proto::TableVersion& message)
   return skipped;
 }
 
+static void write_message(const SequenceGap& gap, proto::SequenceGap& message) {
+  message.set_previous_sequence(gap.previous_sequence);
+  message.set_last_sequence(gap.last_sequence);
+}
+
+static SequenceGap read_message(const proto::SequenceGap& message) {
+  return {message.previous_sequence(), message.last_sequence()};
+}
+
 static void write_message(const IdempotencyRecord& record, proto::IdempotencyRecord& message) {
   message.set_key_high(record.key_high);
   message.set_key_low(record.key_low);
@@ -196,6 +205,7 @@ Bytes encode_summary(const SummaryRecords& records) {
   write_messages(records.table_relays, *message.mutable_table_relays());
   write_messages(records.table_dependencies, *message.mutable_table_dependencies());
   for (const Sequence sequence : records.rule_sequences) message.add_rule_sequences(sequence);
+  write_messages(records.sequence_gaps, *message.mutable_sequence_gaps());
   return seal_envelope(ObjectType::namespace_summary, message, Compression::zstd);
 }
 
@@ -211,7 +221,8 @@ Result<SummaryRecords> decode_summary(const Bytes& summary) {
       read_message(message.follow_rules()),
       read_messages<TableVersion>(message.table_relays(), read_message),
       read_messages<TableVersion>(message.table_dependencies(), read_message),
-      {message.rule_sequences().begin(), message.rule_sequences().end()}};
+      {message.rule_sequences().begin(), message.rule_sequences().end()},
+      read_messages<SequenceGap>(message.sequence_gaps(), read_message)};
 }
 
 }  // namespace blobpool

@@ -85,7 +85,7 @@ struct TableVersion {
 struct SkippedVersions {
   std::string table;
   Version version;
-  /// Absent in format version 1.
+  /// If it is absent, a follower must compare whole states.
   std::optional<Sequence> previous_sequence;
 };
 
@@ -102,6 +102,17 @@ struct LogCursor {
   friend bool operator==(const LogCursor&, const LogCursor&) = default;
 };
 
+/// The sequences after `previous_sequence`, up to `last_sequence`, which a history leaves unused.
+struct SequenceGap {
+  Sequence previous_sequence = 0;
+  Sequence last_sequence = 0;
+
+  [[nodiscard]] bool contains(Sequence sequence) const {
+    return sequence > previous_sequence && sequence <= last_sequence;
+  }
+  friend bool operator==(const SequenceGap&, const SequenceGap&) = default;
+};
+
 /// How far a follower has applied a source's log.
 struct FollowCursor {
   NamespaceId source{};
@@ -113,8 +124,6 @@ struct FollowCursor {
   bool is_partial = false;
   /// See LogCursor.
   std::uint64_t chain_checksum = 0;
-  /// The newest transaction that the follower has applied and that the source has since lost.
-  Sequence lost_sequence = 0;
   /// Only in a head. The follow rules that the follower's log has added up to this sequence are
   /// older than the source's retirement.
   Sequence rule_sequence = 0;
@@ -151,7 +160,7 @@ struct Transaction {
   std::vector<Relocation> relocations;
   /// The other refs of the names that it drops or puts. A name rarely has several.
   std::vector<NamedRef> retained_refs;
-  /// Set after a rollback: no ref of this origin has a version up to this one any longer.
+  /// Set by a repair, which has undone the lost transactions of this origin up to this sequence.
   Sequence reissued_sequence = 0;
   /// Handovers that the namespace makes, accepts or learns of.
   std::vector<Handover> handovers;
@@ -245,6 +254,8 @@ struct SummaryRecords {
   std::vector<TableVersion> table_dependencies;
   /// For each of `follow_rules.current`, the transaction that added it.
   std::vector<Sequence> rule_sequences;
+  /// What the newest mounts have skipped. Oldest first.
+  std::vector<SequenceGap> sequence_gaps;
 };
 
 Bytes encode_summary(const SummaryRecords& records);

@@ -48,6 +48,8 @@ Bytes encode_pool_state(const PoolState& state) {
     entry.set_generation(registration.generation);
     entry.set_collected_sequence(registration.collected_sequence);
     entry.set_is_dropped(registration.is_dropped);
+    entry.set_diverged_sequence(registration.diverged_sequence);
+    entry.set_repaired_sequence(registration.repaired_sequence);
   }
   for (const auto& [namespace_id, name] : state.former_members) {
     proto::Registration& entry = *message.add_former_members();
@@ -75,7 +77,8 @@ Result<PoolState> decode_pool_state(const Bytes& object) {
   for (const proto::Registration& entry : message.registrations()) {
     state.registrations.push_back({entry.name(), NamespaceId{entry.namespace_id()},
                                    entry.generation(), entry.collected_sequence(),
-                                   entry.is_dropped()});
+                                   entry.is_dropped(), entry.diverged_sequence(),
+                                   entry.repaired_sequence()});
   }
   for (const proto::Registration& entry : message.former_members()) {
     state.former_members.emplace(NamespaceId{entry.namespace_id()}, entry.name());

@@ -32,6 +32,14 @@ struct Registration {
   Sequence collected_sequence = 0;
   /// Set after the head has been retired.
   bool is_dropped = false;
+  /// A follower has found the head, before this sequence, to lack transactions that it had applied.
+  Sequence diverged_sequence = 0;
+  /// The head's sequence after the newest repair of that. Neither sequence ever decreases.
+  Sequence repaired_sequence = 0;
+
+  [[nodiscard]] bool is_diverged() const {
+    return diverged_sequence > repaired_sequence && !is_dropped;
+  }
 };
 
 /// pool/state, which changes only by compare-and-swap.

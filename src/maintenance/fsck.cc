@@ -9,6 +9,7 @@
 #include "maintenance/damaged_blobs.h"
 #include "maintenance/reachability.h"
 #include "refs/head/void_snapshot.h"
+#include "replication/follow/divergence.h"
 
 namespace blobpool::gc {
 namespace {
@@ -150,6 +151,11 @@ Task<Result<CheckReport>> check_pool(IndexStore& store, SharedState& shared, boo
   CO_ASSIGN_OR_RETURN(const std::vector<Problem> problems, co_await tracer.find_problems());
   report.problems.append_range(problems);
   CO_RETURN_IF_ERROR(co_await check_index(store, shared, report.problems));
+  for (const Registration& member : shared.get_cached()->pool.registrations) {
+    if (!member.is_diverged()) continue;
+    report.problems.push_back(
+        {make_head_key(member.namespace_id), make_divergence_error(member.name).message});
+  }
   std::set<BlobKey> damaged_blobs;
   for (const BlobDefect& defect : reachability.defects) {
     if (defect.error.code == ErrorCode::corrupt) damaged_blobs.insert(defect.blob);

@@ -29,7 +29,7 @@ Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration,
   if (!current->has_live_lease() && head.state != HeadState::retired) {
     const auto ended_at = head.state == HeadState::released || head.lease_expires_at == WallTime()
                               ? current->last_modified
-                              : head.lease_expires_at;
+                              : std::max(head.lease_expires_at, head.fenced_lease_end);
     info.stopped_duration = std::max<Duration>(0s, current->store_date.date - ended_at);
     info.is_dead = head.state != HeadState::released && !head.is_drained;
     const auto retained =

@@ -62,7 +62,8 @@ Task<Result<Ref>> find_ref(const CatalogServices& services, RefName name, ReadOp
       co_await wait_for_table(services, name.first, options.min_position, options.snapshot));
   CO_ASSIGN_OR_RETURN(RefList refs, co_await read_live_refs(services, {stored_table, name.second}));
   if (options.snapshot.empty())
-    CO_RETURN_IF_ERROR(services.follower.check_part_lookup(name.first, refs));
+    CO_RETURN_IF_ERROR(services.follower.get_table_availability(
+        name.first, refs.empty() ? TableUse::list_parts : TableUse::read_part));
   co_return select_ref(services.follower.get_table_writers(), name, std::move(refs),
                        options.origin);
 }

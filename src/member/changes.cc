@@ -49,6 +49,7 @@ Task<Result<std::vector<Bytes>>> read_next_batches(const CatalogServices& servic
   const Head& head = lease.get_head();
   if (!head.has_log_after(sequence)) co_return make_position_error(services, sequence);
   const auto entry = std::ranges::upper_bound(head.log, sequence, {}, &LogEntry::last_sequence);
+  BLOBPOOL_ASSERT(entry != head.log.end());
   const Result<Bytes> segment =
       co_await read_log_object(services.pool, head.namespace_id, entry->segment,
                                {RequestClass::read, services.runtime.get_time() + kLogReadTimeout});
@@ -103,6 +104,7 @@ Task<Result<ChangeList>> read_changes(const CatalogServices& services, std::stri
       }
     }
   }
+  BLOBPOOL_ASSERT(sequence <= lease.get_head().confirmed_sequence);
   changes.position = format_position(services, sequence);
   co_return changes;
 }

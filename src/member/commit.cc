@@ -36,6 +36,7 @@ class PendingCommit {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
             request.table = typed.table;
+            add_name(request, typed.table, typed.part);
             add_to_checksum({std::to_string(operation.index()), typed.table, typed.part});
             return check_part_name(typed.table, typed.part).and_then([&] {
               return prepare_operation(typed, request);
@@ -70,26 +71,28 @@ class PendingCommit {
     committed_parts_.clear();
     if (is_inherited()) return {};
     // Before any operation, because a mutation usually drops its base.
-    for (const Operation& operation : operations_) {
-      const auto* insert = std::get_if<InsertOperation>(&operation);
-      if (insert != nullptr && services_.runtime.is_enforced(SafetyRule::commit_rechecks_base)) {
-        RETURN_IF_ERROR(get_part_bases(*insert->content).check_unchanged(builder, get_writers()));
-      }
+    if (services_.runtime.is_enforced(SafetyRule::commit_rechecks_base)) {
+      for (const StagedPart* content : contents_)
+        RETURN_IF_ERROR(get_part_bases(*content).check_unchanged(builder, get_writers()));
     }
     for (const Operation& operation : operations_) {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
-            return services_.follower.check_table_sources(typed.table, /*is_write=*/true)
+            return services_.follower.get_table_availability(typed.table, TableUse::write)
                 .and_then(
                     [&] { return apply_operation(typed, {typed.table, typed.part}, builder); });
           },
           operation));
     }
+    std::set<ManifestId> put_manifests;
     for (const Operation& operation : operations_) {
       const auto* insert = std::get_if<InsertOperation>(&operation);
       if (insert == nullptr) continue;
       const UploadedPart& part = get_content(*insert);
-      if (!builder.has_put({insert->table, insert->part}, part.manifest_id)) continue;
+      if (!builder.has_put({insert->table, insert->part}, part.manifest_id) ||
+          !put_manifests.insert(part.manifest_id).second) {
+        continue;
+      }
       committed_parts_.push_back(part);
       committed_parts_.back().pin.reset();
     }
@@ -127,6 +130,10 @@ class PendingCommit {
     return precondition(&info);
   }
 
+  void add_name(QueuedRequest& request, const std::string& table, const std::string& part) const {
+    if (operations_.size() > kLookupsPerStep) request.names.emplace_back(table, part);
+  }
+
   void add_to_checksum(std::initializer_list<std::string_view> fields) {
     request_checksum_ = compute_request_checksum(fields, request_checksum_);
   }
@@ -141,18 +148,24 @@ class PendingCommit {
       return make_error(ErrorCode::too_large, "the attributes have {} bytes, and the limit is {}",
                         insert.attributes.size(), kMaxAttributesSize);
     }
-    request.pins.push_back(std::static_pointer_cast<const Pin>(part->pin));
-    if (const PartBases& bases = get_part_bases(*insert.content); bases.is_empty()) {
-      add_to_checksum({part->content_hash.get_view()});
-    } else {
-      add_to_checksum({std::to_string(bases.compute_call_checksum(*part->manifest))});
+    const auto [checksum, is_new] = content_checksums_.try_emplace(insert.content.get());
+    if (is_new) {
+      contents_.push_back(insert.content.get());
+      request.pins.push_back(std::static_pointer_cast<const Pin>(part->pin));
+      BLOBPOOL_ASSERT(request.pins.back()->contains_blob(part->manifest_id.blob));
+      const PartBases& bases = get_part_bases(*insert.content);
+      checksum->second = bases.is_empty()
+                             ? std::string(part->content_hash.get_view())
+                             : std::to_string(bases.compute_call_checksum(*part->manifest));
     }
+    add_to_checksum({checksum->second});
     return {};
   }
 
   static Status prepare_operation(const DropOperation&, QueuedRequest&) { return {}; }
 
-  Status prepare_operation(const RenameOperation& rename, QueuedRequest&) {
+  Status prepare_operation(const RenameOperation& rename, QueuedRequest& request) {
+    add_name(request, rename.to_table, rename.to_part);
     add_to_checksum({rename.to_table, rename.to_part});
     return check_part_name(rename.to_table, rename.to_part);
   }
@@ -230,6 +243,9 @@ class PendingCommit {
   DropScope drop_scope_;
   std::uint64_t request_checksum_ = 0;
   std::optional<IdempotencyRecord> idempotency_;
+  /// Each once, however many operations insert it, and what it adds to the request's checksum.
+  std::vector<const StagedPart*> contents_;
+  std::map<const StagedPart*, std::string> content_checksums_;
   std::map<std::string, std::vector<RefName>> relinked_names_;
   std::map<std::string, RelinkProof> proofs_;
   bool has_created_part_ = false;
@@ -240,6 +256,8 @@ class PendingCommit {
 void publish_parts(const CommitServices& services, std::vector<UploadedPart> parts,
                    const CommitOutcome& outcome) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
+  // A repeated outcome has no evidence.
+  BLOBPOOL_ASSERT(!outcome.is_repeated);
   const auto is_uploaded = [&memory, sequence = outcome.sequence] {
     return memory.get_deferred_uploads().get_uploaded_sequence(sequence) == sequence;
   };
@@ -278,6 +296,7 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
   queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
   CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
                       co_await commit_queue->commit(std::move(queued_request)));
+  BLOBPOOL_ASSERT(outcome.sequence <= commit_queue->get_lease().get_head().confirmed_sequence);
   // A request that has waited for a later batch can turn out to be a repetition after it was built.
   if (outcome.is_repeated) co_return CommitResult{format_position(services, outcome.sequence)};
   if (std::vector<UploadedPart> parts = pending->take_committed_parts(); !parts.empty()) {

@@ -18,7 +18,7 @@
 #include "member/promotion.h"
 #include "member/snapshots/restore.h"
 #include "member/snapshots/snapshots.h"
-#include "refs/head/migration.h"
+#include "refs/version1/conversion.h"
 
 namespace blobpool {
 namespace {
@@ -76,7 +76,7 @@ Task<> MemberCore::open_pool() {
         auto pool, co_await Pool::open(runtime_, *scheduler_, environment_.location, deadline));
     CO_RETURN_IF_ERROR(co_await pool->probe_store(deadline));
     CO_RETURN_IF_ERROR(co_await gc::install_backup_heads(*pool, {.deadline = deadline}));
-    CO_RETURN_IF_ERROR(co_await migrate_pool(*pool, {.deadline = deadline}));
+    CO_RETURN_IF_ERROR(co_await convert_pool(*pool));
     co_return pool;
   };
   Backoff backoff = make_recovery_backoff(runtime_);

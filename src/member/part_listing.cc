@@ -70,7 +70,8 @@ Task<Result<std::shared_ptr<TableListing>>> make_listing(const CatalogServices& 
   CO_ASSIGN_OR_RETURN(
       const std::string stored_table,
       co_await wait_for_table(services, table, options.min_position, options.snapshot));
-  if (options.snapshot.empty()) CO_RETURN_IF_ERROR(services.follower.check_table_complete(table));
+  if (options.snapshot.empty())
+    CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::list_parts));
   CO_ASSIGN_OR_RETURN(const NamespaceState* state, services.own_namespace.get_live_state());
   co_return make_shared_on<TableListing>(services.runtime, services.follower, state->refs,
                                          stored_table, std::move(table), std::move(options));

@@ -227,7 +227,8 @@ class BufferedPartWriter final : public PartWriter {
       RefName name, std::vector<std::string> arguments) {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
     CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await commit_queue_->find_committed_ref(name));
-    CO_RETURN_IF_ERROR(services_.follower.check_part_lookup(name.first, found.refs));
+    CO_RETURN_IF_ERROR(services_.follower.get_table_availability(
+        name.first, found.refs.empty() ? TableUse::list_parts : TableUse::read_part));
     bases_.add_base(name, std::nullopt, arguments);
     CO_ASSIGN_OR_RETURN(const Ref ref,
                         select_ref(services_.follower.get_table_writers(), name, found.refs));

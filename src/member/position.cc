@@ -27,7 +27,7 @@ Task<Result<const NamespaceState*>> wait_for_position(const CatalogServices& ser
     CO_RETURN_IF_ERROR(co_await services.position_tracker.wait_for_position(position, table));
   }
   if (!table.empty())
-    CO_RETURN_IF_ERROR(services.follower.check_table_sources(table, /*is_write=*/false));
+    CO_RETURN_IF_ERROR(services.follower.get_table_availability(table, TableUse::read_part));
   co_return services.own_namespace.get_live_state();
 }
 

@@ -38,7 +38,6 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           make_log_limits(environment.tuning, options), make_node_files(options, environment.disk)),
       follower(*pool, channel, own_namespace, options, replication_statistics),
       position_tracker(*pool, channel, own_namespace, follower),
-      rollback_recovery(*pool, own_namespace, follower),
       promoter(*pool, channel, own_namespace, follower),
       prover(*pool, channel, replication_statistics),
       member_client(
@@ -69,7 +68,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           *blobs},
       prover, replication_statistics);
   peer_chunk_locator.serve_chunks(*blobs);
-  serve_proofs(runtime, channel, own_namespace, rollback_recovery);
+  serve_proofs(runtime, channel, own_namespace);
   channel.set_identity([this] {
     if (!own_namespace.has_mounted()) return PeerIdentity();
     return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};

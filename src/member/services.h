@@ -9,7 +9,6 @@
 #include "refs/namespace.h"
 #include "replication/follow/follower.h"
 #include "replication/follow/position_tracker.h"
-#include "replication/follow/rollback_recovery.h"
 #include "replication/handover/promoter.h"
 #include "replication/peer/peer_chunk_locator.h"
 #include "replication/proof/relink_prover.h"
@@ -31,7 +30,6 @@ struct Services {
   Namespace own_namespace;
   Follower follower;
   PositionTracker position_tracker;
-  RollbackRecovery rollback_recovery;
   Promoter promoter;
   RelinkProver prover;
   std::shared_ptr<MemberClient> member_client;

@@ -192,13 +192,13 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
   CO_RETURN_IF_ERROR(co_await memory_.reconcile_with_head(head, generation_));
   if (is_standby_) standby_head_ = std::make_shared<const Head>(head);
   if (is_standby_ || release_deadline_) co_return nullptr;
-  if (head.holder.instance_id != holder_.instance_id || !memory_.has_load_gap()) {
+  if (head.holder.instance_id != holder_.instance_id || !memory_.has_reserved_sequences()) {
     was_drained_ = current.head.is_drained;
   }
   const bool has_new_holder =
       std::exchange(previous_instance_id_, head.holder.instance_id) != head.holder.instance_id &&
       head.holder.instance_id != holder_.instance_id;
-  if (has_new_holder || !memory_.has_load_gap()) {
+  if (has_new_holder || !memory_.has_reserved_sequences()) {
     Sequence sequence = get_sequence_at(co_await select_mount_time(runtime_, clock));
     // A slower store node has answered. The head may be a restored one, whose next sequences are
     // used.
@@ -260,6 +260,8 @@ bool Namespace::has_holder_stopped(const Head& head) const {
 }
 
 Task<> Namespace::hold_lease(std::shared_ptr<Lease> lease) {
+  BLOBPOOL_ASSERT(!commit_queue_ && (!newest_lease_ || !newest_lease_->is_valid()));
+  BLOBPOOL_ASSERT(memory_.has_reserved_sequences());
   newest_lease_ = lease;
   epoch_ = lease->get_head().epoch;
   log_event(LogLevel::info, "mounted", "member={} epoch={} sequence={}", name_, epoch_,

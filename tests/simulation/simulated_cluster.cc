@@ -127,6 +127,7 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
 void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& process_name) {
   runtime.set_probe_observer([this, process_name](std::string_view probe) {
     recorder_.record_probe(process_name, probe);
+    if (probe == "lost_drops_inferred") history_.has_inferred_drops = true;
     if (probe == "gc_rounds_disagree") {
       recorder_.report_violation("gc_rounds_disagree", "process={}", process_name);
     }
@@ -180,8 +181,8 @@ void SimulatedCluster::check_transaction(NamespaceHistory& own, const ProcessHis
   if (transaction.cursor) {
     check_replicated_transaction(recorder_, history_, own, writer, transaction,
                                  *transaction.cursor);
-  } else if (!record_reissue(history_, own, transaction) && !is_void_snapshot(own, transaction) &&
-             !is_drop_of_lost_parts(history_, transaction)) {
+  } else if (!record_reissue(recorder_, history_, own, transaction) &&
+             !is_void_snapshot(own, transaction) && !is_drop_of_lost_parts(history_, transaction)) {
     write_checker_.check_transaction(own, writer);
   }
 }

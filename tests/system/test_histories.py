@@ -18,7 +18,7 @@ def get_status(member):
     return member.client.request_json("GET", "/v1/status")
 
 
-def test_follower_converges_to_a_restored_head(cluster):
+def test_follower_converges_to_a_restored_head_after_a_repair(cluster):
     writer = cluster.start_member("writer")
     follower = cluster.start_member("follower", follow=["writer"])
     insert_part(writer, "t", "a")
@@ -32,7 +32,14 @@ def test_follower_converges_to_a_restored_head(cluster):
     writer.restart()
 
     position = insert_part(writer, "t", "b")
+    wait_until(lambda: get_status(writer)["problems"], "the follower reports the divergence")
+    with pytest.raises(TransientError, match="run `blobpool repair`"):
+        follower.make_client(retry_timeout=0).list_parts("t")
+    assert "member=writer" in cluster.run_cli("fsck", *cluster.pool_arguments, check=False).stdout
 
+    assert "from its restored head" in cluster.run_cli("repair", *cluster.pool_arguments).stdout
+
+    cluster.run_cli("fsck", *cluster.pool_arguments)
     assert follower.client.read_part("t", "b", min_position=position) == make_part_files("b")
     assert_members_hold([writer, follower], {("t", name): make_part_files(name) for name in "ab"})
 

@@ -1,10 +1,13 @@
 """A pool that an earlier version wrote stays readable, writable and collectable."""
 
+import json
+
 import pytest
 
 from format_fixture import hash_tables
 from harness import BUCKET
 from pool_checks import collect_dead_blobs, restore_fixture
+from pool_objects import get_member_info, inspect_object
 
 
 @pytest.mark.parametrize("fixture_name", ["format_v1_killed", "format_v2_killed"])
@@ -50,3 +53,15 @@ def test_restored_pool_of_an_earlier_version_opens(start_cluster, fixture_name):
     assert hash_tables(writer.client) == hash_tables(follower.client) == expected["tables"]
     cluster.run_cli("snapshot", "restore", "backup", "--server", writer.url)
     assert hash_tables(writer.client)["events"] == expected["events_in_snapshot"]
+
+
+def test_first_member_converts_the_checkpoints_of_stopped_members(start_cluster):
+    cluster = start_cluster(initialize=False)
+    restore_fixture(cluster, "format_v1")
+    key = f"heads/{get_member_info(cluster, 'writer')['namespace_id']}"
+    assert json.loads(inspect_object(cluster, key))["content"]["checkpoint"]["shards"]
+
+    cluster.start_member("new")
+
+    checkpoint = json.loads(inspect_object(cluster, key))["content"]["checkpoint"]
+    assert not checkpoint["shards"] and checkpoint["ref_count"] > 0

@@ -5,6 +5,7 @@
 
 #include "base/hashing.h"
 #include "base/log.h"
+#include "base/safety_rule.h"
 #include "base/when_all.h"
 #include "format/proto_conversion.h"
 #include "gc/index/index_damage.h"
@@ -146,6 +147,8 @@ class Round {
     if (built.damage.overcounted_bound() < published.damage().overcounted_bound()) {
       add_quarantine(index_, published.damage().overcounted_bound());
     }
+    if (!job_.get_runtime().is_enforced(SafetyRule::quarantine_lost_evidence))
+      index_.clear_quarantine();
     outcome_.record.set_is_full(request_.is_full);
     outcome_.record.set_read_manifest_count(built.read_manifest_count);
     if (request_.is_full) {

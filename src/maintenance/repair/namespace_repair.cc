@@ -4,15 +4,14 @@
 
 #include "base/retry.h"
 #include "maintenance/reachability.h"
-#include "maintenance/repair/replica_merge.h"
-#include "refs/head/fence.h"
+#include "maintenance/repair/replica_promotion.h"
 #include "refs/log/log_writer.h"
 
 namespace blobpool::gc {
 namespace {
 
 // The collector deletes no blob for this many generations after a repair begins to read replicas.
-constexpr Generation kMergeGenerationCount = 6;
+constexpr Generation kQuarantineGenerationCount = 6;
 constexpr std::string_view kMemorySource = "its memory";
 
 /// Repeats `attempt` for long enough that the lease of a member that has just died ends.
@@ -61,6 +60,9 @@ Task<Result<Generation>> request_quarantine(SharedState& shared, Generation gene
 /// With `quarantine_end`, fails once the pool has passed that generation.
 Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_dropped,
                                   RecoveredLog log, std::optional<Generation> quarantine_end) {
+  BLOBPOOL_ASSERT(!member.is_running);
+  // Nothing else keeps the blobs of the refs that were copied from other members.
+  BLOBPOOL_ASSERT(quarantine_end || !log.may_be_incomplete);
   CO_ASSIGN_OR_RETURN(const GetReply clock_reply,
                       co_await pool.get_store().get_object({.key = std::string(kPoolConfigKey)},
                                                            make_request_options(pool)));
@@ -77,6 +79,10 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
             .lease_expires_at = clock_reply.store_date.date,
             .checkpoint = {std::max<Sequence>(previous.get_next_sequence(), now / 1us),
                            random.generate_bits()}};
+  // A follower that has applied a later transaction, without committing it, has diverged.
+  log.state.summary.add_gap(
+      SequenceGap{std::max({log.intact_sequence, log.replicated_sequence, previous.get_sequence()}),
+                  head.checkpoint.sequence - 1});
   SummaryRecords summary = log.state.summary.to_records();
   // Without a cursor the member compares each source's whole state with its own.
   if (log.may_be_incomplete) summary.cursors.clear();
@@ -85,6 +91,7 @@ Task<Status> write_recovered_head(Pool& pool, const MemberHead& member, bool is_
   CO_ASSIGN_OR_RETURN(head.checkpoint,
                       co_await log.state.store_checkpoint(pool, head, summary, {}));
   head.confirm_log();
+  BLOBPOOL_ASSERT(head.get_sequence() > previous.get_sequence());
 
   CO_ASSIGN_OR_RETURN(const std::string etag, co_await read_replaceable_etag(pool, member));
   CO_ASSIGN_OR_RETURN(state, co_await pool.read_state(make_request_options(pool)));
@@ -121,14 +128,14 @@ Task<Status> rebuild_namespace(Job& job, SharedState& shared, MemberClient& memb
   report.losses = log.losses;
   std::optional<Generation> quarantine_end;
   if (log.may_be_incomplete) {
-    // A member can drop or relocate a ref that the merge has copied, and the damage does not retain
-    // newer blobs.
+    // A member can drop or relocate a ref that the repair has copied, and the damage does not
+    // retain newer blobs.
     if (!is_dry_run) {
       CO_ASSIGN_OR_RETURN(quarantine_end,
-                          co_await request_quarantine(shared, kMergeGenerationCount));
+                          co_await request_quarantine(shared, kQuarantineGenerationCount));
     }
     CO_RETURN_IF_ERROR(
-        co_await merge_replicas(job, registration.namespace_id, is_dry_run, log, report));
+        co_await promote_replicas(job, registration.namespace_id, is_dry_run, log, report));
   }
   if (is_dry_run) co_return Status();
   co_return co_await write_recovered_head(job.get_pool(), member, registration.is_dropped,
@@ -202,29 +209,41 @@ Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, Shared
   co_return report;
 }
 
-Task<Status> replace_manifests(Job& job, MemberClient& members, Registration registration,
-                               const ManifestReplacements& replacements) {
+Task<Status> change_namespace(
+    Job& job, Registration registration,
+    std::function<Task<Result<proto::EmptyReply>>(const MemberHead&)> call_holder,
+    FenceTransactionMaker make_transaction) {
   Pool& pool = job.get_pool();
-  proto::ReplacementRequest request;
-  write_replacements(replacements, *request.mutable_replacements());
   co_return co_await retry_past_lease(job, [&]() -> Task<Status> {
     CO_ASSIGN_OR_RETURN(
         const EffectiveHead current,
         co_await read_head(pool, registration.namespace_id, make_request_options(pool)));
     if (current.head.state == HeadState::retired) co_return Status();
     if (current.has_live_lease()) {
-      CO_RETURN_IF_ERROR(co_await members.call_member<proto::EmptyReply>(
-          {registration.name, current.head}, PeerMethod::replace_manifests, request));
+      const MemberHead member{registration.name, current.head};
+      CO_RETURN_IF_ERROR(co_await call_holder(member));
       co_return Status();
     }
     co_return make_conflict_transient(
         registration,
         co_await fence_head(pool, current, HeadState::fenced, pool.get_cached_state()->generation,
-                            {}, [&](const Head& resolved_head) {
-                              return make_replacing_transaction(
-                                  job, {registration.name, resolved_head}, replacements);
-                            }));
+                            {}, make_transaction));
   });
+}
+
+Task<Status> replace_manifests(Job& job, MemberClient& members, Registration registration,
+                               const ManifestReplacements& replacements) {
+  proto::ReplacementRequest request;
+  write_replacements(replacements, *request.mutable_replacements());
+  co_return co_await change_namespace(
+      job, registration,
+      [&](const MemberHead& member) {
+        return members.call_member<proto::EmptyReply>(member, PeerMethod::replace_manifests,
+                                                      request);
+      },
+      [&](const Head& head) {
+        return make_replacing_transaction(job, {registration.name, head}, replacements);
+      });
 }
 
 }  // namespace blobpool::gc

@@ -4,6 +4,7 @@
 
 #include "gc/leader/shared_state.h"
 #include "maintenance/member_client.h"
+#include "refs/head/fence.h"
 
 namespace blobpool::gc {
 
@@ -13,6 +14,12 @@ Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, Shared
                                                                 MemberClient& members,
                                                                 Registration registration,
                                                                 bool is_dry_run);
+
+/// Calls `call_holder` if the member is running. Otherwise appends a transaction with a fence.
+Task<Status> change_namespace(
+    Job& job, Registration registration,
+    std::function<Task<Result<proto::EmptyReply>>(const MemberHead&)> call_holder,
+    FenceTransactionMaker make_transaction);
 
 /// Relocates or drops the member's refs to the manifests of `replacements`, whether it runs or not.
 Task<Status> replace_manifests(Job& job, MemberClient& members, Registration registration,

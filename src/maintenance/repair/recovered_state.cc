@@ -27,6 +27,7 @@ void RecoveredState::drop_ref(const NamedRef& named) {
 
 Task<Status> RecoveredState::replay_batch(Pool& pool, Batch batch) {
   Status status;
+  summary.add_gap(batch);
   for (Transaction& transaction : batch.transactions) {
     if (transaction.idempotency && summary.find_idempotency_record(*transaction.idempotency)) {
       transaction.idempotency.reset();

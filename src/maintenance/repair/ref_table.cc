@@ -8,6 +8,15 @@ const PartSet& RefTable::get_parts(std::string_view table) const {
   return entry == tables_.end() ? kNoParts : entry->second;
 }
 
+std::vector<NamedRef> RefTable::list_refs(const std::string& table) const {
+  std::vector<NamedRef> refs;
+  for (const PartEntry& entry : get_parts(table)) {
+    for (const Ref& ref : entry.get_refs())
+      refs.push_back({table, std::string(entry.get_name()), ref});
+  }
+  return refs;
+}
+
 std::optional<Ref> RefTable::find_version(const NamedRef& named) const {
   for (Ref& ref : get_part_refs(get_parts(named.table), named.part)) {
     if (ref.version == named.ref.version) return std::move(ref);

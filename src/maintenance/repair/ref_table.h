@@ -14,6 +14,7 @@ class RefTable {
  public:
   /// Empty if the table is absent.
   [[nodiscard]] const PartSet& get_parts(std::string_view table) const;
+  [[nodiscard]] std::vector<NamedRef> list_refs(const std::string& table) const;
   /// Returns the ref with the name and version of `named`.
   [[nodiscard]] std::optional<Ref> find_version(const NamedRef& named) const;
 

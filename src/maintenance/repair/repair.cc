@@ -4,6 +4,7 @@
 #include "maintenance/damaged_blobs.h"
 #include "maintenance/fsck.h"
 #include "maintenance/reachability.h"
+#include "maintenance/repair/history_repair.h"
 #include "maintenance/repair/namespace_repair.h"
 #include "maintenance/repair/pack_repair.h"
 #include "maintenance/repair/part_repair.h"
@@ -29,6 +30,9 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
     if (repaired) report.namespaces.push_back(*repaired);
     job.add_progress(1);
   }
+  CO_ASSIGN_OR_RETURN(const auto histories,
+                      co_await repair_histories(job, members, options.is_dry_run));
+  report.namespaces.append_range(histories);
 
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
                       co_await scan_reachability(store, options.is_deep));

@@ -104,7 +104,7 @@ Task<Status> PartRepacker::repack_part(const ManifestId& id, const std::vector<N
   }
   const std::shared_ptr<Pin> pin = commit_queue_->get_pins().create_pin();
   CO_ASSIGN_OR_RETURN(const UploadedPart part, co_await copy_part(id, committed.evidence, pin));
-  BLOBPOOL_ASSERT(part.manifest_id > id);
+  BLOBPOOL_ASSERT(part.manifest_id > id && pin->contains_blob(part.manifest_id.blob));
 
   const auto is_relocated = std::make_shared<bool>();
   const auto relocate_refs = [refs, is_relocated, new_id = part.manifest_id](auto& builder) {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "format/envelope.h"
 #include "format/proto_conversion.h"
+#include "maintenance/repair/history_repair.h"
 #include "maintenance/repair/recovered_state.h"
 #include "refs/log/log_reader.h"
 #include "refs/log/log_writer.h"
@@ -53,6 +54,17 @@ Task<Result<proto::EmptyReply>> replace_manifests(const MaintenanceContext& cont
   co_return proto::EmptyReply();
 }
 
+Task<Result<proto::EmptyReply>> reissue_refs(const MaintenanceContext& context,
+                                             proto::ReissueRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, context.own_namespace.get_live_commit_queue());
+  const auto build = [request](TransactionBuilder& builder) {
+    gc::build_reissue(request, builder);
+    return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+  co_return proto::EmptyReply();
+}
+
 /// Returns the exact state at the lease's head, which it sets `head` to, without reading an object
 /// that was written before the call. The refs change while they are copied, and include pending
 /// relinks, so it replays the batches that are committed meanwhile.
@@ -92,6 +104,7 @@ Task<Result<proto::EmptyReply>> rewrite_checkpoint(const MaintenanceContext& con
       const Checkpoint checkpoint,
       co_await state.store_checkpoint(context.pool, head, state.summary.to_records(),
                                       commit_queue->get_limits()));
+  BLOBPOOL_ASSERT(checkpoint.sequence <= commit_queue->get_lease().get_head().confirmed_sequence);
   commit_queue->get_compactor().replace_checkpoint(checkpoint);
   const auto is_installed = [&] {
     const Head& current = commit_queue->get_lease().get_head();
@@ -143,6 +156,8 @@ void start_repair_service(const MaintenanceContext& context) {
                                             std::bind_front(read_cache, std::cref(context)));
   members.serve_method<proto::ReplacementRequest>(
       PeerMethod::replace_manifests, std::bind_front(replace_manifests, std::cref(context)));
+  members.serve_method<proto::ReissueRequest>(PeerMethod::reissue_refs,
+                                              std::bind_front(reissue_refs, std::cref(context)));
   members.serve_method<proto::EmptyRequest>(
       PeerMethod::rewrite_checkpoint, std::bind_front(rewrite_checkpoint, std::cref(context)));
   context.get_runtime().spawn(save_head_after_damage(context));

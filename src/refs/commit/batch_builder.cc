@@ -86,6 +86,10 @@ void BatchBuilder::add_touched_blobs(std::vector<BlobKey> blobs) {
 
 void BatchBuilder::append_transaction(Transaction transaction) {
   transaction.sequence = get_next_sequence();
+  BLOBPOOL_ASSERT(std::ranges::all_of(transaction.puts, [&](const NamedRef& put) {
+    return put.ref.version == Version{namespace_id_, transaction.sequence};
+  }));
+  BLOBPOOL_ASSERT(!transaction.changes_whole_tables() || transaction.get_change_count() == 0);
   batch_.transactions.push_back(std::move(transaction));
 }
 

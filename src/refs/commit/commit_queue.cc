@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "base/retry.h"
+#include "refs/log/log_writer.h"
 
 namespace blobpool {
 namespace {
@@ -43,29 +45,13 @@ Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
   while (true) {
     CO_RETURN_IF_ERROR(co_await wait_for_overdue_uploads(request));
     const auto commit =
-        std::make_shared<Commit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
-                                 RefReader(memory_.get_state().refs));
+        std::make_shared<QueuedCommit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
+                                       RefReader(memory_.get_state().refs));
+    CO_RETURN_IF_ERROR(co_await commit->reader.preload_names(commit->request.names));
     Result<CommitOutcome> result = co_await queue_commit(commit);
     if (!commit->is_retracted) co_return result;
     request = std::move(commit->request);
   }
-}
-
-UploadList CommitQueue::get_pending_uploads(const QueuedRequest& request) {
-  UploadList uploads;
-  for (const auto& pin : request.pins) uploads.append_range(pin->get_pending_uploads());
-  return uploads;
-}
-
-UploadList CommitQueue::get_pending_uploads(const CommitList& commits) {
-  UploadList uploads;
-  for (const auto& commit : commits) {
-    if (commit->outcome && !*commit->outcome) continue;
-    for (auto& upload : get_pending_uploads(commit->request)) {
-      if (!std::ranges::contains(uploads, upload)) uploads.push_back(std::move(upload));
-    }
-  }
-  return uploads;
 }
 
 bool CommitQueue::can_commit_during_uploads(const UploadList& uploads) const {
@@ -96,7 +82,7 @@ Task<Status> CommitQueue::wait_for_overdue_uploads(const QueuedRequest& request)
   co_return co_await wait_for_uploads(std::move(uploads), deadline);
 }
 
-Task<Result<CommitOutcome>> CommitQueue::queue_commit(std::shared_ptr<Commit> commit) {
+Task<Result<CommitOutcome>> CommitQueue::queue_commit(std::shared_ptr<QueuedCommit> commit) {
   const QueuedRequest& request = commit->request;
   CO_RETURN_IF_ERROR(check_admission(request));
   ++queued_counts_by_table_[request.table];
@@ -157,8 +143,8 @@ Status CommitQueue::check_admission(const QueuedRequest& request) const {
                     queue_.size(), table_count, request.table);
 }
 
-CommitQueue::CommitList::iterator CommitQueue::dequeue_commit(CommitList::iterator commit,
-                                                              CommitList& destination) {
+CommitList::iterator CommitQueue::dequeue_commit(CommitList::iterator commit,
+                                                 CommitList& destination) {
   const auto table_entry = queued_counts_by_table_.find((*commit)->request.table);
   if (--table_entry->second == 0) queued_counts_by_table_.erase(table_entry);
   const auto next = std::next(commit);
@@ -167,21 +153,8 @@ CommitQueue::CommitList::iterator CommitQueue::dequeue_commit(CommitList::iterat
 }
 
 bool CommitQueue::can_apply_relink(const Transaction& transaction) const {
-  bool can_apply = drain_deadline_ == kNoDeadline && !is_relink_queue_full() &&
-                   !(open_batch_ && open_batch_->skips_versions);
-  if (open_batch_ && !open_batch_->own_names.empty()) {
-    transaction.visit_refs([&](const NamedRef& ref) {
-      can_apply = can_apply && !open_batch_->own_names.contains(ref.get_name());
-    });
-    // Followers would skip a version that returns after a rollback, if it followed a newer one.
-    const auto is_superseded = [&](const NamedRef& put) {
-      return put.ref.version.origin == get_lease().get_head().namespace_id &&
-             std::ranges::contains(open_batch_->own_names | std::views::keys, put.table,
-                                   &RefName::first);
-    };
-    can_apply = can_apply && std::ranges::none_of(transaction.puts, is_superseded);
-  }
-  return can_apply;
+  return drain_deadline_ == kNoDeadline && !is_relink_queue_full() &&
+         !(open_batch_ && open_batch_->blocks_relink(transaction, lease_->get_head().namespace_id));
 }
 
 void CommitQueue::apply_relink(PendingRelink relink) {
@@ -213,8 +186,9 @@ Task<Status> CommitQueue::run() {
     }
     const bool is_write_due =
         is_blocking_barrier_ || lease_->is_successor_changed() || !lease_->is_valid() ||
-        now >= lease_->get_renewal_time() || memory_.has_other_sources(lease_->get_head()) ||
-        (open_batch_ ? open_batch_->entry.has_value()
+        now >= lease_->get_renewal_time() ||
+        memory_.get_cursors().has_other_sources(lease_->get_head()) ||
+        (open_batch_ ? open_batch_->is_ready()
                      : pins_->get_generation() > lease_->get_head().generation);
     if (is_write_due) {
       status = co_await write_head();
@@ -256,6 +230,139 @@ bool CommitQueue::is_drained() const {
   if (drain_deadline_ == kNoDeadline || open_batch_) return false;
   return runtime_.get_time() >= drain_deadline_ ||
          (queue_.empty() && memory_.get_relinks().is_empty());
+}
+
+void CommitQueue::open_batch() {
+  retract_delayed_commits();
+  const Head& head = lease_->get_head();
+  BatchBuilder builder(memory_, head, runtime_.get_wall_time());
+  CommitList commits;
+  for (auto commit = queue_.begin(); commit != queue_.end();) {
+    auto& [request, result, reader, is_loading_nodes, load_status, outcome, is_retracted] =
+        **commit;
+    outcome = load_status ? builder.add_request(request, reader)
+                          : Result<CommitOutcome>(std::unexpected(load_status.error()));
+    if (!outcome && reader.is_complete()) {
+      runtime_.record_probe("commit_waits_for_relink");
+    } else if (!outcome && !std::exchange(is_loading_nodes, true)) {
+      runtime_.spawn(
+          [self = shared_from_this(), loading = *commit] { return self->load_nodes(loading); });
+    }
+    commit = (*commit)->outcome ? dequeue_commit(commit, commits) : std::next(commit);
+  }
+  UploadList uploads = get_pending_uploads(commits);
+  if (is_generation_behind() && uploads.empty() &&
+      memory_.get_relinks().has_evidence_for(head.generation + 1, builder.get_relink_count())) {
+    builder.add_touched_blobs(pins_->advance_generation());
+  }
+  OpenBatch& open = open_batch_.emplace(std::move(builder), std::move(commits), std::move(uploads));
+  if (open.get_transaction_count() == 0) {
+    open.complete_commits();
+    open_batch_.reset();
+    return;
+  }
+  if (can_inline_batch(open.estimate_segment_size()) && try_inline_segment(open.make_segment()))
+    return;
+  runtime_.spawn([self = shared_from_this()] { return self->store_batch(); });
+}
+
+bool CommitQueue::can_inline_batch(std::uint64_t size) const {
+  const bool is_burst_allowed = open_batch_.value().has_commits() && lease_->has_fast_writes() &&
+                                memory_.get_deferred_uploads().get_size() == 0;
+  return get_inline_log_size(lease_->get_head()) + size <=
+         (is_burst_allowed ? limits_.get_max_burst_size() : limits_.max_inline_size);
+}
+
+bool CommitQueue::try_inline_segment(const Bytes& segment) {
+  if (!can_inline_batch(segment.size())) return false;
+  open_batch_.value().set_segment({.inline_content = segment, .size = segment.size()});
+  return true;
+}
+
+Task<> CommitQueue::load_nodes(std::shared_ptr<QueuedCommit> commit) {
+  runtime_.record_probe("commit_waits_for_nodes");
+  commit->load_status = co_await commit->reader.load_missing_nodes(make_lookup_options(runtime_));
+  commit->is_loading_nodes = false;
+  notify_work();
+}
+
+// Renewals continue meanwhile. Only the end of the lease abandons the batch.
+Task<> CommitQueue::store_batch() {
+  runtime_.record_probe("batch_stored_as_segment");
+  OpenBatch& open = open_batch_.value();
+  const Bytes segment = co_await runtime_.offload([&] { return open.make_segment(); });
+  std::ignore = co_await retry_operation(
+      runtime_, make_endless_retry("segment_upload_failed"), [&]() -> Task<Status> {
+        if (!lease_->is_valid() || try_inline_segment(segment)) co_return Status();
+        CO_ASSIGN_OR_RETURN(LogObject object, co_await store_log_object(pool_, *lease_, segment,
+                                                                        RequestClass::metadata));
+        open.set_segment(std::move(object));
+        co_return Status();
+      });
+  notify_work();
+}
+
+Task<Status> CommitQueue::write_head() {
+  CO_RETURN_IF_ERROR(lease_->check_validity());
+  Head next = lease_->get_head();
+  const bool has_batch = open_batch_ && open_batch_->is_ready();
+  // The generation may advance only together with the batch that touches the pinned blobs.
+  if (has_batch || !open_batch_) next.generation = pins_->get_generation();
+  compactor_->edit_head(next);
+  if (has_batch) {
+    open_batch_->append_to_head(next, memory_);
+    if (next.log.back().segment.inline_content.size() > limits_.spill_size)
+      compactor_->start_spill(next);
+  }
+  const bool has_other_sources = memory_.get_cursors().has_other_sources(next);
+  memory_.get_cursors().update_head(next);
+  next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
+  const bool is_urgent = has_batch && open_batch_->is_urgent(next);
+  is_blocking_barrier_ = has_batch && open_batch_->get_generation() < next.generation;
+  ++statistics_.head_write_count;
+  const auto wait_for_blobs = [this](TimePoint deadline) {
+    return wait_for_uploads(open_batch_->get_uploads(), deadline);
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_confirmed,
+                      co_await lease_->write_head(std::move(next), is_urgent, wait_for_blobs));
+
+  if (!is_confirmed) {
+    retract_batch();
+  } else if (has_batch) {
+    CO_RETURN_IF_ERROR(confirm_batch());
+  }
+  BLOBPOOL_ASSERT(memory_.get_state().is_at(lease_->get_head()));
+  if (has_other_sources) memory_.get_change_condition().notify_all();
+  compactor_->start_jobs();
+  co_return Status();
+}
+
+Status CommitQueue::confirm_batch() {
+  OpenBatch& open = open_batch_.value();
+  compactor_->add_own_size(open.get_own_size());
+  statistics_.transaction_count += open.get_transaction_count();
+  open.apply_to_memory(memory_);
+  // The write can reveal that the store's clock has passed the end of the lease.
+  RETURN_IF_ERROR(lease_->check_validity());
+  open.complete_commits();
+  open_batch_.reset();
+  return {};
+}
+
+void CommitQueue::retract_batch() {
+  pins_->get_parallel_commit_policy().record_retraction();
+  memory_.get_deferred_uploads().adopt_head(lease_->get_head());
+  open_batch_.value().retract_commits();
+  open_batch_.reset();
+  memory_.get_change_condition().notify_all();
+}
+
+// The open batch stays, because store_batch() may still be using it.
+void CommitQueue::fail_commits(const Error& cause) {
+  if (open_batch_) open_batch_->fail_commits(cause);
+  for (const auto& commit : std::exchange(queue_, {})) {
+    commit->result.set_value(make_error(ErrorCode::not_mounted, "{}", cause.message));
+  }
 }
 
 }  // namespace blobpool

@@ -2,11 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
 #include <memory>
 
 #include "blobpool/statistics.h"
-#include "refs/commit/batch_builder.h"
+#include "refs/commit/open_batch.h"
 #include "refs/head/lease.h"
 #include "refs/log/log_compactor.h"
 
@@ -56,42 +55,11 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   void apply_relink(PendingRelink relink);
 
  private:
-  struct Commit {
-    QueuedRequest request;
-    Future<Result<CommitOutcome>> result;
-    /// Keeps the nodes that the request has had to load.
-    RefReader reader;
-    bool is_loading_nodes = false;
-    Status load_status;
-    /// Set once the request is in a batch.
-    std::optional<Result<CommitOutcome>> outcome;
-    /// The request has had no effect, and can be queued again.
-    bool is_retracted = false;
-  };
-  using CommitList = std::list<std::shared_ptr<Commit>>;
-
-  /// A batch between its formation and its confirmation. At most one exists.
-  struct OpenBatch {
-    Batch batch;
-    std::size_t relink_count = 0;
-    RefOverlay own_names;
-    bool skips_versions = false;
-    CommitList commits;
-    /// Both are set once the batch is ready for a head write.
-    Bytes encoded;
-    std::optional<LogEntry> entry;
-    /// Those of its requests that were in flight at its formation.
-    UploadList uploads;
-  };
-
   [[nodiscard]] Status check_admission(const QueuedRequest& request) const;
-  static UploadList get_pending_uploads(const QueuedRequest& request);
-  /// Lists the upload of a shared pack once. Skips the requests that a batch has rejected.
-  static UploadList get_pending_uploads(const CommitList& commits);
   [[nodiscard]] bool can_commit_during_uploads(const UploadList& uploads) const;
   /// Returns when the request's uploads are stored, or its commit may run beside them.
   Task<Status> wait_for_overdue_uploads(const QueuedRequest& request);
-  Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<Commit> commit);
+  Task<Result<CommitOutcome>> queue_commit(std::shared_ptr<QueuedCommit> commit);
   CommitList::iterator dequeue_commit(CommitList::iterator commit, CommitList& destination);
 
   [[nodiscard]] bool is_relink_queue_full() const;
@@ -104,11 +72,10 @@ class CommitQueue : public std::enable_shared_from_this<CommitQueue> {
   void open_batch();
   [[nodiscard]] bool can_inline_batch(std::uint64_t size) const;
   bool try_inline_segment(const Bytes& segment);
-  Task<> load_nodes(std::shared_ptr<Commit> commit);
+  Task<> load_nodes(std::shared_ptr<QueuedCommit> commit);
   Task<> store_batch();
-  [[nodiscard]] LogEntry make_log_entry(LogObject segment) const;
   Task<Status> write_head();
-  void close_batch();
+  Status confirm_batch();
   void retract_batch();
   void fail_commits(const Error& cause);
 

@@ -118,6 +118,7 @@ bool PinSet::accepts_evidence(Generation evidence) const {
 }
 
 std::vector<BlobKey> PinSet::advance_generation() {
+  BLOBPOOL_ASSERT(generation_ == lease_->get_head().generation);
   const Generation batch_generation = generation_++;
   std::vector<BlobKey> touched_blobs;
   if (!runtime_.is_enforced(SafetyRule::touch_pinned_blobs)) return touched_blobs;

@@ -156,24 +156,23 @@ void TransactionBuilder::drop_content(const RefName& name, const Hash& content_h
   refs.erase(removed.begin(), removed.end());
 }
 
-void TransactionBuilder::reissue_refs(const std::string& table,
-                                      const std::set<NamespaceId>& origins,
-                                      Sequence lost_sequence) {
-  const auto is_outdated = [&](const Ref& ref) {
-    return ref.version.origin == version_.origin ? ref.version.sequence <= lost_sequence
-                                                 : origins.contains(ref.version.origin);
+void TransactionBuilder::reissue_ref(const NamedRef& named) {
+  RefList& refs = access_refs(named.get_name());
+  auto* const ref = std::ranges::find(refs, named.ref.version, &Ref::version);
+  // A name has at most one ref of each origin.
+  const auto is_other_own_ref = [&](const Ref& other) {
+    return &other != ref && other.version.origin == version_.origin;
   };
-  for (const RefName& name : list_parts(table)) {
-    RefList& refs = access_refs(name);
-    // A name has at most one ref of each origin.
-    auto* ref = std::ranges::find_if(
-        refs, [&](const Ref& own) { return own.version.origin == version_.origin; });
-    if (ref == refs.end()) ref = std::ranges::find_if(refs, is_outdated);
-    if (ref == refs.end() || !is_outdated(*ref)) continue;
-    ref->version = version_;
-    std::rotate(ref, std::next(ref), refs.end());
-  }
-  skipped_versions_.push_back({table, {version_.origin, lost_sequence}, 0});
+  if (ref == refs.end() || std::ranges::any_of(refs, is_other_own_ref)) return;
+  ref->is_borrowed = ref->is_borrowed || ref->version.origin != version_.origin;
+  ref->version = version_;
+  std::rotate(ref, std::next(ref), refs.end());
+}
+
+void TransactionBuilder::discard_lost_versions(const std::vector<std::string>& tables) {
+  reissued_sequence_ = version_.sequence - 1;
+  for (const std::string& table : tables)
+    skipped_versions_.push_back({table, {version_.origin, reissued_sequence_}});
 }
 
 void TransactionBuilder::inherit_keys(std::vector<IdempotencyRecord> records) {

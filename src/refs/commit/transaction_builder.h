@@ -66,11 +66,12 @@ class TransactionBuilder {
   /// manifest is the greater.
   bool relocate_ref(const Relocation& relocation);
 
-  /// Gives this transaction's version to the table's refs of `origins`, except its own after
-  /// `lost_sequence`, and records that all its own versions up to there are dropped.
-  void reissue_refs(const std::string& table, const std::set<NamespaceId>& origins,
-                    Sequence lost_sequence);
-  void set_reissued_sequence(Sequence sequence) { reissued_sequence_ = sequence; }
+  /// Gives a ref this transaction's version, if it still exists, so that a follower which has
+  /// dropped it relinks it again.
+  void reissue_ref(const NamedRef& named);
+  /// Records that the earlier own versions which `tables` lack are dropped, and sets
+  /// Transaction::reissued_sequence.
+  void discard_lost_versions(const std::vector<std::string>& tables);
 
   /// Makes this the transaction's only change. It attaches or detaches tables that no earlier
   /// transaction of the batch has used.

@@ -11,6 +11,7 @@ constexpr Duration kMinConfirmationDelay = 400ms;
 constexpr Duration kResolutionPollInterval = 200ms;
 
 Task<Status> put_head(Pool& pool, Head head, std::string etag, RequestOptions options) {
+  BLOBPOOL_ASSERT(!head.commit_deadline && head.confirmed_sequence == head.get_sequence());
   CO_RETURN_IF_ERROR(co_await pool.get_store().put_object(
       make_head_request(pool, head, std::move(etag)), options));
   co_return Status();
@@ -22,6 +23,7 @@ Task<Result<Head>> make_fenced_head(Pool& pool, EffectiveHead current, RequestOp
       co_await upload_carried_blobs(pool, std::exchange(head.carried_blobs, {}), options));
   head.begin_epoch(HeadState::fenced);
   if (!current.may_be_served) {
+    head.fenced_lease_end = std::max(head.fenced_lease_end, head.lease_expires_at);
     // So that no other reader waits for the holder, whichever store node answers it.
     head.lease_expires_at = std::min<WallTime>(
         head.lease_expires_at,
@@ -60,6 +62,7 @@ Task<> resolve_head(Pool& pool, EffectiveHead current) {
 
 Task<Status> fence_head(Pool& pool, EffectiveHead current, HeadState state, Generation generation,
                         RequestOptions options, FenceTransactionMaker make_transaction) {
+  BLOBPOOL_ASSERT(state != HeadState::mounted);
   const NamespaceId id = current.head.namespace_id;
   if ((current.has_live_lease() && current.may_be_served) ||
       current.head.state == HeadState::retired) {
@@ -71,6 +74,7 @@ Task<Status> fence_head(Pool& pool, EffectiveHead current, HeadState state, Gene
                          "the lease of namespace_id={} may not have ended on every store node", id);
   }
   CO_ASSIGN_OR_RETURN(Head head, co_await make_fenced_head(pool, current, options));
+  BLOBPOOL_ASSERT(head.epoch > current.head.epoch && head.carried_blobs.empty());
   head.state = state;
   head.generation = std::max(head.generation, generation);
   if (make_transaction) {

@@ -66,9 +66,7 @@ void evaluate_lease(const Pool& pool, HeadObservation::Write& write, EffectiveHe
   const auto& [date, sent_at] = current.store_date;
   // The holder sent the write before this process saw it, and stops within one TTL of that.
   current.unchanged_duration = std::max(sent_at, write.first_seen_at) - write.first_seen_at;
-  // A fence of format version 1 keeps the lease of a released head.
-  const bool has_lease = head.state == HeadState::mounted ||
-                         (head.state == HeadState::fenced && current.format_version > 1);
+  const bool has_lease = head.state == HeadState::mounted || head.state == HeadState::fenced;
   const bool waits_out_skew = pool.get_runtime().is_enforced(SafetyRule::takeover_waits_out_skew);
   current.may_be_served =
       has_lease && current.unchanged_duration < lease_ttl &&

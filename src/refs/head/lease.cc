@@ -36,11 +36,12 @@ Lease::Lease(Pool& pool, Head resolved_head, std::string etag, StoreClock clock,
       stamp_agreement_(stamp_agreement) {}
 
 Task<Status> Lease::acquire(Holder holder, Generation generation) {
+  BLOBPOOL_ASSERT(head_.state != HeadState::retired && !head_.commit_deadline);
   Head next = head_;
   next.begin_epoch(HeadState::mounted);
   next.holder = std::move(holder);
   next.generation = generation;
-  next.lease_expires_at = {};
+  next.lease_expires_at = next.fenced_lease_end = {};
   // A mount that takes longer would leave too little of its lease.
   return renew(std::move(next), pool_.make_request_options().deadline, kLateHedgeDelay);
 }
@@ -85,6 +86,9 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
 
 Task<Result<bool>> Lease::write_head(Head next, bool is_urgent, BlobWaiter wait_for_blobs) {
   CO_RETURN_IF_ERROR(check_validity());
+  BLOBPOOL_ASSERT(next.state == HeadState::mounted && next.epoch == head_.epoch);
+  // The pinned blobs are touched once per generation.
+  BLOBPOOL_ASSERT(next.generation <= head_.generation + 1);
   if (runtime_.get_time() >= promise_end_) remove_successor();
   next.successor_instance_id = next_successor_id_;
   needs_promise_ = has_successor();
@@ -115,6 +119,7 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
   const TimePoint start_time = runtime_.get_time();
   BLOBPOOL_ASSERT(next.epoch >= head_.epoch && next.generation >= head_.generation);
   BLOBPOOL_ASSERT(next.confirmed_sequence == head_.get_sequence());
+  BLOBPOOL_ASSERT(!unconfirmed_write_id_);
   const WallTime send_date = clock_.get_lower_bound(start_time);
   next.lease_expires_at = std::max(
       next.lease_expires_at, send_date + std::chrono::floor<WallTime::duration>(config.lease_ttl));
@@ -193,6 +198,7 @@ Task<> Lease::probe_stamp(WallTime send_date) {
 
 Task<Status> Lease::release(TimePoint deadline, bool is_drained) {
   CO_RETURN_IF_ERROR(check_validity());
+  BLOBPOOL_ASSERT(!unconfirmed_write_id_);
   expiry_time_ = TimePoint::min();
   Head next = head_;
   next.state = HeadState::released;

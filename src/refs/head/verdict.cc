@@ -39,7 +39,7 @@ Task<Result<bool>> has_received_batch(Pool& pool, NamespaceId member, BatchId ba
       co_await pool.query_batch_status(current.head.holder, batch) == BatchStatus::confirmed) {
     co_return true;
   }
-  // A head of format version 1 records no cursors, and a later one none for a former source.
+  // A head records no cursor for a former source.
   if (cursor != nullptr && !has_newer_cursors) co_return false;
   co_return co_await has_logged_cursor(pool, std::move(current.head), batch, options);
 }
@@ -172,6 +172,7 @@ Task<Result<bool>> has_required_blobs(Pool& pool, const Head& head, RequestOptio
 
 Task<Status> append_transaction(Pool& pool, Head& head, Transaction transaction,
                                 Generation generation, RequestOptions options) {
+  BLOBPOOL_ASSERT(!head.commit_deadline);
   const Sequence sequence = transaction.sequence = head.get_next_sequence();
   const Bytes encoded = encode_batch({.generation = generation,
                                       .previous_checksum = head.get_chain_checksum(),

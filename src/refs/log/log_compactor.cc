@@ -98,7 +98,9 @@ void LogCompactor::edit_head(Head& next) {
     erase_first_entries(
         next, [&](const LogEntry& entry) { return entry.last_sequence > checkpoint->sequence; });
   }
-  trim_log(next);
+  if (!memory_.is_log_retained()) trim_log(next);
+  BLOBPOOL_ASSERT(next.get_cursor() == lease_->get_head().get_cursor());
+  BLOBPOOL_ASSERT(next.has_log_after(next.checkpoint.sequence));
   if (next.generation > lease_->get_head().generation) next.released_directories.clear();
 }
 
@@ -215,8 +217,6 @@ std::vector<LogEntry> LogCompactor::select_entries_to_merge() const {
 bool LogCompactor::needs_checkpoint() const {
   const Head& head = lease_->get_head();
   const std::span tail = get_tail(head);
-  // A start reads all refs of a checkpoint of format version 1.
-  if (head.checkpoint.shards.size() > 1) return true;
   if (tail.empty()) return false;
   const std::uint64_t fixed_size =
       head.checkpoint.directory.value_or({}).size + head.checkpoint.summary.value_or({}).size;

@@ -174,14 +174,6 @@ Task<Status> read_summaries(Pool& pool, NamespaceId id, std::vector<LogObject> o
                                    });
 }
 
-Task<Status> read_ref_shards(Pool& pool, const Head& head, RequestOptions options,
-                             std::function<Task<Status>(std::vector<NamedRef>)> visit) {
-  auto objects = head.checkpoint.shards | std::views::transform(&CheckpointShard::content) |
-                 std::ranges::to<std::vector>();
-  return visit_objects(pool, head.namespace_id, std::move(objects), options, decode_ref_shard,
-                       std::move(visit));
-}
-
 Task<Result<TableDirectory>> read_directory(Pool& pool, NamespaceId id, ContentKey key,
                                             RequestOptions options) {
   return get_by_hash(pool.get_runtime(), pool.get_store(), make_log_key(id, key), key.hash, options,

@@ -42,9 +42,6 @@ Task<> release_scan_memory(Pool& pool, const Head& head);
 /// Reads and decodes objects in parallel, and visits them in order.
 Task<Status> read_summaries(Pool& pool, NamespaceId id, std::vector<LogObject> objects,
                             RequestOptions options, std::function<void(SummaryRecords)> visit);
-/// The same for the shards of a checkpoint of format version 1.
-Task<Status> read_ref_shards(Pool& pool, const Head& head, RequestOptions options,
-                             std::function<Task<Status>(std::vector<NamedRef>)> visit);
 
 Task<Result<TableDirectory>> read_directory(Pool& pool, NamespaceId id, ContentKey key,
                                             RequestOptions options);

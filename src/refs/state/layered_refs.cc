@@ -24,8 +24,7 @@ void update_counts(StoredTable& table, std::string_view part, const NameChange& 
   table.ref_count += change.refs.size() - change.previous_refs.size();
 }
 
-// A table without runs is counted from its refs, because a log of format version 1 does not list
-// the retained refs of a name.
+// A table without runs is counted from its refs, so it needs no Transaction::retained_refs.
 void add_record(LayeredTable& table, const NamedRef& named, int weight) {
   if (table.changes.use_count() != 1) {
     table.changes = std::make_shared<TableChanges>(table.changes ? *table.changes : TableChanges());

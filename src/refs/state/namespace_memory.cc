@@ -81,7 +81,14 @@ void NamespaceMemory::apply_relink(PendingRelink relink) {
   if (const std::optional<FollowCursor>& cursor = relink.transaction.cursor) {
     previous_cursor =
         state_.summary.find_cursor(cursor->source).value_or(FollowCursor{cursor->source});
+    BLOBPOOL_ASSERT(cursor->sequence >= previous_cursor->sequence);
   }
+  // A version is relinked at most once, and replicas converge on the greatest manifest.
+  for (const NamedRef& put : relink.transaction.puts)
+    BLOBPOOL_ASSERT(!state_.summary.has_seen(put.table, put.ref.version) ||
+                    !pool_.get_runtime().is_enforced(SafetyRule::skip_seen_versions));
+  for (const Relocation& relocation : relink.transaction.relocations)
+    BLOBPOOL_ASSERT(relocation.manifest > relocation.previous.ref.manifest);
   state_.apply_transaction(relink.transaction);
   observe_transaction_(&relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
@@ -93,60 +100,11 @@ void NamespaceMemory::apply_relink(PendingRelink relink) {
 
 void NamespaceMemory::reserve_sequences(Sequence sequence) {
   reserved_sequence_ = std::max(reserved_sequence_, sequence);
-  if (!load_gap_) load_gap_ = {state_.sequence, reserved_sequence_};
-}
-
-Sequence NamespaceMemory::get_next_rule_sequence(const Head& head, NamespaceId source) const {
-  const FollowCursor* recorded = head.find_cursor(source);
-  const auto requested = rule_sequences_.find(source);
-  return std::max(recorded == nullptr ? Sequence() : recorded->rule_sequence,
-                  requested == rule_sequences_.end() ? Sequence() : requested->second);
-}
-
-bool NamespaceMemory::has_other_sources(const Head& head) const {
-  if (!followed_sources_) return false;
-  const auto is_new = [&](NamespaceId source) {
-    const FollowCursor* recorded = head.find_cursor(source);
-    const std::optional<FollowCursor> cursor = state_.summary.find_cursor(source);
-    // A first comparison with the source may have logged nothing, and is expensive to repeat.
-    return cursor &&
-           (recorded == nullptr || recorded->rule_sequence < get_next_rule_sequence(head, source) ||
-            (recorded->sequence == 0 && cursor->sequence > 0 && relinks_.is_empty()));
-  };
-  const auto is_obsolete = [&](const FollowCursor& cursor) {
-    return !followed_sources_->contains(cursor.source);
-  };
-  // While relinks are pending, further writes follow anyway.
-  return std::ranges::any_of(*followed_sources_, is_new) ||
-         (relinks_.is_empty() && std::ranges::any_of(head.cursors, is_obsolete));
-}
-
-std::vector<FollowCursor> NamespaceMemory::get_durable_cursors(const Head& head) const {
-  if (!followed_sources_) return head.cursors;
-  // Without a pending relink, the rest of a cursor's progress has changed nothing.
-  std::map<NamespaceId, FollowCursor> cursors;
-  for (const NamespaceId source : *followed_sources_) {
-    if (const auto cursor = state_.summary.find_cursor(source)) cursors[source] = *cursor;
-  }
-  for (const QueuedRelink& relink : relinks_.get_relinks() | std::views::reverse) {
-    for (const FollowCursor& cursor : relink.previous_cursors) cursors[cursor.source] = cursor;
-  }
-  for (auto& [source, cursor] : cursors)
-    cursor.rule_sequence = get_next_rule_sequence(head, source);
-  return cursors | std::views::values | std::ranges::to<std::vector>();
-}
-
-// The log lacks a cursor's progress over transactions that changed nothing here.
-void NamespaceMemory::adopt_cursors(const Head& head) {
-  for (const FollowCursor& cursor : head.cursors) {
-    const std::optional<FollowCursor> logged = state_.summary.find_cursor(cursor.source);
-    if (!logged || (logged->sequence < cursor.sequence && logged->lost_sequence == 0)) {
-      state_.summary.set_cursor(cursor);
-    }
-  }
+  has_reserved_sequences_ = true;
 }
 
 void NamespaceMemory::mark_batch_sent(const Bytes& encoded, std::size_t relink_count) {
+  BLOBPOOL_ASSERT(relink_count <= relinks_.get_relinks().size());
   sent_batch_ = {get_chain_checksum(encoded), relink_count};
 }
 
@@ -157,9 +115,6 @@ bool NamespaceMemory::apply_batch(const Batch& batch, const Bytes& encoded) {
   sent_batch_.reset();
   relinks_.pop_relinks(relink_count);
   state_.apply_batch(batch, encoded, relink_count);
-  // Another process has won the mount.
-  if (get_skipped_sequences().contains(state_.sequence))
-    load_gap_->previous_sequence = state_.sequence;
   for (const Transaction& transaction : batch.transactions | std::views::drop(relink_count)) {
     const auto& link = transaction.attached_tables;
     const bool adds_visible_tables =
@@ -186,7 +141,7 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
                                             return apply_batch(batch, encoded);
                                           }));
   if (is_replayed && relinks_.has_evidence_for(generation)) {
-    adopt_cursors(head);
+    adopt_cursors(head, state_.summary);
     co_return co_await adopt_checkpoint(head);
   }
   runtime.record_probe("namespace_loaded_whole");
@@ -197,7 +152,7 @@ Task<Status> NamespaceMemory::reconcile_with_head(const Head& head, Generation g
   replace_state(std::move(state));
   checkpoint_ = head.checkpoint;
   start_prefetch(state_.refs);
-  adopt_cursors(head);
+  adopt_cursors(head, state_.summary);
   co_return Status();
 }
 
@@ -233,6 +188,7 @@ Task<Status> NamespaceMemory::adopt_checkpoint(const Head& newest_head) {
     next.refs.apply_transaction(
         decode_batch(Bytes(relink.encoded_transaction)).value().transactions.front());
   }
+  BLOBPOOL_ASSERT(next.chain_checksum == state_.chain_checksum);
   std::swap(state_.refs, next.refs);
   checkpoint_ = head.checkpoint;
   start_prefetch(state_.refs);
@@ -252,7 +208,7 @@ void NamespaceMemory::replace_state(NamespaceState state) {
   ++replacement_count_;
   relinks_ = {};
   sent_batch_.reset();
-  load_gap_.reset();
+  has_reserved_sequences_ = false;
   recent_log_.reset(state_.sequence);
   observe_transaction_(nullptr);
 }

@@ -7,20 +7,10 @@
 #include "refs/commit/relink_queue.h"
 #include "refs/limits.h"
 #include "refs/log/recent_log.h"
+#include "refs/state/follow_cursors.h"
 #include "refs/state/namespace_state.h"
 
 namespace blobpool {
-
-/// The sequences after `previous_sequence`, up to `last_sequence`, which a history leaves unused.
-struct SequenceGap {
-  Sequence previous_sequence = 0;
-  Sequence last_sequence = 0;
-
-  [[nodiscard]] bool contains(Sequence sequence) const {
-    return sequence > previous_sequence && sequence <= last_sequence;
-  }
-  friend bool operator==(const SequenceGap&, const SequenceGap&) = default;
-};
 
 /// What a member keeps of its namespace from one lease to the next.
 ///
@@ -33,6 +23,7 @@ class NamespaceMemory {
   [[nodiscard]] const NamespaceState& get_state() const { return state_; }
   [[nodiscard]] const RelinkQueue& get_relinks() const { return relinks_; }
   [[nodiscard]] const RecentLog& get_recent_log() const { return recent_log_; }
+  FollowCursors& get_cursors() { return cursors_; }
   DeferredUploads& get_deferred_uploads() { return deferred_uploads_; }
   /// Every blob that the transactions up to this one name is in the bucket.
   [[nodiscard]] Sequence get_uploaded_sequence() const {
@@ -64,23 +55,14 @@ class NamespaceMemory {
   void mark_incomplete_tables(std::set<std::string> tables);
 
   [[nodiscard]] Sequence get_reserved_sequence() const { return reserved_sequence_; }
-  /// What this process skipped at its first mount, or at the latest that found another history.
-  [[nodiscard]] bool has_load_gap() const { return load_gap_.has_value(); }
-  [[nodiscard]] SequenceGap get_skipped_sequences() const { return load_gap_.value_or({}); }
+  /// False until this process has reserved sequences for the state that it has loaded.
+  [[nodiscard]] bool has_reserved_sequences() const { return has_reserved_sequences_; }
 
-  /// Sets the sources for which heads record a cursor. Until the first call they keep theirs.
-  void set_followed_sources(std::set<NamespaceId> sources) {
-    followed_sources_ = std::move(sources);
+  /// No log entry is trimmed while `predicate` holds.
+  void set_log_retention(std::function<bool()> predicate) {
+    is_log_retained_ = std::move(predicate);
   }
-  /// Makes the next heads record at least `sequence` as the source's FollowCursor::rule_sequence.
-  void set_rule_sequence(NamespaceId source, Sequence sequence) {
-    rule_sequences_[source] = sequence;
-  }
-  /// True if the next version of `head` must add, start or remove a cursor, or raise its rule
-  /// sequence.
-  [[nodiscard]] bool has_other_sources(const Head& head) const;
-  /// The cursors for the next version of `head`. They cover only confirmed batches.
-  [[nodiscard]] std::vector<FollowCursor> get_durable_cursors(const Head& head) const;
+  [[nodiscard]] bool is_log_retained() const { return is_log_retained_(); }
 
   /// Records that a batch, which starts with the oldest `relink_count` relinks, may land.
   void mark_batch_sent(const Bytes& encoded, std::size_t relink_count);
@@ -104,14 +86,12 @@ class NamespaceMemory {
 
  private:
   [[nodiscard]] std::set<std::string> list_created_tables(const Transaction& transaction) const;
-  [[nodiscard]] Sequence get_next_rule_sequence(const Head& head, NamespaceId source) const;
 
   struct SentBatch {
     std::uint64_t chain_checksum = 0;
     std::size_t relink_count = 0;
   };
 
-  void adopt_cursors(const Head& head);
   void replace_state(NamespaceState state);
 
   Pool& pool_;
@@ -121,10 +101,10 @@ class NamespaceMemory {
   Checkpoint checkpoint_;
   std::uint64_t replacement_count_ = 0;
   RelinkQueue relinks_;
-  std::optional<std::set<NamespaceId>> followed_sources_;
-  std::map<NamespaceId, Sequence> rule_sequences_;
+  FollowCursors cursors_{state_.summary, relinks_};
   Sequence reserved_sequence_ = 0;
-  std::optional<SequenceGap> load_gap_;
+  bool has_reserved_sequences_ = false;
+  std::function<bool()> is_log_retained_ = [] { return false; };
   bool is_incomplete_ = false;
   std::optional<SentBatch> sent_batch_;
   std::function<void(const Transaction*)> observe_transaction_ = [](const Transaction*) {};

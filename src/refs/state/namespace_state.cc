@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "base/when_all.h"
 #include "refs/log/log_reader.h"
+#include "refs/version1/conversion.h"
 #include "store/verified_read.h"
 
 namespace blobpool {
@@ -57,6 +58,8 @@ void NamespaceState::apply_transaction(const Transaction& transaction) {
 void NamespaceState::apply_batch(const Batch& batch, const Bytes& encoded,
                                  std::size_t first_index) {
   BLOBPOOL_ASSERT(batch.get_previous_sequence() == sequence);
+  BLOBPOOL_ASSERT(first_index <= batch.transactions.size());
+  summary.add_gap(batch);
   sequence = batch.get_last_sequence();
   chain_checksum = get_chain_checksum(encoded);
   for (const Transaction& transaction : batch.transactions | std::views::drop(first_index)) {
@@ -110,6 +113,7 @@ Task<Result<NamespaceSummary>> load_summary(Pool& pool, Head head, RequestOption
   if (status) {
     status = co_await read_batches(pool, head, head.checkpoint.sequence, options,
                                    [&](Batch batch, Bytes) -> Task<Status> {
+                                     summary.add_gap(batch);
                                      for (const Transaction& transaction : batch.transactions) {
                                        summary.apply_transaction(transaction);
                                      }

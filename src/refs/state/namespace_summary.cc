@@ -8,6 +8,11 @@
 namespace blobpool {
 namespace {
 
+// A mount skips one sequence per microsecond since the previous mount. A void batch skips fewer.
+constexpr std::uint64_t kMinGapLength = 1000;
+// A stopped follower detects a restored head after up to this many restarts of its source.
+constexpr std::size_t kMaxGapCount = 32;
+
 std::pair<std::uint64_t, std::uint64_t> make_index_key(const IdempotencyRecord& record) {
   return {record.key_high, record.is_inherited ? ~record.key_low : record.key_low};
 }
@@ -22,10 +27,14 @@ bool is_idempotency_key_expired(WallTime committed_at, std::uint64_t newer_count
 }
 
 NamespaceSummary::NamespaceSummary(const SummaryRecords& records)
-    : reissued_sequence_(records.reissued_sequence),
-      follow_rules_(records.follow_rules),
-      rule_sequences_(records.rule_sequences) {
-  rule_sequences_.resize(follow_rules_.current.size());
+    : gaps_(records.sequence_gaps),
+      reissued_sequence_(records.reissued_sequence),
+      follow_rules_(records.follow_rules) {
+  for (std::size_t index = 0; const FollowRule& rule : follow_rules_.current) {
+    rule_sequences_[{rule.member, rule.table_pattern}] =
+        index < records.rule_sequences.size() ? records.rule_sequences[index] : Sequence();
+    ++index;
+  }
   handovers_.add_handovers(records.handovers);
   for (const auto& [table, version] : records.table_relays) {
     relayed_tables_[version.origin].insert(table);
@@ -51,7 +60,9 @@ SummaryRecords NamespaceSummary::to_records() const {
   }
   records.handovers = handovers_.get_handovers();
   records.follow_rules = follow_rules_;
-  records.rule_sequences = rule_sequences_;
+  for (const FollowRule& rule : follow_rules_.current)
+    records.rule_sequences.push_back(get_rule_sequence(rule));
+  records.sequence_gaps = gaps_;
   for (const auto& [source, tables] : relayed_tables_) {
     for (const std::string& table : tables) records.table_relays.push_back({table, {source}});
   }
@@ -87,20 +98,27 @@ void NamespaceSummary::apply_transaction(const Transaction& transaction) {
   }
 }
 
-void NamespaceSummary::set_follow_rules(const StoredFollowRules& rules, Sequence sequence) {
-  std::vector<Sequence> sequences;
-  for (const FollowRule& rule : rules.current) {
-    const bool is_kept = std::ranges::contains(follow_rules_.current, rule);
-    sequences.push_back(is_kept ? get_rule_sequence(rule) : sequence);
-  }
-  follow_rules_ = rules;
-  rule_sequences_ = std::move(sequences);
+void NamespaceSummary::add_gap(const SequenceGap& gap) {
+  if (gap.last_sequence < gap.previous_sequence + kMinGapLength ||
+      std::ranges::contains(gaps_, gap))
+    return;
+  if (gaps_.size() >= kMaxGapCount) gaps_.erase(gaps_.begin());
+  gaps_.push_back(gap);
 }
 
-Sequence NamespaceSummary::get_rule_sequence(const FollowRule& rule) const {
-  const std::vector<FollowRule>& rules = follow_rules_.current;
-  return rule_sequences_.at(
-      static_cast<std::size_t>(std::ranges::find(rules, rule) - rules.begin()));
+std::optional<SequenceGap> NamespaceSummary::find_gap(Sequence sequence) const {
+  const auto gap = std::ranges::find_if(
+      gaps_, [&](const SequenceGap& candidate) { return candidate.contains(sequence); });
+  return gap == gaps_.end() ? std::nullopt : std::optional(*gap);
+}
+
+void NamespaceSummary::set_follow_rules(const StoredFollowRules& rules, Sequence sequence) {
+  const auto previous_sequences = std::exchange(rule_sequences_, {});
+  for (const FollowRule& rule : rules.current) {
+    const std::pair key(rule.member, rule.table_pattern);
+    rule_sequences_[key] = previous_sequences.contains(key) ? previous_sequences.at(key) : sequence;
+  }
+  follow_rules_ = rules;
 }
 
 bool NamespaceSummary::has_table_from(const std::string& table, NamespaceId source) const {

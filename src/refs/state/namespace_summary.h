@@ -50,6 +50,13 @@ class NamespaceSummary {
   /// Records progress over transactions that changed nothing, which need not be durable.
   void set_cursor(const FollowCursor& cursor) { cursors_[cursor.source] = cursor; }
 
+  /// Records the sequences that a mount has skipped before `batch`.
+  void add_gap(const Batch& batch) {
+    add_gap(SequenceGap{batch.get_previous_sequence(), batch.get_first_sequence() - 1});
+  }
+  void add_gap(const SequenceGap& gap);
+  /// A transaction with a sequence in a gap belongs to another history.
+  [[nodiscard]] std::optional<SequenceGap> find_gap(Sequence sequence) const;
   /// See Transaction::reissued_sequence.
   [[nodiscard]] Sequence get_reissued_sequence() const { return reissued_sequence_; }
 
@@ -65,7 +72,9 @@ class NamespaceSummary {
   [[nodiscard]] const HandoverSet& get_handover_set() const { return handovers_; }
   [[nodiscard]] const StoredFollowRules& get_follow_rules() const { return follow_rules_; }
   /// The transaction that added `rule`, which must be a current one.
-  [[nodiscard]] Sequence get_rule_sequence(const FollowRule& rule) const;
+  [[nodiscard]] Sequence get_rule_sequence(const FollowRule& rule) const {
+    return rule_sequences_.at({rule.member, rule.table_pattern});
+  }
   /// True if a ref of `table` has originated in `source`, or has been relinked from it.
   [[nodiscard]] bool has_table_from(const std::string& table, NamespaceId source) const;
 
@@ -76,11 +85,12 @@ class NamespaceSummary {
 
   IndexedMap<VersionVector> version_vectors_;
   std::map<NamespaceId, FollowCursor> cursors_;
+  std::vector<SequenceGap> gaps_;
   Sequence reissued_sequence_ = 0;
   HandoverSet handovers_;
   StoredFollowRules follow_rules_;
-  /// See SummaryRecords::rule_sequences.
-  std::vector<Sequence> rule_sequences_;
+  /// By member and table pattern: see SummaryRecords::rule_sequences.
+  std::map<std::pair<std::string, std::string>, Sequence> rule_sequences_;
   /// See SummaryRecords::table_relays.
   std::map<NamespaceId, std::set<std::string>> relayed_tables_;
   std::map<NamespaceId, std::set<std::string>> dependent_tables_;

@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kLookupTimeout = 10s;
 constexpr std::size_t kNoRecordLimit = std::numeric_limits<std::size_t>::max();
 
+bool are_same_runs(const std::vector<RefRun>& left, const std::vector<RefRun>& right) {
+  return std::ranges::equal(left, right, {}, &RefRun::index, &RefRun::index);
+}
+
 }  // namespace
 
 RequestOptions make_lookup_options(const Runtime& runtime) {
@@ -21,10 +25,7 @@ Error make_node_error_transient(Error error) {
 
 RefList RefReader::get_refs(std::string_view table, std::string_view part) {
   const LayeredTable& layers = refs_.get_table(table);
-  std::vector<RefRecord> records;
-  for (const Bytes& leaf : find_leaves(layers, part)) {
-    if (is_complete()) records.append_range(take_records(decode_leaf(leaf, part)));
-  }
+  std::vector<RefRecord> records = read_run_records(table, layers, part);
   RefList refs = layers.changes ? get_part_refs(layers.changes->puts, part) : RefList();
   if (records.empty() && refs.size() <= 1) return refs;
   for (Ref& ref : std::exchange(refs, {}))
@@ -69,6 +70,47 @@ std::vector<std::string> RefReader::list_differing_parts(std::string_view table,
 void RefReader::require_table(std::string_view table) {
   const RecordPage page(nodes_, RecordSum::from_table({refs_.get_table(table).get_stored_part()}),
                         {}, kNoRecordLimit);
+}
+
+Task<Status> RefReader::preload_names(std::vector<RefName> names) {
+  if (names.size() <= kLookupsPerStep) co_return Status();
+  Runtime& runtime = refs_.get_cache()->get_pool().get_runtime();
+  const auto visit_names = [&](auto visit) -> Task<> {
+    for (const auto step : names | std::views::chunk(kLookupsPerStep)) {
+      for (const auto& [table, part] : step) visit(table, part);
+      co_await runtime.sleep_for(0s);
+    }
+  };
+  while (true) {
+    co_await visit_names(std::bind_front(&RefReader::require_name, this));
+    if (is_complete()) break;
+    CO_RETURN_IF_ERROR(co_await load_missing_nodes(make_lookup_options(runtime)));
+  }
+  co_await visit_names([this](const std::string& table, const std::string& part) {
+    const StoredTable& stored = refs_.get_table(table);
+    std::vector<RefRecord> records = read_run_records(table, stored, part);
+    if (records.empty() || !is_complete()) return;
+    PreloadedTable& preloaded = preloaded_tables_[table];
+    if (!are_same_runs(preloaded.runs, stored.runs)) preloaded = {stored.runs};
+    preloaded.records_by_part[part] = std::move(records);
+  });
+  co_return Status();
+}
+
+std::vector<RefRecord> RefReader::read_run_records(std::string_view table,
+                                                   const StoredTable& stored,
+                                                   std::string_view part) {
+  if (const auto preloaded = preloaded_tables_.find(table);
+      preloaded != preloaded_tables_.end() && are_same_runs(preloaded->second.runs, stored.runs)) {
+    const auto& records_by_part = preloaded->second.records_by_part;
+    if (const auto entry = records_by_part.find(part); entry != records_by_part.end())
+      return entry->second;
+  }
+  std::vector<RefRecord> records;
+  for (const Bytes& leaf : find_leaves(stored, part)) {
+    if (is_complete()) records.append_range(take_records(decode_leaf(leaf, part)));
+  }
+  return records;
 }
 
 Task<Status> RefReader::load_missing_nodes(RequestOptions options) {

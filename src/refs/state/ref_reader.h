@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/errors.h"
 #include "refs/runs/node_reader.h"
 #include "refs/state/layered_refs.h"
@@ -12,6 +14,9 @@ struct RecordSum;
 RequestOptions make_lookup_options(const Runtime& runtime);
 /// A pack is deleted only after a newer checkpoint has replaced it, so its absence is transient.
 Error make_node_error_transient(Error error);
+
+/// The lookups that a task makes before it lets others run. They take about 10 ms.
+inline constexpr std::size_t kLookupsPerStep = 256;
 
 /// Looks refs up synchronously. As for a NodeReader, the results count only if it is complete.
 class RefReader {
@@ -35,24 +40,39 @@ class RefReader {
   }
   void require_table(std::string_view table);
 
+  /// Decodes the leaves of many names in steps, between which other tasks run, and keeps the
+  /// results for get_refs(). Does nothing for up to kLookupsPerStep names.
+  Task<Status> preload_names(std::vector<RefName> names);
+
   [[nodiscard]] bool is_complete() const { return nodes_.is_complete(); }
   Task<Status> load_missing_nodes(RequestOptions options);
 
  private:
+  struct PreloadedTable {
+    /// The records count only while the table has these.
+    std::vector<RefRun> runs;
+    absl::flat_hash_map<std::string, std::vector<RefRecord>> records_by_part;
+  };
+
+  std::vector<RefRecord> read_run_records(std::string_view table, const StoredTable& stored,
+                                          std::string_view part);
   std::vector<Bytes> find_leaves(const StoredTable& table, std::string_view part);
   std::vector<RefRecord> read_sum(const RecordSum& sum);
   std::vector<RefRecord> take_records(Result<std::vector<RefRecord>> records);
 
   const LayeredRefs& refs_;
   NodeReader nodes_;
+  absl::flat_hash_map<std::string, PreloadedTable> preloaded_tables_;
 };
 
 /// Calls `read` with a RefReader until no node is missing, and returns its last Result. There is no
-/// suspension between that call and the return.
+/// suspension between that call and the return. For `names`, see RefReader::preload_names().
 template <typename Read>
-auto read_with_nodes(const LayeredRefs& refs, RequestOptions options, Read read)
+auto read_with_nodes(const LayeredRefs& refs, RequestOptions options, Read read,
+                     std::vector<RefName> names = {})
     -> Task<std::invoke_result_t<Read, RefReader&>> {
   RefReader reader(refs);
+  if (!names.empty()) CO_RETURN_IF_ERROR(co_await reader.preload_names(std::move(names)));
   while (true) {
     auto result = read(reader);
     if (reader.is_complete()) co_return result;

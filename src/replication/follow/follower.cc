@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "base/safety_rule.h"
+#include "replication/follow/divergence.h"
 
 namespace blobpool {
 namespace {
@@ -36,6 +37,7 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
                source_copies_,
                statistics,
                std::bind_front(&Follower::observe_retirement, this)} {
+  context_.memory.set_log_retention(std::bind_front(&Follower::may_have_lost_transactions, this));
   runtime_.spawn(run());
 }
 
@@ -51,11 +53,23 @@ const SourceFollower* Follower::find_source(NamespaceId source) const {
   return entry == sources_.end() ? nullptr : entry->second.get();
 }
 
-Status Follower::check_table_sources(const std::string& table, bool is_write) const {
+Status Follower::get_table_availability(const std::string& table, TableUse use) const {
+  const NamespaceSummary& summary = get_summary();
+  for (const Registration& member : diverged_members_) {
+    if (summary.depends_on_source(table, member.namespace_id))
+      return std::unexpected(make_divergence_error(member.name));
+  }
   for (const auto& [id, source] : sources_) {
-    if (!source->is_unreadable() || !source->get_filter().matches_table(table)) continue;
-    const bool is_unknown = !get_summary().get_version_vectors().contains(table);
-    if (get_summary().depends_on_source(table, id) || (is_unknown && !is_write)) {
+    if (source->has_caught_up() || !source->get_filter().matches_table(table)) continue;
+    // A write may create a table that the member has never had.
+    const bool is_dependent =
+        summary.depends_on_source(table, id) ||
+        (use != TableUse::write && !summary.get_version_vectors().contains(table));
+    // The table has appeared while a source that can have it too was unreadable.
+    const bool may_lack_parts = !own_namespace_.was_drained() &&
+                                summary.depends_on_source(table, NamespaceSummary::kUnknownSource);
+    if ((source->is_unreadable() && is_dependent) ||
+        (use == TableUse::list_parts && may_lack_parts)) {
       return make_error(ErrorCode::storage_unavailable,
                         "table={} depends on source={}, which is unreadable: {}", table,
                         source->get_statistics().source, source->get_error().value_or({}).message);
@@ -64,38 +78,10 @@ Status Follower::check_table_sources(const std::string& table, bool is_write) co
   return {};
 }
 
-Status Follower::check_table_history(const std::string& table) const {
-  for (const auto& [id, source] : sources_) {
-    const Sequence lost_sequence = get_summary().find_cursor(id).value_or({}).lost_sequence;
-    if (lost_sequence == 0 || source->is_stopped() ||
-        get_summary().get_seen_sequence(table, id) <= lost_sequence) {
-      continue;
-    }
-    return make_error(
-        ErrorCode::storage_unavailable,
-        "table={} may lack parts until source={}, whose head was restored, is started or dropped",
-        table, source->get_statistics().source);
-  }
-  return {};
-}
-
-Status Follower::check_table_complete(const std::string& table) const {
-  RETURN_IF_ERROR(check_table_history(table));
-  if (own_namespace_.was_drained() ||
-      !get_summary().depends_on_source(table, NamespaceSummary::kUnknownSource))
-    return {};
-  for (const auto& source : sources_ | std::views::values) {
-    if (source->has_caught_up() || !source->get_filter().matches_table(table)) continue;
-    return make_error(ErrorCode::storage_unavailable,
-                      "table={} may lack parts from source={}, which is unreadable", table,
-                      source->get_statistics().source);
-  }
-  return {};
-}
-
-Status Follower::check_part_lookup(const std::string& table, const RefList& refs) const {
-  RETURN_IF_ERROR(check_table_sources(table, /*is_write=*/false));
-  return refs.empty() ? check_table_complete(table) : Status();
+bool Follower::may_have_lost_transactions() const {
+  return !own_namespace_.is_live() || !diverged_members_.empty() ||
+         std::ranges::any_of(sources_ | std::views::values,
+                             &SourceFollower::may_have_lost_transactions);
 }
 
 bool Follower::is_replica(const std::string& table) const {
@@ -121,6 +107,10 @@ void Follower::describe_status(MemberStatus& status) const {
   for (const auto& source : sources_ | std::views::values) {
     status.statistics.replication.sources.push_back(source->get_statistics());
     if (!status.mount_error && !source->has_caught_up()) status.mount_error = source->get_error();
+  }
+  for (const Registration& member : pool_.get_cached_state()->registrations) {
+    if (!status.mount_error && member.is_diverged())
+      status.mount_error = make_divergence_error(member.name);
   }
 }
 
@@ -306,7 +296,10 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
   const SourceSelection selection = select_sources();
   const SourceFilters filters = selection.make_filters();
   auto previous_sources = std::exchange(sources_, {});
+  diverged_members_.clear();
   for (const Registration& registration : state->registrations) {
+    if (registration.is_diverged() && registration.namespace_id != own_namespace_.get_id())
+      diverged_members_.push_back(registration);
     const auto filter = filters.find(registration.name);
     if (filter == filters.end()) continue;
     const NamespaceId id = registration.namespace_id;
@@ -334,7 +327,7 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
   for (const auto& [id, source] : sources_) {
     if (!source->is_stopped()) followed_sources.insert(id);
   }
-  context_.memory.set_followed_sources(std::move(followed_sources));
+  context_.memory.get_cursors().set_followed_sources(std::move(followed_sources));
   commit_queue->notify_work();
 
   const auto previous_unknown_sources = std::exchange(unknown_sources_, {});

@@ -12,6 +12,15 @@
 
 namespace blobpool {
 
+/// What a request needs of a table. Each needs more than the one before.
+enum class TableUse : std::uint8_t {
+  write,
+  /// Returns a part that the member has.
+  read_part,
+  /// Lists the parts, or reports that one is absent.
+  list_parts,
+};
+
 /// Runs a SourceFollower for every namespace that the follow rules and the handovers name.
 ///
 /// Relinks are visible before they are durable, so after each mount the member is live only once it
@@ -38,18 +47,9 @@ class Follower {
   [[nodiscard]] bool is_reading_dropped_source(const std::string& member) const;
   /// During a change, the sources of removed rules have stopped, and the added ones do not run yet.
   [[nodiscard]] bool is_changing_rules() const { return rule_store_.is_changing(); }
-  /// Fails if the member may have lost shown changes of `table`, because their source is
-  /// unreadable. A write may create a table that the member has never had.
-  [[nodiscard]] Status check_table_sources(const std::string& table, bool is_write) const;
-  /// Fails if a listing of `table`, or the absence of a part, could omit what a crashed holder has
-  /// shown: the table has appeared while a source that can have it too is unreadable. Includes
-  /// check_table_history().
-  [[nodiscard]] Status check_table_complete(const std::string& table) const;
-  /// Fails if `table` has changes from two histories of a source that has stopped before its
-  /// reissue. It then lacks the parts that only the lost history has dropped.
-  [[nodiscard]] Status check_table_history(const std::string& table) const;
-  /// The checks above for a read that has just found `refs` under one part name of `table`.
-  [[nodiscard]] Status check_part_lookup(const std::string& table, const RefList& refs) const;
+  /// Fails with a transient error if `table` has refs of a member that has diverged, or if an
+  /// unreadable source may have changes of it that a crashed holder has shown.
+  [[nodiscard]] Status get_table_availability(const std::string& table, TableUse use) const;
 
   /// The sequence of `source` up to which every table that is now followed has been applied.
   [[nodiscard]] Sequence get_applied_sequence(NamespaceId source) const;
@@ -92,6 +92,8 @@ class Follower {
   /// Starts and stops source followers.
   void update_sources(const std::shared_ptr<CommitQueue>& commit_queue);
   [[nodiscard]] bool has_caught_up() const;
+  /// True while a repair may need this member's log to find the effect of lost transactions.
+  [[nodiscard]] bool may_have_lost_transactions() const;
 
   Pool& pool_;
   Runtime& runtime_;
@@ -106,6 +108,8 @@ class Follower {
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;
   /// The sources whose head was read as retired, which precedes Registration::is_dropped.
   std::set<NamespaceId> retired_sources_;
+  /// The other members for which Registration::is_diverged() holds.
+  std::vector<Registration> diverged_members_;
   /// See MemberStatus::unknown_sources.
   std::vector<std::string> unknown_sources_;
   /// What `sources_` was computed from.

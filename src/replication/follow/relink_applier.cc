@@ -2,24 +2,13 @@
 
 #include <ranges>
 
-#include "base/log.h"
 #include "refs/log/log_reader.h"
 #include "refs/state/name_changes.h"
+#include "replication/follow/divergence.h"
+#include "replication/follow/follow_rule_store.h"
 #include "replication/follow/relink_resolution.h"
 
 namespace blobpool {
-namespace {
-
-/// True if `source` has applied some of the log of `own_id`, which is the origin of some version.
-bool may_have_own_versions(const Head& source, NamespaceId own_id, const NamespaceSummary& own) {
-  const FollowCursor* reverse = source.find_cursor(own_id);
-  return reverse != nullptr && reverse->sequence > 0 &&
-         std::ranges::any_of(
-             own.get_version_vectors() | std::views::keys,
-             [&](const std::string& table) { return own.get_seen_sequence(table, own_id) > 0; });
-}
-
-}  // namespace
 
 RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue> commit_queue,
                              NamespaceId source, TableFilter filter, Sequence rule_sequence)
@@ -29,7 +18,9 @@ RelinkApplier::RelinkApplier(FollowContext context, std::shared_ptr<CommitQueue>
       source_(source),
       filter_(std::move(filter)),
       filter_checksum_(filter_.get_checksum()),
-      rule_sequence_(rule_sequence) {}
+      rule_sequence_(rule_sequence) {
+  BLOBPOOL_ASSERT(source_ != get_own_id() && !filter_.is_empty());
+}
 
 Status RelinkApplier::check_active() const {
   if (*is_stopped_) return make_error(ErrorCode::not_mounted, "the follow rule has ended");
@@ -40,70 +31,48 @@ FollowCursor RelinkApplier::get_cursor() const {
   return get_own_state().summary.find_cursor(source_).value_or(make_cursor({}));
 }
 
-Task<Result<bool>> RelinkApplier::apply_head(const EffectiveHead& current) {
-  const Head& head = current.head;
-  // Without evidence, the collector may have freed all that a retired head names.
-  if (head.state == HeadState::retired &&
-      !commit_queue_->get_pins().accepts_evidence(head.generation)) {
-    co_return true;
-  }
-  CO_RETURN_IF_ERROR(co_await record_source(head));
-
-  const RequestOptions options{RequestClass::metadata};
-  FollowCursor cursor = get_cursor();
+Task<Result<bool>> RelinkApplier::replay_head(const Head& head) {
+  const FollowCursor cursor = get_cursor();
   const bool can_adopt_runs =
       cursor.sequence == 0 &&
       head.checkpoint.ref_count >= commit_queue_->get_limits().min_shared_ref_count;
-  // A replay skips the source's replicas of own transactions, whose drops a rebuilt head may lack.
-  const bool may_skip_drops =
-      cursor.sequence == 0 &&
-      may_have_own_versions(head, commit_queue_->get_lease().get_head().namespace_id,
-                            get_own_state().summary);
-  if (!can_adopt_runs && !may_skip_drops && is_cursor_valid() && cursor.lost_sequence == 0 &&
-      is_replayable(head, cursor.sequence)) {
-    const Status status =
-        co_await read_batches(context_.pool, head, cursor.get_log_cursor(), options,
-                              std::bind_front(&RelinkApplier::apply_batch, this));
-    if (!has_error(status, ErrorCode::unproven) && !has_error(status, ErrorCode::conflict)) {
-      co_return status.transform([] { return true; });
-    }
-    cursor = get_cursor();
-  }
+  if (can_adopt_runs || is_diverged_ || !is_cursor_valid() || !is_replayable(head, cursor.sequence))
+    co_return false;
+  const Status status =
+      co_await read_batches(context_.pool, head, cursor.get_log_cursor(), {RequestClass::metadata},
+                            std::bind_front(&RelinkApplier::apply_batch, this));
+  if (has_error(status, ErrorCode::unproven) || has_error(status, ErrorCode::conflict))
+    co_return false;
+  co_return status.transform([] { return true; });
+}
 
-  CO_ASSIGN_OR_RETURN(
-      const bool is_continued,
-      co_await is_in_history(context_.pool, head, cursor.get_log_cursor(), options));
-  if (!is_continued && head.has_log_after(cursor.sequence) &&
-      cursor.sequence > cursor.lost_sequence) {
-    log_event(LogLevel::error, "source_rolled_back", "namespace_id={} has lost sequence={}",
-              source_, cursor.sequence);
-    runtime_.record_probe("source_rolled_back");
-    cursor.lost_sequence = cursor.sequence;
-    CO_RETURN_IF_ERROR(co_await apply_relink({}, cursor, 0));
-  }
-  if (cursor.lost_sequence > 0 && is_cursor_valid() && cursor.get_log_cursor() == head.get_cursor())
-    co_return true;
-  // Before the reissue, a comparison would drop the output of a lost merge, and not restore its
-  // inputs.
-  if (cursor.lost_sequence > 0 && current.has_live_lease()) {
-    CO_ASSIGN_OR_RETURN(const NamespaceSummary summary,
-                        co_await load_summary(context_.pool, head, options));
-    if (summary.get_reissued_sequence() < cursor.lost_sequence) co_return false;
-  }
-  CO_ASSIGN_OR_RETURN(const bool is_inherited, co_await inherit_cursor(head));
-  if (is_inherited) co_return co_await apply_head(current);
-  CO_RETURN_IF_ERROR(co_await resynchronize(head));
-  co_return true;
+Task<Status> RelinkApplier::report_divergence(NamespaceId id, Sequence head_sequence) {
+  is_diverged_ = true;
+  CO_RETURN_IF_ERROR(co_await flush_relinks(context_.memory, *commit_queue_, runtime_.get_time()));
+  CO_RETURN_IF_ERROR(co_await publish_divergence(context_.pool, id, head_sequence));
+  const std::shared_ptr<const PoolState> state = context_.pool.get_cached_state();
+  const Registration* registration = state->find_registration(id);
+  co_return std::unexpected(
+      make_divergence_error(registration != nullptr ? registration->name : format_as(id)));
+}
+
+bool RelinkApplier::is_hidden_lost_ref(const NamedRef& put, RefReader& reader) const {
+  const NamespaceSummary& own = get_own_state().summary;
+  const auto [origin, sequence] = put.ref.version;
+  if (origin != get_own_id() || sequence <= own.get_reissued_sequence()) return false;
+  return own.find_gap(sequence) && own.has_seen(put.table, put.ref.version) &&
+         filter_.matches_table(put.table) && !reader.find_version(put) && reader.is_complete();
 }
 
 Task<Status> RelinkApplier::record_source(const Head& head) {
   CO_RETURN_IF_ERROR(co_await apply_relink({}, get_cursor(), 0));
   const Sequence rule_sequence = head.state == HeadState::retired ? Sequence() : rule_sequence_;
-  context_.memory.set_rule_sequence(source_, rule_sequence);
+  context_.memory.get_cursors().set_rule_sequence(source_, rule_sequence);
   commit_queue_->notify_work();
   co_await context_.memory.get_change_condition().wait_until([&] {
     const FollowCursor* recorded = commit_queue_->get_lease().get_head().find_cursor(source_);
-    return !check_active() || (recorded != nullptr && recorded->rule_sequence >= rule_sequence);
+    return !check_active() || (recorded != nullptr && recorded->rule_sequence >= rule_sequence &&
+                               !context_.memory.get_cursors().is_being_removed(source_));
   });
   co_return check_active();
 }
@@ -152,7 +121,7 @@ bool RelinkApplier::is_known_attachment(const Transaction& transaction) const {
     return !filter_.matches_table(skipped.table) ||
            summary.has_seen(skipped.table, skipped.version);
   };
-  return cursor && cursor->filter_checksum == filter_checksum_ && cursor->lost_sequence == 0 &&
+  return cursor && cursor->filter_checksum == filter_checksum_ &&
          cursor->sequence >= transaction.cursor->sequence &&
          std::ranges::all_of(transaction.skipped_versions, is_seen);
 }
@@ -177,6 +146,7 @@ bool RelinkApplier::is_origin_known(NamespaceId origin) const {
 }
 
 Task<Status> RelinkApplier::look_up_origin(NamespaceId origin) {
+  if (is_origin_known(origin)) co_return Status();
   CO_RETURN_IF_ERROR(co_await context_.pool.read_state(context_.pool.make_request_options()));
   looked_up_origins_.insert(origin);
   co_return Status();
@@ -184,17 +154,6 @@ Task<Status> RelinkApplier::look_up_origin(NamespaceId origin) {
 
 Task<Status> RelinkApplier::apply_transaction(Transaction transaction, FollowCursor cursor,
                                               Generation evidence) {
-  // The source's replica of an own transaction has an effect only if a rollback has lost that. Once
-  // a newer version hides the output of a lost merge, its inputs must stay.
-  const NamespaceId own_id = commit_queue_->get_lease().get_head().namespace_id;
-  const auto is_seen = [&](const NamedRef& put) {
-    return put.ref.version.origin == own_id &&
-           get_own_state().summary.has_seen(put.table, put.ref.version);
-  };
-  if (transaction.cursor && transaction.cursor->source == own_id &&
-      std::ranges::any_of(transaction.puts, is_seen)) {
-    transaction = {.handovers = std::move(transaction.handovers)};
-  }
   if (transaction.skipped_versions.empty()) {
     co_return co_await apply_relink({std::move(transaction)}, cursor, evidence);
   }
@@ -234,7 +193,14 @@ Task<Status> RelinkApplier::commit_dependencies(std::set<std::string> tables) {
 Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor cursor,
                                          Generation evidence) {
   const NamespaceState& own = get_own_state();
+  BLOBPOOL_ASSERT(cursor.source == source_);
   RefReader reader(own.refs);
+  if (change.transaction.get_change_count() > kLookupsPerStep) {
+    std::vector<RefName> names;
+    change.transaction.visit_refs(
+        [&](const NamedRef& named) { names.push_back(named.get_name()); });
+    CO_RETURN_IF_ERROR(co_await reader.preload_names(std::move(names)));
+  }
   while (true) {
     // Resolving can be expensive, so it waits until the commit queue accepts at least an empty
     // relink.
@@ -245,6 +211,11 @@ Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor 
     if (!change.is_current(own.summary)) {
       runtime_.record_probe("comparison_repeated");
       co_return make_error(ErrorCode::precondition_failed, "the compared tables have changed");
+    }
+    if (std::ranges::any_of(change.transaction.puts,
+                            [&](const NamedRef& put) { return is_hidden_lost_ref(put, reader); })) {
+      runtime_.record_probe("own_lost_ref_found");
+      co_return co_await report_divergence(get_own_id(), own.sequence);
     }
     Transaction transaction =
         resolve_transaction(change.transaction, filter_, own.summary, reader, runtime_);
@@ -275,6 +246,9 @@ Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor 
       co_return make_error(ErrorCode::unproven, "the proof of generation={} is too old", evidence);
     }
     if (commit_queue_->can_apply_relink(transaction)) {
+      // A later holder recovers a shown relink only from a source that the head names.
+      BLOBPOOL_ASSERT(transaction.get_change_count() == 0 ||
+                      commit_queue_->get_lease().get_head().find_cursor(source_) != nullptr);
       statistics.proof_count += transaction.puts.size();
       statistics.conflict_count += count_conflicts(transaction);
       const auto is_uploaded = [&blobs = context_.source_blobs, source = source_,

@@ -1,40 +1,13 @@
 #pragma once
 
-#include <list>
 #include <memory>
 
-#include "blobpool/statistics.h"
-#include "refs/namespace.h"
-#include "replication/follow/source_blobs.h"
+#include "replication/follow/follow_context.h"
 #include "replication/follow/table_comparison.h"
-#include "replication/peer/peer_channel.h"
 
 namespace blobpool {
 
-/// A resynchronization in progress. Its source follows others, so it brings their logs as well.
-struct PendingComparison {
-  /// Those of the source's cursors that have the filter of the comparison.
-  std::vector<FollowCursor> cursors;
-  Future<bool> has_succeeded;
-};
-
-/// What the followers of all sources share.
-struct FollowContext {
-  Pool& pool;
-  PeerChannel& channel;
-  NamespaceMemory& memory;
-  SourceBlobs& source_blobs;
-  /// Limits the sources that are in memory whole, by get_scan_size().
-  Semaphore& source_copies;
-  ReplicationStatistics& statistics;
-  /// Called before a retired head is applied. It stops the source's follower if that has a rule
-  /// which may be newer than the retirement.
-  std::function<void(NamespaceId)> observe_retirement;
-  std::shared_ptr<std::list<PendingComparison>> comparisons =
-      std::make_shared<std::list<PendingComparison>>();
-};
-
-/// Turns one source's batches and states into this member's relinks, during one epoch.
+/// Turns one source's transactions into this member's relinks, during one epoch.
 class RelinkApplier {
  public:
   /// `filter` is made of the follow rules that were added up to `rule_sequence`.
@@ -43,9 +16,11 @@ class RelinkApplier {
 
   void stop() { *is_stopped_ = true; }
   [[nodiscard]] bool is_stopped() const { return *is_stopped_; }
+  [[nodiscard]] std::shared_ptr<const bool> get_stop_flag() const { return is_stopped_; }
   /// Fails after stop() and at the end of the lease, as every operation below then does.
   [[nodiscard]] Status check_active() const;
 
+  [[nodiscard]] CommitQueue& get_commit_queue() const { return *commit_queue_; }
   [[nodiscard]] const TableFilter& get_filter() const { return filter_; }
   [[nodiscard]] FollowCursor get_cursor() const;
   /// False if the cursor was made with another filter.
@@ -53,25 +28,40 @@ class RelinkApplier {
     return get_cursor().filter_checksum == filter_checksum_;
   }
 
-  /// Catches up with a head from the bucket. Returns false if it has to wait for the source's
-  /// holder to reissue its refs after a rollback.
-  Task<Result<bool>> apply_head(const EffectiveHead& current);
-  /// Fails with `conflict` if the batch is of another history, and with `unproven` if only a
-  /// resynchronization can get past it.
-  Task<Status> apply_batch(Batch batch, Bytes encoded);
-
- private:
-  [[nodiscard]] const NamespaceState& get_own_state() const { return context_.memory.get_state(); }
   [[nodiscard]] FollowCursor make_cursor(const LogCursor& position) const;
 
   /// Waits until this member's head names the source, which keeps it from being collected, and the
   /// rules under which a later holder must recover what this one shows.
   Task<Status> record_source(const Head& head);
-  /// Moves the cursor as far as another source's comparison in progress brings it. False if none
-  /// does.
-  Task<Result<bool>> inherit_cursor(const Head& head);
-  Task<Status> resynchronize(const Head& head);
-  Task<Status> merge_state(const Head& head);
+  /// Applies the log of `head` after the cursor. Returns false if a resynchronization is necessary,
+  /// or cheaper.
+  Task<Result<bool>> replay_head(const Head& head);
+  /// Fails with `conflict` if the batch is of another history, and with `unproven` if only a
+  /// resynchronization can get past it.
+  Task<Status> apply_batch(Batch batch, Bytes encoded);
+
+  /// Waits until the commit queue accepts the resolved change, and applies it. Fails with
+  /// `precondition_failed` unless the comparison is current.
+  Task<Status> apply_relink(const Comparison& change, FollowCursor cursor, Generation evidence);
+  /// Reads the pool's state if `origin` may be newer than the cached one.
+  Task<Status> look_up_origin(NamespaceId origin);
+
+  /// Makes the relinks durable, where a repair finds them, and publishes that the head of `id` has
+  /// diverged at `head_sequence`. Always fails.
+  Task<Status> report_divergence(NamespaceId id, Sequence head_sequence);
+  /// True from report_divergence() until clear_divergence().
+  [[nodiscard]] bool is_diverged() const { return is_diverged_; }
+  void clear_divergence() { is_diverged_ = false; }
+
+ private:
+  [[nodiscard]] const NamespaceState& get_own_state() const { return context_.memory.get_state(); }
+  [[nodiscard]] NamespaceId get_own_id() const {
+    return commit_queue_->get_lease().get_head().namespace_id;
+  }
+
+  /// True if `put` is from a transaction that this member's own head has lost, and a newer version
+  /// hides it. Only the drops of that transaction would then be applied.
+  [[nodiscard]] bool is_hidden_lost_ref(const NamedRef& put, RefReader& reader) const;
   [[nodiscard]] std::set<std::string> list_new_dependencies(const Transaction& transaction) const;
   /// After a crash, this tells which tables to refuse if the source is unreadable.
   Task<Status> commit_dependencies(std::set<std::string> tables);
@@ -82,11 +72,7 @@ class RelinkApplier {
   /// False if the origin may be newer than the pool's cached state. Reads could then not tell a
   /// member that has been created again from its predecessor.
   [[nodiscard]] bool is_origin_known(NamespaceId origin) const;
-  Task<Status> look_up_origin(NamespaceId origin);
   Task<Status> apply_transaction(Transaction transaction, FollowCursor cursor, Generation evidence);
-  /// Waits until the commit queue accepts the resolved change, and applies it. Fails with
-  /// `precondition_failed` unless the comparison is current.
-  Task<Status> apply_relink(const Comparison& change, FollowCursor cursor, Generation evidence);
 
   FollowContext context_;
   Runtime& runtime_;
@@ -99,6 +85,7 @@ class RelinkApplier {
   std::set<NamespaceId> looked_up_origins_;
   /// A node has been missing in the last call of load_nodes(), or since.
   bool lacks_nodes_ = true;
+  bool is_diverged_ = false;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>();
 };
 

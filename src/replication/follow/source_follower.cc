@@ -47,7 +47,7 @@ FollowStatistics SourceFollower::get_statistics() const {
 Task<> SourceFollower::run() {
   while (applier_.check_active()) {
     if (!is_peer_connected_ && runtime_.get_time() >= bucket_poll_time_) co_await poll_bucket();
-    if (has_read_head_ && !address_.empty() && applier_.check_active()) {
+    if (has_read_head_ && !applier_.is_diverged() && !address_.empty() && applier_.check_active()) {
       const Status status = co_await poll_peer();
       is_peer_connected_ = status.has_value();
       if (is_peer_connected_) continue;
@@ -62,19 +62,21 @@ std::optional<Sequence> SourceFollower::get_cursor() const {
 }
 
 bool SourceFollower::has_caught_up() const {
-  if (!has_read_head_ || !awaited_batch_) return has_read_head_;
+  if (!has_read_head_ || applier_.is_diverged()) return false;
   // What the source has written since its first head was read can be another long backlog.
-  const FollowCursor cursor = applier_.get_cursor();
-  return get_cursor() >= awaited_batch_->last_sequence && !cursor.is_partial &&
-         cursor.lost_sequence == 0;
+  return !awaited_batch_ || get_cursor() >= awaited_batch_->last_sequence;
 }
 
 bool SourceFollower::is_unreadable() const {
-  return !has_caught_up() && failure_count_ >= kMaxFailureCount;
+  return applier_.is_diverged() || (!has_caught_up() && failure_count_ >= kMaxFailureCount);
 }
 
 bool SourceFollower::is_damaged() const {
   return is_unreadable() && error_ && !error_->is_transient();
+}
+
+bool SourceFollower::may_have_lost_transactions() const {
+  return (!has_caught_up() && !is_damaged()) || resynchronizer_.has_lost_durable_cursor();
 }
 
 Task<Status> SourceFollower::poll_peer() {
@@ -84,7 +86,6 @@ Task<Status> SourceFollower::poll_peer() {
   const FollowCursor cursor = applier_.get_cursor();
   request.set_after_sequence(cursor.sequence);
   request.set_chain_checksum(cursor.chain_checksum);
-  request.set_lost_sequence(cursor.lost_sequence);
   request.set_uploaded_sequence(uploaded_sequence_);
   request.set_wait_ms(wait.count());
   CO_ASSIGN_OR_RETURN(proto::ReadLogReply reply,
@@ -124,8 +125,7 @@ Task<> SourceFollower::poll_bucket() {
     log_event(LogLevel::warning, "follow_failed", "source={}: {}", source_.name, status.error());
   }
   // A member is not live until it has caught up, so it must not wait long after an outage.
-  if (get_cursor() != previous_cursor || !has_read_head_ || is_head_unresolved_ ||
-      applier_.get_cursor().lost_sequence > 0) {
+  if (get_cursor() != previous_cursor || !has_read_head_ || is_head_unresolved_) {
     bucket_poll_interval_ = {};
   }
   bucket_poll_interval_ =
@@ -169,16 +169,32 @@ Task<Status> SourceFollower::follow_head() {
   uploaded_sequence_ = std::max(uploaded_sequence_, head.get_uploaded_sequence());
   context_.source_blobs.confirm_uploads(source_.namespace_id, uploaded_sequence_);
 
-  CO_ASSIGN_OR_RETURN(const bool is_current, co_await applier_.apply_head(current));
+  CO_RETURN_IF_ERROR(co_await apply_head(head));
+  applier_.clear_divergence();
   if (current.unconfirmed &&
       (!has_read_head_ || (awaited_batch_ && awaited_batch_->write_id == head.write_id))) {
     awaited_batch_ = {head.write_id, current.unconfirmed->head.get_sequence()};
   } else {
     awaited_batch_.reset();
   }
-  if (is_current) synchronized_at_ = start_time;
+  synchronized_at_ = start_time;
   if (head.state == HeadState::retired) stop();
   co_return Status();
+}
+
+Task<Status> SourceFollower::apply_head(const Head& head) {
+  BLOBPOOL_ASSERT(head.namespace_id == source_.namespace_id && !head.commit_deadline);
+  // Without evidence, the collector may have freed all that a retired head names.
+  if (head.state == HeadState::retired &&
+      !applier_.get_commit_queue().get_pins().accepts_evidence(head.generation)) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(co_await applier_.record_source(head));
+  CO_ASSIGN_OR_RETURN(const bool is_replayed, co_await applier_.replay_head(head));
+  if (is_replayed) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool is_inherited, co_await resynchronizer_.inherit_cursor(head));
+  if (is_inherited) co_return co_await apply_head(head);
+  co_return co_await resynchronizer_.resynchronize_state(head);
 }
 
 }  // namespace blobpool

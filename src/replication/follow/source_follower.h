@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "replication/follow/relink_applier.h"
+#include "replication/follow/state_resynchronizer.h"
 
 namespace blobpool {
 
@@ -23,10 +23,13 @@ class SourceFollower {
   [[nodiscard]] const TableFilter& get_filter() const { return applier_.get_filter(); }
   [[nodiscard]] bool is_stopped() const { return applier_.is_stopped(); }
   [[nodiscard]] bool has_caught_up() const;
-  /// True if it keeps failing to catch up. The member then refuses only this source's tables.
+  /// True if it keeps failing to catch up, or has diverged. The member then refuses only this
+  /// source's tables.
   [[nodiscard]] bool is_unreadable() const;
   /// True if it is unreadable with a permanent error.
   [[nodiscard]] bool is_damaged() const;
+  /// False once the member's head is known to reflect no transaction that the source has lost.
+  [[nodiscard]] bool may_have_lost_transactions() const;
   /// Empty if the source has no live holder that can be reached.
   [[nodiscard]] const std::string& get_address() const { return address_; }
   /// Absent if the cursor was made with another filter.
@@ -46,11 +49,13 @@ class SourceFollower {
   /// Accepts an unconfirmed batch that came from its holder, and starts a fence if one is due.
   void resolve_head(EffectiveHead& current);
   Task<Status> follow_head();
+  Task<Status> apply_head(const Head& head);
 
   FollowContext context_;
   Runtime& runtime_;
   Registration source_;
   RelinkApplier applier_;
+  StateResynchronizer resynchronizer_{context_, source_, applier_};
   std::string address_;
   Sequence uploaded_sequence_ = 0;
   TimePoint synchronized_at_;

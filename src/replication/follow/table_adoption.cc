@@ -13,6 +13,7 @@ Task<Result<std::vector<std::string>>> adopt_tables(CommitQueue& commit_queue,
                                                     std::vector<std::string> tables,
                                                     FollowCursor cursor,
                                                     std::shared_ptr<const bool> is_stopped) {
+  BLOBPOOL_ASSERT(cursor.is_partial && cursor.get_log_cursor() == head.get_cursor());
   Pool& pool = own.refs.get_cache()->get_pool();
   LayeredRefs refs(own.refs.get_cache());
   Transaction change{.cursor = cursor};

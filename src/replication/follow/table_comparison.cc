@@ -17,26 +17,26 @@ void record_seen_version(const std::string& table, const Version& last, const Na
 
 /// `records` are the source's refs minus this member's.
 void add_differences(const std::string& table, std::vector<RefRecord> records,
-                     const auto& is_seen_by_source, NamespaceId own_id, const NamespaceSummary& own,
-                     Comparison& comparison) {
+                     const NamespaceSummary& source, NamespaceId own_id,
+                     const NamespaceSummary& own, Comparison& comparison) {
   Transaction& transaction = comparison.transaction;
-  const auto is_same_version = [](const RefRecord& left, const RefRecord& right) {
-    return left.named.part == right.named.part && left.named.ref.version == right.named.ref.version;
-  };
-  for (const auto group : records | std::views::chunk_by(is_same_version)) {
+  for (const auto group : records | std::views::chunk_by(is_same_ref)) {
     const bool is_relocated = group.size() > 1;
     const auto& [named, weight] = *std::ranges::max_element(group, {}, &RefRecord::weight);
-    if (weight > 0 && (is_relocated || !own.has_seen(table, named.ref.version))) {
+    const Version& version = named.ref.version;
+    if (weight > 0 && (is_relocated || version.origin == own_id || !own.has_seen(table, version))) {
       transaction.puts.push_back({table, named.part, named.ref});
-    } else if (weight > 0 && named.ref.version.origin == own_id) {
-      comparison.omitted_refs.push_back({table, named.part, named.ref});
-    } else if (weight < 0 && is_seen_by_source(named.ref.version)) {
+    } else if (weight < 0 && source.has_seen(table, version)) {
       transaction.drops.push_back({table, named.part, named.ref});
     }
   }
 }
 
 }  // namespace
+
+bool is_same_ref(const RefRecord& left, const RefRecord& right) {
+  return left.named.part == right.named.part && left.named.ref.version == right.named.ref.version;
+}
 
 bool Comparison::is_current(const NamespaceSummary& own) const {
   return std::ranges::all_of(seen_versions, [&](const TableVersion& seen) {
@@ -80,11 +80,9 @@ Task<Result<Comparison>> expand_skipped_versions(Transaction transaction, const 
   co_return comparison;
 }
 
-Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_id,
-                            const NamespaceState& source, NamespaceId own_id,
-                            const NamespaceState& own, std::size_t max_change_count,
-                            ComparisonVisitor visit) {
-  const Version reissued{source_id, source.summary.get_reissued_sequence()};
+Task<Status> compare_tables(std::vector<std::string> tables, const NamespaceState& source,
+                            NamespaceId own_id, const NamespaceState& own,
+                            std::size_t max_change_count, ComparisonVisitor visit) {
   std::vector<Comparison> versions(tables.size());
   std::vector<RecordSum> sums;
   for (auto&& [table, comparison] : std::views::zip(tables, versions)) {
@@ -94,7 +92,6 @@ Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_
     for (const SkippedVersions& skipped : comparison.transaction.skipped_versions) {
       record_seen_version(table, skipped.version, own.summary, comparison);
     }
-    record_seen_version(table, reissued, own.summary, comparison);
   }
   Comparison step;
   std::size_t table_count = 0;
@@ -105,13 +102,9 @@ Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_
           CO_RETURN_IF_ERROR(
               co_await visit(std::exchange(step, {}), std::exchange(table_count, 0)));
         }
-        const auto is_seen_by_source = [&](const Version& version) {
-          return source.summary.has_seen(tables[index], version) ||
-                 (version.origin == source_id && version <= reissued);
-        };
         while (scanner.has_next_page()) {
           CO_ASSIGN_OR_RETURN(auto records, co_await scanner.read_page(kOptions));
-          add_differences(tables[index], std::move(records), is_seen_by_source, own_id, own.summary,
+          add_differences(tables[index], std::move(records), source.summary, own_id, own.summary,
                           step);
         }
         step.transaction.skipped_versions.append_range(

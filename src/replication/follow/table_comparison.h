@@ -12,12 +12,13 @@ struct Comparison {
   Transaction transaction;
   /// The versions that this member had seen, wherever the source had seen later ones.
   std::vector<TableVersion> seen_versions;
-  /// The source's replicas of this member's refs that this member lacks and counts as seen.
-  std::vector<NamedRef> omitted_refs;
 
   /// False if the member may since have got, from elsewhere, a ref that the source has dropped.
   [[nodiscard]] bool is_current(const NamespaceSummary& own) const;
 };
+
+/// True for records of one table that differ at most in their manifests and weights.
+bool is_same_ref(const RefRecord& left, const RefRecord& right);
 
 /// Adds the drops that a source's transaction implies: it logs none for a version that it skipped.
 Task<Result<Comparison>> expand_skipped_versions(Transaction transaction, const TableFilter& filter,
@@ -28,9 +29,8 @@ using ComparisonVisitor = std::function<Task<Status>(Comparison, std::size_t tab
 
 /// Compares `tables` in steps, each of which ends once it has `max_change_count` changes. There is
 /// at least one step. Runs that both namespaces name are not read.
-Task<Status> compare_tables(std::vector<std::string> tables, NamespaceId source_id,
-                            const NamespaceState& source, NamespaceId own_id,
-                            const NamespaceState& own, std::size_t max_change_count,
-                            ComparisonVisitor visit);
+Task<Status> compare_tables(std::vector<std::string> tables, const NamespaceState& source,
+                            NamespaceId own_id, const NamespaceState& own,
+                            std::size_t max_change_count, ComparisonVisitor visit);
 
 }  // namespace blobpool

@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/hashing.h"
 
@@ -10,6 +11,11 @@ namespace blobpool {
 
 void TableFilter::Clause::require_pattern(const std::string& pattern) {
   if (pattern != "*") patterns.insert(pattern);
+}
+
+std::string TableFilter::Clause::get_literal_prefix() const {
+  if (patterns.empty()) return {};
+  return patterns.begin()->substr(0, patterns.begin()->find_first_of("*?[\\"));
 }
 
 bool TableFilter::Clause::includes_clause(const Clause& other) const {
@@ -24,7 +30,7 @@ void TableFilter::add_pattern(const std::string& pattern) {
 }
 
 void TableFilter::add_intersection(const TableFilter& other, const Handover& handover) {
-  for (Clause clause : other.clauses_) {
+  for (Clause clause : other.list_clauses()) {
     clause.require_pattern(handover.table_pattern);
     clause.excluded_tables.insert(handover.excluded_tables.begin(), handover.excluded_tables.end());
     add_clause(std::move(clause));
@@ -32,26 +38,45 @@ void TableFilter::add_intersection(const TableFilter& other, const Handover& han
 }
 
 void TableFilter::add_clause(Clause clause) {
-  const auto includes_new = [&](const Clause& other) { return other.includes_clause(clause); };
-  if (std::ranges::any_of(clauses_, includes_new)) return;
-  std::erase_if(clauses_, [&](const Clause& other) { return clause.includes_clause(other); });
-  clauses_.insert(std::move(clause));
+  has_only_plain_clauses_ =
+      has_only_plain_clauses_ && clause.patterns.size() == 1 && clause.excluded_tables.empty();
+  if (!has_only_plain_clauses_) {
+    const auto includes_new = [&](const Clause& other) { return other.includes_clause(clause); };
+    if (std::ranges::any_of(clauses_by_prefix_ | std::views::values | std::views::join,
+                            includes_new))
+      return;
+    for (std::set<Clause>& clauses : clauses_by_prefix_ | std::views::values) {
+      std::erase_if(clauses, [&](const Clause& other) { return clause.includes_clause(other); });
+    }
+    std::erase_if(clauses_by_prefix_, [](const auto& entry) { return entry.second.empty(); });
+  }
+  const std::string prefix = clause.get_literal_prefix();
+  prefix_sizes_.insert(prefix.size());
+  clauses_by_prefix_[prefix].insert(std::move(clause));
+}
+
+std::set<TableFilter::Clause> TableFilter::list_clauses() const {
+  return {std::from_range, clauses_by_prefix_ | std::views::values | std::views::join};
 }
 
 bool TableFilter::matches_table(const std::string& table) const {
   const auto matches_pattern = [&](const std::string& pattern) {
     return matches_table_pattern(pattern, table);
   };
-  return !is_hidden_table(table) && std::ranges::any_of(clauses_, [&](const Clause& clause) {
+  const auto matches_clause = [&](const Clause& clause) {
     return std::ranges::all_of(clause.patterns, matches_pattern) &&
            !clause.excluded_tables.contains(compute_checksum(table));
+  };
+  return !is_hidden_table(table) && std::ranges::any_of(prefix_sizes_, [&](std::size_t size) {
+    const auto entry = clauses_by_prefix_.find(std::string_view(table).substr(0, size));
+    return entry != clauses_by_prefix_.end() && std::ranges::any_of(entry->second, matches_clause);
   });
 }
 
 // Stored cursors hold this value. For plain follow rules it is the chain of the sorted patterns.
 std::uint64_t TableFilter::get_checksum() const {
   std::uint64_t checksum = 0;
-  for (const Clause& clause : clauses_) {
+  for (const Clause& clause : list_clauses()) {
     const std::string separator(1, '\0');
     std::string text = clause.patterns.empty() ? "*" : absl::StrJoin(clause.patterns, separator);
     if (!clause.excluded_tables.empty()) {

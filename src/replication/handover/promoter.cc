@@ -95,7 +95,7 @@ Task<Result<Promotion>> Promoter::promote(HandoverRequest request) {
   const std::string& old_writer = request.old_writer;
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   for (const std::string& table : get_summary().get_version_vectors() | std::views::keys) {
-    if (const Status status = follower_.check_table_history(table);
+    if (const Status status = follower_.get_table_availability(table, TableUse::write);
         !status && is_table_selected(request.options, table) &&
         follower_.get_table_writers().get_writers(table).contains(old_writer)) {
       co_return std::unexpected(status.error());

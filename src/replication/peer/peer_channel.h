@@ -26,6 +26,7 @@ enum class PeerMethod : std::uint8_t {
   replace_manifests = 35,
   rewrite_checkpoint = 36,
   poll_eviction = 37,
+  reissue_refs = 38,
 };
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.

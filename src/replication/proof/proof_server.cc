@@ -17,7 +17,6 @@ Status check_namespace(const Namespace& own_namespace, std::uint64_t requested_i
 }
 
 Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_namespace,
-                                           RollbackRecovery& rollback_recovery,
                                            proto::ReadLogRequest request) {
   NamespaceMemory& memory = own_namespace.get_memory();
   const auto has_new_batches = [&] {
@@ -27,11 +26,10 @@ Task<Result<proto::ReadLogReply>> read_log(Runtime& runtime, Namespace& own_name
   };
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
   CO_RETURN_IF_ERROR(check_namespace(own_namespace, request.namespace_id()));
-  rollback_recovery.report_lost_sequence(request.lost_sequence());
   const NamespaceState& state = memory.get_state();
   const LogCursor cursor{request.after_sequence(), request.chain_checksum()};
   // The follower compares an earlier cursor with the first batch.
-  if (request.lost_sequence() > 0 || cursor.sequence > state.sequence ||
+  if (cursor.sequence > state.sequence ||
       (cursor.sequence == state.sequence && !cursor.matches_checksum(state.chain_checksum))) {
     co_return make_error(ErrorCode::conflict, "sequence={} is of another history", cursor.sequence);
   }
@@ -61,7 +59,8 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
   proto::ProveRefsReply reply;
   reply.set_evidence(commit_queue->get_lease().get_head().generation);
   std::vector<NamedRef> refs;
-  for (const auto& name : request.names()) {
+  for (std::size_t lookup_count = 0; const auto& name : request.names()) {
+    if (++lookup_count % kLookupsPerStep == 0) co_await runtime.sleep_for(0s);
     CO_ASSIGN_OR_RETURN(CommittedRef found,
                         co_await commit_queue->find_committed_ref({name.table(), name.part()}));
     for (Ref& ref : found.refs) refs.push_back({name.table(), name.part(), std::move(ref)});
@@ -84,10 +83,9 @@ Task<Result<proto::ProveRefsReply>> prove_refs(Runtime& runtime, Namespace& own_
 
 }  // namespace
 
-void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                  RollbackRecovery& rollback_recovery) {
+void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace) {
   set_peer_method<proto::ReadLogRequest>(channel, PeerMethod::read_log, [&](auto request) {
-    return read_log(runtime, own_namespace, rollback_recovery, std::move(request));
+    return read_log(runtime, own_namespace, std::move(request));
   });
   set_peer_method<proto::ProveRefsRequest>(channel, PeerMethod::prove_refs, [&](auto request) {
     return prove_refs(runtime, own_namespace, std::move(request));

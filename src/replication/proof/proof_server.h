@@ -1,14 +1,12 @@
 #pragma once
 
 #include "refs/namespace.h"
-#include "replication/follow/rollback_recovery.h"
 #include "replication/peer/peer_channel.h"
 
 namespace blobpool {
 
 /// Answers other members' requests for this namespace's log and refs. Each answer is a fact about
 /// confirmed batches, so it stays true whatever happens to this member afterwards.
-void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                  RollbackRecovery& rollback_recovery);
+void serve_proofs(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace);
 
 }  // namespace blobpool

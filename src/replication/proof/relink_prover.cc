@@ -50,6 +50,8 @@ RelinkProof make_proof(const NamespaceState& state, RefReader& reader,
 Task<Result<RelinkProof>> RelinkProver::prove_refs(std::string source_name,
                                                    std::vector<RefName> names) {
   statistics_.proof_count += names.size();
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
   CO_ASSIGN_OR_RETURN(RelinkProof proof, co_await prove_committed_refs(source_name, names));
   // A relink that the source shows but has not committed is committed by a member that it follows.
   for (const auto& [upstream_name, filter] : proof.filters) {
@@ -142,8 +144,10 @@ Task<> RelinkProver::serve_waiters(std::string source_name) {
         }
         return proofs;
       };
-      const auto proofs =
-          co_await read_with_nodes(source.state.refs, make_lookup_options(runtime_), make_proofs);
+      std::vector<RefName> names;
+      if (evidence) names.assign_range(waiters | std::views::keys | std::views::join);
+      const auto proofs = co_await read_with_nodes(source.state.refs, make_lookup_options(runtime_),
+                                                   make_proofs, std::move(names));
       for (std::size_t index = 0; index < waiters.size(); ++index) {
         waiters[index].second.set_value(
             proofs.transform([&](const auto& all) { return all[index]; }));
@@ -179,6 +183,7 @@ Task<Result<Generation>> RelinkProver::refresh_source(const std::string& source_
   if (!current) co_return std::unexpected(current.error());
 
   const Head& head = current->head;
+  BLOBPOOL_ASSERT(!head.commit_deadline);
   channel_.add_holder(head);
   source.is_released = head.state == HeadState::released;
   source.namespace_id = head.namespace_id;

@@ -66,6 +66,9 @@ Status BucketChecker::check_pool_state(const Bytes& body) {
   }
   if (state.generation != generation_) recorder_.record_event("generation={}", state.generation);
   generation_ = state.generation;
+  for (const auto& [id, history] : history_.namespaces) {
+    if (history_.lost_keys.contains(make_head_key(id))) extend_lost_evidence(history);
+  }
   if (proto::CollectorState collector;
       history_.damage_end != WallTime() &&
       collector.ParseFromString(state.collector_state.get_view())) {
@@ -247,7 +250,8 @@ Status BucketChecker::append_transaction(NamespaceHistory& history, const Transa
   state.live = (state.live & ~drops) | puts;
   state.seen |= puts;
   catalog.sort_by_age(state.order);
-  state.is_relinked = transaction.cursor.has_value();
+  state.relinked_from = transaction.cursor.transform(
+      [](const FollowCursor& cursor) { return Version{cursor.source, cursor.sequence}; });
   // A snapshot that is attached again has the same versions.
   for (const NamedRef& drop : transaction.drops) {
     if (is_hidden_table(drop.table)) state.seen.reset(catalog.intern_ref(drop));

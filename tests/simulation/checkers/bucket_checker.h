@@ -65,7 +65,7 @@ class BucketChecker {
   Status relocate_ref(NamespaceHistory& history, const Relocation& relocation,
                       Generation generation);
   Status name_manifest(NamespaceHistory& history, const NamedRef& named, Generation generation);
-  void release_lost_refs(const NamespaceHistory& history);
+  void extend_lost_evidence(const NamespaceHistory& history);
   Status release_manifest(NamespaceHistory& history, const NamedRef& named, Generation generation);
   Status index_blobs(const Ref& ref);
   /// The live refs of `history` whose manifests reach the blob.
@@ -107,6 +107,8 @@ class BucketChecker {
   std::set<std::string> exposed_blobs_;
   /// The newest generation in which a dropped ref or a touch has named each blob.
   std::map<std::string, Generation> evidence_;
+  /// The part of it that no log records, because it ends at the rebuild of a head.
+  std::map<std::string, Generation> lost_evidence_;
   /// One grace window after a ref that reached each blob was last dropped or relocated.
   std::map<std::string, WallTime> grace_ends_;
   std::multimap<std::string, UnindexedRef> unindexed_refs_;

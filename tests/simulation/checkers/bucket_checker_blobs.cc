@@ -140,6 +140,10 @@ void BucketChecker::check_delete(const std::string& key) {
                                  history.member, history_.catalog.describe_refs(live_refs));
     }
   }
+  if (const auto lost = lost_evidence_.find(key);
+      lost != lost_evidence_.end() && is_in_window(lost->second, generation_)) {
+    recorder_.report_violation("deleted_with_evidence", "key={} evidence={}", key, lost->second);
+  }
   const auto grace_end = grace_ends_.find(key);
   if (grace_end == grace_ends_.end()) return;
   const Duration clock_error = history_.store_clock_skew + history_.get_total_clock_error();

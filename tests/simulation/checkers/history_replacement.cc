@@ -17,13 +17,16 @@ void BucketChecker::restore_history(const NamespaceHistory& saved) {
 }
 
 // The index cannot read a lost log, so it counts the refs of its last cursor until the rebuild.
-// That cursor is at most one generation behind the lost head.
-void BucketChecker::release_lost_refs(const NamespaceHistory& history) {
+// That cursor is at most one generation behind the lost head. check_delete() verifies that the
+// quarantine honors this evidence.
+void BucketChecker::extend_lost_evidence(const NamespaceHistory& history) {
   for (const ManifestId& manifest : history.manifests | std::views::values) {
-    for (const std::string& key : blobs_by_manifest_[manifest]) evidence_[key] = generation_;
+    for (const std::string& key : blobs_by_manifest_[manifest])
+      evidence_[key] = lost_evidence_[key] = generation_;
   }
   for (const auto& [key, generation] : history.release_generations) {
-    if (generation + 1 >= history.head.generation) evidence_[key] = generation_;
+    if (generation + 1 >= history.head.generation)
+      evidence_[key] = lost_evidence_[key] = generation_;
   }
 }
 
@@ -31,7 +34,7 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
                                     const SummaryRecords& summary) {
   RefCatalog& catalog = history_.catalog;
   NamespaceHistory& history = history_.namespaces.at(head.namespace_id);
-  release_lost_refs(history);
+  extend_lost_evidence(history);
   restore_history({.id = history.id,
                    .member = history.member,
                    .chain_checksum = head.get_chain_checksum(),

@@ -38,14 +38,27 @@ bool is_drop_of_lost_parts(const PoolHistory& history, const Transaction& transa
          });
 }
 
-bool record_reissue(const PoolHistory& history, NamespaceHistory& own,
+bool record_reissue(Recorder& recorder, const PoolHistory& history, NamespaceHistory& own,
                     const Transaction& transaction) {
-  if (own.lost_states.empty() || transaction.skipped_versions.empty() ||
+  if (own.lost_states.empty() || transaction.reissued_sequence == 0 ||
       list_contents(transaction.drops) != list_contents(transaction.puts)) {
     return false;
   }
+  CommittedState& state = own.states.back();
+  const RefSet reissued = own.states.at(own.get_last_index() - 1).live & ~state.live;
+  if (const RefSet unaffected = reissued & own.lost_states.rbegin()->second.live;
+      unaffected.any() && !history.has_inferred_drops) {
+    recorder.report_violation("unaffected_ref_reissued", "member={} refs={}", own.member,
+                              history.catalog.describe_refs(unaffected));
+  }
   for (const SkippedVersions& skipped : transaction.skipped_versions) {
-    own.states.back().seen |= history.catalog.select_versions(skipped.table, skipped.version);
+    state.seen |= history.catalog.select_versions(skipped.table, skipped.version);
+  }
+  for (const RefId id : history.catalog.list_ids(state.seen)) {
+    const NamedRef& named = history.catalog.get_ref(id);
+    if (named.ref.version.origin == own.id && !is_hidden_table(named.table)) {
+      state.seen |= history.catalog.select_versions(named.table, named.ref.version);
+    }
   }
   return true;
 }

@@ -42,7 +42,8 @@ bool is_attached_snapshot(const RefCatalog& catalog, const TrackedWrite& write,
     RefSet shown = own.states[first].live;
     for (StateIndex next = first + 1; next <= own.get_last_index(); ++next) {
       if (list_versions(shown & selected, prefix) == saved_versions) return true;
-      if (own.states[next].is_relinked) shown ^= own.states[next - 1].live ^ own.states[next].live;
+      if (own.states[next].relinked_from)
+        shown ^= own.states[next - 1].live ^ own.states[next].live;
     }
   }
   return false;

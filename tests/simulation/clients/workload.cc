@@ -51,9 +51,9 @@ Workload::Workload(SimulatedCluster& cluster)
   cluster.set_start_observer(std::bind_front(&Workload::start_clients, this));
 }
 
-void Workload::start_steady_load(bool replaces_parts) {
+void Workload::start_steady_load(bool mutates_parts) {
   std::vector actions = {&Workload::insert_part, &Workload::merge_parts, &Workload::mutate_part};
-  if (!replaces_parts) actions.resize(1);
+  if (!mutates_parts) actions.pop_back();
   action_mix_.clear();
   for (std::size_t index = 0; index < kActions.size(); ++index) {
     if (std::ranges::contains(actions, kActions[index].action)) action_mix_.push_back(index);

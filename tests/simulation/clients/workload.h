@@ -17,9 +17,9 @@ class Workload {
 
   /// Clients end after their current operation.
   void stop() { is_stopped_ = true; }
-  /// After stop(): starts clients that only insert and read, and with `replaces_parts` also merge
-  /// and mutate.
-  void start_steady_load(bool replaces_parts = true);
+  /// After stop(): starts clients that only insert, merge and read, and with `mutates_parts`
+  /// mutate.
+  void start_steady_load(bool mutates_parts = true);
   /// After stop(): waits until no running process has an operation in progress.
   Task<> wait_for_clients(LivenessChecker& liveness) const;
 

@@ -1,6 +1,7 @@
 // The incidents in which an object of the bucket is damaged, lost or replaced.
 
 #include <algorithm>
+#include <ranges>
 
 #include "simulation/faults/incidents.h"
 #include "simulation/random_choice.h"
@@ -37,6 +38,10 @@ Task<> Incidents::damage_stopped_head() {
 // The writes after the restored version are lost. Those after the restore are as safe as any.
 Task<> Incidents::restore_earlier_head() {
   MemberScenario& member = draw_writer();
+  Write replicated = make_insert();
+  co_await commit_write(member, replicated);
+  co_await liveness_.wait_until_converged();
+  co_await drop_replica(member, get_insert(replicated).name);
   Write first = make_insert();
   co_await commit_write(member, first);
   const NamespaceHistory saved = *history_.find_namespace(member.name);
@@ -49,7 +54,11 @@ Task<> Incidents::restore_earlier_head() {
     }
   };
   co_await insert_parts();
-  if (draw_boolean(cluster_.get_random())) co_await drop_parts(member, {get_insert(first).name});
+  if (draw_boolean(cluster_.get_random(), 0.7)) {
+    Write removal = draw_boolean(cluster_.get_random()) ? make_insert() : Write();
+    removal.steps.emplace_back(DropStep{get_insert(first).name});
+    co_await commit_write(member, removal);
+  }
   co_await cluster_.get_runtime().sleep_for(draw_duration(cluster_.get_random(), 100ms, 2s));
   const std::string disk = co_await liveness_.kill_member(member);
   // Otherwise the collector may delete objects that the version names, and the pool needs a repair.
@@ -69,10 +78,11 @@ Task<> Incidents::restore_earlier_head() {
     recorder_.record_probe("operator", "head_rolled_back");
     std::ignore = bucket_.get_objects().put_object(key, object);
     for (const RefId id : history_.catalog.list_ids(
-             saved.states.back().live ^ history_.namespaces.at(saved.id).states.back().live)) {
+             ~saved.states.back().seen & history_.namespaces.at(saved.id).states.back().seen)) {
       history_.rolled_back_parts.insert(history_.catalog.get_ref(id).part);
     }
     checker.restore_history(saved);
+    repairer_.emplace(cluster_, liveness_, member);
   }
   cluster_.start_server(member, disk);
   co_await run_with_faults(insert_parts());
@@ -91,8 +101,32 @@ Task<> Incidents::restore_earlier_head() {
         }
         co_return "";
       });
+  if (repairer_) co_await repairer_->finish_repairs();
   co_await liveness_.wait_until_converged();
+  check_lost_drops(own);
   history_.rolled_back_parts.clear();
+}
+
+Task<> Incidents::drop_replica(const MemberScenario& source, RefName name) {
+  const std::vector<MemberScenario*> followers = co_await list_followers(source);
+  if (followers.empty() || !can_write(*followers.front(), name.first)) co_return;
+  Write removal = draw_boolean(cluster_.get_random()) ? make_insert() : Write();
+  removal.steps.emplace_back(DropStep{name});
+  co_await commit_write(*followers.front(), removal);
+}
+
+void Incidents::check_lost_drops(const NamespaceHistory& own) {
+  for (const auto& [id, follower] : history_.namespaces) {
+    if (follower.is_retired() || follower.head.find_cursor(own.id) == nullptr) continue;
+    for (const auto& [previous, state] : follower.states | std::views::pairwise) {
+      const Version cause = state.relinked_from.value_or({});
+      const RefSet missing = previous.live & ~state.live & own.states.back().live;
+      if (cause.origin == own.id && own.lost_states.contains(cause.sequence) && missing.any()) {
+        recorder_.report_violation("lost_drop_remains", "member={} refs={}", follower.member,
+                                   history_.catalog.describe_refs(missing));
+      }
+    }
+  }
 }
 
 // The new stamp makes an acknowledged batch look late. A follower can tell that it was not. In a

@@ -28,6 +28,7 @@ Task<> Incidents::run_random_incident() {
   co_await liveness_.resume_collector();
   recorder_.record_probe("operator", name);
   co_await (this->*run)();
+  if (repairer_) co_await repairer_->finish_repairs();
   co_await liveness_.check_convergence();
 }
 
@@ -41,9 +42,8 @@ Task<> Incidents::run_with_faults(Task<> procedure) {
   const Duration duration = draw_duration(random, 3s, 12s) +
                             draw_value(random, {0, 2}) * cluster_.get_scenario().lease_ttl;
   liveness_.set_fault_end_time(cluster_.get_time() + duration);
-  // A mutation of a damaged part would name its lost blob, and a reissue undoes a follower's drops.
-  workload_.start_steady_load(/*replaces_parts=*/history_.lost_keys.empty() &&
-                              history_.rolled_back_parts.empty());
+  // A mutation of a damaged part would name its lost blob.
+  workload_.start_steady_load(/*mutates_parts=*/history_.damaged_part == RefName());
   const Future<bool> have_faults_ended(runtime);
   runtime.spawn([=, this]() -> Task<> {
     co_await faults_.run_transient_faults(duration);

@@ -2,6 +2,7 @@
 
 #include "simulation/checkers/liveness_checker.h"
 #include "simulation/clients/workload.h"
+#include "simulation/faults/divergence_repairer.h"
 #include "simulation/faults/fault_injector.h"
 
 namespace blobpool::simulation {
@@ -47,6 +48,10 @@ class Incidents {
   /// Kills `follower` once it has shown a part of `source` that it could not commit. Returns its
   /// disk.
   Task<std::string> kill_with_pending_relink(MemberScenario& follower, MemberScenario& source);
+  /// Drops or merges a replica of `name` on a follower of `source`, if there is one.
+  Task<> drop_replica(const MemberScenario& source, RefName name);
+  /// Fails if a follower of `own` lacks one of its refs because of a lost transaction.
+  void check_lost_drops(const NamespaceHistory& own);
   /// Deletes the object, or inverts all its bytes.
   void lose_object(const std::string& key);
   /// True if every member answers peers, as a repair and an erasure require.
@@ -73,6 +78,8 @@ class Incidents {
   Recorder& recorder_ = cluster_.get_recorder();
   PoolHistory& history_ = cluster_.get_history();
   emulator::SimulatedBucket& bucket_ = cluster_.get_bucket();
+  /// Runs from the loss of transactions until the end of the incident.
+  std::optional<DivergenceRepairer> repairer_;
   bool has_faults_ = false;
   std::uint64_t insert_count_ = 0;
 };

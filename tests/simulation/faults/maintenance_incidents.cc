@@ -8,46 +8,37 @@
 
 namespace blobpool::simulation {
 
-// The repair must recover every own part that a follower has from the loss until the rebuild, and
+// The repair must recover every own part that another member has and none has dropped, and
 // all refs if it reports no loss.
 Task<> Incidents::lose_head() {
   if (!has_all_endpoints() || cluster_.get_scenario().members.size() < 2) co_return;
   MemberScenario& member = draw_writer();
-  const std::vector<MemberScenario*> followers = co_await list_followers(member);
   Write write = make_insert();
   const NamespaceHistory& own =
       history_.namespaces.at((co_await commit_write(member, write)).namespace_id);
   co_await liveness_.wait_until_converged();
   if (draw_boolean(cluster_.get_random())) co_await liveness_.kill_member(member);
   const RefSet previous_refs = own.states.at(own.confirmed_index).live & own.states.back().live;
-  const RefSet own_refs =
-      history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()});
-  std::map<NamespaceId, RefSet> replicas;
-  for (const MemberScenario* follower : followers) {
-    const NamespaceHistory& history = *history_.find_namespace(follower->name);
-    replicas[history.id] = history.states.back().live & own_refs;
-  }
-  RefSet own_refs_of_all_tables;
+  RefSet own_refs;
   for (const std::string& table : kTables) {
-    own_refs_of_all_tables |= history_.catalog.select_versions(table, {own.id, own.get_sequence()});
+    own_refs |= history_.catalog.select_versions(table, {own.id, own.get_sequence()});
   }
   RefSet required;
   for (const auto& [id, other] : history_.namespaces) {
     if (id != own.id && !other.is_retired()) {
-      required |= other.states.at(other.confirmed_index).live & own_refs_of_all_tables;
+      required |= other.states.at(other.confirmed_index).live & own_refs;
     }
   }
   lose_object(make_head_key(own.id));
+  repairer_.emplace(cluster_, liveness_, member);
 
   const RepairReport report = co_await repair_pool();
 
-  // A ref that any other member had is required too, unless some member has dropped it.
   for (const auto& [id, other] : history_.namespaces) {
     if (id == own.id || other.is_retired()) continue;
     const RefState& state = own.states_at_rebuild.at(id);
     required &= state.live | ~state.seen;
   }
-  for (const auto& [id, refs] : replicas) required |= refs & own.states_at_rebuild.at(id).live;
   if (report.namespaces.size() == 1 && report.namespaces.front().losses.empty()) required.set();
   if (const RefSet missing = required & previous_refs & ~own.states.at(1).live; missing.any()) {
     recorder_.report_violation("repair_lost_refs", "member={} refs={}", member.name,

@@ -158,9 +158,11 @@ struct PoolHistory {
   RefName damaged_part;
   /// Only these refs may name a lost object.
   RefSet refs_before_loss;
-  /// The parts whose insert or drop the restore of an earlier head has undone. A follower shows
-  /// either outcome until it converges.
+  /// The parts whose insert the restore of an earlier head has undone. A follower with several
+  /// sources shows either outcome until it converges.
   std::set<std::string> rolled_back_parts;
+  /// A repair has reported that a follower's log no longer tells its own drops from lost ones.
+  bool has_inferred_drops = false;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
   /// When a fault last affected a message, by the addresses of its sender and receiver.

@@ -74,7 +74,8 @@ struct CommittedState : RefState {
   Sequence sequence = 0;
   /// By the transaction that led to this state.
   bool has_attached_tables = false;
-  bool is_relinked = false;
+  /// The source's transaction, if it was relinked.
+  std::optional<Version> relinked_from;
   StoredFollowRules follow_rules;
   /// Those that the log has up to here.
   std::vector<Handover> handovers;

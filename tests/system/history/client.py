@@ -30,7 +30,7 @@ class RecordingClient:
         self.members_without_retries: set[str] = set()
         # By origin, the member that now writes the workload's tables.
         self.table_writers = {member: member for member in history.get_members()}
-        # Held by fsck, and while a scenario has damaged the pool.
+        # Held by fsck, and while the pool is damaged or its collector is paused.
         self.maintenance_lock = threading.Lock()
         self._table_indexes = itertools.count()
 

@@ -225,12 +225,11 @@ TEST_F(RepairTest, VoidOrUncommittedBatchInASegmentIsNotReplayed) {
 }
 
 TEST_F(RepairTest, PartThatOneFollowerHasDroppedIsRecoveredFromAnother) {
-  const Process& second = start_live_member("second", {{"writer"}});
+  start_live_member("second", {{"writer"}});
   insert(*writer, "p", 1);
   insert(*writer, "q", 2);
   time.run_for(3s);
   drop(follower, "p");
-  drop(second, "q");
   time.run_for(3s);
   stop(*writer);
   bucket.delete_key("heads/" + get_namespace_id("writer"));

@@ -26,6 +26,26 @@ struct HistoryTest : ::testing::Test {
     ASSERT_TRUE(fixture.time.run(maintenance->drop_member(name, /*is_dry_run=*/false)));
   }
   void wait_for_convergence() { fixture.time.run_for(15s); }
+  Result<RepairReport> try_repair(const Process& caller, bool is_dry_run = false) {
+    Maintenance* maintenance = fixture.time.run(caller.member->get_maintenance()).value();
+    return fixture.time.run(maintenance->repair_pool({.is_dry_run = is_dry_run}));
+  }
+  /// Expects that one repair finds and ends the writer's divergence.
+  void repair_writer(const Process& caller) {
+    EXPECT_THAT(try_repair(caller).value().namespaces,
+                ElementsAre(::testing::Field(&RepairedNamespace::member, "writer")));
+    wait_for_convergence();
+    EXPECT_THAT(try_repair(caller).value().namespaces, IsEmpty());
+  }
+  void expect_refusal(const Process& process) {
+    for (const Error& error : {fixture.time.run(process.member->list_parts("t", {})).error_or({}),
+                               read_part(process, "c", "").error_or({}),
+                               fixture.commit(process, {DropOperation{"t", "c"}}).error_or({}),
+                               fixture.get_status(process).mount_error.value_or({})}) {
+      EXPECT_EQ(error.code, ErrorCode::storage_unavailable);
+      EXPECT_THAT(error.message, ::testing::HasSubstr("run `blobpool repair`"));
+    }
+  }
 
   /// Inserts the parts a and b, saves the head, merges them into c, and inserts into a new table.
   void write_lost_history(const Process& writer) {

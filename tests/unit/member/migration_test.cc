@@ -34,7 +34,7 @@ struct MigrationTest : ::testing::Test {
   MemberFixture fixture;
 };
 
-TEST_F(MigrationTest, FirstMemberRewritesEveryMutableObjectAndJudgesTheLastBatches) {
+TEST_F(MigrationTest, FirstMemberRewritesEveryMutableObjectAndResolvesTheLastBatches) {
   ASSERT_THAT(read_member_head(fixture, "writer").head.carried_blobs, ::testing::SizeIs(2));
   fixture.start_live_member("new");
   expect_current_versions();

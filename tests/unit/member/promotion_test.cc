@@ -252,6 +252,9 @@ TEST_F(PromotionTest, HandoverSurvivesARollbackOfTheOldWritersHead) {
   ASSERT_TRUE(fixture.time.run(fixture.store.put_object({.key = key, .body = earlier_head}, {})));
   const Process& restored = fixture.start_live_member("old");
   expect_refusal(insert_part(restored, "c"), "new");
+  Maintenance* maintenance = fixture.time.run(reader.member->get_maintenance()).value();
+  ASSERT_TRUE(fixture.time.run(maintenance->repair_pool({})));
+  fixture.time.run_for(5s);
   expect_parts({&restored, &new_writer, &reader}, {"b"});
 }
 

@@ -6,21 +6,6 @@
 namespace blobpool {
 namespace {
 
-TEST_F(HistoryTest, RestoredWriterReadsAFollowersHeadAgainAfterAPermanentError) {
-  const Process& follower = fixture.start_live_member("follower", {{"writer"}});
-  write_lost_history(fixture.start_live_member("writer"));
-  stop_member(follower);
-  const std::string key = get_head_key("follower");
-  const Bytes head = fixture.bucket.find_body(key).value();
-  fixture.bucket.put_body(key, Bytes("damage"));
-  restore_writer().is_unreachable = true;
-  wait_for_convergence();
-  fixture.bucket.put_body(key, head);
-  const Process& restarted = fixture.start_live_member("follower", {{"writer"}});
-  wait_for_convergence();
-  expect_restored_parts(restarted);
-}
-
 TEST_F(HistoryTest, LostVersionIsNotLoggedAfterANewerOneThatWasInFlight) {
   const Process& original = fixture.start_live_member("writer", {{"relay"}});
   const Process& relay = fixture.start_live_member("relay");
@@ -41,51 +26,114 @@ TEST_F(HistoryTest, LostVersionIsNotLoggedAfterANewerOneThatWasInFlight) {
                             .delay = 4s});
   ASSERT_TRUE(fixture.time.run(relay.member->set_follow_rules({{"former"}})));
   insert_part(writer, "new", "new");
+  wait_for_convergence();
+  repair_writer(writer);
   EXPECT_THAT(fixture.list_part_names(relay, "t"), ElementsAre("a", "lost"));
   EXPECT_THAT(fixture.list_part_names(writer, "t"), ElementsAre("a", "new"));
 }
 
-TEST_F(HistoryTest, ChainOfFollowersConvergesToRestoredHead) {
+TEST_F(HistoryTest, DirectAndIndirectFollowersRefuseTheTableUntilTheRepair) {
   const auto& relay = fixture.start_live_member("relay", {{"writer"}});
   const auto& sink = fixture.start_live_member("sink", {{"relay"}});
   write_lost_history(fixture.start_live_member("writer"));
   const auto& writer = restore_writer();
   wait_for_convergence();
+  EXPECT_THAT(try_repair(sink, /*is_dry_run=*/true).value().namespaces.at(0).losses,
+              ElementsAre(::testing::EndsWith("on member relay have dropped 2 parts and added 2")));
+  wait_for_convergence();
+  for (const Process* process : {&relay, &sink}) expect_refusal(*process);
+  EXPECT_TRUE(read_part(sink, "p", insert_part(relay, "p", "p", "own"), "own"));
+  repair_writer(sink);
   for (const Process* process : {&writer, &relay, &sink}) expect_restored_parts(*process);
 }
 
-TEST_F(HistoryTest, FollowerThatWasStoppedAndReachesNoPeerConvergesToRestoredHead) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
-  write_lost_history(fixture.start_live_member("writer"));
-  stop_member(follower);
-  restore_writer().is_unreachable = true;
-  wait_for_convergence();
-  expect_restored_parts(fixture.start_live_member("follower", {{"writer"}}));
-}
-
-TEST_F(HistoryTest, RestoredWriterThatStopsBeforeItsReissueCausesNoPartialListing) {
-  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+TEST_F(HistoryTest, RestoredWriterThatWritesAndStopsCausesNoIncompleteTable) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
   write_lost_history(fixture.start_live_member("writer"));
   auto& restored = restore_writer();
   restored.is_unreachable = true;
-  const std::string position = insert_part(restored, "d", "d");
+  insert_part(restored, "d", "d");
   stop_member(restored);
   wait_for_convergence();
-  EXPECT_EQ(read_part(follower, "d", position), make_files("d"));
-  EXPECT_TRUE(has_error(fixture.time.run(follower.member->list_parts("t", {})),
+  for (const Process* process : {&relay, &sink}) expect_refusal(*process);
+  EXPECT_TRUE(has_error(fixture.time.run(relay.member->promote("writer", "*")),
                         ErrorCode::storage_unavailable));
-  EXPECT_TRUE(has_error(fixture.time.run(follower.member->promote("writer", "*")),
-                        ErrorCode::storage_unavailable));
-  const auto count_resynchronizations = [&] {
-    return fixture.get_status(follower).statistics.replication.resynchronization_count;
-  };
-  const std::uint64_t resynchronization_count = count_resynchronizations();
-  wait_for_convergence();
-  EXPECT_EQ(count_resynchronizations(), resynchronization_count);
+  repair_writer(relay);
+  for (const Process* process : {&relay, &sink})
+    EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("a", "b", "d"));
+}
 
-  fixture.start_live_member("writer");
+TEST_F(HistoryTest, FollowersOwnDropAndTheInputsOfItsOwnMergeDoNotReturn) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const auto& writer = fixture.start_live_member("writer");
+  for (const char* part : {"dropped", "input_1", "input_2"})
+    ASSERT_TRUE(read_part(follower, part, insert_part(writer, part, part)));
+  ASSERT_TRUE(fixture.commit(follower, {DropOperation{"t", "dropped"}}));
+  // The follower's log then no longer has that drop.
+  collect_garbage(fixture, writer, 8);
+  ASSERT_TRUE(fixture.commit(
+      follower, {DropOperation{"t", "input_1"}, DropOperation{"t", "input_2"},
+                 InsertOperation{"t", "output", stage_content(fixture, follower, "output")}}));
+  write_lost_history(writer);
+  const auto& restored = restore_writer();
+  repair_writer(restored);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b", "output"));
+  EXPECT_THAT(fixture.list_part_names(restored, "t"),
+              ElementsAre("a", "b", "dropped", "input_1", "input_2"));
+}
+
+TEST_F(HistoryTest, FollowerWithoutARuleDuringTheRestoreReportsItsDivergenceAtOnce) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({})));
+  auto& writer = restore_writer();
+  writer.is_unreachable = true;
   wait_for_convergence();
-  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b", "d"));
+  ASSERT_TRUE(fixture.time.run(follower.member->set_follow_rules({{"writer"}})));
+  fixture.time.run_for(2s);
+  expect_refusal(follower);
+  repair_writer(writer);
+  expect_restored_parts(follower);
+}
+
+TEST_F(HistoryTest, StoppedFollowerDetectsTheRestoreAfterTheLogIsTrimmed) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(follower);
+  const auto& writer = restore_writer();
+  insert_part(writer, "p", "p", "other");
+  collect_garbage(fixture, writer, 8);
+  ASSERT_FALSE(read_member_head(fixture, "writer")
+                   .head.has_log_after(parse_position(lost_position).value().sequence));
+  const auto& restarted = fixture.start_live_member("follower", {{"writer"}});
+  expect_refusal(restarted);
+  collect_garbage(fixture, writer, 8);
+  // A second entry would say that the follower's log lacks the lost transactions.
+  EXPECT_EQ(try_repair(writer, /*is_dry_run=*/true).value().namespaces.at(0).losses.size(), 1);
+  repair_writer(writer);
+  expect_restored_parts(restarted);
+}
+
+TEST_F(HistoryTest, RepairAlsoCoversAStoppedFollower) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(follower);
+  repair_writer(restore_writer());
+  expect_restored_parts(fixture.start_live_member("follower", {{"writer"}}));
+}
+
+TEST_F(HistoryTest, DropOfTheDivergedWriterKeepsTheFollowersState) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  const auto& restored = restore_writer();
+  insert_part(restored, "d", "d");
+  stop_member(restored);
+  wait_for_convergence();
+  drop_member(follower, "writer");
+  wait_for_convergence();
+  EXPECT_TRUE(fixture.time.run(follower.member->promote("writer", "*")));
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("c"));
 }
 
 TEST_F(HistoryTest, FollowerThatRecordsItsLostCursorLateConvergesToRestoredHead) {
@@ -104,6 +152,7 @@ TEST_F(HistoryTest, FollowerThatRecordsItsLostCursorLateConvergesToRestoredHead)
   ASSERT_TRUE(fixture.time.run(restored.member->wait_until_live(30s)));
   insert_part(restored, "b", "b");
   fixture.time.run_for(30s);
+  repair_writer(restored);
   EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("a", "b"));
 }
 
@@ -113,6 +162,8 @@ TEST_F(HistoryTest, PositionAfterRestoreNeverSelectsLostBytes) {
   const auto& writer = restore_writer();
   const std::string position = insert_part(writer, "c", "new");
   EXPECT_GT(parse_position(position).value(), parse_position(lost_position).value());
+  EXPECT_TRUE(read_part(follower, "c", position).error().is_transient());
+  repair_writer(writer);
   EXPECT_EQ(read_part(follower, "c", position), make_files("new"));
   EXPECT_TRUE(has_error(fixture.time.run(writer.member->read_changes(lost_position, 1s)),
                         ErrorCode::not_found));
@@ -135,7 +186,7 @@ TEST_F(HistoryTest, RestoredWriterRecoversLostTransactionsFromMutualFollower) {
   const auto& other = fixture.start_live_member("other", {{"writer"}});
   write_lost_history(fixture.start_live_member("writer", {{"other"}}));
   const auto& writer = restore_writer({{"other"}});
-  wait_for_convergence();
+  repair_writer(writer);
   for (const Process* process : {&writer, &other}) {
     EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("c"));
   }
@@ -156,7 +207,7 @@ TEST_F(HistoryTest, RestoredWriterAppliesTheOwnDropOfALaggingMutualFollower) {
 
   const auto& restored = restore_writer_with_lagging_source();
   const auto& restarted = fixture.start_live_member("lagging", {{"writer"}});
-  wait_for_convergence();
+  repair_writer(restored);
   for (const Process* process : {&restored, &restarted})
     EXPECT_THAT(fixture.list_part_names(*process, "t"), ElementsAre("b", "c", "d"));
 }
@@ -179,6 +230,7 @@ TEST_F(HistoryTest, InputsOfALostMergeStayIfAnotherLostHistoryHidesItsOutput) {
 
   const auto& restored = restore_writer_with_lagging_source();
   wait_for_convergence();
+  repair_writer(restored);
   EXPECT_THAT(fixture.list_part_names(restored, "t"), ElementsAre("a", "b", "d"));
 }
 
@@ -196,6 +248,7 @@ TEST_F(HistoryTest, InputOfALostMoveStaysIfANewInsertHidesItsOutputInAnotherTabl
   insert_part(restored, "d", "d", "u");
   ASSERT_TRUE(fixture.time.run(restored.member->set_follow_rules({{"other"}})));
   wait_for_convergence();
+  repair_writer(restored);
   EXPECT_THAT(fixture.list_part_names(restored, "t"), ElementsAre("a", "b"));
   EXPECT_THAT(fixture.list_part_names(restored, "u"), ElementsAre("d"));
 }

@@ -1,5 +1,7 @@
 """The members and assertions of a scenario."""
 
+import json
+import re
 import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
@@ -71,14 +73,14 @@ class ScenarioContext:
             member.kill()
 
     @contextmanager
-    def keep_log_inline(self, member: Member) -> Iterator[None]:
-        """Refuses the member's log objects, so that a copy of its head is its whole namespace."""
-        emulator, prefix = self.cluster.emulator, f"{POOL_PREFIX}/logs/"
-        fault_id = emulator.add_fault("throttle", access_key=member.access_key, key_prefix=prefix)
-        try:
-            yield
-        finally:
-            emulator.remove_fault(fault_id)
+    def pause_collector(self) -> Iterator[None]:
+        """The workload's fsck waits too."""
+        with self._client.maintenance_lock:
+            self.get_client().request_json("POST", "/v1/gc/pause")
+            try:
+                yield
+            finally:
+                self.get_client().request_json("POST", "/v1/gc/resume")
 
     @contextmanager
     def record_damage(self) -> Iterator[None]:
@@ -107,6 +109,29 @@ class ScenarioContext:
             return bytes(self.s3_client.get_object(Bucket=BUCKET, Key=key)["Body"].read())
         except self.s3_client.exceptions.NoSuchKey:
             return b""
+
+    def inspect_object(self, key: str) -> str:
+        return self.cluster.run_cli("inspect", key, *self.cluster.pool_arguments).stdout
+
+    def has_checkpoint_and_segment(self, member: Member) -> bool:
+        head = json.loads(self.inspect_object(self.get_head_key(member)))["content"]
+        return "directory" in head["checkpoint"] and any(
+            "key" in entry["segment"] for entry in head["log"]
+        )
+
+    def read_namespace(self, member: Member) -> dict[str, bytes]:
+        """Returns a stopped member's node packs, log objects and head, by key and in that order."""
+        head_key = self.get_head_key(member)
+        log_keys = self.list_objects(f"{POOL_PREFIX}/logs/")
+
+        def list_named_keys(key: str) -> list[str]:
+            hashes = tuple(re.findall("[0-9a-f]{64}", self.inspect_object(key)))
+            return [log_key for log_key in log_keys if log_key.endswith(hashes)]
+
+        own_keys = list_named_keys(head_key)
+        pack_keys = [pack_key for key in own_keys for pack_key in list_named_keys(key)]
+        self.record_observation(f"{member} names a node pack", True, bool(pack_keys))
+        return {key: self.read_object(key) for key in [*pack_keys, *own_keys, head_key]}
 
     def restamp_object(self, key: str) -> None:
         """Rewrites the same bytes. A concurrent write, which also restamps the object, stays."""

@@ -3,7 +3,8 @@
 import random
 import time
 
-from harness import BUCKET, POOL_PREFIX, POOL_URL, wait_until
+from blobpool import Drop, Relink, Rename
+from harness import BUCKET, POOL_PREFIX, POOL_URL, Member, wait_until
 from history.final_phase import COLLECTION_COUNT
 from history.scenarios.context import FILE_PATH, RELAY, ScenarioContext, insert_part
 
@@ -69,15 +70,37 @@ def restamp_head(context: ScenarioContext) -> None:
         context.record_observation(f"parts of {source}", ["a", "b", "c"], names)
 
 
+def _stop_with_checkpoint_and_segment(context: ScenarioContext, source: Member, part: str) -> None:
+    """Copies `part` and drops the copies, whose names are too long for the head to hold."""
+    table = source.name
+
+    def has_both() -> bool:
+        names = [random.randbytes(500).hex() for _ in range(256)]
+        relink = Relink(source.name, table, part)
+        renames = [Rename(table, part, f"{table}-copies", name) for name in names]
+        source.client.commit_transaction([step for rename in renames for step in (rename, relink)])
+        source.client.commit_transaction([Drop(f"{table}-copies", name) for name in names])
+        generation = source.client.get_status().generation
+        wait_until(lambda: source.client.get_status().generation > generation, "a round starts")
+        if not context.has_checkpoint_and_segment(source):
+            return False
+        source.terminate()
+        if context.has_checkpoint_and_segment(source):
+            return True
+        source.restart()
+        return False
+
+    wait_until(has_both, "the head names a checkpoint and a segment", timeout=120)
+
+
 def restore_head(context: ScenarioContext) -> None:
     """The head is restored to before writes that followers and the collector have read."""
     with context.start_source("restored") as source:
-        table, key = source.name, context.get_head_key(source)
+        table = source.name
         parts = {"old": random.Random("old").randbytes(LARGE_PART_SIZE)}
-        with context.keep_log_inline(source):
-            insert_part(source, "old", parts["old"])
-            source.terminate()
-        saved_head = context.read_object(key)
+        insert_part(source, "old", parts["old"])
+        _stop_with_checkpoint_and_segment(context, source, "old")
+        saved_objects = context.read_namespace(source)
         source.restart()
         insert_part(source, "reused", b"lost")
         position = insert_part(source, "lost", b"lost")
@@ -85,7 +108,14 @@ def restore_head(context: ScenarioContext) -> None:
         generation = source.client.get_status().generation
         wait_until(lambda: source.client.get_status().generation > generation + 1, "a round ends")
         source.terminate()
-        context.write_object(key, saved_head)
+        # A round that has read the newer head could delete the restored log objects.
+        with context.pause_collector():
+            for key, content in saved_objects.items():
+                context.write_object(key, content)
+            repaired = [
+                entry["member"] for entry in context.get_client().repair_pool()["namespaces"]
+            ]
+            context.record_observation("repaired members", [source.name], repaired)
         source.restart()
 
         parts["reused"] = random.Random("reused").randbytes(LARGE_PART_SIZE)
@@ -103,14 +133,22 @@ def copy_pool(context: ScenarioContext) -> None:
     with context.start_source("copied") as source:
         table, parts = source.name, {"before": random.Random(0).randbytes(LARGE_PART_SIZE)}
         keys = [f"{POOL_PREFIX}/pool/{name}" for name in ("config", "state")]
-        with context.keep_log_inline(source):
-            copied_position = insert_part(source, "before", parts["before"])
-            # The next head write confirms that batch, which would be void without its blobs.
-            parts["last"] = b"last"
-            insert_part(source, "last", parts["last"])
-            for key in [*keys, context.get_head_key(source)]:
-                copy_key = COPY_PREFIX + key.removeprefix(POOL_PREFIX)
-                context.write_object(copy_key, context.read_object(key))
+        copied_position = insert_part(source, "before", parts["before"])
+        _stop_with_checkpoint_and_segment(context, source, "before")
+        objects = context.read_namespace(source)
+        # The copied head is a mounted one. It names no further log object.
+        emulator = context.cluster.emulator
+        fault_id = emulator.add_fault(
+            "throttle",
+            access_key=source.access_key,
+            key_prefix=f"{POOL_PREFIX}/logs/",
+            operations=["put"],
+        )
+        source.restart()
+        objects |= {key: context.read_object(key) for key in [context.get_head_key(source), *keys]}
+        emulator.remove_fault(fault_id)
+        for key, content in objects.items():
+            context.write_object(COPY_PREFIX + key.removeprefix(POOL_PREFIX), content)
         follower = context.cluster.create_member(
             f"{source.name}-follower", follow=[source.name], arguments=["--no-gc"]
         )
@@ -129,6 +167,6 @@ def copy_pool(context: ScenarioContext) -> None:
             sum(context.list_objects(f"{COPY_PREFIX}/blobs/").values()) // LARGE_PART_SIZE,
         )
         copied_parts = follower.client.list_parts(table, min_position=copied_position)
-        names = [part.name for part in copied_parts if part.name != "last"]
+        names = [part.name for part in copied_parts]
         context.record_observation("followed parts in the copy", ["before"], names)
         follower.kill()

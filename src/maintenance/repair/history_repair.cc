@@ -1,0 +1,197 @@
+#include "maintenance/repair/history_repair.h"
+
+#include <ranges>
+
+#include "base/units.h"
+#include "format/proto_conversion.h"
+#include "maintenance/reachability.h"
+#include "maintenance/repair/namespace_repair.h"
+#include "refs/state/follow_cursors.h"
+#include "replication/follow/divergence.h"
+
+namespace blobpool::gc {
+namespace {
+
+constexpr std::size_t kMaxRefsPerRequest = 4096;
+
+/// How far `follower` has applied a source, which it may no longer follow.
+struct AppliedSequence {
+  Registration follower;
+  Sequence sequence = 0;
+  bool is_following = false;
+};
+
+/// By source.
+Task<Result<std::map<NamespaceId, std::vector<AppliedSequence>>>> read_applied_sequences(
+    Job& job, const PoolState& state) {
+  std::map<NamespaceId, std::vector<AppliedSequence>> sequences;
+  for (const Registration& follower : state.registrations) {
+    const Status status =
+        co_await scan_current_head(job, follower, [&](const MemberHead& member) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(const NamespaceState loaded,
+                              co_await load_state(std::make_shared<NodeCache>(job.get_pool()),
+                                                  member.head, Job::kBulkOptions));
+          for (const Registration& source : state.registrations) {
+            const FollowCursor* recorded = member.head.find_cursor(source.namespace_id);
+            const Sequence logged =
+                loaded.summary.find_cursor(source.namespace_id).value_or({}).sequence;
+            sequences[source.namespace_id].emplace_back(
+                follower, recorded != nullptr ? std::max(logged, recorded->sequence) : logged,
+                recorded != nullptr);
+          }
+          co_return Status();
+        });
+    // A dry run leaves damaged namespaces as they are.
+    if (!status && !is_damage_error(status.error())) co_return std::unexpected(status.error());
+  }
+  co_return sequences;
+}
+
+class HistoryRepair {
+ public:
+  HistoryRepair(Job& job, MemberClient& members, const Registration& source)
+      : job_(job), members_(members), source_(source) {}
+
+  /// `followers` must have been read before the call. Returns nullopt if the source has not
+  /// diverged.
+  Task<Result<std::optional<RepairedNamespace>>> repair_history(
+      const std::vector<AppliedSequence>& followers, bool is_dry_run) {
+    const Status status =
+        co_await scan_current_head(job_, source_, [&](const MemberHead& member) -> Task<Status> {
+          CO_ASSIGN_OR_RETURN(const NamespaceState state,
+                              co_await load_state(cache_, member.head, Job::kBulkOptions));
+          for (const auto& [follower, sequence, is_following] : followers) {
+            if (!find_lost_range(state, sequence) || (!is_following && !source_.is_diverged()))
+              continue;
+            CO_RETURN_IF_ERROR(co_await scan_current_head(
+                job_, follower,
+                [&](const MemberHead& current) { return add_follower(current, state); }));
+          }
+          co_return Status();
+        });
+    if (!status && (!is_dry_run || !is_damage_error(status.error())))
+      co_return std::unexpected(status.error());
+    if (changes_.empty() && !source_.is_diverged()) co_return std::nullopt;
+    if (!is_dry_run) CO_RETURN_IF_ERROR(co_await undo_lost_changes());
+    co_return make_report();
+  }
+
+ private:
+  Task<Status> add_follower(const MemberHead& follower, const NamespaceState& source) {
+    CO_ASSIGN_OR_RETURN(NamespaceState state,
+                        co_await load_state(cache_, follower.head, Job::kBulkOptions));
+    adopt_cursors(follower.head, state.summary);
+    CO_ASSIGN_OR_RETURN(auto changes, co_await find_lost_changes(follower.head, state, source_,
+                                                                 source, Job::kBulkOptions));
+    if (changes && !changes->is_repaired) changes_[follower.name] = *std::move(changes);
+    co_return Status();
+  }
+
+  Task<Status> undo_lost_changes() {
+    std::map<std::pair<RefName, Version>, NamedRef> refs;
+    std::set<std::string> tables;
+    for (const LostChanges& changes : changes_ | std::views::values) {
+      if (!changes.is_exact) job_.get_runtime().record_probe("lost_drops_inferred");
+      for (const NamedRef& named : changes.dropped_refs)
+        refs[{named.get_name(), named.ref.version}] = named;
+      tables.insert_range(changes.tables);
+    }
+    for (bool is_partial = true; is_partial;) {
+      std::vector<NamedRef> step;
+      while (!refs.empty() && step.size() < kMaxRefsPerRequest)
+        step.push_back(refs.extract(refs.begin()).mapped());
+      is_partial = !refs.empty();
+      proto::ReissueRequest request;
+      write_refs(step, *request.mutable_refs());
+      request.mutable_tables()->Assign(tables.begin(), tables.end());
+      request.set_is_partial(is_partial);
+      CO_RETURN_IF_ERROR(co_await change_namespace(
+          job_, source_,
+          [&](const MemberHead& member) {
+            return members_.call_member<proto::EmptyReply>(member, PeerMethod::reissue_refs,
+                                                           request);
+          },
+          [&](const Head& head) { return make_fence_transaction(head, request); }));
+    }
+    job_.get_runtime().record_probe("refs_reissued");
+    CO_ASSIGN_OR_RETURN(const MemberHead repaired, co_await read_member_head(job_, source_));
+    co_return co_await job_.send_request([&](RequestOptions) {
+      return publish_repair(job_.get_pool(), source_.namespace_id,
+                            std::max(repaired.head.get_sequence(), source_.diverged_sequence));
+    });
+  }
+
+  Task<Result<std::optional<Transaction>>> make_fence_transaction(
+      const Head& head, const proto::ReissueRequest& request) {
+    if (!head.cursors.empty() && !request.refs().empty()) {
+      co_return make_error(ErrorCode::not_mounted,
+                           "member={} must first apply the drops of the members that it follows; "
+                           "start it, and repeat the repair",
+                           source_.name);
+    }
+    CO_ASSIGN_OR_RETURN(const NamespaceState state,
+                        (co_await load_state(cache_, head, Job::kBulkOptions))
+                            .transform_error(make_node_error_transient));
+    co_return co_await read_with_nodes(
+        state.refs, Job::kBulkOptions,
+        [&](RefReader& reader) -> Result<std::optional<Transaction>> {
+          const RefOverlay overlay;
+          TransactionBuilder builder(reader, overlay, {head.namespace_id, head.get_next_sequence()},
+                                     head.generation, job_.get_runtime().get_wall_time());
+          build_reissue(request, builder);
+          return builder.make_transaction();
+        });
+  }
+
+  [[nodiscard]] RepairedNamespace make_report() const {
+    RepairedNamespace report{source_.name,
+                             "its head lacks transactions that a follower has applied",
+                             {"its restored head"}};
+    for (const auto& [follower, changes] : changes_) {
+      report.losses.push_back(fmt::format(
+          "the transactions after sequence={}, which on member {} have dropped {} and added {}",
+          changes.shared_sequence, follower, format_count(changes.dropped_refs.size(), "part"),
+          changes.inserted_ref_count));
+      if (!changes.is_exact && !changes.dropped_refs.empty()) {
+        report.losses.push_back(fmt::format(
+            "the drops that member {} has made by itself before the start of its log", follower));
+      }
+    }
+    return report;
+  }
+
+  Job& job_;
+  MemberClient& members_;
+  const Registration& source_;
+  std::shared_ptr<NodeCache> cache_ = std::make_shared<NodeCache>(job_.get_pool());
+  /// By follower.
+  std::map<std::string, LostChanges> changes_;
+};
+
+}  // namespace
+
+Task<Result<std::vector<RepairedNamespace>>> repair_histories(Job& job, MemberClient& members,
+                                                              bool is_dry_run) {
+  CO_ASSIGN_OR_RETURN(const PoolState state, co_await job.send_request([&](RequestOptions options) {
+    return job.get_pool().read_state(options);
+  }));
+  job.begin_phase("comparing histories", state.registrations.size());
+  CO_ASSIGN_OR_RETURN(auto sequences, co_await read_applied_sequences(job, state));
+  std::vector<RepairedNamespace> reports;
+  for (const Registration& source : state.registrations) {
+    HistoryRepair repair(job, members, source);
+    CO_ASSIGN_OR_RETURN(auto report,
+                        co_await repair.repair_history(sequences[source.namespace_id], is_dry_run));
+    if (report) reports.push_back(*std::move(report));
+    job.add_progress(1);
+  }
+  co_return reports;
+}
+
+void build_reissue(const proto::ReissueRequest& request, TransactionBuilder& builder) {
+  for (const NamedRef& named : read_refs(request.refs())) builder.reissue_ref(named);
+  if (!request.is_partial())
+    builder.discard_lost_versions({request.tables().begin(), request.tables().end()});
+}
+
+}  // namespace blobpool::gc

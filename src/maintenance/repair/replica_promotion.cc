@@ -1,0 +1,154 @@
+#include "maintenance/repair/replica_promotion.h"
+
+#include <ranges>
+
+#include "maintenance/reachability.h"
+#include "refs/head/fence.h"
+#include "refs/state/follow_cursors.h"
+#include "refs/state/name_changes.h"
+#include "replication/follow/table_writers.h"
+
+namespace blobpool::gc {
+namespace {
+
+/// One member's copy of a table.
+struct Replica {
+  std::string member;
+  /// The newest version of the damaged namespace that it has seen.
+  Sequence seen_sequence = 0;
+  /// Its cursor. Zero unless the member follows the table directly.
+  Sequence applied_sequence = 0;
+  std::vector<NamedRef> refs;
+  std::vector<SkippedVersions> versions;
+
+  /// Of equally recent replicas, the largest has the fewest drops of its own.
+  [[nodiscard]] auto get_rank() const {
+    return std::tuple(seen_sequence, applied_sequence, refs.size());
+  }
+};
+
+class ReplicaPromotion {
+ public:
+  ReplicaPromotion(Job& job, NamespaceId id, RecoveredLog& log, RepairedNamespace& report)
+      : job_(job), id_(id), log_(log), report_(report) {}
+
+  Task<Status> promote_replicas(bool is_dry_run) {
+    for (const Registration& registration : pool_state_->registrations) {
+      if (registration.namespace_id == id_) continue;
+      const Status status = co_await scan_current_head(
+          job_, registration,
+          [&](const MemberHead& member) { return read_replicas(member, is_dry_run); });
+      if (!status && !is_damage_error(status.error())) co_return status;
+    }
+    co_await job_.offload([&] {
+      for (const auto& [table, replica] : std::exchange(replicas_, {}))
+        promote_replica(table, replica);
+    });
+    for (const std::string& member : sources_) report_.sources.push_back("member " + member);
+    co_return Status();
+  }
+
+ private:
+  /// The last batch of `member` may still become void. Its resolution can write the head.
+  Task<Status> resolve_head(MemberHead& member) {
+    Pool& pool = job_.get_pool();
+    const auto read_resolved_head = [&](RequestOptions options) -> Task<Result<EffectiveHead>> {
+      CO_ASSIGN_OR_RETURN(EffectiveHead current,
+                          co_await read_head(pool, member.head.namespace_id, options));
+      co_return co_await resolve_last_batch(pool, std::move(current), options);
+    };
+    CO_ASSIGN_OR_RETURN(EffectiveHead resolved, co_await job_.send_request(read_resolved_head));
+    member.head = std::move(resolved.head);
+    co_return Status();
+  }
+
+  Task<Status> read_replicas(MemberHead member, bool is_dry_run) {
+    if (!is_dry_run) CO_RETURN_IF_ERROR(co_await resolve_head(member));
+    if (member.is_retired()) co_return Status();
+    std::map<std::string, std::vector<NamedRef>> tables;
+    CO_ASSIGN_OR_RETURN(
+        const SummaryRecords records,
+        co_await scan_member_refs(job_, member, [&](std::vector<NamedRef> refs) -> Task<Status> {
+          for (const NamedRef& named : refs) tables[named.table].push_back(named);
+          co_return Status();
+        }));
+    log_.state.summary.apply_transaction({.handovers = records.handovers});
+    log_.carried_blobs.append_range(member.head.carried_blobs);
+    co_await job_.offload(
+        [&] { rank_replicas(member, NamespaceSummary(records), std::move(tables)); });
+    co_return Status();
+  }
+
+  void rank_replicas(const MemberHead& member, NamespaceSummary summary,
+                     std::map<std::string, std::vector<NamedRef>> tables) {
+    adopt_cursors(member.head, summary);
+    const FollowCursor cursor = summary.find_cursor(id_).value_or({});
+    const TableFilter filter =
+        TableWriters(summary, pool_state_, member.name).make_stored_filters()[report_.member];
+    log_.replicated_sequence = std::max(log_.replicated_sequence, cursor.sequence);
+    for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
+      Replica replica{member.name, summary.get_seen_sequence(table, id_),
+                      filter.matches_table(table) ? cursor.sequence : Sequence(),
+                      std::move(tables[table]), summary.list_versions(table)};
+      log_.replicated_sequence = std::max(log_.replicated_sequence, replica.seen_sequence);
+      // The namespace would never relink a version again that it has seen, and then lost.
+      for (const NamedRef& named : replica.refs) {
+        if (named.ref.version.origin == member.head.namespace_id &&
+            log_.state.summary.has_seen(table, named.ref.version)) {
+          restore_ref(named, member.name);
+        }
+      }
+      if (!summary.has_table_from(table, id_)) continue;
+      const auto [best, is_first] = replicas_.try_emplace(table);
+      if (is_first || replica.get_rank() > best->second.get_rank())
+        best->second = std::move(replica);
+    }
+  }
+
+  void promote_replica(const std::string& table, const Replica& replica) {
+    if (replica.applied_sequence > 0) report_.replicated_tables.push_back(table);
+    const bool is_ahead =
+        std::max(replica.seen_sequence, replica.applied_sequence) > log_.intact_sequence;
+    if (!is_ahead && log_.losses.empty()) return;
+    sources_.insert(replica.member);
+    NamespaceSummary versions;
+    versions.apply_transaction({.skipped_versions = replica.versions});
+    // What a former or indirect follower lacks proves nothing: no cursor relates it to the log.
+    if (replica.applied_sequence > log_.intact_sequence) {
+      const auto replica_refs = index_refs(replica.refs);
+      for (const NamedRef& named : log_.state.refs.list_refs(table)) {
+        if (versions.has_seen(table, named.ref.version) &&
+            !replica_refs.contains({table, named.part, named.ref.version})) {
+          log_.state.drop_ref(named);
+        }
+      }
+    }
+    for (const NamedRef& named : replica.refs) restore_ref(named, replica.member);
+    log_.state.summary.apply_transaction({.skipped_versions = replica.versions});
+  }
+
+  void restore_ref(const NamedRef& named, const std::string& member) {
+    if (log_.is_covered_by_checkpoint(named)) return;
+    log_.state.put_ref(named);
+    sources_.insert(member);
+  }
+
+  Job& job_;
+  NamespaceId id_;
+  RecoveredLog& log_;
+  RepairedNamespace& report_;
+  std::shared_ptr<const PoolState> pool_state_ = job_.get_pool().get_cached_state();
+  /// The best so far, by table.
+  std::map<std::string, Replica> replicas_;
+  std::set<std::string> sources_;
+};
+
+}  // namespace
+
+Task<Status> promote_replicas(Job& job, NamespaceId id, bool is_dry_run, RecoveredLog& log,
+                              RepairedNamespace& report) {
+  ReplicaPromotion promotion(job, id, log, report);
+  co_return co_await promotion.promote_replicas(is_dry_run);
+}
+
+}  // namespace blobpool::gc

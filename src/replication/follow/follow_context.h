@@ -1,0 +1,36 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "blobpool/statistics.h"
+#include "refs/namespace.h"
+#include "replication/follow/source_blobs.h"
+#include "replication/peer/peer_channel.h"
+
+namespace blobpool {
+
+/// A resynchronization in progress. Its source follows others, so it brings their logs as well.
+struct PendingComparison {
+  /// Those of the source's cursors that have the filter of the comparison.
+  std::vector<FollowCursor> cursors;
+  Future<bool> has_succeeded;
+};
+
+/// What the followers of all sources share.
+struct FollowContext {
+  Pool& pool;
+  PeerChannel& channel;
+  NamespaceMemory& memory;
+  SourceBlobs& source_blobs;
+  /// Limits the sources that are in memory whole, by get_scan_size().
+  Semaphore& source_copies;
+  ReplicationStatistics& statistics;
+  /// Called before a retired head is applied. It stops the source's follower if that has a rule
+  /// which may be newer than the retirement.
+  std::function<void(NamespaceId)> observe_retirement;
+  std::shared_ptr<std::list<PendingComparison>> comparisons =
+      std::make_shared<std::list<PendingComparison>>();
+};
+
+}  // namespace blobpool
