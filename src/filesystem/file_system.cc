@@ -144,6 +144,7 @@ Task<Result<Bytes>> read_file_ref(std::shared_ptr<PartHandle> part) {
 FileSystemStatistics FileSystem::get_statistics() const {
   return {.node_count = tree_.get_node_count(),
           .open_node_count = state_.open_nodes.size(),
+          .unloaded_tables = state_.policies.list_unloaded_tables(),
           .hidden_ref_count = feed_.get_hidden_ref_count(),
           .staged_memory_bytes = contents_.spool.get_memory_size(),
           .staged_disk_bytes = contents_.spool.get_disk_size(),

@@ -253,14 +253,17 @@ Task<Status> Daemon::check_host() {
   std::vector<HealthProblem> problems;
   if (auto problem = co_await disk_monitor_.find_problem(mount_ != nullptr))
     problems.push_back(*std::move(problem));
-  if (mount_) {
-    const fuse::MountStatus status = co_await mount_->get_status();
-    CO_RETURN_IF_ERROR(status.failure);
-    problems.append_range(status.problems);
-  }
+  fuse::MountStatus mount;
+  if (mount_) mount = co_await mount_->get_status();
+  CO_RETURN_IF_ERROR(mount.failure);
+  problems.append_range(mount.problems);
+  const auto& unloaded_tables = mount.file_system.unloaded_tables;
   if (schema_agent_) {
-    CO_ASSIGN_OR_RETURN(const auto agent_problems, co_await schema_agent_->list_problems());
+    CO_ASSIGN_OR_RETURN(const auto agent_problems,
+                        co_await schema_agent_->list_problems(unloaded_tables));
     problems.append_range(agent_problems);
+  } else if (auto problem = clickhouse::find_reload_problem(unloaded_tables)) {
+    problems.push_back(*std::move(problem));
   }
   // It fails only until the pool is open, which the status reports by itself.
   std::ignore = co_await member_->set_host_problems(std::move(problems));

@@ -3,6 +3,7 @@
 import pytest
 
 from harness import wait_until
+from harness.clickhouse import ClickHouseError
 from raw_api import list_problem_kinds, send_request
 
 
@@ -73,3 +74,24 @@ def test_every_view_reports_an_idle_clickhouse_that_is_down(fleet, name):
     wait_until_healthy(observer)
     server.pause()
     wait_for_problem(observer, "clickhouse_unreachable")
+
+
+@pytest.mark.parametrize("has_agent", [True, False])
+def test_member_that_restarts_under_clickhouse_reports_its_read_only_tables(fleet, has_agent):
+    [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
+    writer.run_query("CREATE DATABASE d")
+    for table in ["d.detached", "d.t"]:
+        writer.run_query(f"CREATE TABLE {table} ENGINE = MergeTree ORDER BY id AS SELECT 1 AS id")
+    writer.run_query("DETACH TABLE d.detached PERMANENTLY")
+    writer.run_query("CREATE VIEW d.a_view AS SELECT 1")
+    writer.member.restart()
+    if has_agent:
+        problem, _ = wait_for_problem(writer.member, "clickhouse_reload_needed")
+        assert "1 table, such as table=d.t," in problem["message"]
+    with pytest.raises(ClickHouseError):
+        writer.run_query("INSERT INTO d.t VALUES (2)")
+    wait_for_problem(writer.member, "clickhouse_reload_needed")
+
+    writer.restart()
+    wait_until_healthy(writer.member)
+    writer.run_query("INSERT INTO d.t VALUES (2)")

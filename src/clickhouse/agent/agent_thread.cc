@@ -11,6 +11,7 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
     filesystem::ViewHost& view_host, Member& member) {
   auto self = std::make_unique<AgentThread>();
   ASSIGN_OR_RETURN(self->connection_, open_connection(self->thread_, options));
+  self->reload_monitor_ = std::make_unique<ReloadMonitor>(self->runtime_, *self->connection_);
   self->agent_ =
       std::make_unique<SchemaAgent>(self->runtime_, *self->connection_, view_host, mount_directory);
   self->restorer_ = std::make_unique<TableRestorer>(self->runtime_, *self->connection_, member);
@@ -35,12 +36,15 @@ Task<Result<api::ClickHouseStatusDocument>> AgentThread::get_status() {
   return runtime_.call(read_status(*agent_));
 }
 
-Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems() {
-  const auto read_problems =
-      [](const SchemaAgent& agent) -> Task<Result<std::vector<HealthProblem>>> {
-    co_return agent.list_problems();
+Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems(
+    std::vector<filesystem::UnloadedTable> unloaded_tables) {
+  const auto read_problems = [&]() -> Task<Result<std::vector<HealthProblem>>> {
+    std::vector<HealthProblem> problems = agent_->list_problems();
+    if (auto problem = reload_monitor_->find_problem(unloaded_tables))
+      problems.push_back(*std::move(problem));
+    co_return problems;
   };
-  return runtime_.call(read_problems(*agent_));
+  co_return co_await runtime_.call(read_problems());
 }
 
 }  // namespace blobpool::clickhouse

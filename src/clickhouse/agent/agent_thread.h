@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/io_threads.h"
+#include "clickhouse/agent/reload_monitor.h"
 #include "clickhouse/agent/schema_agent.h"
 #include "clickhouse/agent/table_restorer.h"
 
@@ -29,7 +30,8 @@ class AgentThread {
 
   /// Both are thread-safe.
   Task<Result<api::ClickHouseStatusDocument>> get_status();
-  Task<Result<std::vector<HealthProblem>>> list_problems();
+  Task<Result<std::vector<HealthProblem>>> list_problems(
+      std::vector<filesystem::UnloadedTable> unloaded_tables);
   TableRestorer& get_restorer() { return *restorer_; }
 
  private:
@@ -38,6 +40,7 @@ class AgentThread {
   SystemRandomGenerator random_;
   Runtime runtime_{thread_.get_next_executor(), *clock_, random_};
   std::unique_ptr<Connection> connection_;
+  std::unique_ptr<ReloadMonitor> reload_monitor_;
   std::unique_ptr<SchemaAgent> agent_;
   std::unique_ptr<TableRestorer> restorer_;
   bool is_stopped_ = false;

@@ -116,6 +116,10 @@ Durability ClickHousePolicy::observe_removal(Node& node) {
   return durability;
 }
 
+std::vector<filesystem::UnloadedTable> ClickHousePolicy::list_unloaded_tables() const {
+  return loads_.list_unloaded_tables(std::bind_front(&DiskLayout::find_uuid_directory, &layout_));
+}
+
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {
   if (node.name.ends_with(".sql")) loads_.record_definition_read(node, thread);
   if (is_read_at_table_load(node.name)) loads_.record_load(*node.parent, thread);

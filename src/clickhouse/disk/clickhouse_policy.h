@@ -51,6 +51,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return statements_.observe_creation(node, thread, link_source);
   }
   Durability observe_removal(Node& node) override;
+  [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
   void observe_open(Node& node, ThreadId thread) override;
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {
     return statements_.observe_write(ref_root, offset, bytes);

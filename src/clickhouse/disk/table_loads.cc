@@ -18,6 +18,10 @@ FileStatus refuse_change(std::string_view uuid) {
   return make_errno(EROFS);
 }
 
+bool has_loadable_state(const Node& directory) {
+  return std::ranges::any_of(std::views::keys(directory.children), is_read_at_table_load);
+}
+
 }  // namespace
 
 bool is_read_at_table_load(std::string_view name) {
@@ -25,25 +29,39 @@ bool is_read_at_table_load(std::string_view name) {
 }
 
 // FREEZE makes directories with the same names under shadow/.
-std::set<ProcessId>* TableLoads::find_loaders(const Node& directory) {
+TableLoads::Readers* TableLoads::find_readers(const Node& directory) {
   const auto entry = readers_.find(directory.name);
-  return entry != readers_.end() && directory.get_path()[1] == "store" ? &entry->second.of_directory
-                                                                       : nullptr;
+  return entry != readers_.end() && directory.get_path()[1] == "store" ? &entry->second : nullptr;
 }
 
 void TableLoads::record_load(const Node& directory, ThreadId thread) {
-  if (auto* loaders = find_loaders(directory)) loaders->insert(find_process_(thread));
+  if (Readers* readers = find_readers(directory)) {
+    readers->of_directory.insert(find_process_(thread));
+    readers->has_refused_write = false;
+  }
 }
 
 FileStatus TableLoads::check_loaded(const Node& directory, ThreadId thread) {
-  const auto* loaders = find_loaders(directory);
-  if (loaders == nullptr) return {};
-  if (loaders->contains(find_process_(thread)) ||
-      std::ranges::none_of(std::views::keys(directory.children), is_read_at_table_load)) {
+  Readers* readers = find_readers(directory);
+  if (readers == nullptr) return {};
+  if (readers->of_directory.contains(find_process_(thread)) || !has_loadable_state(directory)) {
     remove_table(directory.name);
     return {};
   }
+  readers->has_refused_write = true;
   return refuse_change(directory.name);
+}
+
+std::vector<filesystem::UnloadedTable> TableLoads::list_unloaded_tables(
+    const std::function<const Node*(std::string_view uuid)>& find_directory) const {
+  std::vector<filesystem::UnloadedTable> tables;
+  for (const auto& [uuid, readers] : readers_) {
+    if (!readers.of_directory.empty() && !readers.has_refused_write) continue;
+    const Node* directory = find_directory(uuid);
+    if (directory != nullptr && has_loadable_state(*directory))
+      tables.push_back({uuid, readers.has_refused_write});
+  }
+  return tables;
 }
 
 void TableLoads::record_definition_read(const Node& definition, ThreadId thread) {

@@ -24,14 +24,19 @@ class TableLoads {
   /// process, the table's database can look empty.
   [[nodiscard]] FileStatus check_definition_read(const Node& node, ThreadId thread) const;
 
+  [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables(
+      const std::function<const Node*(std::string_view uuid)>& find_directory) const;
+
  private:
   struct Readers {
     std::set<ProcessId> of_definition;
     std::set<ProcessId> of_directory;
+    /// Since the last load.
+    bool has_refused_write = false;
   };
 
   /// Returns nullptr unless `directory` is of a tracked table.
-  std::set<ProcessId>* find_loaders(const Node& directory);
+  Readers* find_readers(const Node& directory);
 
   ProcessFinder find_process_;
   /// By UUID, until one of them changes the table. Programs such as tar read the same files.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "filesystem/content/content_store.h"
+#include "filesystem/statistics.h"
 #include "filesystem/tree/commit_groups.h"
 #include "filesystem/tree/ref_index.h"
 
@@ -54,6 +55,8 @@ struct PolicyContext {
 class Policy {
  public:
   virtual ~Policy() = default;
+
+  [[nodiscard]] virtual std::vector<UnloadedTable> list_unloaded_tables() const { return {}; }
 
   /// Returns nullopt if the ref root stays in memory.
   [[nodiscard]] virtual std::optional<RefLocation> locate_ref(const Node& ref_root) const = 0;

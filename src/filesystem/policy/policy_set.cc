@@ -54,6 +54,13 @@ std::optional<RefPath> PolicySet::find_ref_path(const VisibleChange& change) {
   return is_own_disk || !is_reserved_name(top_name) ? path : std::nullopt;
 }
 
+std::vector<UnloadedTable> PolicySet::list_unloaded_tables() const {
+  std::vector<UnloadedTable> tables;
+  for (const auto& [name, policy] : registered_)
+    tables.append_range(policy->list_unloaded_tables());
+  return tables;
+}
+
 bool PolicySet::is_reserved_name(std::string_view name) const {
   return registered_.contains(name) || name == kViewDirectory || name == kSnapshotDirectory;
 }

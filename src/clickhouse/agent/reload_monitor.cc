@@ -1,0 +1,60 @@
+#include "clickhouse/agent/reload_monitor.h"
+
+#include <absl/strings/str_split.h>
+
+#include "base/units.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kRefreshInterval = 5s;
+
+}  // namespace
+
+std::optional<HealthProblem> find_reload_problem(
+    const std::vector<filesystem::UnloadedTable>& unloaded_tables,
+    const AttachedTables& attached_tables) {
+  std::vector<std::string> descriptions;
+  for (const auto& [uuid, has_refused_write] : unloaded_tables) {
+    if (const auto attached = attached_tables.find(uuid); attached != attached_tables.end()) {
+      descriptions.push_back("table=" + attached->second);
+    } else if (has_refused_write) {
+      descriptions.push_back("uuid=" + uuid);
+    }
+  }
+  if (descriptions.empty()) return std::nullopt;
+  return HealthProblem{
+      Severity::critical, "clickhouse_reload_needed",
+      fmt::format("ClickHouse cannot write to {}, such as {}, because it has not loaded the pool's "
+                  "current state; restart ClickHouse",
+                  format_count(descriptions.size(), "table"), std::ranges::min(descriptions))};
+}
+
+std::optional<HealthProblem> ReloadMonitor::find_problem(
+    const std::vector<filesystem::UnloadedTable>& unloaded_tables) {
+  if (unloaded_tables.empty()) {
+    attached_tables_.clear();
+  } else if (runtime_.get_time() >= next_refresh_time_) {
+    next_refresh_time_ = kNoDeadline;
+    runtime_.spawn(refresh_attached_tables());
+  }
+  return find_reload_problem(unloaded_tables, attached_tables_);
+}
+
+// A TableProxy loads its table at the first use. The SchemaAgent reports a failing ClickHouse.
+Task<> ReloadMonitor::refresh_attached_tables() {
+  const std::string output =
+      (co_await connection_.run_statement(
+           "SELECT uuid, concat(database, '.', name) FROM system.tables WHERE database IN "
+           "(SELECT name FROM system.databases WHERE engine = 'Atomic') AND engine != 'TableProxy' "
+           "FORMAT TSV"))
+          .value_or("");
+  attached_tables_.clear();
+  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    std::pair<std::string, std::string> fields = absl::StrSplit(line, '\t');
+    attached_tables_.insert(std::move(fields));
+  }
+  next_refresh_time_ = runtime_.get_time() + kRefreshInterval;
+}
+
+}  // namespace blobpool::clickhouse
