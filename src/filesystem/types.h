@@ -19,7 +19,9 @@ inline constexpr CommitGroupId kNoCommitGroup = 0;
 /// The calling thread.
 using ThreadId = std::int64_t;
 using ProcessId = std::int64_t;
-/// Returns 0 if the process is unknown, or if the thread has exited or is being killed.
+/// Of a thread that has exited, or is being killed.
+inline constexpr ProcessId kExitedProcess = -1;
+/// Returns 0 if the process is unknown.
 using ProcessFinder = ProcessId (*)(ThreadId);
 
 using FileTime = std::chrono::sys_time<std::chrono::nanoseconds>;

@@ -21,7 +21,7 @@ constexpr std::size_t kWorkerCount = 6;
 
 filesystem::ProcessId find_process(filesystem::ThreadId thread) {
   const ThreadStatus status = read_thread_status(static_cast<pid_t>(thread));
-  return status.has_fatal_signal || status.is_zombie ? 0 : status.process;
+  return status.has_fatal_signal || status.has_exited ? filesystem::kExitedProcess : status.process;
 }
 
 class ThreadedMount final : public Mount, public HandoverListener {

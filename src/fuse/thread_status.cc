@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
 #include <csignal>
 #include <fstream>
 #include <limits>
@@ -19,8 +20,11 @@ ThreadStatus read_thread_status(pid_t thread) {
     if (key == "Tgid:") file >> std::dec >> process;
     if (key == "SigPnd:") file >> std::hex >> signals;
   }
+  // /proc can hide another user's threads.
+  const bool has_exited =
+      state == 'Z' || (process == 0 && thread > 0 && ::kill(thread, 0) != 0 && errno == ESRCH);
   // The kernel turns every fatal signal into a SIGKILL for each thread of the process.
-  return {process, (signals & (1U << (SIGKILL - 1U))) != 0, state == 'Z'};
+  return {process, (signals & (1U << (SIGKILL - 1U))) != 0, has_exited};
 }
 
 }  // namespace blobpool::fuse

@@ -18,7 +18,8 @@ std::optional<PartName> PartName::parse(std::string_view name) {
                         absl::SimpleAtoi(fields[2], &part.max_block) &&
                         absl::SimpleAtoi(fields[3], &part.level) &&
                         absl::SimpleAtoi(fields[4], &part.mutation);
-  return is_valid ? std::optional(part) : std::nullopt;
+  // The deprecated DATE_DATE_MINBLOCK_MAXBLOCK_LEVEL has a date in place of the first block.
+  return is_valid && part.min_block <= part.max_block ? std::optional(part) : std::nullopt;
 }
 
 bool PartName::covers(const PartName& other) const {

@@ -136,7 +136,9 @@ bool FeedApplier::add_node(const VisibleChange& change) {
     node->version = value.version;
     node->has_explicit_metadata = true;
   } else {
-    if (node != nullptr && !node->children.empty()) return false;
+    if (node != nullptr && !node->children.empty() && !node->has_state<ObsoleteState>()) {
+      return false;
+    }
     if (node != nullptr) tree.remove_node(*node);
     node = &add_stored_node(tree, *parent, path.back(), value);
   }

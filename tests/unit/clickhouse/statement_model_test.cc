@@ -24,7 +24,8 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
   StatementModelTest() {
     first_live_thread = 0;
     fixture.options.find_process = [](ThreadId thread) -> ProcessId {
-      return thread < first_live_thread ? 0 : thread - (thread % kThreadsPerProcess);
+      return thread < first_live_thread ? filesystem::kExitedProcess
+                                        : thread - (thread % kThreadsPerProcess);
     };
     crash_and_restart();
     restart_engine();
@@ -117,6 +118,31 @@ TEST_F(StatementModelTest, UnknownNameOrOrderOrThreadIsDurableBeforeTheReply) {
   stage_part("tmp_move_from_1_5_5_0");
   rename_part("tmp_move_from_1_4_4_0", "1_4_4_0");
   EXPECT_THAT(list_refs(), Contains("1_4_4_0"));
+}
+
+TEST_F(StatementModelTest, PartWithADeprecatedNameCoversNoOther) {
+  for (const char* name : {"20240101_20240101_1_1_0", "20240101_20240101_2_2_0"})
+    publish_part("tmp_insert_", name);
+  crash_and_restart();
+  EXPECT_THAT(list_refs(), ElementsAre("20240101_20240101_1_1_0", "20240101_20240101_2_2_0"));
+}
+
+TEST_F(StatementModelTest, RestoredPartReplacesItsObsoleteDirectory) {
+  insert_parts({"1_1_1_0"});
+  Member& member = *mount->process.member;
+  ASSERT_TRUE(fixture.time.run(member.create_snapshot("s", "d.t", "")));
+  publish_part("tmp_empty_", "1_1_1_1", 0);
+  ASSERT_TRUE(fixture.time.run(member.restore_snapshot("s", {})));
+  fixture.time.run_for(1s);
+  restart_engine();
+  EXPECT_TRUE(has_entry("1_1_1_0"));
+}
+
+TEST_F(StatementModelTest, AnotherProgramsCopyOfAPartIsDurableAtItsSync) {
+  insert_parts({"1_1_1_0"});
+  mount->thread += kThreadsPerProcess;
+  stage_part("detached/1_1_1_0");
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "detached/1_1_1_0"));
 }
 
 TEST_F(StatementModelTest, KilledAttachCanBeRepeated) {

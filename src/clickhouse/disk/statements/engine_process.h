@@ -10,13 +10,17 @@ class EngineProcess {
   explicit EngineProcess(ProcessFinder find_process) : find_process_(find_process) {}
 
   void record_thread(ThreadId thread) { process_ = find_process_(thread); }
-  /// False once the thread has exited.
   [[nodiscard]] bool has_thread(ThreadId thread) const { return find_process_(thread) == process_; }
-  [[nodiscard]] bool is_running() const { return has_thread(process_); }
+  [[nodiscard]] bool has_exited(ThreadId thread) const {
+    return find_process_(thread) == filesystem::kExitedProcess;
+  }
+  [[nodiscard]] bool is_running() const {
+    return process_ != filesystem::kExitedProcess && !has_exited(process_);
+  }
 
  private:
   ProcessFinder find_process_;
-  ProcessId process_ = 0;
+  ProcessId process_ = filesystem::kExitedProcess;
 };
 
 }  // namespace blobpool::clickhouse

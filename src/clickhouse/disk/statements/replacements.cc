@@ -121,7 +121,7 @@ void Replacements::begin_statement(const Node& directory, const PartName& first_
 void Replacements::observe_reply(const Node& part) {
   const auto statement = statements_.find(part.parent->inode);
   BLOBPOOL_ASSERT(statement != statements_.end());
-  if (engine_.has_thread(statement->second.thread)) statement->second.has_reply = true;
+  if (!engine_.has_exited(statement->second.thread)) statement->second.has_reply = true;
 }
 
 void Replacements::observe_open(Node& node, ThreadId thread) {
@@ -164,7 +164,7 @@ void Replacements::end_interrupted_statement(Inode directory) {
 
 Task<> Replacements::watch_thread(Inode directory, ThreadId thread) {
   while (statements_.contains(directory) && statements_.at(directory).thread == thread) {
-    if (!engine_.has_thread(thread)) co_return end_interrupted_statement(directory);
+    if (engine_.has_exited(thread)) co_return end_interrupted_statement(directory);
     co_await runtime_.sleep_for(kThreadPollInterval);
   }
 }

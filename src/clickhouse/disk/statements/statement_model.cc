@@ -5,6 +5,9 @@
 namespace blobpool::clickhouse {
 namespace {
 
+/// ClickHouse reads it first when it loads a MergeTree table, and at no other time.
+constexpr std::string_view kFormatVersionFile = "format_version.txt";
+
 /// DETACH copies each part and then covers it. A copy of a covered part has no later call.
 bool is_copy_of_active_part(const Node& node) {
   if (node.role != DirectoryRole::part || node.parent->name != kDetachedDirectory) return false;
@@ -32,8 +35,11 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   const StagingName staging = node.is_directory() ? StagingName::parse(node.name) : StagingName();
   const bool is_group_member = staging.origin == PartOrigin::covering ||
                                staging.origin == PartOrigin::replacement ||
-                               staging.origin == PartOrigin::move || is_copy_of_active_part(node);
-  if (is_group_member || node.name.starts_with("tmp_")) engine_.record_thread(thread);
+                               staging.origin == PartOrigin::move ||
+                               (is_copy_of_active_part(node) && engine_.has_thread(thread));
+  if (staging.origin != PartOrigin::unknown || node.name.starts_with("tmp_mutation_")) {
+    engine_.record_thread(thread);
+  }
   if (staging.is_derived())
     partitions_.release_covered_parts(*node.parent, PartName::parse(staging.part_name).value());
   replacements_.observe_creation(node, thread);
@@ -64,7 +70,8 @@ Durability StatementModel::observe_removal(Node& node) {
 void StatementModel::observe_open(Node& node, ThreadId thread) {
   replacements_.observe_open(node, thread);
   // A program such as tar reads this file too, while ClickHouse's statements are running.
-  if (node.name == "format_version.txt" && (engine_.has_thread(thread) || !engine_.is_running())) {
+  if (node.name == kFormatVersionFile && (engine_.has_thread(thread) || !engine_.is_running())) {
+    engine_.record_thread(thread);
     observe_table_load(*node.parent);
   }
 }
@@ -91,9 +98,11 @@ Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
   return deduplication_.observe_write(ref_root, offset, bytes);
 }
 
-// A directory's own rename has decided. Its fsync follows under the parts lock.
+// The fsync of a published part follows its rename under the parts lock, and adds nothing to it.
 Durability StatementModel::observe_sync(const Node& ref_root) const {
-  return ref_root.is_directory() ? Durability::deferred : get_default_durability(ref_root);
+  const bool is_published =
+      PartName::parse(ref_root.name) && ref_root.parent->find_child(kFormatVersionFile) != nullptr;
+  return is_published ? Durability::deferred : get_default_durability(ref_root);
 }
 
 Task<FileStatus> StatementModel::prepare_rename(const Node& node, const Node& new_parent,
