@@ -73,6 +73,7 @@ class FileSystem {
   Task<FileStatus> sync_node(Inode inode) { return files_.sync_node(inode); }
 
   Status set_view_entries(const std::vector<ViewEntry>& entries);
+  RenameGate& get_rename_gate() { return state_.rename_gate; }
   /// Commits all that can be committed of `tables`, or of every table if that is nullopt. The
   /// caller has made them read-only, or has stopped making calls.
   Task<Status> drain_tables(std::optional<std::vector<std::string>> tables);

@@ -15,9 +15,10 @@ struct TreeState {
         tree(context.runtime),
         loader(context.runtime, tree, context.contents.cache, node_memory_limit),
         access(context.runtime, context.member),
-        policies(
-            {context.runtime, tree, groups, refs, context.contents, private_table, find_process},
-            registrations) {}
+        rename_gate(context.runtime),
+        policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,
+                  find_process},
+                 registrations) {}
 
   std::string private_table;
   Tree tree;
@@ -25,6 +26,7 @@ struct TreeState {
   RefIndex refs;
   PartLoader loader;
   TableAccessCache access;
+  RenameGate rename_gate;
   PolicySet policies;
   std::map<Inode, NodePointer> open_nodes;
 };

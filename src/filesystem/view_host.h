@@ -32,6 +32,12 @@ class ViewHost {
 
   /// Applies the entries atomically.
   virtual Task<Status> set_view_entries(std::vector<ViewEntry> entries) = 0;
+
+  /// Waits until the engine is inside a rename that its policy leaves to the agent. Returns false
+  /// if finish_rename() is called first.
+  virtual Task<Result<bool>> hold_rename() = 0;
+  /// Lets that rename proceed, or fails it. Returns true if a rename proceeds.
+  virtual Task<Result<bool>> finish_rename(bool is_allowed) = 0;
 };
 
 /// Returns the content of a ref that is a single file. It needs no request if the ref carries it.

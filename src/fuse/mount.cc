@@ -90,6 +90,18 @@ class ThreadedMount final : public Mount, public HandoverListener {
         [&]() -> Task<Status> { co_return file_system_->set_view_entries(entries); });
   }
 
+  Task<Result<bool>> hold_rename() override {
+    co_return co_await call_when_mounted([&]() -> Task<Result<bool>> {
+      co_return co_await file_system_->get_rename_gate().hold_rename();
+    });
+  }
+
+  Task<Result<bool>> finish_rename(bool is_allowed) override {
+    co_return co_await call_when_mounted([&]() -> Task<Result<bool>> {
+      co_return file_system_->get_rename_gate().finish_rename(is_allowed);
+    });
+  }
+
   Task<Status> drain_tables(std::vector<std::string> tables) override {
     co_return co_await call_when_mounted([&] { return file_system_->drain_tables(tables); });
   }
@@ -130,8 +142,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
                          options_.directory.native(), to_seconds(timeout));
   }
 
-  Task<Status> call_when_mounted(std::function<Task<Status>()> function) {
-    const auto wait_and_call = [&]() -> Task<Status> {
+  template <typename Function>
+  std::invoke_result_t<Function> call_when_mounted(Function function) {
+    const auto wait_and_call = [&]() -> std::invoke_result_t<Function> {
       co_await mounted_.wait();
       CO_RETURN_IF_ERROR(mounted_.get_value());
       co_return co_await function();

@@ -28,10 +28,6 @@ std::string format_local_uuid_condition() {
   return fmt::format("startsWith(toString(uuid), '{}')", kLocalUuidPrefix);
 }
 
-std::unexpected<Error> make_reply_error(std::string_view reply) {
-  return make_error(ErrorCode::internal, "ClickHouse sent the unexpected reply {:.100?}", reply);
-}
-
 }  // namespace
 
 std::string generate_local_uuid(RandomGenerator& random) {
@@ -46,9 +42,10 @@ TableName make_scratch_name(std::string_view uuid) {
   return {std::string(kScratchDatabase), fmt::format(".{}", uuid)};
 }
 
-Catalog::Catalog(Runtime& runtime, Connection& connection)
+Catalog::Catalog(Runtime& runtime, Connection& connection, filesystem::ViewHost& host)
     : runtime_(runtime),
       connection_(connection),
+      rename_barrier_(runtime, connection, host),
       statement_slots_(runtime, kMaxConcurrentStatementCount) {}
 
 Task<Result<std::string>> Catalog::run_statement(std::string statement) {
@@ -169,15 +166,23 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
   co_return status;
 }
 
-Task<Status> Catalog::exchange_tables(TableName first, TableName second) {
-  return run_command(fmt::format("EXCHANGE TABLES {} AND {} {}", first, second, kDdlSettings));
+Task<Status> Catalog::run_rename(std::string statement, TableName name) {
+  const Status status =
+      co_await rename_barrier_.run_statement(std::move(statement), std::move(name.table));
+  if (!status && status.error().is_transient()) is_connected_ = false;
+  co_return status;
 }
 
-Task<Status> Catalog::rename_table(TableName name, TableName new_name) {
-  CO_RETURN_IF_ERROR(co_await create_database(new_name.database));
-  const Status status =
-      co_await run_command(fmt::format("RENAME TABLE {} TO {} {}", name, new_name, kDdlSettings));
-  if (!status) existing_databases_.erase(new_name.database);
+Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name) {
+  return run_rename(fmt::format("EXCHANGE TABLES {} AND {} {}", name, scratch_name, kDdlSettings),
+                    name);
+}
+
+Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {
+  CO_RETURN_IF_ERROR(co_await create_database(scratch_name.database));
+  const Status status = co_await run_rename(
+      fmt::format("RENAME TABLE {} TO {} {}", name, scratch_name, kDdlSettings), name);
+  if (!status) existing_databases_.erase(scratch_name.database);
   co_return status;
 }
 

@@ -8,6 +8,7 @@
 #include "base/concurrency.h"
 #include "clickhouse/agent/connection.h"
 #include "clickhouse/agent/definition.h"
+#include "clickhouse/agent/rename_barrier.h"
 
 namespace blobpool::clickhouse {
 
@@ -29,7 +30,7 @@ class Catalog {
     std::size_t part_count = 0;
   };
 
-  Catalog(Runtime& runtime, Connection& connection);
+  Catalog(Runtime& runtime, Connection& connection, filesystem::ViewHost& host);
 
   /// Succeeds if the server answers, and has the read-only disks under `view_directory`. From then
   /// on it is connected, until it fails to answer a statement.
@@ -56,8 +57,13 @@ class Catalog {
   /// Also creates the table's database.
   Task<Status> attach_table(Definition definition, TableName name, std::string uuid,
                             std::size_t shard);
-  Task<Status> exchange_tables(TableName first, TableName second);
-  Task<Status> rename_table(TableName name, TableName new_name);
+  /// Both wait until no query can see the table `name` under `scratch_name`.
+  Task<Status> exchange_tables(TableName name, TableName scratch_name);
+  Task<Status> rename_table(TableName name, TableName scratch_name);
+  /// The query that they wait for.
+  [[nodiscard]] const std::optional<RunningQuery>& get_conflicting_query() const {
+    return rename_barrier_.get_conflict();
+  }
   Task<Status> detach_table(TableName name, TableKind kind);
   Task<Status> drop_scratch_table(std::string table, TableKind kind);
 
@@ -67,10 +73,12 @@ class Catalog {
  private:
   Task<Result<std::string>> run_statement(std::string statement);
   Task<Status> run_command(std::string statement);
+  Task<Status> run_rename(std::string statement, TableName name);
   Task<Result<std::uint64_t>> fetch_number(std::string query);
 
   Runtime& runtime_;
   Connection& connection_;
+  RenameBarrier rename_barrier_;
   bool is_connected_ = false;
   Condition connected_{runtime_};
   Semaphore statement_slots_;

@@ -21,6 +21,7 @@ class HttpConnection final : public Connection {
   }
 
   Task<Result<std::string>> run_statement(std::string statement) override {
+    statement.insert(0, kOwnStatementPrefix);
     http::ClientRequest request{.method = "POST",
                                 .target = "/",
                                 .headers = headers_,
@@ -43,6 +44,10 @@ class HttpConnection final : public Connection {
 };
 
 }  // namespace
+
+std::unexpected<Error> make_reply_error(std::string_view reply) {
+  return make_error(ErrorCode::internal, "ClickHouse sent the unexpected reply {:.100?}", reply);
+}
 
 Result<std::unique_ptr<Connection>> open_connection(IoThreads& threads,
                                                     const ConnectionOptions& options) {

@@ -7,6 +7,9 @@
 
 namespace blobpool::clickhouse {
 
+/// Identifies the statements of the member in system.processes.
+inline constexpr std::string_view kOwnStatementPrefix = "/* blobpool */ ";
+
 struct ConnectionOptions {
   /// ClickHouse's HTTP interface: http://HOST:PORT or https://HOST:PORT.
   std::string url;
@@ -28,6 +31,9 @@ class Connection {
   /// Fails every pending and future call.
   virtual void close() = 0;
 };
+
+/// The error for output that cannot be parsed.
+std::unexpected<Error> make_reply_error(std::string_view reply);
 
 /// Returns a connection that sends each statement as the body of one POST. `threads` must outlive
 /// it.

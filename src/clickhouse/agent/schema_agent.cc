@@ -23,7 +23,7 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
                          const std::filesystem::path& mount_directory)
     : runtime_(runtime),
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
-      catalog_(runtime, connection),
+      catalog_(runtime, connection, view_host),
       views_(runtime, view_host, catalog_) {}
 
 void SchemaAgent::start(Member& member) {

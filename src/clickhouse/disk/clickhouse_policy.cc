@@ -138,6 +138,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
+  if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get()) {
+    CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
+  }
   const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");
   if (!get_definition_uuid(*node).empty() || !(is_mutation || is_definition)) {
     co_return FileStatus();

@@ -12,6 +12,7 @@ class ClickHousePolicy final : public filesystem::Policy {
       : runtime_(context.runtime),
         tree_(context.tree),
         contents_(context.contents),
+        rename_gate_(context.rename_gate),
         loads_(context.find_process),
         layout_(runtime_, tree_, context.refs, loads_, context.private_table),
         statements_(context, *this, std::move(run_query)) {}
@@ -68,6 +69,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   Runtime& runtime_;
   Tree& tree_;
   ContentStore& contents_;
+  filesystem::RenameGate& rename_gate_;
   TableLoads loads_;
   DiskLayout layout_;
   StatementModel statements_;

@@ -6,6 +6,7 @@
 
 #include "filesystem/content/content_store.h"
 #include "filesystem/statistics.h"
+#include "filesystem/rename_gate.h"
 #include "filesystem/tree/commit_groups.h"
 #include "filesystem/tree/ref_index.h"
 
@@ -46,6 +47,7 @@ struct PolicyContext {
   CommitGroups& groups;
   RefIndex& refs;
   ContentStore& contents;
+  RenameGate& rename_gate;
   const std::string& private_table;
   ProcessFinder find_process;
 };

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "base/concurrency.h"
+#include "filesystem/types.h"
+
+namespace blobpool::filesystem {
+
+/// Lets an agent decide on a rename while the engine waits for that call, and so holds its locks.
+/// The policy selects the renames. Each fails unless the agent allows it.
+class RenameGate {
+ public:
+  /// A rename without a decision fails after this time.
+  static constexpr Duration kDecisionTimeout = 2s;
+
+  explicit RenameGate(Runtime& runtime) : runtime_(runtime) {}
+
+  /// Fails with EBUSY, unless hold_rename() is pending and finish_rename() then allows it.
+  Task<FileStatus> request_rename();
+
+  /// As in ViewHost.
+  Task<bool> hold_rename();
+  bool finish_rename(bool is_allowed);
+
+ private:
+  struct Attempt {
+    Future<bool> has_arrived;
+    Future<bool> is_allowed;
+  };
+
+  Runtime& runtime_;
+  std::optional<Attempt> attempt_;
+};
+
+}  // namespace blobpool::filesystem

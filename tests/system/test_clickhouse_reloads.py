@@ -1,0 +1,195 @@
+"""A reload of a followed table is invisible to queries, and they pin only what they can read."""
+
+import contextlib
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from clickhouse_checks import run_statements, wait_for_rows
+from harness import wait_until
+from pool_checks import collect_dead_blobs, get_blob_bytes
+
+ROW_POLICY = """<clickhouse><users><default><databases>
+  <d><t><filter>tenant = 1</filter></t></d>
+</databases></default></users></clickhouse>"""
+FETCH_COMMENT = "SELECT comment FROM system.tables WHERE database = 'd' AND name = 't'"
+COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
+SUMMARY = "count(), max(tenant), any(_database), any(_table)"
+EXPECTED_ROWS = {
+    f"SELECT {SUMMARY} FROM d.t": [[10, 1, "d", "t"]],
+    "SELECT count() FROM d.t": [[10]],
+    "SELECT count() FROM d.t SETTINGS enable_analyzer = 0": [[10]],
+    "SELECT count() FROM d.t SETTINGS additional_table_filters = {'d.t': 'id < 6'}": [[2]],
+    "SELECT count() FROM d.view": [[10]],
+    f"SELECT {SUMMARY} FROM d.merged": [[10, 1, "d", "t"]],
+    f"SELECT {SUMMARY} FROM merge('d', '^t$')": [[10, 1, "d", "t"]],
+    "SELECT count() FROM d.t AS a, d.t AS b": [[100]],
+}
+
+
+@pytest.fixture
+def servers(fleet):
+    """A writer of d.t, and a reader whose row policy selects 10 of the 30 rows."""
+    [writer] = fleet.start_servers({"writer": []})
+    reader = fleet.create_server("reader", follow=["writer"])
+    reader.write_configuration("policy", ROW_POLICY, "users.d")
+    reader.restart_with_member()
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.t (id UInt64, tenant UInt8, value UInt64) ENGINE = MergeTree"
+        " PARTITION BY tenant ORDER BY id",
+        "INSERT INTO d.t SELECT number, number % 3, 0 FROM numbers(30)",
+        "CREATE VIEW d.view AS SELECT * FROM d.t",
+        "CREATE TABLE d.merged AS d.t ENGINE = Merge('d', '^t$')",
+    )
+    for query, expected_rows in EXPECTED_ROWS.items():
+        wait_for_rows(reader, query, expected_rows)
+    return writer, reader
+
+
+def find_problem(server, kind):
+    problems = server.member.client.request_json("GET", "/v1/status")["problems"]
+    return next((problem["message"] for problem in problems if problem["kind"] == kind), "")
+
+
+def wait_for_query_id(server, pattern):
+    listing = (
+        f"SELECT query_id FROM system.processes WHERE query LIKE '%{pattern}%'"
+        " AND query_id != queryID() AND ProfileEvents['QueryPlanBuildMicroseconds'] > 0"
+    )
+    return wait_until(lambda: server.run_query(listing), "the query runs")[0][0]
+
+
+@contextlib.contextmanager
+def stream_query(server, pipe_path, query):
+    """Yields the output of a query that blocks until that is read."""
+    os.mkfifo(pipe_path)
+    statement = (
+        f"INSERT INTO FUNCTION file('{pipe_path}', TSV) {query} SETTINGS"
+        " max_threads = 1, min_insert_block_size_rows = 1, min_insert_block_size_bytes = 1"
+    )
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(server.run_query, statement)
+        with pipe_path.open() as pipe:
+            try:
+                yield pipe
+            finally:
+                pipe.read()
+        result.result()
+
+
+def test_concurrent_queries_keep_the_name_and_its_rules_through_reloads(servers):
+    writer, reader = servers
+    is_stopped = threading.Event()
+
+    def repeat_query(query):
+        while not is_stopped.is_set():
+            assert reader.run_query(query) == EXPECTED_ROWS[query], query
+
+    with ThreadPoolExecutor(len(EXPECTED_ROWS)) as executor:
+        results = executor.map(repeat_query, EXPECTED_ROWS)
+        try:
+            for version in range(20):
+                writer.run_query("ALTER TABLE d.t UPDATE value = value + 1 WHERE 1")
+                writer.run_query(f"ALTER TABLE d.t MODIFY COMMENT '{version}'")
+                wait_for_rows(reader, FETCH_COMMENT, [[str(version)]])
+        finally:
+            is_stopped.set()
+        list(results)
+
+
+RECURSIVE_QUERY = (
+    "WITH RECURSIVE steps AS (SELECT 0::UInt64 AS step, 10::UInt64 AS row_count UNION ALL"
+    " SELECT step + 1 + sleepEachRow(0.5), count() FROM steps, d.t WHERE step < 6 GROUP BY step)"
+    " SELECT max(row_count) FROM steps"
+)
+
+
+@pytest.mark.parametrize(
+    ("query", "statement"),
+    [
+        ("SELECT count() FROM d.t WHERE (SELECT sleep(3)) = 0", None),
+        ("SELECT count() FROM d.t WHERE (SELECT sleep(3)) = 0", "DROP TABLE d.t SYNC"),
+        ("SELECT count() FROM d.t WHERE dictHas('d.ids', 1) AND (SELECT sleep(3)) = 0", None),
+        (RECURSIVE_QUERY, None),
+        ("SELECT * FROM d.iterations", None),
+    ],
+    ids=["subquery", "drop", "dictionary_load", "recursive_query", "recursive_view"],
+)
+def test_query_that_is_planned_long_after_its_start_keeps_its_row_policy(servers, query, statement):
+    writer, reader = servers
+    run_statements(
+        reader,
+        "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id"
+        " SOURCE(CLICKHOUSE(QUERY 'SELECT 1 AS id')) LAYOUT(FLAT) LIFETIME(0)",
+    )
+    if "d.iterations" in query:
+        reader.run_query(f"CREATE VIEW d.iterations AS {RECURSIVE_QUERY}")
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(reader.run_query, f"/* slow */ {query}")
+        wait_for_query_id(reader, "slow")
+        writer.run_query(statement or "ALTER TABLE d.t MODIFY COMMENT 'new'")
+        assert result.result() == [[10]]
+    wait_for_rows(reader, FETCH_COMMENT, [] if statement else [["new"]])
+
+
+def test_status_names_the_query_that_delays_a_reload(servers):
+    writer, reader = servers
+    query = (
+        "SELECT count() FROM d.t WHERE id < (SELECT sum(sleepEachRow(0.1)) FROM numbers(3000))"
+        " SETTINGS max_block_size = 1"
+    )
+    with ThreadPoolExecutor() as executor:
+        executor.submit(reader.run_query, query)
+        query_id = wait_for_query_id(reader, "sleepEachRow")
+        try:
+            writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
+            wait_until(lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause")
+            assert reader.run_query("SELECT count() FROM d.t") == [[10]]
+        finally:
+            reader.run_query(f"KILL QUERY WHERE query_id = '{query_id}'")
+    wait_for_rows(reader, FETCH_COMMENT, [["new"]])
+
+
+@pytest.mark.parametrize("is_table_read", [False, True])
+def test_long_query_pins_only_the_parts_that_it_reads(fleet, servers, tmp_path, is_table_read):
+    writer, reader = servers
+    row_count = 500_000
+    column_size = 8 * row_count
+    run_statements(
+        writer,
+        "CREATE TABLE d.large (value UInt64) ENGINE = MergeTree ORDER BY ()"
+        " SETTINGS old_parts_lifetime = 0, cleanup_delay_period = 1, max_cleanup_delay_period = 1,"
+        " cleanup_delay_period_random_add = 0",
+        f"INSERT INTO d.large SELECT cityHash64(number) FROM numbers({row_count})",
+    )
+    fetch_sum = "SELECT sum(value) FROM d.large"
+    [[expected_sum]] = writer.run_query(fetch_sum)
+    wait_for_rows(reader, fetch_sum, writer.run_query(fetch_sum))
+    source = "value FROM d.large" if is_table_read else f"cityHash64(*) FROM numbers({row_count})"
+
+    def is_reclaimed():
+        collect_dead_blobs(writer.member)
+        return get_blob_bytes(fleet.cluster) < (1.5 + is_table_read) * column_size
+
+    with stream_query(reader, tmp_path / "pipe", f"SELECT {source}") as output:
+        first_line = output.readline()
+        # A mutation reloads the table, and a merge refreshes it.
+        mutation = "ALTER TABLE d.large UPDATE value = cityHash64(value) WHERE 1"
+        for statement in [mutation] * 3 + ["OPTIMIZE TABLE d.large FINAL"] * 2:
+            writer.run_query("INSERT INTO d.large SELECT rand64()")
+            writer.run_query(f"{statement} SETTINGS mutations_sync = 1")
+            checksum = "SELECT sum(value), sum(cityHash64(_part)) FROM d.large"
+            wait_until(lambda q=checksum: reader.run_query(q) == writer.run_query(q), "a new state")
+        wait_until(is_reclaimed, "the unused versions are freed")
+        wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
+        if is_table_read:
+            query_id = wait_for_query_id(reader, "FUNCTION file")
+            wait_until(
+                lambda: query_id in find_problem(reader, "clickhouse_views_retained"), "a warning"
+            )
+        assert sum(map(int, [first_line, *output])) % 2**64 == expected_sum
+    wait_until(lambda: not find_problem(reader, "clickhouse_views_retained"), "no warning")
