@@ -3,6 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
+
+#include <ranges>
 
 #include "base/log.h"
 #include "clickhouse/configuration.h"
@@ -50,6 +53,10 @@ Catalog::Catalog(Runtime& runtime, Connection& connection, filesystem::ViewHost&
 
 Task<Result<std::string>> Catalog::run_statement(std::string statement) {
   const auto slot = co_await statement_slots_.acquire(1);
+  co_return co_await send_statement(std::move(statement));
+}
+
+Task<Result<std::string>> Catalog::send_statement(std::string statement) {
   log_event(LogLevel::debug, "clickhouse_statement", "{}", statement);
   Result<std::string> output = co_await connection_.run_statement(std::move(statement));
   if (!output && output.error().is_transient()) is_connected_ = false;
@@ -92,7 +99,7 @@ Task<Result<TimePoint>> Catalog::fetch_query_horizon() {
   const TimePoint start_time = runtime_.get_time();
   CO_ASSIGN_OR_RETURN(
       const std::uint64_t max_age,
-      co_await fetch_number("SELECT toUInt64(ceil(max(elapsed))) FROM system.processes"));
+      co_await fetch_number("SELECT toUInt64(ceil(max(elapsed))) FROM system.processes WHERE query_kind != 'Drop'"));
   co_return start_time - std::chrono::seconds(max_age);
 }
 
@@ -118,6 +125,24 @@ Task<Result<std::map<std::string, Catalog::LocalTable>>> Catalog::list_local_tab
     tables.emplace(fields[0], std::move(table));
   }
   co_return tables;
+}
+
+Task<Result<std::map<std::string, std::set<std::string>>>> Catalog::list_used_parts(
+    std::set<std::string> tables) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string output,
+      co_await run_statement(fmt::format(
+          "SELECT DISTINCT splitByChar('/', path)[-3], if(active OR refcount <= 1, '-', name) "
+          "FROM system.parts WHERE table IN ({}) FORMAT TSV",
+          fmt::join(tables | std::views::transform(quote_string), ", "))));
+  std::map<std::string, std::set<std::string>> parts;
+  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string> fields = absl::StrSplit(line, '\t');
+    if (fields.size() != 2) co_return make_reply_error(line);
+    std::set<std::string>& names = parts[fields[0]];
+    if (fields[1] != "-") names.insert(fields[1]);
+  }
+  co_return parts;
 }
 
 Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
@@ -192,8 +217,9 @@ Task<Status> Catalog::detach_table(TableName name, TableKind kind) {
 
 Task<Status> Catalog::drop_scratch_table(std::string table, TableKind kind) {
   const TableName name{std::string(kScratchDatabase), std::move(table)};
-  return run_command(
-      fmt::format("DROP {} IF EXISTS {} SYNC {}", get_keyword(kind), name, kDdlSettings));
+  CO_RETURN_IF_ERROR(co_await send_statement(
+      fmt::format("DROP {} IF EXISTS {} SYNC {}", get_keyword(kind), name, kDdlSettings)));
+  co_return Status();
 }
 
 Task<Status> Catalog::refresh_tables(std::size_t shard) {

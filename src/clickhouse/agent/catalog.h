@@ -40,6 +40,13 @@ class Catalog {
 
   /// Returns a time before which no running query has started.
   Task<Result<TimePoint>> fetch_query_horizon();
+  /// Returns the inactive parts that queries still hold, by the UUID of their table. Only covers
+  /// the tables with a name in `tables` that have a part.
+  Task<Result<std::map<std::string, std::set<std::string>>>> list_used_parts(
+      std::set<std::string> tables);
+  Task<Result<std::vector<RunningQuery>>> list_queries() {
+    return list_running_queries(connection_);
+  }
   /// Returns the tables with a local UUID, by UUID. A table that is being moved can be missing.
   Task<Result<std::map<std::string, LocalTable>>> list_local_tables();
   /// Returns an empty string if there is no such table.
@@ -65,6 +72,7 @@ class Catalog {
     return rename_barrier_.get_conflict();
   }
   Task<Status> detach_table(TableName name, TableKind kind);
+  /// Returns once no query holds the table.
   Task<Status> drop_scratch_table(std::string table, TableKind kind);
 
   /// Makes the tables of `shard` load their new parts. It skips those that it finds broken.
@@ -72,6 +80,8 @@ class Catalog {
 
  private:
   Task<Result<std::string>> run_statement(std::string statement);
+  /// Takes none of the statement slots.
+  Task<Result<std::string>> send_statement(std::string statement);
   Task<Status> run_command(std::string statement);
   Task<Status> run_rename(std::string statement, TableName name);
   Task<Result<std::uint64_t>> fetch_number(std::string query);

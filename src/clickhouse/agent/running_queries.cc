@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "base/units.h"
 #include "clickhouse/sql/sql.h"
 
 namespace blobpool::clickhouse {
@@ -55,6 +56,10 @@ bool can_refer_to(std::string_view query, std::string_view name) {
 }
 
 }  // namespace
+
+std::string format_as(const RunningQuery& query) {
+  return fmt::format("query_id={:?}, which has run for {}", query.id, format_duration(query.age));
+}
 
 bool can_read_table_name(const RunningQuery& query, const ViewUsage& usage) {
   if (query.phase == QueryPhase::unbound) return false;

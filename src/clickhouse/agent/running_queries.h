@@ -29,6 +29,9 @@ struct RunningQuery {
   bool is_iterative = false;
 };
 
+/// Lets fmt print the ID and the age.
+std::string format_as(const RunningQuery& query);
+
 /// How views make executing queries plan a read of one table.
 struct ViewUsage {
   bool has_materialized_view = true;

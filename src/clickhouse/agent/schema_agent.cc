@@ -14,6 +14,7 @@ constexpr Duration kReconnectInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAuditInterval = 5s;
 constexpr Duration kMaxHealthyLag = 5s;
+constexpr Duration kMaxHealthyRetention = 20s;
 // Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
 constexpr Duration kEmptyDatabaseDelay = 2s;
 
@@ -123,11 +124,14 @@ std::optional<HealthProblem> SchemaAgent::find_table_problem() const {
                            fmt::format("ClickHouse lacks table={}: {}", name, error->message)};
     }
     if (const Duration lag = replica.get_lag(); lag > kMaxHealthyLag) {
+      std::string cause = error ? error->message : "a statement is pending";
+      if (const auto& query = catalog_.get_conflicting_query(); query && !error) {
+        cause = fmt::format("its reload waits for {}", *query);
+      }
       return HealthProblem{
           Severity::warning, "clickhouse_table_stale",
           fmt::format("ClickHouse is {} behind in table={}: {}",
-                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name,
-                      error ? error->message : "a statement is pending")};
+                      format_duration(std::chrono::round<std::chrono::seconds>(lag)), name, cause)};
     }
   }
   return std::nullopt;
@@ -155,9 +159,8 @@ Task<Status> SchemaAgent::run_maintenance() {
     log_event(LogLevel::info, "clickhouse_connected", "table_count={}", replicas_.size());
   }
   CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
-  CO_RETURN_IF_ERROR(co_await views_.collect_parts(horizon));
-  if (runtime_.get_time() >= next_audit_time_ || views_.has_retired_view(horizon)) {
-    next_audit_time_ = runtime_.get_time() + kAuditInterval;
+  CO_RETURN_IF_ERROR(co_await views_.collect_old_parts(horizon));
+  if (runtime_.get_time() >= last_audit_time_ + kAuditInterval || views_.has_retired_view(last_audit_time_)) {
     CO_RETURN_IF_ERROR(co_await audit_tables(horizon));
   }
   co_return co_await update_databases();
@@ -165,10 +168,31 @@ Task<Status> SchemaAgent::run_maintenance() {
 
 Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   const TimePoint listing_time = runtime_.get_time();
+  last_audit_time_ = listing_time;
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
   for (Replica& replica : std::views::values(replicas_))
     replica.check_listing(tables, listing_time);
-  co_return co_await views_.collect_views(horizon, tables);
+  CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
+  CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, tables, listing_time));
+  co_return co_await update_retention_problem();
+}
+
+Task<Status> SchemaAgent::update_retention_problem() {
+  const std::size_t view_count =
+      views_.count_retained_views(runtime_.get_time() - kMaxHealthyRetention);
+  std::vector<RunningQuery> queries;
+  if (view_count > 0) {
+    CO_ASSIGN_OR_RETURN(queries, co_await catalog_.list_queries());
+  }
+  retention_problem_.reset();
+  if (queries.empty()) co_return Status();
+  const RunningQuery oldest = std::ranges::max(queries, {}, &RunningQuery::age);
+  retention_problem_ = HealthProblem{
+      Severity::warning, "clickhouse_views_retained",
+      fmt::format("queries keep the collector from reclaiming parts of {} table versions; the "
+                  "oldest is {}",
+                  view_count, oldest)};
+  co_return Status();
 }
 
 Task<Status> SchemaAgent::update_databases() {

@@ -45,6 +45,7 @@ class SchemaAgent {
   /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has
   /// released.
   Task<Status> audit_tables(TimePoint horizon);
+  Task<Status> update_retention_problem();
   Task<Status> update_databases();
 
   Runtime& runtime_;
@@ -54,7 +55,8 @@ class SchemaAgent {
   Replica::Context replica_context_{runtime_, catalog_, views_};
   std::map<TableName, Replica> replicas_;
   std::map<std::string, Database> databases_;
-  TimePoint next_audit_time_;
+  TimePoint last_audit_time_ = TimePoint::min();
+  std::optional<HealthProblem> retention_problem_;
   /// The end of the last successful maintenance.
   TimePoint last_check_time_ = runtime_.get_time();
   /// The error of the last maintenance.

@@ -3,12 +3,20 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/log.h"
+
 namespace blobpool::clickhouse {
 namespace {
 
 // Their product is half of the request scheduler's queue limit.
 constexpr std::size_t kMaxConcurrentPrefetchCount = 256;
 constexpr std::size_t kMaxConcurrentFileCount = 8;
+
+constexpr std::size_t kMaxConcurrentDropCount = 8;
+// A DROP that takes longer waits for a query, and continues in the background.
+constexpr Duration kDropWaitTime = 100ms;
+// collect_old_parts() releases a part sooner, unless a long query is running.
+constexpr Duration kMinListedPartAge = 3s;
 
 /// True for the files that ClickHouse reads when it loads a part.
 bool is_metadata_file(const FileInfo& file) {
@@ -29,6 +37,10 @@ Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry)
     co_return Status();
   };
   co_return co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file);
+}
+
+bool has_part_before(const std::map<std::string, TimePoint>& covered_parts, TimePoint time) {
+  return std::ranges::any_of(covered_parts, [&](const auto& part) { return part.second < time; });
 }
 
 }  // namespace
@@ -83,12 +95,12 @@ Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
   }
   CO_RETURN_IF_ERROR(co_await prefetch_entries(step.added_parts));
   BLOBPOOL_ASSERT(!retirement_times_.contains(uuid));
-  const View& view = views_.at(uuid);
+  View& view = views_.at(uuid);
   const auto lock = co_await shard_mutexes_[view.shard].acquire(1);
   CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
   CO_RETURN_IF_ERROR(co_await catalog_.refresh_tables(view.shard));
   for (const auto& part : step.covered_parts) {
-    covered_parts_.push_back({runtime_.get_time(), view.path + "/" + part->get_info().name});
+    view.covered_parts[part->get_info().name] = runtime_.get_time();
   }
   co_return co_await set_entries(view, step.covered_parts, /*is_listed=*/false);
 }
@@ -97,45 +109,96 @@ void Views::retire_view(const std::string& uuid) {
   if (views_.contains(uuid)) retirement_times_[uuid] = runtime_.get_time();
 }
 
-bool Views::has_retired_view(TimePoint horizon) const {
+bool Views::has_retired_view(TimePoint time) const {
   return std::ranges::any_of(std::views::values(retirement_times_),
-                             [&](TimePoint time) { return time < horizon; });
+                             [&](TimePoint retirement_time) { return retirement_time > time; });
 }
 
 Task<Status> Views::collect_views(TimePoint horizon,
-                                  const std::map<std::string, Catalog::LocalTable>& tables) {
-  std::vector<std::string> uuids;
-  for (auto& [uuid, retirement_time] : retirement_times_) {
-    const auto table = tables.find(uuid);
-    if (table != tables.end() &&
-        (table->second.is_detached || table->second.name.database != kScratchDatabase)) {
-      retirement_time = runtime_.get_time();
-    }
-    if (retirement_time < horizon) uuids.push_back(uuid);
-  }
-  const auto remove_view = [&](std::size_t index) -> Task<Status> {
+                                  const std::map<std::string, Catalog::LocalTable>& tables,
+                                  TimePoint listing_time) {
+  const auto uuids = std::views::keys(retirement_times_) | std::ranges::to<std::vector>();
+  const auto collect_view = [&](std::size_t index) -> Task<Status> {
     const std::string& uuid = uuids[index];
-    const View view = views_.at(uuid);
-    if (const auto table = tables.find(uuid); table != tables.end()) {
-      CO_RETURN_IF_ERROR(co_await catalog_.drop_scratch_table(table->second.name.table, view.kind));
+    const auto retirement = retirement_times_.find(uuid);
+    if (retirement == retirement_times_.end() || retirement->second >= listing_time ||
+        views_.at(uuid).is_being_dropped) {
+      co_return Status();
     }
-    CO_RETURN_IF_ERROR(co_await host_.set_view_entries({{.path = view.path}}));
-    retirement_times_.erase(uuid);
-    views_.erase(uuid);
+    const auto table = tables.find(uuid);
+    if (table == tables.end()) {
+      if (retirement->second < horizon) co_return co_await remove_view(uuid);
+    } else if (table->second.is_detached || table->second.name.database != kScratchDatabase) {
+      retirement->second = listing_time;
+    } else {
+      views_.at(uuid).is_being_dropped = true;
+      const Future<bool> has_ended(runtime_);
+      runtime_.spawn(drop_view(uuid, table->second.name.table, has_ended));
+      co_await has_ended.wait(runtime_.get_time() + kDropWaitTime);
+    }
     co_return Status();
   };
-  constexpr std::size_t kMaxConcurrentDropCount = 8;
-  co_return co_await run_in_parallel(runtime_, uuids.size(), kMaxConcurrentDropCount, remove_view);
+  co_return co_await run_in_parallel(runtime_, uuids.size(), kMaxConcurrentDropCount, collect_view);
 }
 
-Task<Status> Views::collect_parts(TimePoint horizon) {
+Task<> Views::drop_view(std::string uuid, std::string table, Future<bool> has_ended) {
+  Status status = co_await catalog_.drop_scratch_table(std::move(table), views_.at(uuid).kind);
+  if (status) status = co_await remove_view(uuid);
+  if (!status) {
+    log_event(LogLevel::info, "clickhouse_drop_failed", "uuid={} error={}", uuid, status.error());
+    views_.at(uuid).is_being_dropped = false;
+  }
+  has_ended.set_value(true);
+}
+
+Task<Status> Views::remove_view(std::string uuid) {
+  CO_RETURN_IF_ERROR(co_await host_.set_view_entries({{.path = views_.at(uuid).path}}));
+  retirement_times_.erase(uuid);
+  views_.erase(uuid);
+  co_return Status();
+}
+
+Task<Status> Views::remove_covered_parts(auto predicate) {
   std::vector<filesystem::ViewEntry> removals;
-  while (!covered_parts_.empty() && covered_parts_.front().retirement_time < horizon) {
-    removals.push_back({.path = std::move(covered_parts_.front().path)});
-    covered_parts_.pop_front();
+  for (auto& [uuid, view] : views_) {
+    std::erase_if(view.covered_parts, [&](const auto& part) {
+      // A removal under a path that is already removed would create that path again.
+      if (view.is_being_dropped || !predicate(uuid, part.first, part.second)) return false;
+      removals.push_back({.path = view.path + "/" + part.first});
+      return true;
+    });
   }
   if (removals.empty()) co_return Status();
   co_return co_await host_.set_view_entries(std::move(removals));
+}
+
+Task<Status> Views::collect_old_parts(TimePoint horizon) {
+  return remove_covered_parts([horizon](const std::string& /*uuid*/, const std::string& /*name*/,
+                                        TimePoint time) { return time < horizon; });
+}
+
+Task<Status> Views::collect_unused_parts(const std::map<std::string, Catalog::LocalTable>& tables) {
+  const TimePoint max_time = runtime_.get_time() - kMinListedPartAge;
+  std::set<std::string> names;
+  for (const auto& [uuid, view] : views_) {
+    if (has_part_before(view.covered_parts, max_time) && tables.contains(uuid)) {
+      names.insert(tables.at(uuid).name.table);
+    }
+  }
+  if (names.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto used_parts, co_await catalog_.list_used_parts(std::move(names)));
+  co_return co_await remove_covered_parts(
+      [&](const std::string& uuid, const std::string& name, TimePoint time) {
+        return time < max_time && used_parts.contains(uuid) && !used_parts.at(uuid).contains(name);
+      });
+}
+
+std::size_t Views::count_retained_views(TimePoint time) const {
+  return std::ranges::count_if(views_, [&](const auto& entry) {
+    const auto retirement = retirement_times_.find(entry.first);
+    return (retirement != retirement_times_.end() && retirement->second < time) ||
+           has_part_before(entry.second.covered_parts, time);
+  });
 }
 
 }  // namespace blobpool::clickhouse

@@ -13,8 +13,7 @@ namespace blobpool::clickhouse {
 
 /// The read-only directories of the tables that the agent attaches, by the tables' local UUIDs.
 ///
-/// Whatever ClickHouse has loaded from a view stays there, and so stays pinned, until every query
-/// that could have seen it has ended.
+/// Whatever ClickHouse has loaded from a view stays there, and so stays pinned, while a query holds it.
 class Views {
  public:
   Views(Runtime& runtime, filesystem::ViewHost& host, Catalog& catalog);
@@ -33,24 +32,36 @@ class Views {
   void retire_view(const std::string& uuid);
   /// Undoes retire_view().
   void retain_view(const std::string& uuid) { retirement_times_.erase(uuid); }
-  [[nodiscard]] bool has_retired_view(TimePoint horizon) const;
+  /// Whether a view that was retired after `time` awaits collect_views().
+  [[nodiscard]] bool has_retired_view(TimePoint time) const;
 
-  /// Both release what was retired before `horizon`, at which no running query had started.
-  /// `tables` is a listing that was begun after `horizon`.
+  /// Releases the retired views that no query holds. No running query had
+  /// started at `horizon`. `tables` is a listing that was begun at `listing_time`, after `horizon`.
   Task<Status> collect_views(TimePoint horizon,
-                             const std::map<std::string, Catalog::LocalTable>& tables);
-  Task<Status> collect_parts(TimePoint horizon);
+                             const std::map<std::string, Catalog::LocalTable>& tables,
+                             TimePoint listing_time);
+  /// Asks ClickHouse which covered parts its queries hold, and releases the others.
+  Task<Status> collect_unused_parts(const std::map<std::string, Catalog::LocalTable>& tables);
+  /// Releases the parts that were covered before `horizon`. It needs no statement.
+  Task<Status> collect_old_parts(TimePoint horizon);
+
+  /// The count of views that pin what they stopped showing before `time`.
+  [[nodiscard]] std::size_t count_retained_views(TimePoint time) const;
 
  private:
   struct View {
     TableKind kind;
     std::size_t shard;
     std::string path;
+    /// When ClickHouse deactivated each part that is still in the directory.
+    std::map<std::string, TimePoint> covered_parts;
+    bool is_being_dropped = false;
   };
-  struct CoveredPart {
-    TimePoint retirement_time;
-    std::string path;
-  };
+
+  Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);
+  Task<Status> remove_view(std::string uuid);
+  /// Removes the covered parts for which `predicate` holds, given a UUID, a name and a time.
+  Task<Status> remove_covered_parts(auto predicate);
 
   Task<Status> prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries);
   Task<Status> set_entries(const View& view,
@@ -61,7 +72,6 @@ class Views {
   Catalog& catalog_;
   std::map<std::string, View> views_;
   std::map<std::string, TimePoint> retirement_times_;
-  std::deque<CoveredPart> covered_parts_;
   /// A refresh lists every view of its shard, so none of them may change meanwhile.
   std::deque<Semaphore> shard_mutexes_;
   std::size_t next_shard_ = 0;
