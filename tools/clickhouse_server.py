@@ -22,6 +22,9 @@ from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 from xml.etree import ElementTree
 
+# The settings that a request can have as parameters.
+PARSER_LIMITS = ("max_query_size", "max_ast_elements")
+
 
 class StatementError(Exception):
     """ClickHouse's error message."""
@@ -77,18 +80,24 @@ class Engine:
         ]
         self._idle_connections = deque([self._open_connection()])
 
-    def run_statement(self, statement: bytes, output_format: bytes) -> bytes:
+    def run_statement(
+        self, statement: bytes, output_format: bytes, limits: dict[str, int]
+    ) -> bytes:
         try:
             connection = self._idle_connections.pop()
         except IndexError:
             connection = self._open_connection()
         try:
+            for name, value in limits.items():
+                self._run_on_connection(connection, f"SET {name} = {value}".encode(), b"TSV")
             return self._run_on_connection(connection, statement, output_format)
         except StatementError:
             # The library prepends a failed query's partial output to the connection's next result.
             self._run_on_connection(connection, b"SELECT 1", output_format)
             raise
         finally:
+            for name in limits:
+                self._run_on_connection(connection, f"SET {name} = DEFAULT".encode(), b"TSV")
             self._idle_connections.append(connection)
 
     def _run_on_connection(self, connection: int, statement: bytes, output_format: bytes) -> bytes:
@@ -132,8 +141,9 @@ class RequestHandler(BaseHTTPRequestHandler):
             self._send_reply(HTTPStatus.FORBIDDEN, b"Code: 516. Authentication failed.\n")
         else:
             output_format = parameters.get("default_format", "TabSeparated").encode()
+            limits = {name: int(parameters[name]) for name in PARSER_LIMITS if name in parameters}
             try:
-                output = self.server.engine.run_statement(statement, output_format)
+                output = self.server.engine.run_statement(statement, output_format, limits)
                 self._send_reply(HTTPStatus.OK, output)
             except StatementError as error:
                 self._send_reply(HTTPStatus.INTERNAL_SERVER_ERROR, f"{error}\n".encode())

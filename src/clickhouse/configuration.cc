@@ -23,6 +23,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
   <profiles><default>
     <!-- FUSE has no nonblocking read, so the default method sends each read to a thread pool. -->
     <local_filesystem_read_method>pread</local_filesystem_read_method>
+    <!-- A Distributed table otherwise acknowledges rows that are only on the local disk. -->
+    <distributed_foreground_insert>1</distributed_foreground_insert>
   </default></profiles>
 
   <!-- New databases and MergeTree tables are in the pool. -->

@@ -147,7 +147,9 @@ def test_status_names_the_query_that_delays_a_reload(servers):
         query_id = wait_for_query_id(reader, "sleepEachRow")
         try:
             writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
-            wait_until(lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause")
+            wait_until(
+                lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause"
+            )
             assert reader.run_query("SELECT count() FROM d.t") == [[10]]
         finally:
             reader.run_query(f"KILL QUERY WHERE query_id = '{query_id}'")

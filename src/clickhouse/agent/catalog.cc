@@ -99,7 +99,8 @@ Task<Result<TimePoint>> Catalog::fetch_query_horizon() {
   const TimePoint start_time = runtime_.get_time();
   CO_ASSIGN_OR_RETURN(
       const std::uint64_t max_age,
-      co_await fetch_number("SELECT toUInt64(ceil(max(elapsed))) FROM system.processes WHERE query_kind != 'Drop'"));
+      co_await fetch_number(
+          "SELECT toUInt64(ceil(max(elapsed))) FROM system.processes WHERE query_kind != 'Drop'"));
   co_return start_time - std::chrono::seconds(max_age);
 }
 

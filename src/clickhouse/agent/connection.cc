@@ -10,6 +10,9 @@ namespace blobpool::clickhouse {
 namespace {
 
 constexpr std::size_t kMaxReportedReplySize = 500;
+// A wide table's definition can exceed the parser's default limits, but a smaller one cannot.
+constexpr std::size_t kMaxOrdinaryStatementSize = 50'000;
+constexpr const char* kUnlimitedTarget = "/?max_query_size=67108864&max_ast_elements=0";
 
 class HttpConnection final : public Connection {
  public:
@@ -22,8 +25,9 @@ class HttpConnection final : public Connection {
 
   Task<Result<std::string>> run_statement(std::string statement) override {
     statement.insert(0, kOwnStatementPrefix);
+    const bool is_large = statement.size() > kMaxOrdinaryStatementSize;
     http::ClientRequest request{.method = "POST",
-                                .target = "/",
+                                .target = is_large ? kUnlimitedTarget : "/",
                                 .headers = headers_,
                                 .body = {.bytes = Bytes(std::move(statement))},
                                 .deadline = get_boot_time() + statement_timeout_};

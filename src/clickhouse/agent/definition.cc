@@ -56,6 +56,12 @@ std::string rewrite_materialized_view(const DefinitionSyntax& syntax, std::strin
   return fmt::format("TO {}\n{}AS SELECT 1", find_view_target(syntax, database), clauses);
 }
 
+std::string add_constraint(const DefinitionSyntax& syntax, std::string_view constraint) {
+  const std::size_t column_list_end = syntax.clauses.front().front().size() - 1;
+  return std::string(syntax.body)
+      .insert(column_list_end, absl::StrCat(", CONSTRAINT ", constraint));
+}
+
 }  // namespace
 
 Result<Definition> Definition::parse(std::string_view statement, std::string_view database) {
@@ -74,10 +80,16 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
     definition.keywords_ = "CREATE DICTIONARY";
   } else if (syntax.keywords == "ATTACH MATERIALIZED VIEW") {
     clauses = rewrite_materialized_view(syntax, database);
+  } else if (classification.kind == TableKind::view && !clauses.starts_with('(')) {
+    // A parameterized view has no column list, without which ATTACH accepts no definition.
+    definition.keywords_ = "CREATE VIEW";
   } else if (syntax.engine == "Null") {
     // Only the writer runs the table's materialized views, so a follower would discard the rows.
-    const std::size_t column_list_end = syntax.clauses.front().front().size() - 1;
-    clauses.insert(column_list_end, ", CONSTRAINT table_is_written_by_another_member CHECK 0");
+    clauses = add_constraint(syntax, "table_is_written_by_another_member CHECK 0");
+  } else if (syntax.engine == "Distributed") {
+    // A background insert's rows would wait in a local directory that the next reload abandons.
+    clauses = add_constraint(
+        syntax, "insert_must_not_be_queued CHECK getSetting('distributed_foreground_insert')");
   } else if (classification.kind == TableKind::merge_tree) {
     clauses = join_clauses(
         syntax, [](std::string_view first) { return first != "SETTINGS" && first != "COMMENT"; });

@@ -99,7 +99,8 @@ Task<Result<bool>> RenameBarrier::drain_queries(ViewUsage usage) {
       co_await runtime_.sleep_for(timeout / 100);
     } else if (!unbound_ids.empty()) {
       // A thread can have been preempted between its lookup of the table and its lock.
-      CO_RETURN_IF_ERROR(co_await schedule_query_threads(connection_, std::exchange(unbound_ids, {})));
+      CO_RETURN_IF_ERROR(
+          co_await schedule_query_threads(connection_, std::exchange(unbound_ids, {})));
     } else {
       co_return true;
     }

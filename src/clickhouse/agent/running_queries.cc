@@ -90,9 +90,8 @@ Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connect
 }
 
 Task<Result<ViewUsage>> fetch_view_usage(Connection& connection, std::string table) {
-  CO_ASSIGN_OR_RETURN(
-      const std::string output,
-      co_await connection.run_statement(fmt::format(kViewListing, kIterationPattern)));
+  CO_ASSIGN_OR_RETURN(const std::string output, co_await connection.run_statement(
+                                                    fmt::format(kViewListing, kIterationPattern)));
   std::vector<View> views;
   for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
     const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');

@@ -13,7 +13,8 @@ namespace blobpool::clickhouse {
 
 /// The read-only directories of the tables that the agent attaches, by the tables' local UUIDs.
 ///
-/// Whatever ClickHouse has loaded from a view stays there, and so stays pinned, while a query holds it.
+/// Whatever ClickHouse has loaded from a view stays there, and so stays pinned, while a query holds
+/// it.
 class Views {
  public:
   Views(Runtime& runtime, filesystem::ViewHost& host, Catalog& catalog);

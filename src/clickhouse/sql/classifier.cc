@@ -1,7 +1,11 @@
 #include "clickhouse/sql/classifier.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
+
 #include <fmt/format.h>
+#include <algorithm>
+#include <ranges>
 
 #include "clickhouse/sql/known_names.h"
 
@@ -60,6 +64,29 @@ Decision classify_database(const DefinitionSyntax& syntax) {
   return {};
 }
 
+/// Whether a key of `projection`, which is a bracketed query, is a column's position.
+bool has_positional_key(std::string_view projection) {
+  const auto tokens = split_tokens(strip_delimiters(projection));
+  if (!tokens) return false;
+  const Tokens keys = Tokens(std::ranges::find(*tokens, "BY"), tokens->end()) | std::views::drop(1);
+  return std::ranges::any_of(split_list(keys), [](Tokens key) {
+    return std::ranges::all_of(get_text(key), absl::ascii_isdigit);
+  });
+}
+
+// ALTER accepts such a projection with enable_positional_arguments_for_projections, but ClickHouse
+// loads a table without that setting.
+std::optional<std::string_view> find_positional_projection(const DefinitionSyntax& syntax) {
+  const auto tokens = split_tokens(strip_delimiters(syntax.clauses.front().front()));
+  if (!tokens) return std::nullopt;
+  for (const Tokens element : split_list(*tokens)) {
+    if (element.size() > 2 && element[0] == "PROJECTION" && has_positional_key(element[2])) {
+      return element[1];
+    }
+  }
+  return std::nullopt;
+}
+
 Decision classify_merge_tree(const DefinitionSyntax& syntax) {
   if (Decision disk = classify_disk(syntax).value_or(Decision());
       disk.placement != Placement::pool) {
@@ -70,6 +97,10 @@ Decision classify_merge_tree(const DefinitionSyntax& syntax) {
   }
   if (syntax.find_clause("ORDER").empty() && syntax.find_clause("PRIMARY").empty()) {
     return make_refusal("it has the deprecated MergeTree syntax; use PARTITION BY and ORDER BY");
+  }
+  if (const auto projection = find_positional_projection(syntax)) {
+    return make_refusal("ClickHouse could not load projection={} again; name its key's columns",
+                        *projection);
   }
   for (const DefinitionSyntax::Clause& clause : syntax.clauses) {
     if (!clause[0].starts_with('(') && !is_supported_clause(clause[0])) {

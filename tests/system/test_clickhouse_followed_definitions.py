@@ -1,0 +1,80 @@
+"""Definitions that a follower cannot attach as their writer has stored them."""
+
+from contextlib import closing
+
+import pytest
+
+from clickhouse_checks import run_statements, summarize_server, wait_for_rows, wait_for_summary
+from harness.clickhouse import ClickHouseError
+from harness.process import ReservedPort
+
+ENGINE = "ENGINE = MergeTree ORDER BY id"
+
+
+def test_parameterized_view_is_followed_through_changes_and_restarts(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    run_statements(
+        writer, "CREATE DATABASE d", f"CREATE TABLE d.t {ENGINE} AS SELECT 7::UInt64 AS id"
+    )
+    for operator, expected_value in [("+", 10), ("*", 21)]:
+        writer.run_query(
+            f"CREATE OR REPLACE VIEW d.v AS SELECT id {operator} {{operand:UInt8}} FROM d.t"
+        )
+        wait_for_rows(reader, "SELECT * FROM d.v(operand = 3)", [[expected_value]])
+    for restart in (reader.restart, reader.restart_with_member):
+        restart()
+        wait_for_rows(reader, "SELECT * FROM d.v(operand = 3)", [[21]])
+    writer.run_query("DROP VIEW d.v SYNC")
+    wait_for_rows(reader, "EXISTS d.v", [[0]])
+
+
+def test_definitions_that_needed_a_setting_are_followed(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    run_statements(
+        writer, "CREATE DATABASE d", f"CREATE TABLE d.t {ENGINE} AS SELECT 7::UInt64 AS id"
+    )
+    for setting, column_type in {
+        "allow_experimental_nullable_tuple_type": "Nullable(Tuple(UInt8))",
+        "allow_experimental_codecs": "Float64 CODEC(ALP)",
+        "allow_suspicious_low_cardinality_types": "LowCardinality(UInt8)",
+        "allow_suspicious_fixed_string_types": "FixedString(1000)",
+    }.items():
+        writer.run_query(
+            f"ALTER TABLE d.t (ADD COLUMN {setting} {column_type}) SETTINGS {setting} = 1"
+        )
+    # Together, these exceed the default max_query_size.
+    values = ", ".join(f"'value_{index}' = {index}" for index in range(5000))
+    for index in range(4):
+        writer.run_query(
+            f"ALTER TABLE d.t (ADD COLUMN enum_{index} Enum16({values}))"
+            " SETTINGS max_query_size = 1000000"
+        )
+    writer.run_query("INSERT INTO d.t (id) VALUES (8)")
+    wait_for_summary(reader, summarize_server(writer))
+
+
+def test_distributed_table_acknowledges_no_row_that_its_shard_lacks(fleet):
+    writer = fleet.create_server("writer")
+    follower = fleet.create_server("follower", follow=["writer"])
+    with closing(ReservedPort()) as closed_port:
+        shard = f"<replica><host>127.0.0.1</host><port>{closed_port.number}</port></replica>"
+        for server in (writer, follower):
+            server.write_configuration(
+                "cluster",
+                f"<clickhouse><remote_servers><down><shard>{shard}</shard></down>"
+                "</remote_servers></clickhouse>",
+            )
+            server.restart_with_member()
+        run_statements(
+            writer,
+            "CREATE DATABASE d",
+            "CREATE TABLE d.all (id UInt64) ENGINE = Distributed(down, d, t)",
+        )
+        wait_for_rows(follower, "EXISTS d.all", [[1]])
+        for server in (writer, follower):
+            with pytest.raises(ClickHouseError, match="Connection refused"):
+                server.run_query("INSERT INTO d.all VALUES (1)")
+        with pytest.raises(ClickHouseError, match="insert_must_not_be_queued"):
+            follower.run_query(
+                "INSERT INTO d.all SETTINGS distributed_foreground_insert = 0 VALUES (1)"
+            )
