@@ -113,6 +113,7 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
   }
   if (std::optional<HealthProblem> problem = find_table_problem())
     problems.push_back(*std::move(problem));
+  if (retention_problem_) problems.push_back(*retention_problem_);
   return problems;
 }
 
