@@ -11,9 +11,10 @@ from clickhouse_checks import run_statements, wait_for_rows
 from harness import wait_until
 from pool_checks import collect_dead_blobs, get_blob_bytes
 
-ROW_POLICY = """<clickhouse><users><default><databases>
-  <d><t><filter>tenant = 1</filter></t></d>
-</databases></default></users></clickhouse>"""
+ROW_POLICY = """<clickhouse><users><default>
+  <access_management>1</access_management>
+  <databases><d><t><filter>tenant = 1</filter></t></d></databases>
+</default></users></clickhouse>"""
 FETCH_COMMENT = "SELECT comment FROM system.tables WHERE database = 'd' AND name = 't'"
 COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
 SUMMARY = "count(), max(tenant), any(_database), any(_table)"
@@ -136,8 +137,10 @@ def test_query_that_is_planned_long_after_its_start_keeps_its_row_policy(servers
     wait_for_rows(reader, FETCH_COMMENT, [] if statement else [["new"]])
 
 
-def test_status_names_the_query_that_delays_a_reload(servers):
+def test_planning_query_delays_only_its_own_table_and_is_reported(servers):
     writer, reader = servers
+    writer.run_query("CREATE TABLE d.other AS d.t")
+    wait_for_rows(reader, "EXISTS d.other", [[1]])
     query = (
         "SELECT count() FROM d.t WHERE id < (SELECT sum(sleepEachRow(0.1)) FROM numbers(3000))"
         " SETTINGS max_block_size = 1"
@@ -151,6 +154,8 @@ def test_status_names_the_query_that_delays_a_reload(servers):
                 lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause"
             )
             assert reader.run_query("SELECT count() FROM d.t") == [[10]]
+            writer.run_query("ALTER TABLE d.other ADD COLUMN extra UInt8")
+            wait_for_rows(reader, "SELECT sum(extra) FROM d.other", [[0]])
         finally:
             reader.run_query(f"KILL QUERY WHERE query_id = '{query_id}'")
     wait_for_rows(reader, FETCH_COMMENT, [["new"]])

@@ -194,7 +194,7 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
 
 Task<Status> Catalog::run_rename(std::string statement, TableName name) {
   const Status status =
-      co_await rename_barrier_.run_statement(std::move(statement), std::move(name.table));
+      co_await rename_barrier_.run_statement(std::move(statement), std::move(name));
   if (!status && status.error().is_transient()) is_connected_ = false;
   co_return status;
 }

@@ -67,9 +67,9 @@ class Catalog {
   /// Both wait until no query can see the table `name` under `scratch_name`.
   Task<Status> exchange_tables(TableName name, TableName scratch_name);
   Task<Status> rename_table(TableName name, TableName scratch_name);
-  /// The query that they wait for.
-  [[nodiscard]] const std::optional<RunningQuery>& get_conflicting_query() const {
-    return rename_barrier_.get_conflict();
+  /// Returns the query that they wait for, or nullptr.
+  [[nodiscard]] const RunningQuery* find_conflicting_query(const TableName& name) const {
+    return rename_barrier_.find_conflict(name);
   }
   Task<Status> detach_table(TableName name, TableKind kind);
   /// Returns once no query holds the table.

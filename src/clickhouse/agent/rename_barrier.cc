@@ -1,6 +1,7 @@
 #include "clickhouse/agent/rename_barrier.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/log.h"
@@ -8,51 +9,63 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// A query that is planning for longer probably waits for the database's mutex itself.
-constexpr Duration kPlanningTimeout = 10ms;
+// A query that is planning in this many listings probably waits for the database's mutex itself.
+constexpr int kMaxPlanningListingCount = 2;
+// The probes can be later than the first comparison.
+constexpr int kMaxStackComparisonCount = 2;
 // For the queries that conflict until they end.
 constexpr Duration kExecutionTimeout = 1s;
 // Failed attempts block a database for at most a third of the time.
 constexpr int kPauseToHoldRatio = 2;
 constexpr Duration kListingInterval = 100ms;
+constexpr Duration kUsageInterval = 1s;
+constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
 
-Task<Status> RenameBarrier::run_statement(std::string statement, std::string table) {
+Task<Status> RenameBarrier::run_statement(std::string statement, TableName table) {
+  Request request{std::move(statement), std::move(table)};
   while (true) {
-    const auto lock = co_await mutex_.acquire(1);
-    const Result<bool> is_done = co_await try_statement(statement, table);
-    if (is_done && !*is_done) continue;
-    conflict_.reset();
+    auto lock = co_await mutex_.acquire(1);
+    const Result<bool> is_done = co_await try_request(request);
+    lock.reset();
+    if (is_done && !*is_done) {
+      co_await runtime_.sleep_for(kRetryDelay);
+      continue;
+    }
+    conflicts_.erase(request.table);
     CO_RETURN_IF_ERROR(is_done);
     co_return Status();
   }
 }
 
-Task<Result<bool>> RenameBarrier::try_statement(std::string statement, std::string table) {
+const RunningQuery* RenameBarrier::find_conflict(const TableName& table) const {
+  const auto conflict = conflicts_.find(table);
+  return conflict == conflicts_.end() ? nullptr : &conflict->second;
+}
+
+Task<Result<bool>> RenameBarrier::try_request(Request& request) {
   if (runtime_.get_time() >= listing_time_ + kListingInterval) {
     CO_RETURN_IF_ERROR(co_await update_queries());
   }
   // On an idle server, the conservative default costs less than a listing of the views.
-  ViewUsage usage;
-  if (!queries_.empty()) {
-    CO_ASSIGN_OR_RETURN(usage, co_await fetch_view_usage(connection_, std::move(table)));
+  if (!queries_.empty() && runtime_.get_time() >= request.usage_time + kUsageInterval) {
+    request.usage_time = runtime_.get_time();
+    CO_ASSIGN_OR_RETURN(request.usage,
+                        co_await TableUsage::fetch_usage(connection_, request.table.table));
   }
   const auto long_query = std::ranges::find_if(queries_, [&](const RunningQuery& query) {
-    return query.age > kExecutionTimeout && can_read_table_name(query, usage);
+    return query.age > kExecutionTimeout && request.usage.can_read_name(query);
   });
-  if (long_query == queries_.end()) {
-    co_return co_await run_held_statement(std::move(statement), usage);
-  }
-  conflict_ = *long_query;
-  co_await runtime_.sleep_for(kListingInterval);
+  if (long_query == queries_.end()) co_return co_await run_held_statement(request);
+  conflicts_[request.table] = *long_query;
   co_return false;
 }
 
-Task<Result<bool>> RenameBarrier::run_held_statement(std::string statement, ViewUsage usage) {
-  log_event(LogLevel::debug, "clickhouse_statement", "{}", statement);
+Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
+  log_event(LogLevel::debug, "clickhouse_statement", "{}", request.statement);
   const Future<Result<std::string>> output(runtime_);
-  runtime_.spawn([this, output, statement = std::move(statement)]() -> Task<> {
+  runtime_.spawn([this, output, statement = request.statement]() -> Task<> {
     Result<std::string> result = co_await connection_.run_statement(statement);
     // Ends hold_rename() if the statement has failed before its rename.
     std::ignore = co_await host_.finish_rename(false);
@@ -61,10 +74,11 @@ Task<Result<bool>> RenameBarrier::run_held_statement(std::string statement, View
   const Result<bool> is_held = co_await host_.hold_rename();
   const TimePoint hold_time = runtime_.get_time();
   Result<bool> is_drained = false;
-  if (is_held.value_or(false)) is_drained = co_await drain_queries(usage);
+  if (is_held.value_or(false)) is_drained = co_await drain_queries(request);
   const Result<bool> is_allowed = co_await host_.finish_rename(is_drained.value_or(false));
   const Duration hold_duration = std::min(runtime_.get_time() - hold_time, kExecutionTimeout);
   co_await output.wait();
+  co_await probe_ended_.wait_until([this] { return running_probe_count_ == 0; });
 
   for (const Result<bool>& result : {is_held, is_drained, is_allowed}) CO_RETURN_IF_ERROR(result);
   if (*is_held && !*is_allowed) {
@@ -76,35 +90,50 @@ Task<Result<bool>> RenameBarrier::run_held_statement(std::string statement, View
   co_return true;
 }
 
-Task<Result<bool>> RenameBarrier::drain_queries(ViewUsage usage) {
-  const TimePoint start_time = runtime_.get_time();
+// ClickHouse resolves a name in two lookups, which both take the database's mutex. A query that
+// waits in the first, by name, will get the new table. One that waits in the second, by UUID,
+// already holds the old one. Only their call stacks differ.
+Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
+  const TimePoint deadline = runtime_.get_time() + kExecutionTimeout;
   CO_RETURN_IF_ERROR(co_await update_queries());
   // A query that starts later cannot resolve the table.
-  std::set<std::string> earlier_ids;
-  std::vector<std::string> unbound_ids;
-  for (const RunningQuery& query : queries_) {
-    earlier_ids.insert(query.id);
-    if (query.phase == QueryPhase::unbound) unbound_ids.push_back(query.id);
-  }
+  const auto earlier_ids =
+      queries_ | std::views::transform(&RunningQuery::id) | std::ranges::to<std::set>();
+  std::set<std::string> first_lookup_ids;
+  int planning_listing_count = 0;
+  int stack_comparison_count = 0;
   while (true) {
     std::vector<RunningQuery> conflicts = queries_;
     std::erase_if(conflicts, [&](const RunningQuery& query) {
-      return !earlier_ids.contains(query.id) || !can_read_table_name(query, usage);
+      return !earlier_ids.contains(query.id) || !request.usage.can_read_name(query) ||
+             (query.phase == QueryPhase::resolving && first_lookup_ids.contains(query.id));
     });
-    if (!conflicts.empty()) {
-      conflict_ = std::ranges::min(conflicts, {}, &RunningQuery::phase);
-      const bool is_planning = conflict_->phase == QueryPhase::planning;
-      const Duration timeout = is_planning ? kPlanningTimeout : kExecutionTimeout;
-      if (runtime_.get_time() >= start_time + timeout) co_return false;
-      co_await runtime_.sleep_for(timeout / 100);
-    } else if (!unbound_ids.empty()) {
-      // A thread can have been preempted between its lookup of the table and its lock.
-      CO_RETURN_IF_ERROR(
-          co_await schedule_query_threads(connection_, std::exchange(unbound_ids, {})));
+    if (conflicts.empty()) co_return true;
+    const RunningQuery conflict = std::ranges::min(conflicts, {}, &RunningQuery::phase);
+    conflicts_[request.table] = conflict;
+    if (conflict.phase == QueryPhase::planning) {
+      if (++planning_listing_count == kMaxPlanningListingCount) co_return false;
+    } else if (conflict.phase == QueryPhase::resolving) {
+      if (stack_comparison_count == kMaxStackComparisonCount) co_return false;
+      if (stack_comparison_count++ == 0) start_probes(request.table, conflicts);
+      CO_ASSIGN_OR_RETURN(auto ids, co_await match_probe_stacks(connection_, conflicts));
+      first_lookup_ids.merge(ids);
     } else {
-      co_return true;
+      if (runtime_.get_time() >= deadline) co_return false;
+      co_await runtime_.sleep_for(kRetryDelay);
     }
     CO_RETURN_IF_ERROR(co_await update_queries());
+  }
+}
+
+void RenameBarrier::start_probes(const TableName& table, const std::vector<RunningQuery>& queries) {
+  for (const std::string& statement : make_probe_statements(table, queries)) {
+    ++running_probe_count_;
+    runtime_.spawn([this, statement]() -> Task<> {
+      std::ignore = co_await connection_.run_statement(statement);
+      --running_probe_count_;
+      probe_ended_.notify_all();
+    });
   }
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/concurrency.h"
-#include "clickhouse/agent/running_queries.h"
+#include "clickhouse/agent/table_usage.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
@@ -23,27 +23,37 @@ class RenameBarrier {
       : runtime_(runtime), connection_(connection), host_(host) {}
 
   /// Runs `statement`, which moves `table` into the scratch database.
-  Task<Status> run_statement(std::string statement, std::string table);
+  Task<Status> run_statement(std::string statement, TableName table);
 
-  /// The query for which the last attempt was postponed.
-  [[nodiscard]] const std::optional<RunningQuery>& get_conflict() const { return conflict_; }
+  /// Returns the query for which a statement on `table` was last postponed, or nullptr.
+  [[nodiscard]] const RunningQuery* find_conflict(const TableName& table) const;
 
  private:
-  /// Returns false if a query conflicts.
-  Task<Result<bool>> try_statement(std::string statement, std::string table);
-  Task<Result<bool>> run_held_statement(std::string statement, ViewUsage usage);
-  /// Requires that the rename is held. Returns false if a query still conflicts.
-  Task<Result<bool>> drain_queries(ViewUsage usage);
+  struct Request {
+    std::string statement;
+    TableName table;
+    TableUsage usage;
+    TimePoint usage_time = TimePoint::min();
+  };
+
+  /// All three return false if a query conflicts.
+  Task<Result<bool>> try_request(Request& request);
+  Task<Result<bool>> run_held_statement(const Request& request);
+  /// Requires that the rename is held.
+  Task<Result<bool>> drain_queries(const Request& request);
+  void start_probes(const TableName& table, const std::vector<RunningQuery>& queries);
   Task<Status> update_queries();
 
   Runtime& runtime_;
   Connection& connection_;
   filesystem::ViewHost& host_;
   Semaphore mutex_{runtime_, 1};
+  std::size_t running_probe_count_ = 0;
+  Condition probe_ended_{runtime_};
   /// The last listing.
   std::vector<RunningQuery> queries_;
   TimePoint listing_time_ = TimePoint::min();
-  std::optional<RunningQuery> conflict_;
+  std::map<TableName, RunningQuery> conflicts_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -10,49 +10,37 @@
 
 #include "base/errors.h"
 #include "base/units.h"
-#include "clickhouse/sql/sql.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
-constexpr std::string_view kIterationPattern = R"('(?i)\\brecursive\\b|\\bloop\\s*\\(')";
-
-// A query takes a read lock on each table that it resolves. Only its outermost SELECT counts
-// QueryPipelineBuildMicroseconds, at the end of the planning; but so does a nested statement, such
-// as the load of a dictionary.
+// Only a query's outermost SELECT counts QueryPipelineBuildMicroseconds, at the end of the
+// planning; but so does a nested statement, such as the load of a dictionary.
 constexpr std::string_view kQueryListing = R"(SELECT hex(query_id), toUInt64(elapsed * 1000),
-multiIf(ProfileEvents['RWLockAcquiredReadLocks'] = 0, 'unbound',
+multiIf(query_id = queryID(), 'listing',
   ProfileEvents['QueryPipelineBuildMicroseconds'] > 0 AND ProfileEvents['Query'] <= 1, 'executing',
   is_insert AND positionCaseInsensitive(query, 'select') = 0 AND
     ProfileEvents['ScalarSubqueriesCacheMiss'] = 0, 'executing',
-  'planning'),
-query_kind IN ('Insert', 'AsyncInsertFlush') AS is_insert, match(query, {})
+  ProfileEvents['RWLockAcquiredReadLocks'] = 0, 'resolving', 'planning'),
+query_kind IN ('Insert', 'AsyncInsertFlush') AS is_insert, hex(concat(query, toString(Settings)))
 FROM system.processes
-WHERE query_kind NOT IN ('Alter', 'Backup', 'Check', 'Delete', 'Drop', 'KillQuery', 'Optimize',
-  'Rename', 'Restore', 'System') AND NOT (user = currentUser() AND startsWith(query, {}))
+WHERE query_id = queryID() OR NOT ({} OR query_kind IN ('Alter', 'Backup', 'Check', 'Delete',
+  'Drop', 'Exists', 'KillQuery', 'Optimize', 'Rename', 'Restore', 'Show', 'System'))
 FORMAT TSV)";
 
-constexpr std::string_view kViewListing =
-    R"(SELECT hex(name), hex(as_select), engine, match(as_select, {}) FROM system.tables
-WHERE database IN (SELECT name FROM system.databases WHERE engine IN ('Atomic', 'Memory', 'Overlay')
-  AND lower(name) NOT IN ('system', 'information_schema'))
-  AND engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed', 'Merge')
+constexpr std::string_view kProbePrefix = "EXPLAIN QUERY TREE SELECT 1 FROM ";
+
+// In ClickHouse 26.7, the sixth frame tells a lookup by name from a lookup by UUID.
+constexpr std::string_view kStackComparison = R"(SELECT hex(arrayJoin(groupArray(query_id)))
+FROM system.stack_trace
+WHERE thread_id IN (SELECT arrayJoin(thread_ids) FROM system.processes WHERE {0} OR query_id IN ({1}))
+GROUP BY arraySlice(trace, 1, 8) AS frames
+HAVING length(frames) = 8 AND max(query_id IN (SELECT query_id FROM system.processes WHERE {0}))
 FORMAT TSV)";
 
-struct View {
-  std::string name;
-  /// Empty for an engine that forwards reads.
-  std::string query;
-  ViewUsage usage;
-};
-
-/// Can return true for a `name` that `query` does not use.
-bool can_refer_to(std::string_view query, std::string_view name) {
-  const auto is_escaped = [](unsigned char byte) {
-    return byte < ' ' || byte == '\\' || byte == '`' || byte == '\'';
-  };
-  return query.empty() || query.contains(name) || query.contains("merge(") ||
-         std::ranges::any_of(name, is_escaped);
+std::string format_own_statement_condition(std::string_view prefix) {
+  return fmt::format("(user = currentUser() AND startsWith(query, {}))",
+                     quote_string(fmt::format("{}{}", kOwnStatementPrefix, prefix)));
 }
 
 }  // namespace
@@ -61,71 +49,57 @@ std::string format_as(const RunningQuery& query) {
   return fmt::format("query_id={:?}, which has run for {}", query.id, format_duration(query.age));
 }
 
-bool can_read_table_name(const RunningQuery& query, const ViewUsage& usage) {
-  if (query.phase == QueryPhase::unbound) return false;
-  return query.phase == QueryPhase::planning || query.is_iterative || usage.has_iterative_view ||
-         (query.is_insert && usage.has_materialized_view);
-}
-
 Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connection) {
   CO_ASSIGN_OR_RETURN(const std::string output,
-                      co_await connection.run_statement(fmt::format(
-                          kQueryListing, kIterationPattern, quote_string(kOwnStatementPrefix))));
+                      co_await connection.run_statement(
+                          fmt::format(kQueryListing, format_own_statement_condition(""))));
   std::vector<RunningQuery> queries;
   for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
     const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    RunningQuery& query = queries.emplace_back();
+    RunningQuery query;
     std::int64_t milliseconds = 0;
     if (fields.size() != 5 || !absl::HexStringToBytes(fields[0], &query.id) ||
-        !absl::SimpleAtoi(fields[1], &milliseconds)) {
+        !absl::SimpleAtoi(fields[1], &milliseconds) ||
+        !absl::HexStringToBytes(fields[4], &query.text)) {
       co_return make_reply_error(line);
     }
+    // ClickHouse lists its queries in the order of their start.
+    if (fields[2] == "listing") break;
     query.age = std::chrono::milliseconds(milliseconds);
-    if (fields[2] == "unbound") query.phase = QueryPhase::unbound;
+    if (fields[2] == "resolving") query.phase = QueryPhase::resolving;
     if (fields[2] == "executing") query.phase = QueryPhase::executing;
     query.is_insert = fields[3] == "1";
-    query.is_iterative = fields[4] == "1";
+    queries.push_back(std::move(query));
   }
   co_return queries;
 }
 
-Task<Result<ViewUsage>> fetch_view_usage(Connection& connection, std::string table) {
-  CO_ASSIGN_OR_RETURN(const std::string output, co_await connection.run_statement(
-                                                    fmt::format(kViewListing, kIterationPattern)));
-  std::vector<View> views;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    View& view = views.emplace_back();
-    if (fields.size() != 4 || !absl::HexStringToBytes(fields[0], &view.name) ||
-        !absl::HexStringToBytes(fields[1], &view.query)) {
-      co_return make_reply_error(line);
-    }
-    view.usage = {fields[2] == "MaterializedView", fields[3] == "1"};
+std::vector<std::string> make_probe_statements(const TableName& table,
+                                               const std::vector<RunningQuery>& queries) {
+  std::vector<std::string> statements{fmt::format("{}{}", kProbePrefix, table)};
+  const auto uses_merge = [](const RunningQuery& query) { return query.text.contains("merge("); };
+  if (std::ranges::any_of(queries, uses_merge)) {
+    statements.push_back(fmt::format("{}merge({}, '^' || regexpQuoteMeta({}) || '$')", kProbePrefix,
+                                     quote_string(table.database), quote_string(table.table)));
   }
-
-  ViewUsage usage{false, false};
-  std::vector<std::string> names{std::move(table)};
-  while (!names.empty()) {
-    const std::string name = std::move(names.back());
-    names.pop_back();
-    std::erase_if(views, [&](const View& view) {
-      if (!can_refer_to(view.query, name)) return false;
-      usage.has_materialized_view |= view.usage.has_materialized_view;
-      usage.has_iterative_view |= view.usage.has_iterative_view;
-      names.push_back(view.name);
-      return true;
-    });
-  }
-  co_return usage;
+  return statements;
 }
 
-// ClickHouse sends each thread a signal, and waits for its handler.
-Task<Status> schedule_query_threads(Connection& connection, std::vector<std::string> query_ids) {
-  CO_RETURN_IF_ERROR(co_await connection.run_statement(
-      fmt::format("SELECT query_id FROM system.stack_trace WHERE thread_id IN (SELECT "
-                  "arrayJoin(thread_ids) FROM system.processes WHERE query_id IN ({})) FORMAT Null",
-                  fmt::join(query_ids | std::views::transform(quote_string), ", "))));
-  co_return Status();
+Task<Result<std::set<std::string>>> match_probe_stacks(Connection& connection,
+                                                       std::vector<RunningQuery> queries) {
+  const auto ids =
+      queries | std::views::transform(&RunningQuery::id) | std::views::transform(quote_string);
+  CO_ASSIGN_OR_RETURN(
+      const std::string output,
+      co_await connection.run_statement(fmt::format(
+          kStackComparison, format_own_statement_condition(kProbePrefix), fmt::join(ids, ", "))));
+  std::set<std::string> matching_ids;
+  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    std::string id;
+    if (!absl::HexStringToBytes(line, &id)) co_return make_reply_error(line);
+    matching_ids.insert(std::move(id));
+  }
+  co_return matching_ids;
 }
 
 }  // namespace blobpool::clickhouse

@@ -126,7 +126,7 @@ std::optional<HealthProblem> SchemaAgent::find_table_problem() const {
     }
     if (const Duration lag = replica.get_lag(); lag > kMaxHealthyLag) {
       std::string cause = error ? error->message : "a statement is pending";
-      if (const auto& query = catalog_.get_conflicting_query(); query && !error) {
+      if (const RunningQuery* query = catalog_.find_conflicting_query(name)) {
         cause = fmt::format("its reload waits for {}", *query);
       }
       return HealthProblem{

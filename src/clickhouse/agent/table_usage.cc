@@ -1,0 +1,109 @@
+#include "clickhouse/agent/table_usage.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+
+#include "base/errors.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr std::string_view kViewListing =
+    R"(SELECT hex(name), hex(as_select), engine = 'MaterializedView' FROM system.tables
+WHERE database IN (SELECT name FROM system.databases
+  WHERE engine IN ('Atomic', 'Memory', 'Ordinary', 'Replicated')
+  AND lower(name) NOT IN ('system', 'information_schema'))
+  AND engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed', 'Merge')
+UNION ALL SELECT hex(name), hex(create_query), 0 FROM system.functions WHERE create_query != ''
+FORMAT TSV)";
+
+// A policy for all tables of a database has an empty `table`.
+constexpr std::string_view kPolicyListing =
+    "SELECT hex(table), hex(select_filter), 0 FROM system.row_policies WHERE select_filter != '' "
+    "FORMAT TSV";
+
+/// Table functions that can compute a table's name, and a setting that truncates a query's text.
+constexpr auto kOpaqueWordPrefixes = std::to_array<std::string_view>(
+    {"cluster", "eval", "log_queries_cut_to_length", "loop", "merge", "remote"});
+/// The default of that setting.
+constexpr std::size_t kTruncatedTextSize = 100'000;
+
+/// Includes the words in literals and comments.
+std::set<std::string> split_words(std::string_view text) {
+  std::string separated = absl::AsciiStrToLower(text);
+  std::ranges::replace_if(
+      separated, [](unsigned char byte) { return !absl::ascii_isalnum(byte) && byte != '_'; }, ' ');
+  return absl::StrSplit(separated, ' ', absl::SkipEmpty());
+}
+
+bool can_refer_to(std::string_view text, std::span<const std::string> names) {
+  if (text.empty() || text.contains('\\') || text.size() >= kTruncatedTextSize) return true;
+  const std::set<std::string> words = split_words(text);
+  const auto has_prefix = [&](std::string_view prefix) {
+    const auto word = words.lower_bound(std::string(prefix));
+    return word != words.end() && word->starts_with(prefix);
+  };
+  return std::ranges::any_of(kOpaqueWordPrefixes, has_prefix) ||
+         std::ranges::any_of(names, [&](const std::string& name) {
+           return std::ranges::includes(words, split_words(name));
+         });
+}
+
+/// ClickHouse plans each iteration of a recursive CTE, and of loop().
+bool is_iterative(std::string_view text) {
+  const std::set<std::string> words = split_words(text);
+  return words.contains("recursive") || words.contains("loop");
+}
+
+}  // namespace
+
+TableUsage::TableUsage(std::string table, std::vector<NamedQuery> named_queries)
+    : names_{std::move(table)}, has_materialized_view_(false), has_iterative_view_(false) {
+  for (std::size_t searched_count = 0; searched_count < names_.size();) {
+    const auto new_names = std::span(names_).subspan(std::exchange(searched_count, names_.size())) |
+                           std::ranges::to<std::vector>();
+    std::erase_if(named_queries, [&](const NamedQuery& query) {
+      if (!can_refer_to(query.text, new_names)) return false;
+      has_materialized_view_ = has_materialized_view_ || query.is_materialized_view;
+      has_iterative_view_ = has_iterative_view_ || is_iterative(query.text);
+      names_.push_back(query.name);
+      return true;
+    });
+  }
+}
+
+Task<Result<TableUsage>> TableUsage::fetch_usage(Connection& connection, std::string table) {
+  CO_ASSIGN_OR_RETURN(std::string output,
+                      co_await connection.run_statement(std::string(kViewListing)));
+  // The agent's user may lack SHOW ROW POLICIES.
+  const Result<std::string> policies =
+      co_await connection.run_statement(std::string(kPolicyListing));
+  output += "\n" + policies.value_or("");
+  std::vector<NamedQuery> queries;
+  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+    NamedQuery& query = queries.emplace_back();
+    if (fields.size() != 3 || !absl::HexStringToBytes(fields[0], &query.name) ||
+        !absl::HexStringToBytes(fields[1], &query.text)) {
+      co_return make_reply_error(line);
+    }
+    query.is_materialized_view = fields[2] == "1";
+  }
+  TableUsage usage(std::move(table), std::move(queries));
+  if (!policies) usage.names_ = {""};
+  co_return usage;
+}
+
+bool TableUsage::can_read_name(const RunningQuery& query) const {
+  if (query.is_insert && has_materialized_view_) return true;
+  return (query.phase != QueryPhase::executing || has_iterative_view_ ||
+          is_iterative(query.text)) &&
+         can_refer_to(query.text, names_);
+}
+
+}  // namespace blobpool::clickhouse

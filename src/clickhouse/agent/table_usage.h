@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "clickhouse/agent/running_queries.h"
+
+namespace blobpool::clickhouse {
+
+/// A view, function or row policy, or a table that forwards reads.
+struct NamedQuery {
+  /// What a query must contain to use it.
+  std::string name;
+  /// Empty if it is unknown.
+  std::string text;
+  bool is_materialized_view = false;
+};
+
+/// The ways in which queries can reach one table. It errs towards more.
+class TableUsage {
+ public:
+  /// Every query can reach the table, at any time.
+  TableUsage() = default;
+  /// `table` is the name without its database.
+  TableUsage(std::string table, std::vector<NamedQuery> named_queries);
+
+  static Task<Result<TableUsage>> fetch_usage(Connection& connection, std::string table);
+
+  /// Whether `query` may hold the table, and read its name later.
+  [[nodiscard]] bool can_read_name(const RunningQuery& query) const;
+
+ private:
+  /// The table's name, and those that lead to it. Every query contains the empty name.
+  std::vector<std::string> names_{""};
+  /// An insert plans the query of each materialized view for each block.
+  bool has_materialized_view_ = true;
+  bool has_iterative_view_ = true;
+};
+
+}  // namespace blobpool::clickhouse
