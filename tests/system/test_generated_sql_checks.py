@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from generated_sql.availability import check_errors, check_outage_waits
-from generated_sql.consistency import check_answers
+from generated_sql.consistency import check_answers, check_insert_order
 from generated_sql.definitions import (
     FEATURES,
     FILE_ENGINES,
@@ -134,6 +134,15 @@ def test_statement_must_end_within_10_seconds_of_an_outage(start_time, end_time,
     requests = [Request(start_time, end_time, "first", "INSERT")]
     with expect_violation(expected_check):
         check_outage_waits(History(requests=requests, outages=[Interval(5, 20)]))
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_check"), [({1: ROWS, 2: ROWS}, None), ({2: ROWS}, "divergent_order")]
+)
+def test_servers_must_agree_on_the_order_of_concurrent_inserts(values, expected_check):
+    answers = [make_answer({1: ROWS}, 4), make_answer(values, 4)]
+    with expect_violation(expected_check):
+        check_insert_order(History(operations=OPERATION_SEQUENCE, answers=answers))
 
 
 def test_summary_detects_a_column_that_reads_as_zeros():

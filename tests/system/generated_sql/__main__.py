@@ -48,8 +48,8 @@ def parse_options() -> argparse.Namespace:
 def run_seed(seed: int, options: argparse.Namespace) -> Result:
     faults = options.fault or (LOCAL_DISK_FAULTS if options.local_disk else FAULTS)
     weights = {name: FAULTS[name].weight for name in faults}
-    # Without the pool, nothing refuses a Memory database, which forgets its tables in a kill.
-    patterns = filter(None, [options.exclude, options.local_disk and "^memory"])
+    # Without the pool, these databases of the embedded build do not survive a restart.
+    patterns = filter(None, [options.exclude, options.local_disk and "^(memory|default)"])
     script = generate_script(seed, Selection(weights, options.operation, "|".join(patterns)))
     run_script, history = run_on_local_disk if options.local_disk else run_on_pool, History()
     with tempfile.TemporaryDirectory(prefix="generated-sql-") as directory:

@@ -27,6 +27,9 @@ MAX_CLIENT_COUNT_IN_FAULT = 24
 def list_sources(group: TableGroup) -> list[tuple[str, str]]:
     """Returns each table of `group` with each expression that reads it."""
     sources = [(table, table) for table in group.list_tables()]
+    if group.definition.is_merge_tree:
+        condition = f"_database || '.' || _table = '{group.twin}'"
+        sources.append((group.twin, f"{group.twin} WHERE {condition}"))
     for kind in group.definition.views:
         arguments = "(min_id = 0)" if kind == "parameterized" else ""
         sources.append((group.main, group.definition.get_name(kind) + arguments))

@@ -111,6 +111,31 @@ class TableChecker:
         return has_changed
 
 
+def check_insert_order(history: History) -> None:
+    """All servers see concurrent inserts in one order, or the writer never had some answer."""
+    operations_by_key: dict[Key, list[Operation]] = defaultdict(list)
+    for operation in history.operations:
+        for key in operation.changes:
+            operations_by_key[key].append(operation)
+    keys_by_table = defaultdict(list)
+    for key, (first, *_) in operations_by_key.items():
+        if first.changes[key] and not first.intermediate_values:
+            keys_by_table[key.table].append(key)
+    # By (A, B), an answer that has A, and lacks B although nothing can have removed it.
+    witnesses: dict[tuple[Key, Key], Answer] = {}
+    for answer in history.answers:
+        for key in keys_by_table[answer.table]:
+            started_count = sum(
+                item.start_time <= answer.end_time for item in operations_by_key[key]
+            )
+            if started_count == 1 and key not in answer.state and answer.covers_key(key):
+                witnesses |= {(present_key, key): answer for present_key in answer.state}
+    for (first_key, second_key), answer in witnesses.items():
+        if other_answer := witnesses.get((second_key, first_key)):
+            message = f"{first_key} precedes {second_key} in\n{answer}\nbut follows it in"
+            raise ViolationError("divergent_order", f"{message}\n{other_answer}")
+
+
 def check_answers(history: History) -> None:
     tables = {answer.table for answer in history.answers}
     checkers = {table: TableChecker(table, history.operations) for table in tables}

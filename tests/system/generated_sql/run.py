@@ -2,13 +2,13 @@
 
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from generated_sql import final_checks
 from generated_sql.availability import check_errors, check_outage_waits
 from generated_sql.clients import Clients
-from generated_sql.consistency import check_answers
+from generated_sql.consistency import check_answers, check_insert_order
 from generated_sql.deployment import READER, WRITERS, AbortedError, Deployment
 from generated_sql.faults import FAULTS
 from generated_sql.faults.context import FaultContext
@@ -68,8 +68,7 @@ class ScriptRun:
         with self._record_violation():
             self._create_tables()
             self._run_workload()
-            with self._record_violation():
-                check_answers(deployment.history)
+            self._check_history(check_answers, check_insert_order)
             context.check_processes()
             final_checks.wait_until_current(deployment, self._groups)
             for group in context.groups:
@@ -84,12 +83,15 @@ class ScriptRun:
                     final_checks.check_reader_uploads(self._cluster)
                 context.run_command("fsck", *self._cluster.pool_arguments)
                 final_checks.check_reclamation(context)
-        for check_history in [check_errors, check_outage_waits]:
-            with self._record_violation():
-                check_history(deployment.history)
+        self._check_history(check_errors, check_outage_waits)
         deployment.history.record_event("the script has ended")
         deployment.errors.append(AbortedError())
         return list({str(violation): violation for violation in self._violations}.values())
+
+    def _check_history(self, *checks: Callable[[History], None]) -> None:
+        for check in checks:
+            with self._record_violation():
+                check(self._deployment.history)
 
     @contextlib.contextmanager
     def _record_violation(self) -> Iterator[None]:

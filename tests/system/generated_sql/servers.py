@@ -46,7 +46,11 @@ def configure_writer(server: ClickHouse, script: Script) -> None:
 def configure_row_policies(server: ClickHouse, script: Script) -> None:
     filters: dict[str, str] = defaultdict(str)
     for definition, *_ in script.workloads:
-        names = [*map(definition.get_name, ["main", "twin", "copy"]), definition.final_twin_name]
+        # ClickHouse does not apply the policy of a table to its Alias.
+        names = [
+            *map(definition.get_name, ["main", "twin", "copy", "alias"]),
+            definition.final_twin_name,
+        ]
         for name in names if definition.has_row_policy else []:
             database, table = name.split(".")
             filters[database] += f"<{table}><filter>{ROW_POLICY}</filter></{table}>"

@@ -97,8 +97,6 @@ class TableGroup:
         """Reads `table`, directly or through the view `source`. An absent table has no key."""
         if self.definition.engine == "Set":
             source = rows.format_set_source(table)
-        elif source == self.twin and self.definition.is_merge_tree:
-            source = f"{table} WHERE _database || '.' || _table = '{table}'"
         query = rows.format_summary_query(source or table, is_final=self.definition.is_replacing)
         result = self.deployment.send_statement(server, query, rows.ABSENT_TABLE_ERROR)
         return {} if result is None else rows.parse_summary(table, result)
