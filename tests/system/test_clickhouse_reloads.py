@@ -200,3 +200,35 @@ def test_long_query_pins_only_the_parts_that_it_reads(fleet, servers, tmp_path, 
             )
         assert sum(map(int, [first_line, *output])) % 2**64 == expected_sum
     wait_until(lambda: not find_problem(reader, "clickhouse_views_retained"), "no warning")
+
+
+def test_mutation_loads_each_part_at_most_twice(servers):
+    writer, reader = servers
+    part_count = 100
+    run_statements(
+        writer,
+        "CREATE TABLE d.many AS d.t",
+        f"INSERT INTO d.many SELECT number, number % {part_count}, 0 FROM numbers(10000)",
+    )
+    query = "SELECT count(), sum(value) FROM d.many"
+    wait_for_rows(reader, query, [[10000, 0]])
+    count_loads = "SELECT value FROM system.events WHERE event = 'LoadedDataParts'"
+    initial_load_count = reader.fetch_value(count_loads)
+    writer.run_query("ALTER TABLE d.many UPDATE value = 1 + sleepEachRow(0.002) WHERE 1")
+    wait_for_rows(reader, query, [[10000, 10000]])
+    assert reader.fetch_value(count_loads) - initial_load_count <= 2 * part_count
+
+
+def test_refresh_keeps_the_lightweight_deletes_of_earlier_parts(servers):
+    writer, reader = servers
+    run_statements(
+        writer,
+        "CREATE TABLE d.u AS d.t",
+        "INSERT INTO d.u SELECT * FROM d.t",
+        "DELETE FROM d.u WHERE id < 10",
+    )
+    wait_for_rows(reader, "SELECT sum(id < 10), count(value + 1) FROM d.u", [[0, 20]])
+    writer.run_query("INSERT INTO d.u VALUES (100, 9, 1)")
+    wait_for_rows(reader, "SELECT sum(value) FROM d.u", [[1]])
+    assert reader.fetch_value("SELECT count() FROM d.u") == 21
+    assert reader.fetch_value("SELECT min(id) FROM d.u") == 10

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
+#include <tuple>
 
 #include "base/errors.h"
 #include "clickhouse/disk/ref_names.h"
@@ -36,7 +37,7 @@ bool FollowedTable::update_ref(std::map<Key, TableRef>& refs, const Key& key,
 }
 
 void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
-  if (is_conflicted() || has_omitted_replacement_) require_reload();
+  if (is_conflicted()) require_reload();
   std::vector<PartName> added_parts;
   std::vector<PartName> dropped_parts;
   std::vector<Hash> renamed_inserts;
@@ -50,23 +51,32 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       const bool is_obsolete = change.is_dropped && *number <= omitted_mutation_;
       if (update_ref(mutations_, *number, change) && !is_obsolete) require_reload();
     } else if (const auto part = PartName::parse(info.name)) {
-      if (!update_ref(parts_, *part, change)) continue;
-      if (change.ref.is_replacement && !change.is_dropped) require_reload();
-      (change.is_dropped ? dropped_parts : added_parts).push_back(*part);
+      const bool is_absent = change.is_dropped || change.ref.is_replacement;
+      if (!update_ref(parts_, *part, {change.ref, is_absent})) continue;
+      (is_absent ? dropped_parts : added_parts).push_back(*part);
     }
   }
 
-  // Inserts are independent of each other. Other parts of one transaction may be of one statement.
-  const auto is_not_insert = [&](const PartName& part) {
-    return !std::ranges::contains(renamed_inserts, parts_.at(part).handle->get_info().content_hash);
-  };
-  if (is_conflicted() || std::ranges::count_if(added_parts, is_not_insert) > 1) require_reload();
-  // The other part either was the last, because its statement waited for this commit, or is the
-  // result of a background job, which is concurrent with the inserts.
-  std::ranges::sort(added_parts, {}, [&](const PartName& part) {
-    return std::pair(is_not_insert(part), part.max_block);
-  });
-  for (const PartName& part : added_parts) add_step(part);
+  // Inserts and mutated parts are independent of each other. Other parts of one transaction may be
+  // of one statement. Such a part either was the last, because its statement waited for this
+  // commit, or is the result of a merge, which is concurrent with the others.
+  enum class Origin : std::uint8_t { insert, mutation, other };
+  std::vector<std::tuple<Origin, std::uint64_t, PartName>> ordered_parts;
+  std::size_t other_part_count = 0;
+  for (const PartName& part : added_parts) {
+    if (std::ranges::contains(renamed_inserts, parts_.at(part).handle->get_info().content_hash)) {
+      ordered_parts.emplace_back(Origin::insert, part.max_block, part);
+    } else if (is_mutation_result(part)) {
+      ordered_parts.emplace_back(Origin::mutation, part.mutation, part);
+    } else {
+      ordered_parts.emplace_back(Origin::other, other_part_count++, part);
+    }
+  }
+  if (is_conflicted() || other_part_count > 1) require_reload();
+  std::ranges::sort(ordered_parts);
+  for (const auto& [origin, order, part] : ordered_parts) {
+    add_step(part, origin == Origin::mutation ? part.mutation : 0);
+  }
   for (const PartName& part : dropped_parts) {
     if (active_parts_.contains(part)) require_reload();
   }
@@ -92,7 +102,13 @@ std::optional<std::vector<std::shared_ptr<PartHandle>>> FollowedTable::activate_
   return covered_parts;
 }
 
-void FollowedTable::add_step(const PartName& part) {
+bool FollowedTable::is_mutation_result(const PartName& part) const {
+  const auto source =
+      active_parts_.lower_bound({part.partition, part.min_block, part.max_block, part.level});
+  return source != active_parts_.end() && source->first < part;
+}
+
+void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
   if (active_parts_.contains(part) || part.get_data_version() < omitted_mutation_ ||
       steps_.size() == kMaxStepCount) {
     require_reload();
@@ -100,12 +116,17 @@ void FollowedTable::add_step(const PartName& part) {
   if (needs_reload_) return;
   const auto covered_parts = activate_part(part);
   if (!covered_parts) return;
-  // A refresh loads the parts of one partition in the order of their blocks.
-  const bool extends_last_step = !steps_.empty() &&
-                                 steps_.back().last_part.partition == part.partition &&
-                                 steps_.back().last_part.max_block < part.min_block &&
-                                 steps_.back().step.added_parts.size() < kMaxPartsPerStep;
-  PendingStep& pending = extends_last_step ? steps_.back() : steps_.emplace_back();
+  // A refresh loads the parts of one partition in the order of their blocks. A mutation rewrites
+  // its parts in no particular order.
+  const auto can_extend = [&](const PendingStep& last) {
+    if (mutation != 0 || last.mutation != 0) return mutation == last.mutation;
+    return last.last_part.partition == part.partition &&
+           last.last_part.max_block < part.min_block &&
+           last.step.added_parts.size() < kMaxPartsPerStep;
+  };
+  PendingStep& pending =
+      !steps_.empty() && can_extend(steps_.back()) ? steps_.back() : steps_.emplace_back();
+  pending.mutation = mutation;
   pending.last_part = part;
   pending.step.added_parts.push_back(parts_.at(part).handle);
   pending.step.covered_parts.append_range(*covered_parts);
@@ -118,29 +139,6 @@ bool FollowedTable::is_conflicted() const {
          });
 }
 
-std::optional<std::uint64_t> FollowedTable::find_incomplete_replacement() const {
-  // REPLACE PARTITION, unlike ATTACH PARTITION FROM, reserves the block before its new parts. The
-  // covering part will end with that block.
-  const auto newest =
-      std::ranges::max_element(parts_, {}, [](const auto& entry) { return entry.first.max_block; });
-  if (newest == parts_.end() || !newest->second.is_replacement) return std::nullopt;
-  std::uint64_t reserved_block = newest->first.min_block - 1;
-  auto older = std::make_reverse_iterator(newest);
-  for (; older != parts_.rend() && older->second.is_replacement; ++older) {
-    if (older->first.min_block != reserved_block) break;
-    --reserved_block;
-  }
-  if (older == parts_.rend() || older->first.partition != newest->first.partition) {
-    return std::nullopt;
-  }
-  const auto has_reserved_block = [&](const PartName& part) {
-    return part.min_block <= reserved_block && reserved_block <= part.max_block;
-  };
-  const bool is_reserved = mutations_.lower_bound(reserved_block) == mutations_.end() &&
-                           std::ranges::none_of(std::views::keys(parts_), has_reserved_block);
-  return is_reserved ? std::optional(reserved_block) : std::nullopt;
-}
-
 std::optional<TableSnapshot> FollowedTable::take_snapshot() {
   require_reload();
   needs_reload_ = false;
@@ -150,11 +148,7 @@ std::optional<TableSnapshot> FollowedTable::take_snapshot() {
     return std::nullopt;
   }
   TableSnapshot snapshot{.definition = definition->second.handle};
-  const std::optional<std::uint64_t> reserved_block = find_incomplete_replacement();
-  has_omitted_replacement_ = reserved_block.has_value();
-  for (const PartName& part : std::views::keys(parts_)) {
-    if (!reserved_block || part.min_block < *reserved_block) activate_part(part);
-  }
+  for (const PartName& part : std::views::keys(parts_)) activate_part(part);
   std::uint64_t min_data_version = std::numeric_limits<std::uint64_t>::max();
   for (const auto& [part, handle] : active_parts_) {
     snapshot.entries.push_back(handle);

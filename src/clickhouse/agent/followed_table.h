@@ -18,7 +18,7 @@ struct TableRef {
   std::shared_ptr<PartHandle> handle;
   /// The table's UUID on its writer.
   std::string uuid;
-  /// A part from REPLACE PARTITION or ATTACH PARTITION FROM.
+  /// A part of a REPLACE PARTITION that is yet to drop the old parts. It counts as absent.
   bool is_replacement = false;
 };
 
@@ -70,6 +70,8 @@ class FollowedTable {
   struct PendingStep {
     RefreshStep step;
     PartName last_part;
+    /// The mutation that has produced all of its parts, or 0.
+    std::uint64_t mutation = 0;
     /// How many of its added parts an earlier step has reported.
     std::size_t reported_part_count = 0;
   };
@@ -78,10 +80,10 @@ class FollowedTable {
   bool update_ref(std::map<Key, TableRef>& refs, const Key& key, const RefChange& change);
   /// Returns the parts that `part` covers, or nullopt if it is covered itself.
   std::optional<std::vector<std::shared_ptr<PartHandle>>> activate_part(const PartName& part);
-  void add_step(const PartName& part);
-  /// If the new parts of a REPLACE PARTITION have arrived, but not the part that covers the old
-  /// ones, returns the block that precedes them.
-  [[nodiscard]] std::optional<std::uint64_t> find_incomplete_replacement() const;
+  /// Whether `part` differs from an active part only in its higher mutation.
+  [[nodiscard]] bool is_mutation_result(const PartName& part) const;
+  /// `mutation` is the one that has produced `part`, or 0.
+  void add_step(const PartName& part, std::uint64_t mutation);
 
   /// The definition and the flag of DETACH TABLE PERMANENTLY.
   std::map<std::string, TableRef> metadata_files_;
@@ -96,7 +98,6 @@ class FollowedTable {
   std::deque<PendingStep> steps_;
   /// The highest mutation that the last snapshot has left out.
   std::uint64_t omitted_mutation_ = 0;
-  bool has_omitted_replacement_ = false;
 };
 
 }  // namespace blobpool::clickhouse

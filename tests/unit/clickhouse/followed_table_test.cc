@@ -129,29 +129,29 @@ TEST_F(FollowedTableTest, SnapshotHasOnlyUnfinishedMutations) {
   EXPECT_TRUE(table_.needs_reload());
 }
 
-TEST_F(FollowedTableTest, PartsOfReplacePartitionAreHiddenUntilItsCoveringPart) {
-  apply_changes("*a_4_4_0 *a_5_5_0");
+TEST_F(FollowedTableTest, PartsOfOneMutationShareOneRefresh) {
+  apply_changes("+mutation_3.txt +mutation_4.txt");
+  take_update();
+  apply_changes("+b_2_2_0_3 +a_1_1_0_4 +a_1_1_0_3 -a_1_1_0 -b_2_2_0");
+  apply_changes("+b_2_2_0_4");
+  EXPECT_EQ(take_update(),
+            "[a_1_1_0_3 b_2_2_0_3 / a_1_1_0 b_2_2_0][a_1_1_0_4 b_2_2_0_4 / a_1_1_0_3 b_2_2_0_3]");
+  apply_changes("+a_1_1_1_4 +b_2_2_1_4");
+  EXPECT_TRUE(table_.needs_reload());
+}
+
+TEST_F(FollowedTableTest, PartsOfReplacePartitionAppearWithTheDropOfTheOldOnes) {
+  apply_changes("*a_4_4_0");
+  EXPECT_FALSE(table_.has_changes());
+  table_.require_reload();
   EXPECT_EQ(take_update(), "reload: a_1_1_0 b_2_2_0");
-  apply_changes("+a_1_3_1");
-  EXPECT_EQ(take_update(), "reload: a_1_3_1 a_4_4_0 a_5_5_0 b_2_2_0");
-  apply_changes("*a_7_7_0");
-  EXPECT_EQ(take_update(), "reload: a_1_3_1 a_4_4_0 a_5_5_0 b_2_2_0");
+  apply_changes("+a_4_4_0 -a_1_1_0");
+  EXPECT_EQ(take_update(), "reload: a_4_4_0 b_2_2_0");
 }
 
 TEST_F(FollowedTableTest, ReplacementIsShownOnceTheWriterExpectsNoCoveringPart) {
-  apply_changes("*a_4_4_0");
-  take_update();
-  apply_changes("+a_4_4_0");
-  EXPECT_EQ(take_update(), "reload: a_1_1_0 a_4_4_0 b_2_2_0");
-}
-
-TEST_F(FollowedTableTest, ReplacementThatRemovesNothingIsShownAtOnce) {
-  apply_changes("*a_3_3_0");
-  EXPECT_THAT(take_update(), ::testing::HasSubstr("a_3_3_0"));
-  apply_changes("*c_5_5_0");
-  EXPECT_THAT(take_update(), ::testing::HasSubstr("c_5_5_0"));
-  apply_changes("+mutation_6.txt *a_7_7_0");
-  EXPECT_THAT(take_update(), ::testing::HasSubstr("a_7_7_0"));
+  for (const char* changes : {"*a_4_4_0", "+a_4_4_0"}) apply_changes(changes);
+  EXPECT_EQ(take_update(), "[a_4_4_0 / ]");
 }
 
 TEST_F(FollowedTableTest, DetachedOrConflictedTableIsRemoved) {
