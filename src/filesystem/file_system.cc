@@ -49,9 +49,11 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
       contents_{{runtime, options.disk, options.spool_directory,
                  get_memory_share(options, kSpoolMemoryShare)},
                 {runtime, get_memory_share(options, kReadMemoryShare)}},
+      outages_(runtime, member, contents_.spool),
       uploads_{runtime,
                member,
                contents_,
+               outages_,
                Semaphore(runtime, options.memory_limit / kMemoryPerIdleStream),
                Semaphore(runtime, kMaxStagingCount),
                Semaphore(runtime, get_memory_share(options, kSpoolMemoryShare))},
@@ -151,12 +153,12 @@ FileSystemStatistics FileSystem::get_statistics() const {
           .committed_transaction_count = log_.get_committed_count(),
           .pending_transaction_count = log_.get_pending_count(),
           .commit_lag = log_.get_lag(),
-          .refused_call_count = editor_.get_refused_call_count()};
+          .refused_call_count = outages_.get_refused_call_count()};
 }
 
-Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry) {
+Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
-                      co_await editor_.load_directory(entry.directory));
+                      co_await editor_.load_directory(entry.directory, thread));
   Node* node = directory->find_child(entry.name);
   if (node == nullptr) co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
   co_return describe_node(*node);
@@ -168,8 +170,9 @@ bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {
          node->name == entry.name;
 }
 
-Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode inode) {
-  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(inode));
+Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode inode,
+                                                                         ThreadId thread) {
+  CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(inode, thread));
   std::vector<DirectoryEntry> entries{
       {".", describe_node(*directory)},
       {"..", describe_node(directory->parent != nullptr ? *directory->parent : *directory)}};
@@ -191,6 +194,15 @@ Task<FileStatus> FileSystem::check_write_access(Inode inode) {
 
 Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (outages_.has_failed_read(thread) && mode == OpenMode::read && node->content) {
+    CO_RETURN_IF_ERROR(
+        co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));
+  }
+  // An engine may ignore a failed write, so its append must not need the store.
+  if (mode == OpenMode::write && node->content && state_.policies.is_engine_node(*node)) {
+    const std::uint64_t size = node->content->get_size();
+    CO_RETURN_IF_ERROR(co_await files_.verify_stored_bytes(*node, size, size, thread));
+  }
   if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
   // The kernel may have resolved the path from its cache, and now looks it up again.
   if (!node->is_linked()) co_return make_errno(ESTALE);
@@ -208,9 +220,10 @@ std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
   return contents_.cache.take_small_file(*file);
 }
 
-Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range) {
+Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
-  co_return co_await read_node(uploads_, node, range);
+  co_return co_await read_node(uploads_, node, range,
+                               editor_.make_caller(node, StallKind::read, thread));
 }
 
 Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,

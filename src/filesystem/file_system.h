@@ -36,18 +36,18 @@ class FileSystem {
   FileSystem(Runtime& runtime, Member& member, std::string_view member_name,
              const std::shared_ptr<PartFeed>& feed, const FileSystemOptions& options);
 
-  Task<FileResult<NodeStatus>> find_entry(EntryName entry);
+  Task<FileResult<NodeStatus>> find_entry(EntryName entry, ThreadId thread = 0);
   [[nodiscard]] bool has_entry(const EntryName& entry, Inode inode) const;
   /// Includes "." and "..".
-  Task<FileResult<std::vector<DirectoryEntry>>> list_directory(Inode inode);
+  Task<FileResult<std::vector<DirectoryEntry>>> list_directory(Inode inode, ThreadId thread = 0);
   /// `target` is that of a symlink. A new file is open for writing.
   Task<FileResult<NodeStatus>> create_entry(EntryName entry, NodeType type, std::uint16_t mode,
                                             ThreadId thread, std::string target = {}) {
     return directories_.create_entry(std::move(entry), type, mode, thread, std::move(target));
   }
   /// The link is a copy that shares the bytes.
-  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry) {
-    return directories_.link_entry(source, std::move(entry));
+  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry, ThreadId thread = 0) {
+    return directories_.link_entry(source, std::move(entry), thread);
   }
   Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread = 0) {
     return directories_.remove_entry(std::move(entry), is_directory, thread);
@@ -56,21 +56,24 @@ class FileSystem {
                                 ThreadId thread);
 
   FileResult<NodeStatus> get_node_status(Inode inode);
-  Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change) {
-    return files_.set_attributes(inode, change);
+  Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change,
+                                              ThreadId thread = 0) {
+    return files_.set_attributes(inode, change, thread);
   }
   /// Fails with EROFS unless the node, or a directory's entries, can be changed.
   Task<FileStatus> check_write_access(Inode inode);
   /// An open node stays readable after its removal.
   Task<FileResult<NodeStatus>> open_node(Inode inode, OpenMode mode, ThreadId thread = 0);
   void close_node(Inode inode, OpenMode mode) { files_.close_node(inode, mode); }
-  Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range);
+  Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range, ThreadId thread = 0);
   /// Returns all of a small committed file that is open once, if that needs no wait.
   std::optional<ByteChain> take_prefetched_file(Inode inode);
-  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes) {
-    return files_.write_file(inode, offset, std::move(bytes));
+  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0) {
+    return files_.write_file(inode, offset, std::move(bytes), thread);
   }
-  Task<FileStatus> sync_node(Inode inode) { return files_.sync_node(inode); }
+  Task<FileStatus> sync_node(Inode inode, ThreadId thread = 0) {
+    return files_.sync_node(inode, thread);
+  }
 
   Status set_view_entries(const std::vector<ViewEntry>& entries);
   RenameGate& get_rename_gate() { return state_.rename_gate; }
@@ -88,12 +91,14 @@ class FileSystem {
   /// The error for which the file system has stopped. All changes then fail with EIO.
   [[nodiscard]] const Status& get_status() const { return log_.get_status(); }
   [[nodiscard]] FileSystemStatistics get_statistics() const;
+  OutageMonitor& get_outage_monitor() { return outages_; }
 
  private:
   Task<> follow_feed();
 
   Runtime& runtime_;
   ContentStore contents_;
+  OutageMonitor outages_;
   UploadContext uploads_;
   TreeState state_;
   Tree& tree_ = state_.tree;

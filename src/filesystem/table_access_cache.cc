@@ -9,11 +9,16 @@ std::optional<bool> TableAccessCache::find_writability(const std::string& table)
   return entry == is_writable_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-Task<bool> TableAccessCache::fetch_writability(std::string table) {
+Task<bool> TableAccessCache::fetch_writability(std::string table, bool has_own_ref) {
   while (!is_writable_.contains(table)) {
     const std::uint64_t invalidation_count = invalidation_count_;
     const Result<TableAccess> access = co_await retry_operation(
-        runtime_, {"mount_waits_for_member"}, [&] { return member_.get_table_access(table); });
+        runtime_, {"mount_waits_for_member"}, [&]() -> Task<Result<TableAccess>> {
+          Result<TableAccess> result = co_await member_.get_table_access(table);
+          if (has_own_ref && has_error(result, ErrorCode::not_mounted))
+            co_return TableAccess{.is_writable = true};
+          co_return result;
+        });
     if (invalidation_count == invalidation_count_)
       is_writable_[table] = access && access->is_writable;
   }

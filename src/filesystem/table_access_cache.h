@@ -16,8 +16,9 @@ class TableAccessCache {
   TableAccessCache(Runtime& runtime, Member& member) : runtime_(runtime), member_(member) {}
 
   [[nodiscard]] std::optional<bool> find_writability(const std::string& table) const;
-  /// Waits through outages.
-  Task<bool> fetch_writability(std::string table);
+  /// Waits through outages. But while the lease has lapsed, a table in which this member
+  /// `has_own_ref` counts as writable, as it would if it had been cached.
+  Task<bool> fetch_writability(std::string table, bool has_own_ref);
 
   void invalidate_table(const std::string& table);
   void invalidate_tables();

@@ -17,8 +17,8 @@ using CommitGroupId = std::uint64_t;
 inline constexpr CommitGroupId kNoCommitGroup = 0;
 
 /// The calling thread.
-using ThreadId = std::int64_t;
-using ProcessId = std::int64_t;
+using ThreadId = std::int32_t;
+using ProcessId = std::int32_t;
 /// Of a thread that has exited, or is being killed.
 inline constexpr ProcessId kExitedProcess = -1;
 /// Returns 0 if the process is unknown.

@@ -19,11 +19,6 @@ namespace {
 // Each copies about 2 GB/s to the page cache or the spool.
 constexpr std::size_t kWorkerCount = 6;
 
-filesystem::ProcessId find_process(filesystem::ThreadId thread) {
-  const ThreadStatus status = read_thread_status(static_cast<pid_t>(thread));
-  return status.has_fatal_signal || status.has_exited ? filesystem::kExitedProcess : status.process;
-}
-
 class ThreadedMount final : public Mount, public HandoverListener {
  public:
   ThreadedMount(Member& member, MountOptions options)
@@ -64,7 +59,8 @@ class ThreadedMount final : public Mount, public HandoverListener {
       const Status status =
           file_system_->get_status().and_then([&] { return session_->get_status(); });
       co_return MountStatus{status.has_value(), status, file_system_->get_statistics(),
-                            session_->get_call_statistics()};
+                            session_->get_call_statistics(),
+                            file_system_->get_outage_monitor().list_problems()};
     };
     co_return co_await run_on(runtime_.get_executor(), describe());
   }
@@ -102,6 +98,32 @@ class ThreadedMount final : public Mount, public HandoverListener {
     });
   }
 
+  Task<Result<std::vector<filesystem::StalledCall>>> poll_stalled_calls(Duration timeout) override {
+    using CallList = std::vector<filesystem::StalledCall>;
+    const auto poll = [&]() -> Task<Result<CallList>> {
+      if (!co_await mounted_.wait(runtime_.get_time() + timeout)) co_return CallList();
+      CO_RETURN_IF_ERROR(mounted_.get_value());
+      co_return co_await file_system_->get_outage_monitor().poll_stalled_calls(timeout);
+    };
+    co_return co_await runtime_.call(poll());
+  }
+
+  Task<Status> release_calls(std::vector<filesystem::CallRelease> releases,
+                             std::set<std::string> refused_paths) override {
+    co_return co_await call_when_mounted([&]() -> Task<Status> {
+      file_system_->get_outage_monitor().refused_paths = std::move(refused_paths);
+      file_system_->get_outage_monitor().release_calls(releases);
+      co_return Status();
+    });
+  }
+
+  [[nodiscard]] pid_t find_process(pid_t thread) const override {
+    return fuse::find_process(thread);
+  }
+  [[nodiscard]] pid_t find_namespace_thread(pid_t thread) const override {
+    return read_thread_status(thread).namespace_thread;
+  }
+
   Task<Status> drain_tables(std::vector<std::string> tables) override {
     co_return co_await call_when_mounted([&] { return file_system_->drain_tables(tables); });
   }
@@ -121,10 +143,11 @@ class ThreadedMount final : public Mount, public HandoverListener {
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
-    CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
-        runtime_, member_,
-        {options_.spool_directory, options_.memory_limit, disk_, find_process, options_.policies},
-        file_system_));
+    CO_RETURN_IF_ERROR(
+        co_await filesystem::FileSystem::open(runtime_, member_,
+                                              {options_.spool_directory, options_.memory_limit,
+                                               disk_, find_running_process, options_.policies},
+                                              file_system_));
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
     session_ = std::make_unique<Session>(runtime_, *file_system_, options_);
     CO_RETURN_IF_ERROR(session_->mount_directory());

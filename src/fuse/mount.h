@@ -9,6 +9,7 @@
 
 #include "blobpool/member.h"
 #include "filesystem/policy/policy_registration.h"
+#include "filesystem/stall_host.h"
 #include "filesystem/statistics.h"
 #include "filesystem/view_host.h"
 
@@ -46,7 +47,7 @@ struct MountStatus {
 };
 
 /// Serves a member's tables through FUSE, on threads of its own. Thread-safe.
-class Mount : public filesystem::ViewHost {
+class Mount : public filesystem::ViewHost, public filesystem::StallHost {
  public:
   /// Returns at once, and mounts the directory when the member is live. Release the member before
   /// destroying the mount, and destroy it afterwards.

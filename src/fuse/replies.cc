@@ -22,14 +22,22 @@ bool is_allowed(fuse_req_t request, std::string_view call_name) {
          user == ::geteuid();
 }
 
-Task<> run_call(fuse_req_t request, PendingCalls::CallId id, CallStatistics& statistics,
+// Libraries take EAGAIN from these calls for an idle nonblocking descriptor. Python's read() then
+// returns the bytes so far, as if the file ended there.
+int get_reply_errno(std::string_view call_name, int error_number) {
+  return error_number == EAGAIN && (call_name == "read" || call_name == "write") ? ETIMEDOUT
+                                                                                 : error_number;
+}
+
+Task<> run_call(fuse_req_t request, PendingCalls::CallId id, std::string_view call_name,
                 Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
+  CallStatistics& statistics = context.calls[call_name];
   const Runtime& runtime = context.runtime;
   const TimePoint start_time = runtime.get_time();
   filesystem::FileStatus status = filesystem::make_errno(ENOTCONN);
   const absl::Cleanup finish_call = [&] {
-    if (!status) fuse_reply_err(request, status.error());
+    if (!status) fuse_reply_err(request, get_reply_errno(call_name, status.error()));
     context.pending_calls.remove_call(id);
     ++statistics.count;
     statistics.total_duration += runtime.get_time() - start_time;
@@ -105,7 +113,7 @@ void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem:
   const MutableBuffer& buffer = context.receive_buffer;
   const auto id =
       context.pending_calls.add_call({buffer.data(), buffer.size()}, context.runtime.get_time());
-  context.runtime.spawn(run_call(request, id, context.calls[call_name], std::move(task)));
+  context.runtime.spawn(run_call(request, id, call_name, std::move(task)));
 }
 
 }  // namespace blobpool::fuse

@@ -37,7 +37,7 @@ void configure_connection(void* /*context*/, fuse_conn_info* connection) {
 /// What the kernel keeps for an open file, and returns when it is closed.
 struct FileHandle {
   OpenMode mode = OpenMode::read;
-  /// The result of ReaderWatchdog::add_reader(), or 0.
+  /// The result of ReaderGuard::add_reader(), or 0.
   pid_t reader = 0;
 };
 
@@ -50,7 +50,7 @@ FileHandle decode_handle(std::uint64_t value) {
 }
 
 void close_handle(RequestContext& context, fuse_ino_t inode, FileHandle handle) {
-  context.watchdog.remove_reader(handle.reader);
+  context.reader_guard.remove_reader(handle.reader);
   context.file_system.close_node(inode, handle.mode);
 }
 
@@ -77,21 +77,29 @@ void fill_page_cache(RequestContext& context, fuse_ino_t inode) {
   fuse_lowlevel_notify_store(context.session, inode, 0, &buffers, FUSE_BUF_NO_SPLICE);
 }
 
+/// An engine that cannot be protected is refused at its start, and not at its first large part.
+filesystem::FileResult<pid_t> protect_reader(fuse_req_t request, const NodeStatus& status) {
+  RequestContext& context = get_context(request);
+  const int device = fuse_session_fd(context.session);
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  if (status.retries_failed_reads) return context.reader_guard.add_reader(device, thread);
+  if (status.is_engine_file) RETURN_IF_ERROR(context.reader_guard.check_reader(device, thread));
+  return 0;
+}
+
 Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
   FileSystem& file_system = get_file_system(request);
   const bool is_truncated = (file.flags & O_TRUNC) != 0;
   const OpenMode mode = is_truncated ? OpenMode::write : get_open_mode(file);
   auto status = co_await file_system.open_node(inode, mode, get_thread(request));
   if (status && is_truncated) {
-    status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true});
+    status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true},
+                                                 get_thread(request));
     if (!status) file_system.close_node(inode, mode);
   }
   CO_RETURN_IF_ERROR(status);
   RequestContext& context = get_context(request);
-  const filesystem::FileResult<pid_t> reader =
-      status->retries_failed_reads ? context.watchdog.add_reader(fuse_session_fd(context.session),
-                                                                 fuse_req_ctx(request)->pid)
-                                   : 0;
+  const filesystem::FileResult<pid_t> reader = protect_reader(request, *status);
   if (!reader) file_system.close_node(inode, mode);
   CO_RETURN_IF_ERROR(reader);
   if (mode == OpenMode::read) fill_page_cache(context, inode);
@@ -126,13 +134,15 @@ void set_attributes(fuse_req_t request, fuse_ino_t inode, struct stat* attribute
     change.modified_at = filesystem::FileTime(std::clamp(seconds, -kLimit, kLimit) +
                                               Duration(attributes->st_mtim.tv_nsec));
   }
-  start_call(request, "setattr", get_file_system(request).set_attributes(inode, change),
+  start_call(request, "setattr",
+             get_file_system(request).set_attributes(inode, change, get_thread(request)),
              reply_attributes);
 }
 
 Task<FileStatus> read_file(fuse_req_t request, fuse_ino_t inode, ByteRange range) {
   RequestContext& context = get_context(request);
-  CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await context.file_system.read_file(inode, range));
+  CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                      co_await context.file_system.read_file(inode, range, get_thread(request)));
   if (bytes.size() <= kMaxInlineReplySize) {
     reply_bytes(request, bytes);
   } else {
@@ -156,7 +166,8 @@ Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint6
                                 ByteRange range) {
   RequestContext& context = get_context(request);
   if (range.offset == 0 || !context.listings.contains(handle)) {
-    CO_ASSIGN_OR_RETURN(auto listing, co_await context.file_system.list_directory(inode));
+    CO_ASSIGN_OR_RETURN(auto listing,
+                        co_await context.file_system.list_directory(inode, get_thread(request)));
     context.listings[handle] = std::move(listing);
   }
   const std::vector<filesystem::DirectoryEntry>& entries = context.listings.at(handle);
@@ -216,7 +227,8 @@ auto create_entry(fuse_req_t request, filesystem::EntryName entry, NodeType type
 
 void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   handlers.lookup = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
-    start_call(request, "lookup", get_file_system(request).find_entry({directory, name}),
+    start_call(request, "lookup",
+               get_file_system(request).find_entry({directory, name}, get_thread(request)),
                reply_entry);
   };
   handlers.mkdir = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode) {
@@ -237,7 +249,8 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
                });
   };
   handlers.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
-    start_call(request, "link", get_file_system(request).link_entry(inode, {directory, name}),
+    start_call(request, "link",
+               get_file_system(request).link_entry(inode, {directory, name}, get_thread(request)),
                reply_entry);
   };
   handlers.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
@@ -277,7 +290,8 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
                      reply_success);
   };
   handlers.readlink = [](fuse_req_t request, fuse_ino_t inode) {
-    start_call(request, "readlink", get_file_system(request).read_file(inode, {0, PATH_MAX - 1}),
+    start_call(request, "readlink",
+               get_file_system(request).read_file(inode, {0, PATH_MAX - 1}, get_thread(request)),
                reply_bytes);
   };
   handlers.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
@@ -294,13 +308,14 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
   handlers.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, std::size_t size,
                       off_t offset, fuse_file_info* /*file*/) {
     start_call(request, "write",
-               get_file_system(request).write_file(inode, offset,
-                                                   take_request_bytes(request, {data, size})),
+               get_file_system(request).write_file(
+                   inode, offset, take_request_bytes(request, {data, size}), get_thread(request)),
                [size](fuse_req_t pending) { fuse_reply_write(pending, size); });
   };
   handlers.fsync = handlers.fsyncdir = [](fuse_req_t request, fuse_ino_t inode,
                                           int /*is_data_only*/, fuse_file_info* /*file*/) {
-    start_call(request, "fsync", get_file_system(request).sync_node(inode), reply_success);
+    start_call(request, "fsync", get_file_system(request).sync_node(inode, get_thread(request)),
+               reply_success);
   };
 }
 

@@ -6,7 +6,7 @@
 #include "fuse/libfuse.h"
 #include "fuse/mount.h"
 #include "fuse/pending_calls.h"
-#include "fuse/reader_watchdog.h"
+#include "fuse/reader_guard.h"
 #include "fuse/reply_writer.h"
 
 namespace blobpool::fuse {
@@ -30,7 +30,7 @@ struct RequestContext {
   bool is_receive_buffer_shared = true;
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
-  ReaderWatchdog watchdog;
+  ReaderGuard reader_guard;
   /// Set while the directory is mounted.
   std::unique_ptr<ReplyWriter> reply_writer;
   /// The listing of each open directory, by its handle.

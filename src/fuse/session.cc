@@ -1,5 +1,7 @@
 #include "fuse/session.h"
 
+#include <unistd.h>
+
 #include <array>
 
 #include "fuse/mount_point.h"
@@ -38,7 +40,7 @@ Status Session::mount_directory() {
   std::string mount_options = "-ofsname=blobpool,subtype=blobpool,noatime";
   if (const std::string& name = context_.options.other_user; !name.empty()) {
     ASSIGN_OR_RETURN(context_.other_user, find_user_id(name));
-    mount_options += ",allow_other";
+    if (context_.other_user != ::geteuid()) mount_options += ",allow_other";
   }
   std::array words{program.data(), mount_options.data()};
   fuse_args arguments{words.size(), words.data(), 0};

@@ -21,8 +21,8 @@ class Session {
   Status mount_directory();
   /// Later calls of the clients wait, and fail when the destructor unmounts the directory.
   void stop_receiving();
-  /// Call it before the pending calls are cancelled. See ReaderWatchdog.
-  void kill_readers() { context_.watchdog.kill_readers(); }
+  /// Call it before the pending calls are cancelled. See ReaderGuard.
+  void kill_readers() { context_.reader_guard.kill_readers(); }
 
   /// Fails once something else has ended the connection.
   [[nodiscard]] const Status& get_status() const { return status_; }

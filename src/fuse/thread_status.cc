@@ -7,24 +7,43 @@
 #include <fstream>
 #include <limits>
 
+#include "filesystem/types.h"
+
 namespace blobpool::fuse {
 
 ThreadStatus read_thread_status(pid_t thread) {
   std::ifstream file(fmt::format("/proc/{}/status", thread));
-  pid_t process = 0;
+  ThreadStatus status;
   std::uint64_t signals = 0;
   char state = 0;
   for (std::string key; file >> key;
        file.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
     if (key == "State:") file >> state;
-    if (key == "Tgid:") file >> std::dec >> process;
+    if (key == "Tgid:") file >> std::dec >> status.process;
+    if (key == "Uid:") file >> std::dec >> status.user;
+    while (key == "NSpid:" && file.peek() == '\t') file >> std::dec >> status.namespace_thread;
     if (key == "SigPnd:") file >> std::hex >> signals;
   }
   // /proc can hide another user's threads.
-  const bool has_exited =
-      state == 'Z' || (process == 0 && thread > 0 && ::kill(thread, 0) != 0 && errno == ESRCH);
+  status.has_exited = state == 'Z' || (status.process == 0 && thread > 0 &&
+                                       ::kill(thread, 0) != 0 && errno == ESRCH);
   // The kernel turns every fatal signal into a SIGKILL for each thread of the process.
-  return {process, (signals & (1U << (SIGKILL - 1U))) != 0, has_exited};
+  status.has_fatal_signal = (signals & (1U << (SIGKILL - 1U))) != 0;
+
+  return status;
+}
+
+pid_t find_process(pid_t thread) {
+  thread_local pid_t process = 0;
+  // Signal 0 only tests whether the thread belongs to the process.
+  if (::tgkill(process, thread, 0) != 0 && errno != EPERM)
+    process = read_thread_status(thread).process;
+  return process;
+}
+
+pid_t find_running_process(pid_t thread) {
+  const ThreadStatus status = read_thread_status(thread);
+  return status.has_fatal_signal || status.has_exited ? filesystem::kExitedProcess : status.process;
 }
 
 }  // namespace blobpool::fuse

@@ -6,11 +6,19 @@ namespace blobpool::fuse {
 
 struct ThreadStatus {
   pid_t process = 0;
+  /// The thread's ID in its own PID namespace.
+  pid_t namespace_thread = 0;
+  /// The real user ID.
+  uid_t user = 0;
   bool has_fatal_signal = false;
   bool has_exited = false;
 };
 
 /// The process is 0 for a thread that /proc does not show.
 ThreadStatus read_thread_status(pid_t thread);
+/// As read_thread_status().process, but fast if the previous call had the same result.
+pid_t find_process(pid_t thread);
+/// Returns kExitedProcess if the thread has exited or is being killed.
+pid_t find_running_process(pid_t thread);
 
 }  // namespace blobpool::fuse

@@ -180,7 +180,7 @@ Status Daemon::start_member() {
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,
-                                                  *mount_, *member_));
+                                                  *mount_, *mount_, *member_));
   return {};
 }
 

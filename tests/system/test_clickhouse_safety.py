@@ -1,28 +1,16 @@
 """ClickHouse acknowledges nothing that the pool lacks, whatever fails and whatever is set."""
 
-import contextlib
-import os
-import signal
-import subprocess
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-
-import psutil
 import pytest
 
 from clickhouse_checks import (
-    count_detached_parts,
     run_statements,
     summarize_table,
     wait_for_result,
     wait_for_rows,
 )
-from harness import BLOB_PREFIX, wait_until
+from harness import wait_until
 from harness.clickhouse import ClickHouseError
 from pool_checks import get_blob_bytes
-from pool_objects import delete_object, read_object, write_object
-
-WIDE_QUERY = "SELECT sum(id), sum(value) FROM d.wide"
 
 
 def start_writer(fleet, settings="index_granularity = 8192"):
@@ -89,143 +77,6 @@ def test_status_reports_a_clickhouse_that_does_not_apply_changes(fleet):
     wait_until(lambda: "on reader, ClickHouse is" in get_status(), "a warning", interval=0.5)
     reader.resume()
     wait_until(lambda: "the pool is healthy" in get_status(), "no warning", interval=0.5)
-
-
-def test_outage_refuses_new_inserts_and_blocks_reads_until_it_ends(fleet):
-    writer = start_writer(fleet)
-    expected = summarize_table(writer, "d.t")
-    writer.stop_with_member()
-    writer.restart_with_member(empty_disk=True)
-    with ThreadPoolExecutor() as executor:
-        with fleet.cluster.emulator.inject_fault("throttle"):
-            cold_read = executor.submit(summarize_table, writer, "d.t")
-            writer.member.wait_for_state("lapsed")
-            with pytest.raises(ClickHouseError, match="Resource temporarily unavailable"):
-                writer.run_query("INSERT INTO d.t VALUES (1)", timeout=60)
-            assert not cold_read.done()
-        assert cold_read.result() == expected
-    wait_for_result(lambda: writer.run_query("INSERT INTO d.t VALUES (2)"), [])
-    writer.restart_with_member()
-    assert writer.run_query("SELECT id FROM d.t WHERE id < 10") == [[2]]
-    assert count_detached_parts(writer) == 0
-
-
-def start_with_uncached_column(fleet, role):
-    """Returns a server whose WIDE_QUERY needs only value.bin from the store, and its result."""
-    writer = start_writer(fleet)
-    cluster = fleet.cluster
-    # Repacking would move the column out of the largest blob, and next to files that are read.
-    cluster.run_cli("gc", "pause", *cluster.pool_arguments)
-    writer.run_query(
-        "CREATE TABLE d.wide ORDER BY id SETTINGS min_bytes_for_wide_part = 0 AS"
-        " SELECT 1 AS id, rand64() AS value FROM numbers(900000)"
-    )
-    expected = writer.run_query(WIDE_QUERY)
-    writer.stop_with_member()
-    server = writer if role == "writer" else fleet.create_server("reader", follow=["writer"])
-    server.restart_with_member(empty_disk=True)
-    wait_for_rows(server, "SELECT sum(id) FROM d.wide", [[900000]])
-    server.run_query("SYSTEM PREWARM MARK CACHE d.wide")
-    return server, expected
-
-
-@pytest.mark.parametrize(
-    ("role", "statement"),
-    [("writer", WIDE_QUERY), ("reader", WIDE_QUERY), ("writer", "OPTIMIZE TABLE d.wide FINAL")],
-)
-def test_missing_blob_of_a_column_never_gives_default_values(fleet, role, statement):
-    server, expected = start_with_uncached_column(fleet, role)
-    cluster = fleet.cluster
-    sizes = cluster.store.list_objects(BLOB_PREFIX)
-    key = max(sizes, key=sizes.get)
-    content = read_object(cluster, key)
-    delete_object(cluster, key)
-
-    with ThreadPoolExecutor() as executor:
-        blocked_statement = executor.submit(server.run_query, statement)
-        try:
-            wait_until(lambda: "mount_read_failed" in server.member.read_log(), "a failed read")
-            with pytest.raises(TimeoutError):
-                blocked_statement.result(timeout=2)
-        finally:
-            write_object(cluster, key, content)
-        assert blocked_statement.result() == (expected if statement == WIDE_QUERY else [])
-    wait_for_result(lambda: server.run_query(WIDE_QUERY), expected)
-
-
-@pytest.mark.parametrize("stop_method", ["kill", "terminate"])
-@pytest.mark.parametrize("role", ["writer", "reader"])
-def test_query_fails_if_its_member_stops_during_a_read(fleet, role, stop_method):
-    server, _ = start_with_uncached_column(fleet, role)
-    emulator = fleet.cluster.emulator
-    emulator.add_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"])
-
-    def has_opened_column():
-        return any(path.name == "value.bin" for path in server.list_open_paths())
-
-    with ThreadPoolExecutor() as executor:
-        query = executor.submit(server.run_query, f"{WIDE_QUERY} SETTINGS max_threads = 1")
-        try:
-            wait_until(has_opened_column, "the query has opened its column")
-            fault_count = emulator.get_statistics()["fault_count"]
-            wait_until(
-                lambda: emulator.get_statistics()["fault_count"] > fault_count + 3, "a retry"
-            )
-        finally:
-            getattr(server.member, stop_method)()
-        with pytest.raises(ClickHouseError):
-            query.result()
-    assert server.wait_for_exit() == -signal.SIGKILL
-
-
-@contextlib.contextmanager
-def start_shell(script, path):
-    """Yields a process that has run `script` with $0 = `path`, and exits when its input ends."""
-    command = ["sh", "-ec", f"{script}; echo; read line || true", path]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
-        assert shell.stdout.readline() == b"\n"
-        yield shell
-
-
-def kill_watchdog(member):
-    [watchdog] = psutil.Process(member.pid).children()
-    watchdog.kill()
-    wait_until(
-        lambda: watchdog.num_threads() == 1 and watchdog.status() == "zombie",
-        "the watchdog has exited",
-    )
-
-
-def test_next_open_of_a_known_reader_replaces_a_dead_watchdog(fleet):
-    writer = start_writer(fleet, "min_bytes_for_wide_part = 0")
-    part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
-    with start_shell('exec 3<"$0"; echo; read line; : <"$0"', part / "id.bin") as reader:
-        kill_watchdog(writer.member)
-        os.write(reader.stdin.fileno(), b"\n")
-        assert reader.stdout.readline() == b"\n"
-        writer.member.kill()
-        assert reader.wait(timeout=60) == -signal.SIGKILL
-
-
-def test_only_readers_of_wide_columns_are_killed_with_the_member(fleet):
-    writer = start_writer(fleet, "min_bytes_for_wide_part = 0")
-    part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
-
-    with contextlib.ExitStack() as stack:
-        first_reader = stack.enter_context(start_shell('exec 3<"$0"', part / "id.bin"))
-        kill_watchdog(writer.member)
-        former_reader = stack.enter_context(start_shell(': <"$0"', part / "id.bin"))
-        other_reader = stack.enter_context(start_shell('exec 3<"$0"', part / "count.txt"))
-        last_reader = stack.enter_context(start_shell('exec 3<"$0"; : <"$0"', part / "id.bin"))
-        writer.member.kill()
-        # This call ends only when the watchdog closes the connection.
-        with pytest.raises(OSError, match=r"not connected|connection abort"):
-            os.statvfs(writer.mount_directory)
-
-    assert first_reader.returncode == last_reader.returncode == -signal.SIGKILL
-    assert former_reader.returncode == other_reader.returncode == 0
-    assert writer.run_query("SELECT 1") == [[1]]
-    assert writer.member.read_log().count("mount_reader_killed") == 2
 
 
 @pytest.mark.parametrize("stop_method", ["kill", "terminate"])

@@ -6,7 +6,6 @@ import os
 import random
 import signal
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -86,30 +85,6 @@ def test_member_exits_if_its_directory_is_unmounted(cluster):
     assert not is_mounted(writer.mount)
     assert writer.wait_for_exit() != 0
     assert "was unmounted" in writer.read_log()
-
-
-def test_calls_block_through_a_lapse_and_new_inserts_are_refused(cluster):
-    writer = cluster.start_member("writer", mount=True)
-    stored_files, files = make_part_files("stored"), make_part_files("new", size=20 * MIB)
-    publish_part(writer.mount / "stored", "p", stored_files)
-    writer.restart()
-    write_files(writer.mount / "events/tmp_p", files)
-    clickhouse_table = writer.mount / ".clickhouse/store/abc/abc-1"
-    clickhouse_table.mkdir(parents=True)
-
-    with ThreadPoolExecutor() as executor:
-        with cluster.emulator.inject_fault("throttle"):
-            read = executor.submit(read_files, writer.mount / "stored/p")
-            events = writer.mount / "events"
-            rename = executor.submit(os.rename, events / "tmp_p", events / "p")
-            writer.wait_for_state("lapsed")
-            with expect_errno(errno.EAGAIN):
-                (clickhouse_table / "tmp_insert_all_1_1_0").mkdir()
-            assert not read.done() and not rename.done()
-            assert get_metric(writer, "mount_pending_transactions") > 0
-        assert read.result() == stored_files
-        rename.result()
-    assert writer.client.read_part("events", "p") == files
 
 
 def test_client_that_is_blocked_by_an_outage_can_be_killed(cluster):

@@ -7,7 +7,6 @@
 #include "cli/output/output.h"
 #include "cli/serve_options.h"
 #include "cli/stop_signals.h"
-#include "fuse/reader_watchdog.h"
 #include "server/follow_rules.h"
 
 namespace blobpool::cli {
@@ -100,13 +99,6 @@ void add_serve_command(CommandLine& command_line) {
       "serve", "Run a member of a pool",
       [arguments](const CommandContext& context) { return serve_member(context, *arguments); });
   add_serve_options(command, *arguments);
-
-  const auto run_watchdog = [](const CommandContext& /*context*/) -> Task<CommandStatus> {
-    fuse::run_reader_watchdog();
-    co_return Status();
-  };
-  // The empty group hides the command.
-  command_line.add_command(std::string(fuse::kWatchdogCommand), "", run_watchdog).group("");
 }
 
 }  // namespace blobpool::cli

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/io_threads.h"
+#include "clickhouse/agent/query_canceller.h"
 #include "clickhouse/agent/reload_monitor.h"
 #include "clickhouse/agent/schema_agent.h"
 #include "clickhouse/agent/table_restorer.h"
@@ -13,10 +14,11 @@ namespace blobpool::clickhouse {
 /// Runs a SchemaAgent on its own thread, until it is stopped.
 class AgentThread {
  public:
-  /// `view_host` must exist until stop(), and `member` must outlive the result.
+  /// The hosts must exist until stop(), and `member` must outlive the result.
   static Result<std::unique_ptr<AgentThread>> start(const ConnectionOptions& options,
                                                     const std::filesystem::path& mount_directory,
                                                     filesystem::ViewHost& view_host,
+                                                    filesystem::StallHost& stall_host,
                                                     Member& member);
 
   AgentThread() = default;
@@ -42,6 +44,7 @@ class AgentThread {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<ReloadMonitor> reload_monitor_;
   std::unique_ptr<SchemaAgent> agent_;
+  std::unique_ptr<QueryCanceller> canceller_;
   std::unique_ptr<TableRestorer> restorer_;
   bool is_stopped_ = false;
 };

@@ -81,8 +81,29 @@ bool ClickHousePolicy::is_final_size(std::uint64_t size) const {
   return size % kMinWriteBufferSize != 0;
 }
 
-bool ClickHousePolicy::is_refused_in_outage(std::string_view name) const {
-  return name.starts_with(kInsertPrefix);
+// A statement that has changed ClickHouse's memory by its first call is never refused: DROP TABLE
+// and DETACH TABLE have shut the table down, and an ALTER has set a comment or a setting.
+filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
+                                                         std::string_view name,
+                                                         const Node* moved_node,
+                                                         ThreadId thread) const {
+  const PartOrigin origin = StagingName::parse(name).origin;
+  if (moved_node == nullptr) {
+    if (origin == PartOrigin::insert) return {.is_refused_in_outage = true};
+    if (origin == PartOrigin::replacement || origin == PartOrigin::move ||
+        name.starts_with("tmp_mutation_")) {
+      return {.is_refused_in_outage = true, .needs_probe = true};
+    }
+  } else if (layout_.is_definition(directory, name)) {
+    const bool is_alter =
+        directory.find_child(name) != nullptr && moved_node->name.ends_with(".tmp");
+    return {.needs_probe = !is_alter && find_table(directory, name, moved_node)};
+  }
+  const bool can_begin_statement = origin == PartOrigin::covering ||
+                                   origin == PartOrigin::attachment ||
+                                   (directory.name == kDetachedDirectory &&
+                                    (moved_node == nullptr || name.starts_with("deleting_")));
+  return {.needs_probe = can_begin_statement && !statements_.has_open_statement(thread)};
 }
 
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,

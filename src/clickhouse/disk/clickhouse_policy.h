@@ -39,7 +39,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] bool prefetches_parts() const override { return true; }
   [[nodiscard]] bool is_final_size(std::uint64_t size) const override;
-  [[nodiscard]] bool is_refused_in_outage(std::string_view name) const override;
+  [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
+                                                       const Node* moved_node,
+                                                       ThreadId thread) const override;
   [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
                                            ThreadId thread) override;
   [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override {

@@ -16,6 +16,7 @@ struct NodeStatus {
   /// See Node::retries_failed_reads. Valid once the node has been opened.
   bool retries_failed_reads = false;
   std::uint32_t link_count = 1;
+  bool is_engine_file = false;
 };
 
 struct DirectoryEntry {

@@ -29,10 +29,11 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
       });
 }
 
-Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName entry) {
+Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName entry,
+                                                         ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer original, tree_.find_node(source));
   if (original->is_directory()) co_return make_errno(EPERM);
-  co_return co_await add_entry(std::move(entry), original->metadata, /*thread=*/0, [&](Node& node) {
+  co_return co_await add_entry(std::move(entry), original->metadata, thread, [&](Node& node) {
     *node.content = *original->content;
     node.has_explicit_metadata =
         original->has_explicit_metadata && editor_.get_policy(node).stores_entry_metadata();
@@ -47,11 +48,8 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
     EntryName entry, Metadata metadata, ThreadId thread,
     std::function<Durability(Node&)> initialize) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
-                      co_await editor_.load_directory(entry.directory));
-  const Policy* policy = state_.policies.find_policy(*directory);
-  if (policy != nullptr && policy->is_refused_in_outage(entry.name)) {
-    CO_RETURN_IF_ERROR(co_await editor_.check_store_available());
-  }
+                      co_await editor_.load_directory(entry.directory, thread));
+  CO_RETURN_IF_ERROR(co_await editor_.check_store({directory, entry.name}, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name}}));
   if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
@@ -64,7 +62,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   const bool is_open = node.open_count > 0;
   if (!is_open || durability == Durability::immediate) tree_.mark_dirty(node);
   const NodeStatus status = describe_node(node);
-  const FileStatus committed = co_await editor_.finish_call(durability);
+  const FileStatus committed = co_await editor_.finish_call(durability, directory, thread);
   if (!committed && is_open) files_.close_node(status.inode, OpenMode::write);
   co_return committed.transform([&] { return status; });
 }
@@ -72,14 +70,14 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
 Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_directory,
                                                ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
-                      co_await editor_.load_directory(entry.directory));
+                      co_await editor_.load_directory(entry.directory, thread));
   if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);
   const NodePointer node = directory->find_child(entry.name)->shared_from_this();
   if (node->is_directory() != is_directory) co_return make_errno(is_directory ? ENOTDIR : EISDIR);
   if (directory->inode == kRootInode && state_.policies.is_reserved_name(entry.name)) {
     co_return make_errno(EPERM);
   }
-  CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));
+  CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
   if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);
   if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
@@ -88,7 +86,8 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   const Durability durability = editor_.get_policy(*node).observe_removal(*node);
   tree_.remove_node(*node);
   co_return co_await editor_.finish_call(
-      std::max(durability, editor_.record_entry_change(*directory)));
+      std::max(durability, editor_.record_entry_change(*directory)), directory, thread,
+      StallKind::removal);
 }
 
 }  // namespace blobpool::filesystem

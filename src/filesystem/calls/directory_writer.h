@@ -12,7 +12,7 @@ class DirectoryWriter {
 
   Task<FileResult<NodeStatus>> create_entry(EntryName entry, NodeType type, std::uint16_t mode,
                                             ThreadId thread, std::string target);
-  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry);
+  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry, ThreadId thread);
   Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread);
 
  private:

@@ -7,15 +7,25 @@ constexpr Duration kDamagedReadRetryInterval = 5s;
 
 }  // namespace
 
-Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, ByteRange range) {
+Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, ByteRange range,
+                                      Caller caller) {
   if (node->is_directory()) co_return make_errno(EISDIR);
-  Result<ByteChain> bytes =
-      co_await context.contents.read_extents(node->content->get_extents(range));
-  while (!bytes && node->retries_failed_reads) {
-    co_await context.runtime.sleep_for(kDamagedReadRetryInterval);
-    bytes = co_await context.contents.read_extents(node->content->get_extents(range));
+  FileStatus wait_status;
+  const auto wait_for_block = [&](Future<Result<ByteChain>> block,
+                                  TimePoint start_time) -> Task<bool> {
+    wait_status = co_await context.outages.wait_for_future(caller, start_time, block);
+    co_return wait_status.has_value();
+  };
+  while (true) {
+    Result<ByteChain> bytes = co_await context.contents.read_extents(
+        node->content->get_extents(range), std::ref(wait_for_block));
+    CO_RETURN_IF_ERROR(wait_status);
+    if (!bytes) context.outages.record_damage(caller, bytes.error());
+    if (bytes || !node->retries_failed_reads)
+      co_return std::move(bytes).transform_error(get_read_errno);
+    CO_RETURN_IF_ERROR(co_await context.outages.wait_for_release(
+        caller, get_read_errno(bytes.error()), kDamagedReadRetryInterval));
   }
-  co_return std::move(bytes).transform_error(get_read_errno);
 }
 
 }  // namespace blobpool::filesystem

@@ -4,6 +4,7 @@
 
 namespace blobpool::filesystem {
 
-Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, ByteRange range);
+Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, ByteRange range,
+                                      Caller caller);
 
 }  // namespace blobpool::filesystem

@@ -11,17 +11,17 @@ constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
 // The kernel splits a write after 256 pages of the caller's buffer, of which the first may be
 // partial. The file size after a larger call therefore does not show where the write ends.
 constexpr std::uint64_t kMaxUnsplitWriteSize = kMiB - (4 * kKiB);
-constexpr Duration kOutageCheckInterval = 2s;
 
 }  // namespace
 
-Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeChange change) {
+Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeChange change,
+                                                        ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (change.size && node->is_directory()) co_return make_errno(EISDIR);
   if (change.size > kMaxFileSize) co_return make_errno(EFBIG);
   if (state_.policies.find_policy(*node) == nullptr) co_return make_errno(EROFS);
   if (change.size && *change.size != node->content->get_size()) {
-    CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*node, *change.size, *change.size));
+    CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*node, *change.size, *change.size, thread));
   }
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
   CO_RETURN_IF_ERROR(tree_.find_node(inode));
@@ -46,12 +46,16 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   if ((is_resized || is_stored) && !node->has_unflushed_writes) tree_.mark_dirty(*node);
 
   if (change.modified_at && node->role == DirectoryRole::staging &&
-      policy.is_committed_at_set_time(*node) && policy.locate_ref(*node)) {
-    const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
-    co_await version->prepare_commit().wait();
-    if (node->write_error == 0) CO_RETURN_IF_ERROR(co_await commit_staging(node));
+      policy.is_committed_at_set_time(*node) && policy.locate_ref(*node) &&
+      node->write_error == 0) {
+    // Recovery would publish it, so the checks of that rename apply.
+    FileStatus status =
+        co_await editor_.check_store({node->parent->shared_from_this(), node->name, node}, thread);
+    if (status) status = co_await commit_staging(node, thread);
+    if (!status) editor_.remove_failed_staging(*node);
+    CO_RETURN_IF_ERROR(status);
   }
-  CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability));
+  CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
   co_return describe_node(*node);
 }
 
@@ -71,18 +75,23 @@ void FileWriter::flush_writes(Node& file) {
   tree_.mark_dirty(ref_root);
 }
 
-Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes bytes) {
+Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes bytes,
+                                        ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   BLOBPOOL_ASSERT(node->content && node->open_count > 0);
-  const FileStatus status = co_await try_write(node, offset, std::move(bytes));
-  if (!status && node->get_ref_root().write_error == 0)
-    node->get_ref_root().write_error = status.error();
+  const FileStatus status = co_await try_write(node, offset, std::move(bytes), thread);
+  // A write that an outage has failed can be repeated.
+  Node& ref_root = node->get_ref_root();
+  if (!status && ref_root.write_error == 0 && status.error() != EAGAIN) {
+    ref_root.write_error = status.error();
+  }
   co_return status;
 }
 
-Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, Bytes bytes) {
+Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, Bytes bytes,
+                                       ThreadId thread) {
   if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
-  CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize));
+  CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize, thread));
   std::shared_ptr<PartUpload> upload = get_upload(file->get_ref_root());
   CO_ASSIGN_OR_RETURN(Extent extent, co_await uploads_.contents.spool.store_bytes(
                                          upload->get_spool_account(), bytes));
@@ -102,12 +111,14 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   upload = get_upload(file->get_ref_root());
   upload->stream_file(content, !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
                                    policy.is_final_size(content.get_size()));
-  co_await upload->wait_for_backlog();
-  co_return co_await editor_.finish_call(durability);
+
+  co_await upload->wait_for_backlog(editor_.make_caller(file, StallKind::failable, thread));
+
+  co_return co_await editor_.finish_call(durability, file, thread);
 }
 
 Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offset,
-                                                 std::uint64_t end) {
+                                                 std::uint64_t end, ThreadId thread) {
   const StoredFile* stored = file.content->find_stored_prefix();
   if (file.is_verified ||
       (stored != nullptr && offset >= stored->size && stored->size >= kPieceSize)) {
@@ -115,8 +126,9 @@ Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offse
   }
   end = stored == nullptr ? 0 : std::min(end, stored->size);
   for (std::uint64_t start = 0; start < end; start += kPieceSize) {
-    CO_RETURN_IF_ERROR(co_await read_node(uploads_, file.shared_from_this(),
-                                          {start, std::min(kPieceSize, end - start)}));
+    CO_RETURN_IF_ERROR(co_await read_node(
+        uploads_, file.shared_from_this(), {start, std::min(kPieceSize, end - start)},
+        editor_.make_caller(file.shared_from_this(), StallKind::lookup, thread)));
   }
   file.is_verified = true;
   co_return FileStatus();
@@ -127,7 +139,7 @@ std::shared_ptr<PartUpload> FileWriter::get_upload(Node& ref_root) {
   return ref_root.upload;
 }
 
-Task<FileStatus> FileWriter::sync_node(Inode inode) {
+Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (node->is_new && co_await editor_.check_node_writable(node)) editor_.convert_to_part(*node);
   Policy* policy = state_.policies.find_policy(*node);
@@ -144,10 +156,10 @@ Task<FileStatus> FileWriter::sync_node(Inode inode) {
     tree_.mark_dirty(ref_root);
   }
   if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
-    CO_RETURN_IF_ERROR(co_await editor_.finish_call(policy->observe_sync(ref_root)));
+    CO_RETURN_IF_ERROR(co_await editor_.finish_call(policy->observe_sync(ref_root), node, thread));
   } else if (node->role == DirectoryRole::staging && policy->is_committed_at_sync(ref_root) &&
              policy->locate_ref(ref_root)) {
-    const FileStatus status = co_await commit_staging(node);
+    const FileStatus status = co_await commit_staging(node, thread);
     // The engine may ignore the error of a directory's fsync.
     if (!status) node->write_error = status.error();
     CO_RETURN_IF_ERROR(status);
@@ -157,12 +169,13 @@ Task<FileStatus> FileWriter::sync_node(Inode inode) {
 }
 
 // The upload comes before the transaction, so a large part delays no other.
-Task<FileStatus> FileWriter::commit_staging(NodePointer staging) {
-  const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
+Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread) {
+  const TimePoint start_time =
+      staging->upload ? staging->upload->get_progress_time() : uploads_.runtime.get_time();
+  std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
   const PartVersion::Staging upload = version->prepare_commit();
-  while (!co_await upload.wait(uploads_.runtime.get_time() + kOutageCheckInterval)) {
-    CO_RETURN_IF_ERROR(co_await editor_.check_store_available());
-  }
+  const Caller caller = editor_.make_caller(staging, StallKind::failable, thread);
+  CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, start_time, upload));
   if (!upload.get_value()) co_return make_errno(EIO);
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
   if (staging->version != version || staging->role != DirectoryRole::staging) {
@@ -172,7 +185,11 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging) {
   staging->metadata.modified_at = last_early_commit_time_;
   staging->is_committed_early = true;
   tree_.mark_dirty(*staging);
-  co_return co_await editor_.finish_call(Durability::immediate);
+  // No reader shows the directory before its rename, so this commit can be reverted.
+  const FileStatus status =
+      co_await editor_.finish_call(Durability::immediate, staging, thread, StallKind::failable);
+  if (!status && std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
+  co_return status;
 }
 
 }  // namespace blobpool::filesystem

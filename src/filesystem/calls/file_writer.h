@@ -10,21 +10,23 @@ class FileWriter {
   FileWriter(UploadContext& uploads, TreeState& state, TreeEditor& editor)
       : uploads_(uploads), state_(state), editor_(editor) {}
 
-  Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change);
-  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes);
-  Task<FileStatus> sync_node(Inode inode);
+  Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change, ThreadId thread);
+  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread);
+  Task<FileStatus> sync_node(Inode inode, ThreadId thread);
   void close_node(Inode inode, OpenMode mode);
   /// Makes the next transaction include the writes so far.
   void flush_writes(Node& file);
 
- private:
   /// Reads the stored bytes that a commit must copy after a change at `offset`, up to `end`. Damage
   /// then fails the change, and not the commit.
-  Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end);
-  Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes);
+  Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end,
+                                       ThreadId thread);
+
+ private:
+  Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
   /// Commits the directory under its staging name, with a later time than the previous one.
-  Task<FileStatus> commit_staging(NodePointer staging);
+  Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread);
 
   UploadContext& uploads_;
   TreeState& state_;

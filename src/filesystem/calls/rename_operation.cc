@@ -52,9 +52,9 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
 Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target,
                                                RenameMode mode) {
   CO_ASSIGN_OR_RETURN(const NodePointer old_parent,
-                      co_await editor_.load_directory(source.directory));
+                      co_await editor_.load_directory(source.directory, thread_));
   CO_ASSIGN_OR_RETURN(const NodePointer new_parent,
-                      co_await editor_.load_directory(target.directory));
+                      co_await editor_.load_directory(target.directory, thread_));
   const NodePointer node = find_entry_node(*old_parent, source.name);
   const NodePointer replaced = find_entry_node(*new_parent, target.name);
   if (!node) co_return make_errno(ENOENT);
@@ -66,6 +66,8 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   std::vector<ChangedEntry> entries;
   if (replaced) entries.emplace_back(new_parent, target.name, replaced);
   for (const ChangedEntry& move : moves) CO_RETURN_IF_ERROR(co_await prepare_move(move, entries));
+  for (const ChangedEntry& move : moves)
+    CO_RETURN_IF_ERROR(co_await editor_.check_store(move, thread_));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable(std::move(entries)));
   if (node != find_entry_node(*old_parent, source.name) ||
       replaced != find_entry_node(*new_parent, target.name)) {
@@ -75,6 +77,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   for (const ChangedEntry& move : moves) {
     CO_RETURN_IF_ERROR(check_move(state_.policies, *move.node, *move.directory, move.name));
     if (move.node->write_error != 0 && get_role_at(move) != DirectoryRole::discarded) {
+      editor_.remove_failed_staging(*move.node);
       co_return make_errno(move.node->write_error);
     }
     if (is_merged_by_move(move) && !PartLoader::list_unloaded_parts(*move.node).empty()) {
@@ -105,7 +108,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, editor_.record_entry_change(*parent));
   }
-  const FileStatus status = co_await editor_.finish_call(durability);
+  const FileStatus status = co_await editor_.finish_call(
+      durability, node, thread_,
+      node->role == DirectoryRole::discarded ? StallKind::removal : StallKind::commit);
   if (node->is_linked()) co_await editor_.get_policy(*node).prepare_reply(node);
   co_return status;
 }
@@ -122,10 +127,10 @@ Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,
   entries.emplace_back(node->parent->shared_from_this(), node->name, node);
   entries.push_back(move);
   if (is_merged_by_move(move)) {
-    CO_RETURN_IF_ERROR(co_await state_.loader.load_subtree(node));
+    CO_RETURN_IF_ERROR(co_await editor_.load_subtree(node, thread_));
   } else if (get_role_at(move) != DirectoryRole::discarded) {
     // The commit needs the manifest, and cannot report that it is damaged.
-    CO_RETURN_IF_ERROR(co_await state_.loader.load_part(node));
+    CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread_));
   }
   co_return co_await policy->prepare_rename(node, directory, name, thread_);
 }

@@ -1,5 +1,7 @@
 #include "filesystem/calls/tree_editor.h"
 
+#include <absl/strings/str_join.h>
+
 #include <climits>
 
 #include "blobpool/names.h"
@@ -11,10 +13,6 @@ namespace {
 
 // A program that only happens to use a staging name loses nothing, if it stops for this long.
 constexpr Duration kStagingTimeout = 60s;
-// A store that has failed for this long, or has delayed a commit for that long, is in an outage. A
-// shorter failure only delays a write.
-constexpr Duration kOutageStoreAge = 2s;
-constexpr Duration kOutageCommitLag = 3s;
 
 // A program such as find takes 1 for an unknown number of subdirectories.
 std::uint32_t get_link_count(const Node& node) {
@@ -32,7 +30,8 @@ NodeStatus describe_node(Node& node) {
           node.content ? node.content->get_size() : 0,
           &node.get_ref_root() != &node,
           node.retries_failed_reads,
-          get_link_count(node)};
+          get_link_count(node),
+          node.is_engine_file};
 }
 
 FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,
@@ -50,14 +49,43 @@ FileStatus check_entry_name(const PolicySet& policies, const Node& directory, st
   return {};
 }
 
-Task<FileResult<NodePointer>> TreeEditor::load_directory(Inode inode) {
+Caller TreeEditor::make_caller(NodePointer node, StallKind engine_kind, ThreadId thread) const {
+  const StallKind kind = state_.policies.is_engine_node(*node) ? engine_kind : StallKind::failable;
+  return {kind, thread, [node = std::move(node)] {
+            return node->is_linked() ? absl::StrJoin(node->get_path(), "/") : node->name;
+          }};
+}
+
+Task<FileResult<NodePointer>> TreeEditor::load_directory(Inode inode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory, tree_.find_node(inode));
   if (!directory->is_directory()) co_return make_errno(ENOTDIR);
   if (!directory->is_linked()) co_return make_errno(ESTALE);
-  if (snapshots_.is_responsible_for(*directory))
-    CO_RETURN_IF_ERROR(co_await snapshots_.load_entries(directory));
-  CO_RETURN_IF_ERROR(co_await state_.loader.load_part(directory));
+  if (snapshots_.is_responsible_for(*directory)) {
+    CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
+        make_caller(directory, StallKind::lookup, thread), fmt::format("snapshot {}", inode),
+        [this, directory] { return snapshots_.load_entries(directory); }));
+  }
+  CO_RETURN_IF_ERROR(co_await load_part(directory, thread));
   co_return directory;
+}
+
+Task<FileStatus> TreeEditor::load_part(NodePointer node, ThreadId thread) {
+  while (!node->is_loaded) {
+    CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
+        make_caller(node, StallKind::lookup, thread), fmt::format("part {}", node->inode),
+        [this, node] { return state_.loader.load_part(node); }));
+    if (!node->is_linked()) co_return make_errno(ESTALE);
+  }
+  co_return co_await state_.loader.load_part(node);
+}
+
+Task<FileStatus> TreeEditor::load_subtree(NodePointer node, ThreadId thread) {
+  if (PartLoader::list_unloaded_parts(*node).empty()) co_return FileStatus();
+  CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
+      make_caller(node, StallKind::lookup, thread), fmt::format("subtree {}", node->inode),
+      [this, node] { return state_.loader.load_subtree(node); }));
+  // Another call may have unloaded some of the parts, whose manifests are cached now.
+  co_return co_await state_.loader.load_subtree(node);
 }
 
 Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
@@ -77,7 +105,7 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
     ++entry;
     for (const std::optional<std::string>& table : tables) {
       if (!table || state_.access.find_writability(*table) == true) continue;
-      if (!co_await state_.access.fetch_writability(*table)) co_return make_errno(EROFS);
+      CO_RETURN_IF_ERROR(co_await fetch_writability(*table, {directory, name, node}));
       entry = entries.begin();
     }
   }
@@ -89,20 +117,38 @@ Task<FileStatus> TreeEditor::check_node_writable(NodePointer node) {
   co_return co_await check_writable({{node->parent->shared_from_this(), node->name, node}});
 }
 
-Task<bool> TreeEditor::is_in_outage() {
-  const MemberStatus status = co_await uploads_.member.get_status();
-  const StoreHealthStatus& store = status.statistics.store.health;
-  const bool is_store_down =
-      store.state == StoreState::unavailable || store.state == StoreState::stalled;
-  co_return status.state != MemberState::live ||
-      (is_store_down && store.state_age >= kOutageStoreAge) ||
-      (store.state != StoreState::healthy && log_.get_lag() >= kOutageCommitLag);
+Task<FileStatus> TreeEditor::fetch_writability(std::string table, ChangedEntry entry) {
+  const bool has_own_ref = table == state_.private_table || (entry.node && entry.node->ref);
+  co_return co_await uploads_.outages.run_operation(
+      make_caller(entry.directory, StallKind::failable, /*thread=*/0),
+      fmt::format("access {} {}", has_own_ref, table),
+      [this, table, has_own_ref]() -> Task<FileStatus> {
+        co_return co_await state_.access.fetch_writability(table, has_own_ref) ? FileStatus()
+                                                                               : make_errno(EROFS);
+      });
 }
 
-Task<FileStatus> TreeEditor::check_store_available() {
-  if (!co_await is_in_outage()) co_return FileStatus();
-  ++refused_call_count_;
-  co_return make_errno(EAGAIN);
+Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
+  const auto& [directory, name, node] = entry;
+  const Policy* policy = state_.policies.find_policy(*directory);
+  const Node& ref_root = directory->get_ref_root();
+  if (ref_root.upload && ref_root.upload->is_overdue()) co_return uploads_.outages.refuse_call();
+  if (policy == nullptr || !ref_root.is_plain_directory()) co_return FileStatus();
+  Caller caller = make_caller(directory, StallKind::failable, thread);
+  const std::set<std::string>& refused_paths = uploads_.outages.refused_paths;
+  if (node && !refused_paths.empty() && refused_paths.contains(caller.get_path() + '/' + name)) {
+    remove_failed_staging(*node);
+    co_return uploads_.outages.refuse_call();
+  }
+  co_return co_await gate_.check_store(
+      policy->get_store_check(*directory, name, node.get(), thread), std::move(caller));
+}
+
+void TreeEditor::remove_failed_staging(Node& node) {
+  if (node.role == DirectoryRole::staging && state_.policies.is_engine_node(node) &&
+      node.is_linked()) {
+    tree_.remove_node(node);
+  }
 }
 
 Durability TreeEditor::invalidate_version(Node& node) {
@@ -136,9 +182,10 @@ void TreeEditor::convert_to_part(Node& directory) {
   if (directory.is_new) tree_.merge_subtree(directory, DirectoryRole::part);
 }
 
-Task<FileStatus> TreeEditor::finish_call(Durability durability) {
+Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread,
+                                         StallKind engine_kind) {
   if (durability == Durability::deferred) co_return FileStatus();
-  co_return co_await committer_.commit_changes();
+  co_return co_await gate_.commit_changes(make_caller(std::move(node), engine_kind, thread));
 }
 
 }  // namespace blobpool::filesystem

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "filesystem/calls/call_types.h"
-#include "filesystem/commit/tree_committer.h"
+#include "filesystem/calls/commit_gate.h"
 #include "filesystem/snapshot_directory.h"
 
 namespace blobpool::filesystem {
@@ -17,35 +17,43 @@ struct ChangedEntry {
 class TreeEditor {
  public:
   TreeEditor(UploadContext& uploads, TreeState& state, CommitLog& log, TreeCommitter& committer)
-      : uploads_(uploads), state_(state), log_(log), committer_(committer) {}
+      : uploads_(uploads), state_(state), log_(log), gate_(uploads, log, committer) {}
 
   Policy& get_policy(const Node& node) { return *state_.policies.find_policy(node); }
-  Task<FileResult<NodePointer>> load_directory(Inode inode);
+  /// `engine_kind` applies if the node is an engine's.
+  [[nodiscard]] Caller make_caller(NodePointer node, StallKind engine_kind, ThreadId thread) const;
+  Task<FileResult<NodePointer>> load_directory(Inode inode, ThreadId thread);
+  /// As in PartLoader, but an outage can end the wait.
+  Task<FileStatus> load_part(NodePointer node, ThreadId thread);
+  Task<FileStatus> load_subtree(NodePointer node, ThreadId thread);
 
   /// On success the entries stay writable until the caller suspends.
   Task<FileStatus> check_writable(std::vector<ChangedEntry> entries);
   Task<FileStatus> check_node_writable(NodePointer node);
-  /// Fails with EAGAIN in an outage.
-  Task<FileStatus> check_store_available();
-  [[nodiscard]] std::uint64_t get_refused_call_count() const { return refused_call_count_; }
+  /// Makes the StoreCheck that the entry's policy requests.
+  Task<FileStatus> check_store(ChangedEntry entry, ThreadId thread);
+  /// An engine leaves a staging directory that it could not publish, and its next attempt would
+  /// find that name in use.
+  void remove_failed_staging(Node& node);
 
   /// Records that the content of the ref root of `node` has changed.
   Durability invalidate_version(Node& node);
   Durability record_entry_change(Node& directory);
   void convert_to_part(Node& directory);
-  Task<FileStatus> finish_call(Durability durability);
+  /// An error other than EIO leaves the changes queued.
+  Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread,
+                               StallKind engine_kind = StallKind::commit);
 
  private:
-  Task<bool> is_in_outage();
+  Task<FileStatus> fetch_writability(std::string table, ChangedEntry entry);
 
   UploadContext& uploads_;
   Runtime& runtime_ = uploads_.runtime;
   TreeState& state_;
   Tree& tree_ = state_.tree;
   CommitLog& log_;
-  TreeCommitter& committer_;
+  CommitGate gate_;
   SnapshotDirectory snapshots_{uploads_, tree_};
-  std::uint64_t refused_call_count_ = 0;
 };
 
 NodeStatus describe_node(Node& node);

@@ -51,13 +51,17 @@ void CommitLog::append_transaction(RefUpdates updates) {
 }
 
 Task<Status> CommitLog::wait_until_durable() {
+  co_await committed_.wait_until(add_waiter());
+  co_return status_;
+}
+
+std::function<bool()> CommitLog::add_waiter() {
   const std::uint64_t count = committed_count_ + transactions_.size();
   if (!transactions_.empty()) {
     ++transactions_.back().waiter_count;
     window_.record_arrival(runtime_.get_time());
   }
-  co_await committed_.wait_until([&] { return committed_count_ >= count || !status_; });
-  co_return status_;
+  return [this, count] { return committed_count_ >= count || !status_; };
 }
 
 void CommitLog::set_failure(Error error) {

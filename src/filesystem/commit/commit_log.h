@@ -45,6 +45,9 @@ class CommitLog {
   void append_transaction(RefUpdates updates);
   /// Returns once every appended transaction is durable, or the log has failed.
   Task<Status> wait_until_durable();
+  /// Returns the predicate of that wait, for get_commit_condition().
+  std::function<bool()> add_waiter();
+  Condition& get_commit_condition() { return committed_; }
 
   /// Ends the log permanently. Only the first error is kept.
   void set_failure(Error error);

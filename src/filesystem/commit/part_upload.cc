@@ -34,6 +34,7 @@ void PartUpload::stream_file(FileContent& content, bool is_complete) {
 
 void PartUpload::queue_piece(std::uint64_t scratch_id, const FileContent& content,
                              ByteRange range) {
+  progress_time_ = get_progress_time();
   pieces_.push_back({scratch_id, content.get_extents(range), range.length});
   backlog_size_ += range.length;
   progress_.notify_all();
@@ -41,8 +42,14 @@ void PartUpload::queue_piece(std::uint64_t scratch_id, const FileContent& conten
   context_.runtime.spawn([self = shared_from_this()] { return self->run_stream(); });
 }
 
-Task<> PartUpload::wait_for_backlog() {
-  co_await progress_.wait_until([this] { return backlog_size_ <= kMaxBacklogSize; });
+Task<> PartUpload::wait_for_backlog(Caller caller) {
+  if (is_overdue_) co_return;
+  is_overdue_ = !co_await context_.outages.wait_until(
+      caller, progress_time_, progress_, [this] { return backlog_size_ <= kMaxBacklogSize; });
+}
+
+TimePoint PartUpload::get_progress_time() const {
+  return backlog_size_ > 0 || has_stream_failed_ ? progress_time_ : context_.runtime.get_time();
 }
 
 Task<> PartUpload::run_stream() {
@@ -88,6 +95,8 @@ Task<Status> PartUpload::send_pieces() {
                         co_await context_.contents.read_extents(std::move(piece.extents)));
     CO_RETURN_IF_ERROR(co_await writer_->write_scratch_file(piece.scratch_id, bytes));
     backlog_size_ -= piece.size;
+    is_overdue_ = false;
+    progress_time_ = context_.runtime.get_time();
     progress_.notify_all();
   }
   co_return co_await writer_->flush_chunks();

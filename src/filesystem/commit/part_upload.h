@@ -18,6 +18,7 @@ struct UploadContext {
   Runtime& runtime;
   Member& member;
   ContentStore& contents;
+  OutageMonitor& outages;
   /// Bounds the streams that hold the member's upload memory while they wait for their writers.
   Semaphore idle_slots;
   /// Keeps the parts that are being staged below the member's limit of uploads.
@@ -45,8 +46,12 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
 
   /// Starts the upload of the file's new whole chunks, and of the rest too if `is_complete`.
   void stream_file(FileContent& content, bool is_complete);
-  /// Slows a writer to the speed of the upload.
-  Task<> wait_for_backlog();
+  /// Slows a writer to the speed of the upload, until that is overdue. The spool then takes the
+  /// bytes, because an engine may ignore a failed write.
+  Task<> wait_for_backlog(Caller caller);
+  [[nodiscard]] bool is_overdue() const { return is_overdue_ && backlog_size_ > 0; }
+  /// Since when the stream has made no progress. That is now if it has nothing to upload.
+  [[nodiscard]] TimePoint get_progress_time() const;
 
   /// Makes one attempt, and may be repeated.
   Task<Result<std::shared_ptr<const StagedPart>>> finish(std::vector<PartFile> files);
@@ -74,7 +79,9 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
   std::shared_ptr<PartWriter> writer_;
   std::deque<Piece> pieces_;
   std::uint64_t backlog_size_ = 0;
+  TimePoint progress_time_;
   std::uint64_t scratch_file_count_ = 0;
+  bool is_overdue_ = false;
   bool is_stream_running_ = false;
   bool has_stream_failed_ = false;
   /// A file has grown after it seemed complete, so further guesses would upload garbage too.

@@ -45,6 +45,14 @@ Task<FileStatus> TreeCommitter::commit_changes() {
   co_return FileStatus();
 }
 
+void TreeCommitter::append_probe() {
+  if (log_.get_pending_count() > 0) return;
+  // No node can have this name.
+  RefUpdates updates{{{state_.private_table, std::string(kMetadataFileName)}, std::nullopt}};
+  feed_.expect_updates(updates);
+  log_.append_transaction(std::move(updates));
+}
+
 Task<> TreeCommitter::run_timer() {
   Tree& tree = state_.tree;
   while (true) {

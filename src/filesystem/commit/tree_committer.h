@@ -13,10 +13,13 @@ class TreeCommitter {
   /// Appends the changes so far to the log, and returns once they are durable. Fails with EIO if
   /// the mount has stopped.
   Task<FileStatus> commit_changes();
+  /// The same without the wait.
+  void seal_transaction();
+  /// Ensures that a transaction is pending, whose commit shows that the store accepts writes.
+  void append_probe();
 
  private:
   Task<> run_timer();
-  void seal_transaction();
   void split_large_parts();
   void add_update(Node& node, RefUpdates& updates);
   std::optional<RefLocation> locate_ref(Node& node);

@@ -2,7 +2,8 @@
 
 namespace blobpool::filesystem {
 
-Task<Result<ByteChain>> ContentStore::read_extents(std::vector<Extent> extents) {
+Task<Result<ByteChain>> ContentStore::read_extents(std::vector<Extent> extents,
+                                                   BlockWaiter waiter) {
   ByteChain content;
   for (const Extent& extent : extents) {
     if (const auto* block = extent.get_source<const MemoryBlock>()) {
@@ -11,7 +12,8 @@ Task<Result<ByteChain>> ContentStore::read_extents(std::vector<Extent> extents) 
       CO_ASSIGN_OR_RETURN(Bytes bytes, co_await spool.read_range(*spool_file, extent.range));
       content.append(std::move(bytes));
     } else if (const auto* file = std::get_if<std::shared_ptr<const StoredFile>>(&extent.source)) {
-      CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await cache.read_range(*file, extent.range));
+      CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                          co_await cache.read_range(*file, extent.range, waiter));
       content.append(bytes);
     } else {
       content.append(Bytes(std::string(extent.range.length, '\0')));

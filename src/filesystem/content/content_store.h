@@ -7,8 +7,8 @@ namespace blobpool::filesystem {
 
 /// The sources of extents.
 struct ContentStore {
-  /// Waits through outages, so an error is permanent.
-  Task<Result<ByteChain>> read_extents(std::vector<Extent> extents);
+  /// See ReadCache::read_range().
+  Task<Result<ByteChain>> read_extents(std::vector<Extent> extents, BlockWaiter waiter = nullptr);
   /// Returns up to `max_size` bytes from the start of a file.
   Task<FileResult<std::string>> read_text(const FileContent& content, std::uint64_t max_size);
 

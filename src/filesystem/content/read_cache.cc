@@ -69,7 +69,7 @@ ReadCache::BlockKey ReadCache::make_key(const StoredFile& file, std::uint64_t bl
 }
 
 Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> file,
-                                              ByteRange range) {
+                                              ByteRange range, const BlockWaiter& waiter) {
   BLOBPOOL_ASSERT(range.length > 0 && range.get_end() <= file->size);
   const std::uint64_t begin = range.offset / kBlockSize;
   const std::uint64_t end = ((range.get_end() - 1) / kBlockSize) + 1;
@@ -96,12 +96,16 @@ Task<Result<ByteChain>> ReadCache::read_range(std::shared_ptr<const StoredFile> 
   ByteChain content;
   for (std::uint64_t index = begin; index < end; ++index) {
     Block& block = *blocks[index - begin];
+    if (waiter && !block.content.is_ready() && !co_await waiter(block.content, block.created_at)) {
+      co_return make_error(ErrorCode::storage_unavailable, "the read of file={} was abandoned",
+                           file->path);
+    }
     co_await block.content.wait();
     const Result<ByteChain>& bytes = block.content.get_value();
     const std::uint64_t offset = range.offset + content.size() - (index * kBlockSize);
     const std::uint64_t length = std::min(kBlockSize - offset, range.length - content.size());
     block.unread_size -= std::min(block.unread_size, length);
-    if (!bytes || block.unread_size == 0) blocks_.erase_value(make_key(*file, index));
+    if (block.unread_size == 0) blocks_.erase_value(make_key(*file, index));
     CO_RETURN_IF_ERROR(bytes);
     content.append(bytes->get_slice(offset, length));
   }
@@ -221,6 +225,8 @@ Task<> ReadCache::fetch_blocks(std::shared_ptr<const StoredFile> file, ByteRange
     block->content.set_value(content.transform([&](const ByteChain& bytes) {
       return bytes.get_slice(offset, std::min(kBlockSize, range.length - offset));
     }));
+    // The next read may find the blob restored.
+    if (!content) blocks_.erase_value(make_key(*file, (range.offset + offset) / kBlockSize));
     offset += kBlockSize;
   }
 }

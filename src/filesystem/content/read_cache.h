@@ -7,12 +7,15 @@
 
 #include "base/lru_cache.h"
 #include "filesystem/content/file_content.h"
+#include "filesystem/content/outage_monitor.h"
 
 namespace blobpool::filesystem {
 
-/// The errno of a read's error. `not_found` means a drop, and all other permanent errors damage.
+/// Waits for a block whose fetch began at the given time. Returns false to abandon the read.
+using BlockWaiter = std::function<Task<bool>(Future<Result<ByteChain>>, TimePoint)>;
+
+/// The errno of a read's permanent error. `not_found` means a drop, and all others damage.
 inline int get_read_errno(const Error& error) {
-  if (error.is_transient()) return EAGAIN;
   return error.code == ErrorCode::not_found ? ESTALE : EIO;
 }
 
@@ -24,8 +27,9 @@ class ReadCache {
  public:
   ReadCache(Runtime& runtime, std::uint64_t memory_limit);
 
-  /// Waits through outages, so an error is permanent.
-  Task<Result<ByteChain>> read_range(std::shared_ptr<const StoredFile> file, ByteRange range);
+  /// Without a `waiter` it waits through outages. Only an abandoned read has a transient error.
+  Task<Result<ByteChain>> read_range(std::shared_ptr<const StoredFile> file, ByteRange range,
+                                     const BlockWaiter& waiter);
   /// Keeps the bytes of a file that has just been committed or listed.
   void add_file(const StoredFile& file, const ByteChain& content);
   /// Reads a whole file of one block, if that needs no wait.

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "filesystem/content/content_store.h"
-#include "filesystem/statistics.h"
 #include "filesystem/rename_gate.h"
+#include "filesystem/statistics.h"
 #include "filesystem/tree/commit_groups.h"
 #include "filesystem/tree/ref_index.h"
 
@@ -32,6 +32,14 @@ enum class Durability : bool { deferred, immediate };
 inline Durability to_durability(bool is_immediate) {
   return is_immediate ? Durability::immediate : Durability::deferred;
 }
+
+/// How a call is refused in an outage, before it has any effect.
+struct StoreCheck {
+  /// It is always the first call of its statement, so it fails if an outage is known.
+  bool is_refused_in_outage = false;
+  /// Its statement waits for a commit first, so it also fails in an outage that has just begun.
+  bool needs_probe = false;
+};
 
 struct CompletedRename {
   Node& node;
@@ -93,8 +101,13 @@ class Policy {
   [[nodiscard]] virtual bool prefetches_parts() const { return false; }
   /// Whether a file inside a part that has reached `size` bytes is probably complete.
   [[nodiscard]] virtual bool is_final_size(std::uint64_t /*size*/) const { return false; }
-  /// Whether the engine reports a failure to create this entry to its client, and nothing else.
-  [[nodiscard]] virtual bool is_refused_in_outage(std::string_view /*name*/) const { return false; }
+  /// For the creation of the entry `name` of `directory`, or the rename of `moved_node` to it.
+  [[nodiscard]] virtual StoreCheck get_store_check(const Node& /*directory*/,
+                                                   std::string_view /*name*/,
+                                                   const Node* /*moved_node*/,
+                                                   ThreadId /*thread*/) const {
+    return {};
+  }
   /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.
   [[nodiscard]] virtual FileStatus check_new_entry(const Node& /*directory*/,
                                                    std::string_view /*name*/, ThreadId /*thread*/) {

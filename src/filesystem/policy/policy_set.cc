@@ -31,7 +31,13 @@ Policy* PolicySet::find_policy(const Node& node) {
   return policy == registered_.end() ? nullptr : policy->second.get();
 }
 
+bool PolicySet::is_engine_node(const Node& node) const {
+  const std::string_view top_name = get_top_name(node);
+  return node.is_engine_file || top_name == kViewDirectory || registered_.contains(top_name);
+}
+
 void PolicySet::observe_open(Node& node, ThreadId thread) {
+  node.is_engine_file = is_engine_node(node);
   const std::string_view top_name = get_top_name(node);
   for (const auto& [root_name, policy] : registered_) {
     if ((top_name == root_name || top_name == kViewDirectory) &&

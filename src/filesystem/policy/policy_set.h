@@ -15,6 +15,8 @@ class PolicySet {
 
   /// Returns nullptr inside the read-only directories of views and snapshots.
   Policy* find_policy(const Node& node);
+  /// Whether the node is under the directory of a registered policy, or that of the views.
+  [[nodiscard]] bool is_engine_node(const Node& node) const;
   void observe_open(Node& node, ThreadId thread);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);

@@ -71,7 +71,9 @@ struct Node : std::enable_shared_from_this<Node> {
   bool has_unflushed_writes = false;
   /// Its bytes were written, or found readable, by this process.
   bool is_verified = false;
-  /// Its engine ignores a read error, so a read of damaged bytes waits until they are restored.
+  /// It was opened in an engine's directory.
+  bool is_engine_file = false;
+  /// Its engine ignores a read error, so a read of damaged bytes waits for its release.
   bool retries_failed_reads = false;
 
   // The rest applies only to ref roots.

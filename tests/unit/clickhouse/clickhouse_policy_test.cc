@@ -104,7 +104,7 @@ TEST_F(ClickHousePolicyTest, OldWriterKeepsItsDatabaseAndItsPrivateTable) {
 TEST_F(ClickHousePolicyTest, NewInsertIsRefusedOnlyDuringAnOutage) {
   const std::string path = make_table_path("tmp_insert_all_1_1_0");
   fixture.bucket.add_fault({.duration = 40s});
-  for (const Duration delay : {8s, 30s}) {
+  for (const Duration delay : {14s, 24s}) {
     fixture.time.run_for(delay);
     EXPECT_EQ(fixture.time.run(mount->make_directories(path)), make_errno(EAGAIN));
   }

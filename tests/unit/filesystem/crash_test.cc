@@ -160,6 +160,26 @@ class HistoryGenerator {
   int name_count_ = 0;
 };
 
+Task<Files> read_tree_after_outage(MountedMember& mount) {
+  while (true) {
+    const FileResult<Files> tree = co_await mount.read_tree("");
+    if (tree != make_errno(EAGAIN)) co_return tree.value();
+    co_await mount.process.runtime.sleep_for(100ms);
+  }
+}
+
+/// A call that an outage fails has taken effect whole, or can be repeated.
+Task<FileStatus> run_through_outage(const Call& call, FileSystemFixture& fixture,
+                                    MountedMember& mount) {
+  FileStatus status = co_await call.run(fixture, mount);
+  while (status == make_errno(EAGAIN)) {
+    co_await mount.process.runtime.sleep_for(100ms);
+    const bool has_taken_effect = co_await read_tree_after_outage(mount) == call.tree;
+    status = co_await (has_taken_effect ? mount.sync_path("") : call.run(fixture, mount));
+  }
+  co_return status;
+}
+
 void check_crash(const std::vector<Call>& history, std::size_t crash_index, std::uint64_t seed) {
   FileSystemFixture fixture({}, seed);
   SeededRandomGenerator random(seed);
@@ -174,7 +194,7 @@ void check_crash(const std::vector<Call>& history, std::size_t crash_index, std:
     const Call& call = history[index];
     trace += call.description + "\n";
     const Future<FileStatus> result =
-        FileSystemFixture::start_call(mount, call.run(fixture, mount));
+        FileSystemFixture::start_call(mount, run_through_outage(call, fixture, mount));
     if (index < crash_index) fixture.time.run(result.wait());
     fixture.time.run_for(generate_delay());
     if (result.is_ready()) {
@@ -183,7 +203,7 @@ void check_crash(const std::vector<Call>& history, std::size_t crash_index, std:
     }
     allowed_trees.push_back(remove_staged_paths(call.tree));
     if (index + 1 == crash_index && seed % 2 == 0) {
-      ASSERT_EQ(fixture.read_tree(mount, ""), call.tree) << trace;
+      ASSERT_EQ(fixture.time.run(read_tree_after_outage(mount)), call.tree) << trace;
     }
   }
   mount.process.kill();

@@ -36,13 +36,13 @@ TEST_F(FileSystemTest, StagedBytesAreUploadedAgainAfterALapse) {
   const auto rename = FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_p", "t/p"));
   fixture.time.run_for(30s);
   fixture.collect_garbage(collector, 6);
-  ASSERT_FALSE(rename.is_ready());
+  ASSERT_EQ(rename.get_value(), make_errno(EAGAIN));
   ASSERT_LE(fixture.bucket.list_keys("blobs/").size(), 1);
 
   fixture.bucket.remove_fault(outage);
-  fixture.time.run(rename.wait());
+  fixture.time.run_for(5s);
+  run(writer.sync_path("t/p"));
 
-  EXPECT_EQ(rename.get_value(), FileStatus());
   EXPECT_TRUE(fixture.read_part(writer.process, "t", "p") == files);
 }
 

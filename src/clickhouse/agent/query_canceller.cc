@@ -1,0 +1,136 @@
+#include "clickhouse/agent/query_canceller.h"
+
+#include <fmt/ranges.h>
+
+#include <boost/describe/class.hpp>
+#include <boost/json/parse.hpp>
+#include <boost/json/value_to.hpp>
+#include <ranges>
+
+#include "base/errors.h"
+#include "base/log.h"
+#include "clickhouse/sql/sql.h"
+
+namespace blobpool::clickhouse {
+
+BOOST_DESCRIBE_STRUCT(QueryActivity, (),
+                      (id, kind, threads, elapsed_seconds, is_cancelled, is_timed_out, is_own,
+                       uses_mmap))
+BOOST_DESCRIBE_STRUCT(MergeActivity, (), (source_paths, result_path, elapsed_seconds))
+BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
+
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+// A SELECT from system.processes is exempt from max_concurrent_queries, which blocked queries may
+// have used up. The embedded build does not mark a query that has timed out as cancelled.
+constexpr std::string_view kActivityQuery = R"(SELECT
+  groupArray(CAST((query_id, query_kind, thread_ids, elapsed,
+    is_cancelled, (toFloat64OrZero(Settings['max_execution_time']) BETWEEN 1e-6 AND elapsed
+                     AND Settings['timeout_overflow_mode'] != 'break'),
+    startsWith(query, {}), Settings['local_filesystem_read_method'] = 'mmap')
+    AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
+             is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool))) AS queries,
+  (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed)
+    AS Tuple(source_paths Array(String), result_path String, elapsed_seconds Float64)))
+   FROM system.merges) AS merges
+FROM system.processes
+SETTINGS output_format_json_named_tuples_as_objects = 1, enable_named_columns_in_function_tuple = 0
+FORMAT JSONEachRow)";
+
+}  // namespace
+
+Task<> QueryCanceller::serve_stalled_calls() {
+  while (!runtime_.is_stopped()) {
+    auto calls = co_await host_.poll_stalled_calls(kPollInterval);
+    if (!calls) co_return;
+    if (calls->empty() && failed_merges_.empty()) continue;
+    if (const Status status = co_await release_calls(*std::move(calls)); !status) {
+      log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", status.error());
+      co_await runtime_.sleep_for(kPollInterval);
+    }
+  }
+}
+
+Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> calls) {
+  const TimePoint request_time = runtime_.get_time();
+  CO_ASSIGN_OR_RETURN(const ServerActivity activity, co_await fetch_activity());
+  const filesystem::ProcessId server = find_server_process(activity);
+  std::vector<filesystem::StalledCall> server_calls;
+  std::vector<filesystem::CallRelease> releases;
+  for (filesystem::StalledCall& call : calls) {
+    const filesystem::ProcessId process = host_.find_process(call.thread);
+    const filesystem::ThreadId namespace_thread = host_.find_namespace_thread(call.thread);
+    // `server` is meaningless if ClickHouse has a PID namespace of its own.
+    if (server == 0 || process == server || namespace_thread != call.thread) {
+      server_calls.emplace_back(std::move(call)).thread = namespace_thread;
+    } else if (call.is_overdue) {
+      releases.push_back({call.id, filesystem::make_errno(call.error_number)});
+    }
+  }
+  const ReleasePlan plan = plan_releases(server_calls, activity);
+  CO_RETURN_IF_ERROR(co_await cancel_queries(plan.query_ids));
+  remove_ended_merges(activity, request_time);
+  for (const std::string& path : plan.failed_merges) failed_merges_[path] = runtime_.get_time();
+  std::set<std::string> refused_paths;
+  for (std::string path : failed_merges_ | std::views::keys) {
+    refused_paths.insert(path);
+    // A merge is committed under this name first.
+    refused_paths.insert(path.insert(path.rfind('/') + 1, "tmp_merge_"));
+  }
+  releases.append_range(plan.releases);
+  co_return co_await host_.release_calls(std::move(releases), std::move(refused_paths));
+}
+
+Task<Result<ServerActivity>> QueryCanceller::fetch_activity() {
+  CO_ASSIGN_OR_RETURN(const std::string output,
+                      co_await connection_.run_statement(
+                          fmt::format(kActivityQuery, quote_string(kOwnStatementPrefix))));
+  boost::system::error_code error;
+  auto activity = boost::json::try_value_to<ServerActivity>(boost::json::parse(output, error));
+  if (activity) co_return *std::move(activity);
+  co_return make_error(ErrorCode::internal, "cannot parse ClickHouse's processes: reply={:.200?}",
+                       output);
+}
+
+Task<Status> QueryCanceller::cancel_queries(const std::set<std::string>& query_ids) {
+  if (query_ids.empty()) co_return Status();
+  const std::string condition =
+      fmt::format("NOT is_cancelled AND query_id IN ({})",
+                  fmt::join(query_ids | std::views::transform(quote_string), ", "));
+  CO_RETURN_IF_ERROR(
+      co_await connection_.run_statement(fmt::format("KILL QUERY WHERE {} ASYNC", condition)));
+  // Without the privilege, KILL QUERY can skip other users' queries and succeed.
+  CO_ASSIGN_OR_RETURN(const std::string remaining_ids,
+                      co_await connection_.run_statement(fmt::format(
+                          "SELECT query_id FROM system.processes WHERE {} FORMAT TSV", condition)));
+  if (!remaining_ids.empty()) {
+    co_return make_error(ErrorCode::internal, "KILL QUERY has not cancelled query_id={:?}",
+                         remaining_ids);
+  }
+  log_event(LogLevel::warning, "clickhouse_queries_cancelled",
+            "the store has not served query_ids={}", fmt::join(query_ids, ","));
+  co_return Status();
+}
+
+void QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoint request_time) {
+  // Covers the resolution of ClickHouse's clock.
+  constexpr Duration kClockError = 20ms;
+  std::erase_if(failed_merges_, [&](const auto& entry) {
+    const auto& [path, failure_time] = entry;
+    // A merge that began after the failure is another attempt.
+    return std::ranges::none_of(activity.merges, [&](const MergeActivity& merge) {
+      return get_mount_path(merge.result_path) == path &&
+             merge.elapsed_seconds >= to_seconds(request_time - failure_time - kClockError);
+    });
+  });
+}
+
+filesystem::ProcessId QueryCanceller::find_server_process(const ServerActivity& activity) const {
+  const auto query = std::ranges::find_if(activity.queries, &QueryActivity::is_own);
+  if (query == activity.queries.end() || query->threads.empty()) return 0;
+  return host_.find_process(query->threads.front());
+}
+
+}  // namespace blobpool::clickhouse

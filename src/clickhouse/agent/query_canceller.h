@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "base/runtime.h"
+#include "clickhouse/agent/connection.h"
+#include "clickhouse/agent/release_plan.h"
+
+namespace blobpool::clickhouse {
+
+/// Ends the statements that an outage or a damaged blob blocks inside the mount. It cancels them
+/// first, so they fail whatever ClickHouse makes of the results of their calls.
+class QueryCanceller {
+ public:
+  QueryCanceller(Runtime& runtime, Connection& connection, filesystem::StallHost& host)
+      : runtime_(runtime), connection_(connection), host_(host) {}
+
+  /// Runs until the runtime or the mount stops.
+  Task<> serve_stalled_calls();
+
+ private:
+  Task<Status> release_calls(std::vector<filesystem::StalledCall> calls);
+  Task<Result<ServerActivity>> fetch_activity();
+  /// Succeeds only if each of the queries is cancelled or has ended.
+  Task<Status> cancel_queries(const std::set<std::string>& query_ids);
+  /// `activity` was requested at `request_time`.
+  void remove_ended_merges(const ServerActivity& activity, TimePoint request_time);
+  /// Returns 0 if it is unknown.
+  [[nodiscard]] filesystem::ProcessId find_server_process(const ServerActivity& activity) const;
+
+  Runtime& runtime_;
+  Connection& connection_;
+  filesystem::StallHost& host_;
+  /// The results of the merges that may have ignored a failed read, and the time of that failure.
+  std::map<std::string, TimePoint> failed_merges_;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,127 @@
+#include "clickhouse/agent/release_plan.h"
+
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "clickhouse/disk/ref_names.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+using filesystem::StalledCall;
+using filesystem::StallKind;
+using QueryList = std::vector<const QueryActivity*>;
+
+bool is_select(const QueryActivity* query) { return query->kind == "Select"; }
+bool can_load_parts(const QueryActivity* query) {
+  return query->kind == "Create" || query->kind == "Alter" || query->kind == "System" ||
+         query->kind == "Check" || query->kind == "Undrop" || query->kind == "Restore";
+}
+
+class ReleasePlanner {
+ public:
+  explicit ReleasePlanner(const ServerActivity& activity) : activity_(activity) {}
+
+  void add_call(const StalledCall& call) {
+    // At most one of them is the caller.
+    QueryList queries;
+    for (const QueryActivity& query : activity_.queries) {
+      if (!std::ranges::contains(query.threads, call.thread)) continue;
+      // The member's statements load tables, which reads no column.
+      if (query.is_own && !call.path.ends_with(".bin")) return;
+      if (!query.is_own) queries.push_back(&query);
+    }
+    const bool is_cancelled =
+        !queries.empty() && std::ranges::all_of(queries, [](const QueryActivity* query) {
+          return query->is_cancelled || query->is_timed_out;
+        });
+    if (call.kind == StallKind::commit || call.kind == StallKind::removal) {
+      if (call.is_overdue) release_commit(call, queries);
+    } else if (call.is_overdue || is_cancelled) {
+      call.kind == StallKind::read ? release_read(call, queries) : void(try_fail(call, queries));
+    }
+  }
+
+  ReleasePlan take_plan() { return std::move(plan_); }
+
+ private:
+  void cancel_query(const QueryActivity& query) {
+    if (!query.is_cancelled) plan_.query_ids.insert(query.id);
+  }
+
+  /// Background work waits, unless a statement may be queued behind it.
+  [[nodiscard]] bool has_overdue_query() const {
+    return std::ranges::any_of(activity_.queries, [](const QueryActivity& query) {
+      return !query.is_own && query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);
+    });
+  }
+
+  // The call succeeds, so that ClickHouse's memory has what the pool will have. Any running
+  // statement could then acknowledge that change: a duplicate, or one that awaits a mutation.
+  void release_commit(const StalledCall& call, const QueryList& queries) {
+    const auto is_result = [&](const MergeActivity& merge) {
+      return get_mount_path(merge.result_path) == call.path;
+    };
+    // Other background work, such as a Kafka consumer, acknowledges its rows by itself.
+    const bool is_repeatable =
+        call.kind == StallKind::removal || std::ranges::any_of(activity_.merges, is_result);
+    if (std::ranges::all_of(queries, is_select) && !(is_repeatable && has_overdue_query())) return;
+    for (const QueryActivity& query : activity_.queries) {
+      if (!query.is_own && !is_select(&query)) cancel_query(query);
+    }
+    plan_.releases.push_back({call.id});
+  }
+
+  // ClickHouse repeats a read after EINTR, and the kernel abandons its read-ahead. That shows
+  // whether the thread needs the bytes, and unlocks their pages for the reads queued behind it.
+  void release_read(const StalledCall& call, const QueryList& queries) {
+    constexpr Duration kInterruptInterval = 500ms;
+    if (std::ranges::any_of(queries, &QueryActivity::uses_mmap)) return;
+    if (call.follows_release && (try_fail(call, queries) || call.age < kInterruptInterval)) return;
+    plan_.releases.push_back({call.id, filesystem::make_errno(EINTR)});
+  }
+
+  bool try_fail(const StalledCall& call, const QueryList& queries) {
+    const auto merge = std::ranges::find_if(activity_.merges, [&](const MergeActivity& candidate) {
+      return std::ranges::any_of(candidate.source_paths, [&](const std::string& path) {
+        return (call.path + '/').starts_with(get_mount_path(path) + '/');
+      });
+    });
+    const bool is_merged = merge != activity_.merges.end();
+    if (queries.empty() && !(is_merged && has_overdue_query())) return false;
+    if (is_merged && call.kind == StallKind::read) {
+      std::string result_path = get_mount_path(merge->result_path);
+      if (result_path.empty()) return false;
+      plan_.failed_merges.insert(std::move(result_path));
+    }
+    for (const QueryActivity* query : queries) cancel_query(*query);
+    // After any errno but EMFILE and ENOMEM, ClickHouse takes a part that it loads for broken.
+    const bool needs_retryable_error = call.kind != StallKind::failable &&
+                                       call.error_number == EAGAIN &&
+                                       std::ranges::any_of(queries, can_load_parts);
+    plan_.releases.push_back(
+        {call.id, filesystem::make_errno(needs_retryable_error ? EMFILE : call.error_number)});
+    return true;
+  }
+
+  const ServerActivity& activity_;
+  ReleasePlan plan_;
+};
+
+}  // namespace
+
+std::string get_mount_path(std::string_view part_path) {
+  const std::size_t position = part_path.rfind(fmt::format("/{}/", kClickHouseDisk));
+  if (position == std::string_view::npos) return {};
+  return std::string(absl::StripSuffix(part_path.substr(position + 1), "/"));
+}
+
+ReleasePlan plan_releases(std::span<const StalledCall> calls, const ServerActivity& activity) {
+  ReleasePlanner planner(activity);
+  for (const StalledCall& call : calls) planner.add_call(call);
+  return planner.take_plan();
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "filesystem/stall_host.h"
+
+namespace blobpool::clickhouse {
+
+/// A row of system.processes.
+struct QueryActivity {
+  std::string id;
+  /// "Select", "Insert", "Alter" and so on.
+  std::string kind;
+  /// Every thread that has worked for it. Some may work for another query by now.
+  std::vector<filesystem::ThreadId> threads;
+  double elapsed_seconds = 0;
+  bool is_cancelled = false;
+  /// It has exceeded its max_execution_time.
+  bool is_timed_out = false;
+  /// The member has sent it.
+  bool is_own = false;
+  /// A failed read would be a SIGBUS.
+  bool uses_mmap = false;
+};
+
+/// A row of system.merges, which includes mutations. A path ends with a slash.
+struct MergeActivity {
+  std::vector<std::string> source_paths;
+  std::string result_path;
+  double elapsed_seconds = 0;
+};
+
+struct ServerActivity {
+  std::vector<QueryActivity> queries;
+  std::vector<MergeActivity> merges;
+};
+
+/// `releases` are safe only once `query_ids` are cancelled, and `failed_merges` cannot publish.
+struct ReleasePlan {
+  std::set<std::string> query_ids;
+  /// The paths of their results, relative to the mount.
+  std::set<std::string> failed_merges;
+  std::vector<filesystem::CallRelease> releases;
+};
+
+/// Returns the path of a part relative to the mount, or an empty string if it is on another disk.
+std::string get_mount_path(std::string_view part_path);
+
+/// Decides which of ClickHouse's stalled calls end, and how. `activity` must have been fetched
+/// after `calls`. journal/failed-reads.md has the reasons.
+ReleasePlan plan_releases(std::span<const filesystem::StalledCall> calls,
+                          const ServerActivity& activity);
+
+}  // namespace blobpool::clickhouse

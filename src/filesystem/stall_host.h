@@ -1,0 +1,73 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "blobpool/result.h"
+#include "blobpool/task.h"
+#include "blobpool/time.h"
+#include "filesystem/types.h"
+
+namespace blobpool::filesystem {
+
+/// How long a call waits for a failing store. A statement must end within 10 s, and its
+/// cancellation and the calls queued behind it need some of that time.
+inline constexpr Duration kOutageTimeout = 7s;
+
+enum class StallKind : std::uint8_t {
+  /// The caller handles an error, so the call fails by itself once it is overdue. All other kinds
+  /// are calls in an engine's directories, which wait until they complete or are released.
+  failable,
+  /// Reads a file. The engine may ignore an error.
+  read,
+  /// Loads a part's entries. The engine may take an error for damage.
+  lookup,
+  /// Commits a change that the tree already has, so an error would misinform the engine.
+  commit,
+  /// The same, for a change that only removes something.
+  removal,
+};
+
+/// A call that has waited for the store unusually long.
+struct StalledCall {
+  std::uint64_t id = 0;
+  StallKind kind = StallKind::failable;
+  ThreadId thread = 0;
+  /// Relative to the mount.
+  std::string path;
+  /// Since the call began to wait.
+  Duration age{};
+  /// The store has failed for kOutageTimeout, or the bytes are damaged.
+  bool is_overdue = false;
+  /// It began just after the release of another call of its thread.
+  bool follows_release = false;
+  /// The errno that describes the cause: EAGAIN, or that of a damaged read.
+  int error_number = EAGAIN;
+};
+
+struct CallRelease {
+  std::uint64_t id = 0;
+  /// What the call returns. Only a commit or a removal can succeed, and is then not yet durable.
+  FileStatus result;
+
+  friend bool operator==(const CallRelease&, const CallRelease&) = default;
+};
+
+/// Lets an agent end the stalled calls of its engine, after it has cancelled their statements.
+/// Thread-safe.
+class StallHost {
+ public:
+  virtual ~StallHost() = default;
+
+  /// Returns all stalled calls, once one has stalled or become overdue, or after `timeout`.
+  virtual Task<Result<std::vector<StalledCall>>> poll_stalled_calls(Duration timeout) = 0;
+  /// Until the next call, a rename to any of `refused_paths` fails with EAGAIN.
+  virtual Task<Status> release_calls(std::vector<CallRelease> releases,
+                                     std::set<std::string> refused_paths) = 0;
+  [[nodiscard]] virtual ProcessId find_process(ThreadId thread) const = 0;
+  /// The ID that a thread has in its own PID namespace.
+  [[nodiscard]] virtual ThreadId find_namespace_thread(ThreadId thread) const = 0;
+};
+
+}  // namespace blobpool::filesystem

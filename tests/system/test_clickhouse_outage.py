@@ -1,0 +1,192 @@
+"""In an outage every statement that needs the store fails, and all servers agree afterwards."""
+
+import functools
+import re
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from clickhouse_checks import (
+    count_detached_parts,
+    run_statements,
+    summarize_server,
+    wait_for_rows,
+    wait_for_summary,
+)
+from harness import BLOB_PREFIX, wait_until
+from harness.clickhouse import ClickHouseError
+
+TRANSIENT_ERROR = "Resource temporarily unavailable|QUERY_WAS_CANCELLED"
+FAULTS = {
+    "throttle": ("throttle", {}),
+    "stall": ("stall", {"delay_seconds": 600}),
+    "refused_puts": ("throttle", {"operations": ["put"]}),
+    "lost_replies": ("lost_reply", {}),
+}
+# Each statement, and the sum of its table's IDs afterwards. The table has the IDs 1, 2 and 3.
+STATEMENTS = {
+    "INSERT INTO {0} VALUES (10, 0)": 16,
+    "INSERT INTO {0} SELECT 1, randomString(1000) FROM numbers(150000)": 150006,
+    "INSERT INTO {0} SETTINGS insert_deduplication_token = 'a' VALUES (10, 0)": 16,
+    "ALTER TABLE {0} DELETE WHERE id = 1 SETTINGS mutations_sync = 1": 5,
+    "DELETE FROM {0} WHERE id = 2": 4,
+    "ALTER TABLE {0} DROP PARTITION 1": 2,
+    "ALTER TABLE {0} REPLACE PARTITION 0 FROM d.source": 104,
+    "ALTER TABLE {0} ATTACH PARTITION 0 FROM d.source": 106,
+    "TRUNCATE TABLE {0}": 0,
+    "ALTER TABLE {0} ADD COLUMN added UInt8": 6,
+    "ALTER TABLE {0} RENAME COLUMN value TO renamed": 6,
+    "ALTER TABLE {0} MODIFY COLUMN value Nullable(String)": 6,
+    "ALTER TABLE {0} MODIFY COMMENT 'new'": 6,
+    "ALTER TABLE {0} MODIFY SETTING merge_max_block_size = 100": 6,
+    "CREATE TABLE {0}_new AS {0}": 6,
+}
+TABLES = [f"d.t{index}" for index in range(len(STATEMENTS))]
+
+
+def create_table(server, table, deduplication_window=0):
+    run_statements(
+        server,
+        f"CREATE TABLE {table} (id UInt64, value String) PARTITION BY id % 2 ORDER BY id"
+        f" SETTINGS non_replicated_deduplication_window = {deduplication_window}",
+        f"INSERT INTO {table} VALUES (1, 'a'), (2, 'b'), (3, 'c')",
+    )
+
+
+def start_with_tables(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer.run_query("CREATE DATABASE d")
+    for table, statement in zip(TABLES, STATEMENTS, strict=True):
+        create_table(writer, table, 100 if "deduplication" in statement else 0)
+    run_statements(writer, "CREATE TABLE d.source AS d.t0", "INSERT INTO d.source VALUES (100, '')")
+    return writer, reader
+
+
+def expect_failure(server, statement, pattern=TRANSIENT_ERROR):
+    start_time = time.monotonic()
+    with pytest.raises(ClickHouseError, match=pattern) as error:
+        server.run_query(statement, timeout=60)
+    cause = re.findall(r"\(([A-Z_]+)\)", str(error.value))[-1:]
+    print(f"seconds={time.monotonic() - start_time:.1f} {cause} {statement}")
+
+
+def run_concurrently(function, server, statements):
+    with ThreadPoolExecutor(len(statements)) as executor:
+        list(executor.map(lambda statement: function(server, statement), statements))
+
+
+def check_agreement(writer, reader):
+    """Compares the writer's memory with the follower, and with the pool."""
+    wait_for_rows(writer, "CREATE OR REPLACE VIEW d.recovered AS SELECT 1", [])
+    wait_for_rows(writer, "SELECT command FROM system.mutations WHERE NOT is_done", [])
+    query = "SELECT create_table_query FROM system.tables WHERE database = 'd' ORDER BY name"
+    summary, definitions = summarize_server(writer), writer.run_query(query)
+    wait_for_summary(reader, summary)
+    writer.restart_with_member(empty_disk=True)
+    assert (summarize_server(writer), writer.run_query(query)) == (summary, definitions)
+    assert count_detached_parts(writer) == 0
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize("fault", FAULTS)
+def test_statements_fail_and_take_effect_whole_or_not_at_all(fleet, fault):
+    writer, reader = start_with_tables(fleet)
+    for table in ["d.dropped", "d.renamed", "d.dropped_late"]:
+        create_table(writer, table)
+    writer.restart_with_member()
+    summarize_server(writer)
+    statements = list(map(str.format, STATEMENTS, TABLES))
+    queued_inserts = [f"INSERT INTO {table} (id) VALUES (0)" for table in TABLES]
+    others = ["DROP TABLE d.dropped SYNC", "RENAME TABLE d.renamed TO d.other", "CREATE DATABASE e"]
+    kind, rule = FAULTS[fault]
+    with fleet.cluster.emulator.inject_fault(kind, access_key=writer.member.access_key, **rule):
+        run_concurrently(expect_failure, writer, statements + queued_inserts + others)
+        writer.member.wait_for_state("lapsed")
+        late_statements = [*statements[:5], "DROP TABLE d.dropped_late"]
+        run_concurrently(expect_failure, writer, late_statements)
+    check_agreement(writer, reader)
+    for table, expected_sum in zip(TABLES, STATEMENTS.values(), strict=True):
+        assert writer.fetch_value(f"SELECT sum(id) FROM {table}") in (6, expected_sum)
+    writer.run_query(statements[2])
+    assert writer.fetch_value("SELECT sum(id) FROM d.t2") == 16
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize("fault", ["throttle", "lost_replies"])
+def test_outage_that_begins_inside_statements_ends_them(start_fleet, fault):
+    fleet = start_fleet(latency="s3")
+    writer, reader = start_with_tables(fleet)
+    scripts = [
+        ["INSERT INTO d.t2 VALUES ({0}, '')"],
+        ["ALTER TABLE d.t3 UPDATE value = '{0}' WHERE 1 SETTINGS mutations_sync = 1"],
+        ["INSERT INTO d.t3 VALUES ({0}, '')"],
+        ["INSERT INTO d.t4 VALUES (1, '')", "ALTER TABLE d.t4 DROP PARTITION 1"],
+        ["ALTER TABLE d.t5 REPLACE PARTITION 0 FROM d.source"],
+        ["ALTER TABLE d.t6 ADD COLUMN c{0} UInt8", "ALTER TABLE d.t6 DROP COLUMN c{0}"],
+        ["CREATE TABLE d.n{0} AS d.t0", "DROP TABLE d.n{0} SYNC"],
+        ["INSERT INTO d.t7 VALUES (1, '')", "OPTIMIZE TABLE d.t7 FINAL"],
+        ["EXCHANGE TABLES d.t8 AND d.t9"],
+    ]
+    round_counts = [0] * len(scripts)
+
+    def run_until_failure(index):
+        while True:
+            for template in scripts[index]:
+                statement = template.format(1000 + round_counts[index])
+                start_time = time.monotonic()
+                try:
+                    writer.run_query(statement, timeout=60)
+                except ClickHouseError as error:
+                    print(
+                        f"seconds={time.monotonic() - start_time:.1f} {str(error)[:60]} {statement}"
+                    )
+                    return statement, str(error)
+            round_counts[index] += 1
+
+    kind, rule = FAULTS[fault]
+    with ThreadPoolExecutor(len(scripts)) as executor:
+        results = executor.map(run_until_failure, range(len(scripts)))
+        wait_until(lambda: min(round_counts) > 1, "each script has run twice")
+        with fleet.cluster.emulator.inject_fault(kind, access_key=writer.member.access_key, **rule):
+            failed_statements, errors = zip(*results, strict=True)
+    assert [error for error in errors if not re.search(TRANSIENT_ERROR, error)] == []
+    wait_for_rows(writer, failed_statements[0], [])
+    check_agreement(writer, reader)
+    assert writer.fetch_value("SELECT count() FROM d.t2 WHERE id >= 1000") == round_counts[0] + 1
+    assert writer.fetch_value("SELECT sum(id) FROM d.t5") == 104
+
+
+@pytest.mark.fleet
+def test_short_fault_is_invisible(fleet):
+    writer, _ = start_with_tables(fleet)
+    fleet.cluster.emulator.add_fault("throttle", duration_seconds=4)
+    run_concurrently(run_statements, writer, list(map(str.format, STATEMENTS, TABLES)))
+    sums = [writer.fetch_value(f"SELECT sum(id) FROM {table}") for table in TABLES]
+    assert sums == list(STATEMENTS.values())
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize("key_prefix", ["", BLOB_PREFIX], ids=["all_keys", "blobs"])
+@pytest.mark.parametrize("fault", ["throttle", "stall"])
+def test_uncached_queries_fail(fleet, fault, key_prefix):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer.run_query("CREATE DATABASE d")
+    columns = ", ".join(f"rand64({index}) AS c{index}" for index in range(50))
+    tables = {"d.wide": 0, "d.prewarmed": 0, "d.compact": 1 << 30}
+    for table, size in tables.items():
+        writer.run_query(
+            f"CREATE TABLE {table} ORDER BY c0 SETTINGS min_bytes_for_wide_part = {size} AS"
+            f" SELECT {columns} FROM numbers(100000)"
+        )
+        wait_for_rows(reader, f"SELECT count() FROM {table}", [[100000]])
+    reader.run_query("SYSTEM PREWARM MARK CACHE d.prewarmed")
+    queries = [f"SELECT sum(cityHash64(*)) FROM {table}" for table in tables]
+    kind, rule = FAULTS[fault]
+    with fleet.cluster.emulator.inject_fault(kind, key_prefix=key_prefix, **rule):
+        # Embedded ClickHouse does not report the errno of a read.
+        pattern = f"{TRANSIENT_ERROR}|CANNOT_READ_ALL_DATA"
+        run_concurrently(functools.partial(expect_failure, pattern=pattern), reader, queries * 4)
+    for query in queries:
+        wait_for_rows(reader, query, writer.run_query(query))
+    assert count_detached_parts(reader) == 0
