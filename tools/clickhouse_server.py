@@ -10,6 +10,7 @@ failed read for the end of the file and ignores a failed write, where clickhouse
 
 import argparse
 import base64
+import contextlib
 import ctypes
 import os
 import sys
@@ -54,7 +55,9 @@ class Engine:
     """One ClickHouse instance, with a connection for each concurrent statement."""
 
     def __init__(self, library_path: Path, state_directory: Path, configuration_path: Path) -> None:
-        create_server_databases(find_database_disk(configuration_path) or state_directory)
+        # ClickHouse itself must detect a disk that is not writable.
+        with contextlib.suppress(OSError):
+            create_server_databases(find_database_disk(configuration_path) or state_directory)
         # The embedded build loads the databases, from any disk, only if this file exists.
         (state_directory / "metadata").mkdir(parents=True, exist_ok=True)
         (state_directory / "metadata/system.sql").touch()

@@ -1,1 +1,1 @@
-blobpool_add_module(clickhouse blobpool_api blobpool_filesystem)
+blobpool_add_module(clickhouse blobpool_api blobpool_filesystem pugixml::pugixml)

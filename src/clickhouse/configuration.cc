@@ -3,20 +3,11 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include <array>
-
 #include "clickhouse/disk/ref_names.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
 namespace {
-
-/// The logs that ClickHouse's packaged config.xml enables.
-constexpr auto kSystemLogs = std::to_array<std::string_view>(
-    {"asynchronous_insert_log", "asynchronous_metric_log", "background_schedule_pool_log",
-     "backup_log", "blob_storage_log", "crash_log", "error_log", "metric_log", "part_log",
-     "processors_profile_log", "query_log", "query_metric_log", "query_thread_log",
-     "query_views_log", "text_log", "trace_log"});
 
 constexpr std::string_view kTemplate = R"(<clickhouse>
   <!-- Install this file in both config.d and users.d. Only this element applies in users.d. -->
@@ -29,20 +20,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
 
   <!-- New databases and MergeTree tables are in the pool. -->
   <database_disk><disk>{pool}</disk></database_disk>
-  <merge_tree>
-    <storage_policy>{pool}</storage_policy>
-    <!-- An insert commits at this fsync, before it takes the table's lock. -->
-    <fsync_part_directory>1</fsync_part_directory>
-    <!-- A part that cannot be read fails the table's load, and is not detached. -->
-    <max_suspicious_broken_parts>0</max_suspicious_broken_parts>
-    <!-- The pool orders its commits, and followers pin the parts that they read. -->
-    <old_parts_lifetime>0</old_parts_lifetime>
-    <!-- After a restart, an empty part that is yet to be removed can block every mutation. -->
-    <cleanup_delay_period>1</cleanup_delay_period>
-    <cleanup_delay_period_random_add>1</cleanup_delay_period_random_add>
-    <max_cleanup_delay_period>5</max_cleanup_delay_period>
-    <search_orphaned_parts_disks>none</search_orphaned_parts_disks>
-  </merge_tree>
+  <!-- Any other setting in this element would change local tables too. -->
+  <merge_tree><storage_policy>{pool}</storage_policy></merge_tree>
   <!-- The disk also has the directories of other members' tables. -->
   <database_catalog_unused_dir_cleanup_period_sec>0</database_catalog_unused_dir_cleanup_period_sec>
   <!-- A table that is still loading would miss a refresh. -->
@@ -50,7 +29,7 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
   <!-- ClickHouse detects a read-only disk only with this check. -->
   <local_disk_check_period_ms>600000</local_disk_check_period_ms>
 
-  <!-- System logs stay on the local disk. -->
+  <!-- System logs stay on the local disk. Generate this file again when you change them. -->
 {logs}
   <storage_configuration>
     <policies><{pool}><volumes><main><disk>{pool}</disk></main></volumes></{pool}></policies>
@@ -73,9 +52,10 @@ std::string make_view_disk_name(std::size_t shard) {
   return fmt::format("{}{}", kViewDiskPrefix, shard);
 }
 
-std::string format_configuration(const std::filesystem::path& mount_directory) {
+std::string format_configuration(const std::filesystem::path& mount_directory,
+                                 std::span<const std::string> system_logs) {
   std::string logs;
-  for (const std::string_view log : kSystemLogs) {
+  for (const std::string_view log : system_logs) {
     logs += fmt::format("  <{0}><storage_policy>default</storage_policy></{0}>\n", log);
   }
   std::string view_disks;

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <span>
 #include <string>
 
 #include "clickhouse/sql/classifier.h"
@@ -12,7 +13,9 @@ namespace blobpool::clickhouse {
 std::string make_view_disk_name(std::size_t shard);
 
 /// Returns the `config.d` and `users.d` file of the ClickHouse that uses the mount at the absolute
-/// path `mount_directory`. It is the same for writers and followers.
-std::string format_configuration(const std::filesystem::path& mount_directory);
+/// path `mount_directory`. It is the same for writers and followers. It keeps `system_logs`, which
+/// are names of XML elements, on the local disk.
+std::string format_configuration(const std::filesystem::path& mount_directory,
+                                 std::span<const std::string> system_logs);
 
 }  // namespace blobpool::clickhouse

@@ -111,6 +111,13 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
   co_return get_status();
 }
 
+std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
+  const NodePointer file = tree_.find_node(inode).value_or(nullptr);
+  const Policy* policy = file && file->is_linked() ? state_.policies.find_policy(*file) : nullptr;
+  if (policy == nullptr || !policy->completes_directory(*file)) return std::nullopt;
+  return file->parent->inode;
+}
+
 Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
   Node& views = *tree_.get_root().find_child(kViewDirectory);
   for (const ViewEntry& entry : entries) {

@@ -74,6 +74,9 @@ class FileSystem {
   Task<FileStatus> sync_node(Inode inode, ThreadId thread = 0) {
     return files_.sync_node(inode, thread);
   }
+  /// Returns the directory that must be synchronized before the close of the new file `inode`
+  /// returns, if there is one.
+  std::optional<Inode> find_completed_directory(Inode inode);
 
   Status set_view_entries(const std::vector<ViewEntry>& entries);
   RenameGate& get_rename_gate() { return state_.rename_gate; }

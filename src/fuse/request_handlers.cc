@@ -58,7 +58,8 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
                 FileHandle handle, bool is_created) {
   RequestContext& context = get_context(request);
   file.fh = encode_handle(handle);
-  file.keep_cache = file.noflush = 1;
+  file.keep_cache = 1;
+  file.noflush = is_created && context.file_system.find_completed_directory(status.inode) ? 0 : 1;
   // A new file then costs no copy in the page cache.
   file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0 ? 1 : 0;
   const fuse_entry_param entry = make_entry(status);
@@ -296,6 +297,15 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     start_call(request, "open", open_file(request, inode, *file));
+  };
+  handlers.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
+    FileSystem& file_system = get_file_system(request);
+    if (const auto directory = file_system.find_completed_directory(inode)) {
+      start_call(request, "fsync", file_system.sync_node(*directory, get_thread(request)),
+                 reply_success);
+    } else {
+      reply_success(request);
+    }
   };
   handlers.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     start_call(request, "release", close_node(request, inode, decode_handle(file->fh)));

@@ -3,7 +3,6 @@
 import pytest
 
 from clickhouse_checks import run_statements
-from harness.clickhouse import ClickHouseError
 
 ENGINES = {
     "d.log": "Log",
@@ -41,17 +40,3 @@ def test_statements_survive_kills_and_a_promotion(fleet, table):
     new.restart()
     new.run_query(f"INSERT INTO {table} VALUES (5)")
     assert list_ids(new, table) == [4, 5]
-
-
-def test_rows_stay_on_the_local_disk_only_if_the_definition_names_it(fleet):
-    [writer] = fleet.start_servers({"writer": []})
-    writer.run_query("CREATE DATABASE d")
-    for table, engine in ENGINES.items():
-        statement = f"CREATE TABLE {table} (id UInt64) ENGINE = {engine}"
-        with pytest.raises(ClickHouseError, match="Operation not permitted"):
-            writer.run_query(statement)
-        assert (
-            f"table={table} would have its rows only on the local disk" in writer.member.read_log()
-        )
-        writer.run_query(f"{statement} SETTINGS disk = 'default'")
-    writer.run_query("CREATE TABLE d.volatile (id UInt64) ENGINE = Set SETTINGS persistent = 0")

@@ -49,7 +49,10 @@ class Server(ClickHouse):
         if empty_disk:
             self.erase_disk()
         self.member.restart(empty_disk=empty_disk)
-        result = self._cluster.run_cli("clickhouse-config", "--server", self.member.url)
+        result = self._cluster.run_cli(
+            *("clickhouse-config", "--server", self.member.url),
+            *("--clickhouse-config", str(self.directory / "config.xml")),
+        )
         for directory in self._configuration_directories:
             self.write_configuration("blobpool", result.stdout, directory)
         self.restart()

@@ -1,15 +1,42 @@
 // clickhouse-config and clickhouse-status.
 
+#include <absl/strings/str_join.h>
+
 #include "api/clickhouse_documents.h"
 #include "cli/commands/commands.h"
 #include "cli/options.h"
 #include "cli/output/output.h"
+#include "clickhouse/system_logs.h"
 
 namespace blobpool::cli {
 namespace {
 
-Task<CommandStatus> print_configuration(const CommandContext& context, const api::Client& client) {
-  const api::Request request{.segments = {"v1", "clickhouse", "config"}};
+constexpr std::string_view kDefaultConfigurationPath = "/etc/clickhouse-server/config.xml";
+
+/// Returns the logs that the generated file keeps on the local disk, and warns about the others.
+Result<std::string> list_local_logs(const std::string& path) {
+  const Result<clickhouse::SystemLogs> logs = clickhouse::read_system_logs(path);
+  // The command can run on a machine without ClickHouse.
+  if (!logs && path == kDefaultConfigurationPath) {
+    write_output(stderr, fmt::format("blobpool: warning: ClickHouse will store its system logs in "
+                                     "the pool; use --clickhouse-config: {}\n",
+                                     logs.error().message));
+    return "";
+  }
+  RETURN_IF_ERROR(logs);
+  if (!logs->custom.empty()) {
+    write_output(stderr, fmt::format("blobpool: warning: ClickHouse will store {} in the pool, "
+                                     "unless the engine has SETTINGS storage_policy = 'default'\n",
+                                     absl::StrJoin(logs->custom, ", ")));
+  }
+  return absl::StrJoin(logs->configurable, ",");
+}
+
+Task<CommandStatus> print_configuration(const CommandContext& context, const api::Client& client,
+                                        std::string path) {
+  CO_ASSIGN_OR_RETURN(const std::string logs, list_local_logs(path));
+  const api::Request request{.segments = {"v1", "clickhouse", "config"},
+                             .query = {{"system_logs", logs}}};
   CO_ASSIGN_OR_RETURN(const auto document,
                       co_await client.fetch_document<api::ClickHouseConfigDocument>(request));
   context.print_result(json::value_from(document), document.config);
@@ -35,9 +62,16 @@ Task<CommandStatus> print_agent_status(const CommandContext& context, const api:
 }  // namespace
 
 void add_clickhouse_commands(CommandLine& command_line) {
+  const auto path = std::make_shared<std::string>(kDefaultConfigurationPath);
   add_client_command(command_line, command_line.get_root(), "clickhouse-config",
                      "Print the config.d and users.d file of the ClickHouse beside a member",
-                     print_configuration);
+                     [path](const CommandContext& context, const api::Client& client) {
+                       return print_configuration(context, client, *path);
+                     })
+      .add_option("--clickhouse-config", *path,
+                  "ClickHouse's config.xml, which names its system logs")
+      ->type_name("FILE")
+      ->capture_default_str();
   add_client_command(command_line, command_line.get_root(), "clickhouse-status",
                      "Show whether that ClickHouse has the followed tables", print_agent_status);
 }

@@ -11,11 +11,18 @@
 namespace blobpool::clickhouse {
 namespace {
 
-/// A follower sets these to 0. The deduplication log needs a writable disk, and a periodic refresh
-/// would race with the agent's.
-constexpr auto kDisabledSettings =
-    std::to_array<std::string_view>({"non_replicated_deduplication_window",
-                                     "refresh_parts_interval", "max_suspicious_broken_parts"});
+/// These replace the writer's settings.
+constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
+    // The deduplication log needs a writable disk.
+    {"non_replicated_deduplication_window", "0"},
+    // A periodic refresh would race with the agent's.
+    {"refresh_parts_interval", "0"},
+    // A part that cannot be read fails the table's load.
+    {"max_suspicious_broken_parts", "0"},
+    // The search would visit every view disk.
+    {"search_orphaned_parts_disks", "'none'"},
+    {"old_parts_lifetime", "0"},
+});
 
 /// Returns the clauses whose first token satisfies `predicate`, each with a final line break.
 std::string join_clauses(const DefinitionSyntax& syntax, const auto& predicate) {
@@ -31,11 +38,13 @@ std::string rewrite_settings(const DefinitionSyntax& syntax) {
   std::string result;
   for (const auto& [name, value] : syntax.settings) {
     if (name == "disk" || name == "storage_policy") continue;
-    if (!std::ranges::contains(kDisabledSettings, name)) {
+    if (!std::ranges::contains(kFollowerSettings, name, &DefinitionSyntax::Setting::name)) {
       absl::StrAppend(&result, name, " = ", value, ", ");
     }
   }
-  for (const std::string_view name : kDisabledSettings) absl::StrAppend(&result, name, " = 0, ");
+  for (const auto& [name, value] : kFollowerSettings) {
+    absl::StrAppend(&result, name, " = ", value, ", ");
+  }
   return result;
 }
 

@@ -3,24 +3,14 @@
 #include <absl/strings/str_replace.h>
 
 #include "clickhouse/disk/file_engines.h"
+#include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_directory.h"
+#include "clickhouse/sql/mutation_file.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
 constexpr std::uint64_t kMinWriteBufferSize = 4 * kKiB;
-// Above ClickHouse's max_query_size by a factor of 64.
-constexpr std::uint64_t kMaxStatementSize = 16 * kMiB;
-
-bool is_schema_mutation(std::string_view text) {
-  constexpr std::string_view kField = "commands: ";
-  const std::size_t position = text.find(kField);
-  if (position == std::string_view::npos) return false;
-  std::string_view commands = text.substr(position + kField.size());
-  if (commands.starts_with('(')) commands.remove_prefix(1);
-  return !commands.starts_with("UPDATE") && !commands.starts_with("DELETE") &&
-         (commands.contains("RENAME COLUMN") || commands.contains("DROP COLUMN"));
-}
 
 }  // namespace
 
@@ -53,7 +43,7 @@ Task<> ClickHousePolicy::recover_definition(NodePointer definition) {
   const auto text = co_await contents_.read_text(*definition->content, kMaxStatementSize);
   if (!text || !definition->is_linked()) co_return;
   definition->content = std::make_shared<FileContent>(absl::StrReplaceAll(
-      *text, {{parse_definition_uuid(*text), get_definition_uuid(*definition)}}));
+      *text, {{classify_definition(*text).uuid, get_definition_uuid(*definition)}}));
   definition->version.reset();
 }
 
@@ -76,7 +66,7 @@ bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
   return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
 }
 
-// ClickHouse closes a part's files only after the fsync. Every write but the last is a full buffer.
+// ClickHouse closes a part's files only at its end. Every write but the last is a full buffer.
 bool ClickHousePolicy::is_final_size(std::uint64_t size) const {
   return size % kMinWriteBufferSize != 0;
 }
@@ -111,6 +101,12 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
   if (!name.starts_with("tmp_")) return {};
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
+}
+
+// ClickHouse closes this file after it has written all others, and before it takes the parts lock.
+bool ClickHousePolicy::completes_directory(const Node& file) const {
+  return file.name == "checksums.txt" && file.parent->name.starts_with(kInsertPrefix) &&
+         !file.parent->is_committed_early;
 }
 
 // The block number of a patch part is in its data, and a deduplication log names the part.
@@ -157,23 +153,25 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     if (directory != nullptr) CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
   }
   CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));
+  // The part may only have been unreadable for a moment, and followers would lose it too.
+  if (node->ref && new_name.starts_with("broken-on-start_")) {
+    co_return refuse_write(EPERM,
+                           "ClickHouse cannot load part={} of table={}; if `blobpool fsck` finds "
+                           "it damaged, repair or drop it",
+                           node->ref->get_part_name(), node->ref->get_table());
+  }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
+  CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get()) {
     CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
   }
-  const bool is_mutation = new_name.starts_with("mutation_") && new_name.ends_with(".txt");
-  if (!get_definition_uuid(*node).empty() || !(is_mutation || is_definition)) {
-    co_return FileStatus();
-  }
+  if (is_definition) co_return co_await definitions_.admit_definition(node, new_parent, new_name);
+  if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));
-  if (!is_mutation) node->policy_state = DefinitionState{parse_definition_uuid(text)};
-  if (is_mutation && is_schema_mutation(text)) node->policy_state = filesystem::SchemaChangeState();
-  if (is_mutation) co_return FileStatus();
-  const auto location =
-      layout_.locate_definition(*new_parent, new_name, get_definition_uuid(*node));
-  co_return location ? check_engine_disk(location->name.first, text) : FileStatus();
+  if (is_schema_mutation(text)) node->policy_state = filesystem::SchemaChangeState();
+  co_return FileStatus();
 }
 
 Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {

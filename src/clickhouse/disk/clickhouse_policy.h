@@ -1,5 +1,6 @@
 #pragma once
 
+#include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/disk_layout.h"
 #include "clickhouse/disk/statements/statement_model.h"
 
@@ -23,7 +24,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] std::optional<std::string> find_table(const Node& directory, std::string_view name,
                                                       const Node* node) const override;
   [[nodiscard]] bool owns_ref(const PartHandle& part) const override {
-    return parse_clickhouse_ref(part.get_table(), part.get_info()).has_value();
+    return DiskLayout::owns_ref(part);
   }
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override {
     return layout_.find_ref_path(change);
@@ -47,6 +48,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override {
     return loads_.check_definition_read(node, thread);
   }
+  [[nodiscard]] bool completes_directory(const Node& file) const override;
   [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
   [[nodiscard]] bool is_committed_at_set_time(const Node& staging) const override;
 
@@ -74,6 +76,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   filesystem::RenameGate& rename_gate_;
   TableLoads loads_;
   DiskLayout layout_;
+  DefinitionChecker definitions_{layout_, contents_};
   StatementModel statements_;
 };
 

@@ -5,9 +5,10 @@
 
 #include <ranges>
 
-#include "base/log.h"
 #include "clickhouse/disk/file_engines.h"
+#include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_directory.h"
+#include "clickhouse/sql/classifier.h"
 #include "filesystem/policy/default_policy.h"
 #include "filesystem/ref_attributes.h"
 
@@ -20,7 +21,9 @@ constexpr std::string_view kDefinitionSuffix = ".sql";
 constexpr std::string_view kDetachedSuffix = ".detached";
 // .clickhouse/store/abc/UUID
 constexpr std::size_t kUuidPathSize = 4;
-constexpr std::size_t kUuidSize = 36;
+constexpr std::string_view kSystemDatabase = "system";
+// With the table's UUID, the tag of a definition in that database. No other member reads it.
+constexpr std::string_view kSystemTagPrefix = "ch_system ";
 
 bool is_local_uuid(std::string_view uuid) { return uuid.starts_with(kLocalUuidPrefix); }
 
@@ -42,15 +45,13 @@ std::string_view get_stem(std::string_view file_name) {
   return file_name.substr(0, file_name.find('.'));
 }
 
-}  // namespace
-
-std::string parse_definition_uuid(std::string_view statement) {
-  constexpr std::string_view kKeyword = " UUID '";
-  const std::string_view line = statement.substr(0, statement.find('\n'));
-  const std::size_t position = line.find(kKeyword);
-  if (position == std::string_view::npos) return {};
-  return std::string(line.substr(position + kKeyword.size(), kUuidSize));
+/// Returns nullopt if the definition is too large to be in its ref's attributes.
+std::optional<Classification> classify_inline_definition(const PartInfo& part) {
+  return filesystem::decode_attributes(part).inline_content.transform(
+      [](const std::string& text) { return classify_definition(text); });
 }
+
+}  // namespace
 
 DiskLayout::DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
                        const std::string& private_table)
@@ -79,27 +80,46 @@ bool DiskLayout::is_in_table_directory(const Node& node) const {
   return path.size() >= kUuidPathSize && bindings_.contains(path[kUuidPathSize - 1]);
 }
 
-// ClickHouse links data/DATABASE/TABLE to the table's directory.
-bool DiskLayout::is_in_default_database(std::string_view table_uuid) const {
-  const Node* links = tree_.find_path(Path{kClickHouseDisk, "data", "default"});
-  return links != nullptr && std::ranges::any_of(links->children, [&](const auto& entry) {
-           const auto target =
-               entry.second->content ? entry.second->content->find_in_memory() : std::nullopt;
-           return target && target->flatten().get_view().contains(table_uuid);
-         });
+bool DiskLayout::has_any_directory(std::string_view uuid) const {
+  bool is_found = false;
+  disk_.visit_subtree([&](const Node& node) {
+    if (node.name != kStoreDirectory) return node.is_plain_directory();
+    const Node* group = node.find_child(uuid.substr(0, 3));
+    is_found = is_found || (group != nullptr && group->find_child(uuid) != nullptr);
+    return false;
+  });
+  return is_found;
+}
+
+bool DiskLayout::is_system_directory(const Node& directory) const {
+  const Node* database = find_database(directory.name);
+  return database != nullptr && get_stem(database->name) == kSystemDatabase;
+}
+
+// A database that is not in the pool, such as one that the agent has created, ends with the mount.
+FileStatus DiskLayout::check_database_directory(const Node& directory,
+                                                std::string_view name) const {
+  if (!name.ends_with(kDefinitionSuffix) || &directory != find_uuid_directory(directory.name) ||
+      find_database(directory.name) != nullptr) {
+    return {};
+  }
+  return refuse_write(EROFS,
+                      "ClickHouse has loaded the database with uuid={} before the member's start; "
+                      "restart ClickHouse",
+                      directory.name);
+}
+
+std::string DiskLayout::describe_definition(const Node& directory, std::string_view name) const {
+  const Node* database = find_database(directory.name);
+  return database == nullptr
+             ? "database=" + unescape_file_name(get_stem(name))
+             : "table=" + make_pool_table_name(get_stem(database->name), get_stem(name));
 }
 
 FileStatus DiskLayout::check_table_directory(const Node& directory) const {
   if (&directory != find_uuid_directory(directory.name)) return {};
   const auto binding = bindings_.find(directory.name);
-  if (binding == bindings_.end()) {
-    if (!is_in_default_database(directory.name)) return {};
-    log_event(LogLevel::error, "clickhouse_write_refused",
-              "embedded ClickHouse would lose the table with uuid={} at its next start, because it "
-              "is in database=default; use CREATE DATABASE",
-              directory.name);
-    return make_errno(EPERM);
-  }
+  if (binding == bindings_.end()) return {};
   const Node* other_parts =
       binding->second
           ? tree_.get_root().find_child(filesystem::get_directory_name(*binding->second))
@@ -107,11 +127,10 @@ FileStatus DiskLayout::check_table_directory(const Node& directory) const {
   if (other_parts == nullptr ||
       std::ranges::none_of(std::views::keys(other_parts->children), is_part_name))
     return {};
-  log_event(LogLevel::error, "clickhouse_write_refused",
-            "table={} has parts that ClickHouse did not write; rename ClickHouse's table, or move "
-            "those parts",
-            *binding->second);
-  return make_errno(EPERM);
+  return refuse_write(EPERM,
+                      "table={} has parts that ClickHouse did not write; rename ClickHouse's "
+                      "table, or move those parts",
+                      *binding->second);
 }
 
 bool DiskLayout::is_definition(const Node& directory, std::string_view name) const {
@@ -165,6 +184,12 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
                                                          std::string_view uuid) const {
   const Node* database = find_database(directory.name);
   const std::string_view database_name = get_stem(database != nullptr ? database->name : name);
+  if (database != nullptr && database_name == kSystemDatabase) {
+    return RefLocation{{private_table_, fmt::format("{}/{}/{}/{}", kClickHouseDisk,
+                                                    kMetadataDirectory, kSystemDatabase, name)},
+                       fmt::format("{}{}", kSystemTagPrefix, uuid),
+                       true};
+  }
   if (is_local_uuid(uuid) || is_system_database(database_name)) return std::nullopt;
   RefName ref_name;
   if (database != nullptr) {
@@ -249,10 +274,28 @@ std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string 
   return uuid;
 }
 
+bool DiskLayout::owns_ref(const PartHandle& part) {
+  return parse_clickhouse_ref(part.get_table(), part.get_info()) ||
+         filesystem::decode_attributes(part.get_info()).tag.starts_with(kSystemTagPrefix);
+}
+
+std::optional<RefPath> DiskLayout::find_system_definition_path(const PartHandle& part) {
+  if (part.get_table() != private_table_) return std::nullopt;
+  const PartInfo& info = part.get_info();
+  const std::string uuid = filesystem::decode_attributes(info).tag.substr(kSystemTagPrefix.size());
+  bindings_[uuid] = private_table_;
+  return RefPath{
+      fmt::format("{}/{}", format_uuid_path(ensure_database(std::string(kSystemDatabase))),
+                  info.name.substr(info.name.rfind('/') + 1)),
+      info.name.ends_with(kDefinitionSuffix) ? DefinitionState{uuid} : PolicyState()};
+}
+
 std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   const std::string& pool_table = change.part->get_table();
   const std::string& name = change.part->get_info().name;
-  const ClickHouseRef ref = parse_clickhouse_ref(pool_table, change.part->get_info()).value();
+  const auto parsed_ref = parse_clickhouse_ref(pool_table, change.part->get_info());
+  if (!parsed_ref) return find_system_definition_path(*change.part);
+  const ClickHouseRef& ref = *parsed_ref;
   const bool is_metadata = name == kDefinitionRef || name == kDetachedFlagRef;
   if (!change.is_own) {
     // ClickHouse reads a followed table through a view. The parts of one that has just been handed
@@ -261,7 +304,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
     if (node == nullptr || is_metadata) return std::nullopt;
     return RefPath{absl::StrJoin(node->get_path(), "/")};
   }
-  if (ref.table.empty()) return find_database_path(ref);
+  if (ref.table.empty()) return find_database_path(ref, change.part->get_info());
 
   const std::string uuid = resolve_uuid(pool_table, ref.uuid);
   bindings_[uuid] = pool_table;
@@ -278,9 +321,10 @@ void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view u
   std::string path;
   if (is_set_file_name(part.name)) {
     path = fmt::format("{}/{}", format_uuid_path(uuid), kSetStagingDirectory);
-  } else if (part.name == kDefinitionRef && filesystem::decode_attributes(part)
-                                                .inline_content.transform(has_file_engine)
-                                                .value_or(true)) {
+  } else if (part.name == kDefinitionRef &&
+             classify_inline_definition(part)
+                     .value_or(Classification{.kind = TableKind::file_table})
+                     .kind == TableKind::file_table) {
     path = format_uuid_path(uuid);
   } else {
     return;
@@ -288,11 +332,14 @@ void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view u
   tree_.add_directories(tree_.get_root(), split_path(path), tree_.get_time());
 }
 
-std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref) {
+std::optional<RefPath> DiskLayout::find_database_path(const ClickHouseRef& ref,
+                                                      const PartInfo& part) {
   const std::string path = format_database_path(ref.database);
   const Node* existing = tree_.find_path(split_path(path));
   if (existing != nullptr && get_definition_uuid(*existing) != ref.uuid) return std::nullopt;
-  if (!ref.uuid.empty()) {
+  // If a local database had a directory here, RENAME TABLE would move a definition into it.
+  if (!ref.uuid.empty() &&
+      classify_inline_definition(part).value_or(Classification()).placement == Placement::pool) {
     const std::string directory = format_uuid_path(ref.uuid);
     tree_.add_directories(tree_.get_root(), split_path(directory), tree_.get_time());
   }

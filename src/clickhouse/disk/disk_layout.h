@@ -17,6 +17,8 @@ namespace blobpool::clickhouse {
 ///     store/abc/DATABASE_UUID/t.sql   d.t, table.sql
 ///     store/def/TABLE_UUID/NAME       d.t, NAME
 ///
+/// The tables of `system`, and those whose database is on another disk, are in the private table.
+///
 /// A *definition* is a `.sql` file, which has a UUID in it. A definition *binds* that UUID's
 /// directory to its pool table, so that one transaction renames or drops both.
 class DiskLayout {
@@ -26,6 +28,7 @@ class DiskLayout {
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const;
   [[nodiscard]] std::optional<std::string> find_table(const Path& path) const;
+  static bool owns_ref(const PartHandle& part);
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
 
   /// Whether the entry `name` of `directory` would be a definition.
@@ -36,6 +39,15 @@ class DiskLayout {
                                                              std::string_view uuid) const;
   /// Call it after a node with a DefinitionState has moved.
   void rebind_definition(Node& definition);
+  /// Returns "database=NAME" or "table=NAME", for a message.
+  [[nodiscard]] std::string describe_definition(const Node& directory, std::string_view name) const;
+  /// Whether `directory` has the definitions of the database `system`.
+  [[nodiscard]] bool is_system_directory(const Node& directory) const;
+  /// Logs the cause and fails if `name` is that of a definition, and no database has `directory`.
+  [[nodiscard]] FileStatus check_database_directory(const Node& directory,
+                                                    std::string_view name) const;
+  /// Whether the table has a directory on this disk, or on one that wraps a subdirectory of it.
+  [[nodiscard]] bool has_any_directory(std::string_view uuid) const;
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   /// True for a table's directory too.
@@ -54,7 +66,6 @@ class DiskLayout {
  private:
   /// Returns the definition of the database with that UUID, or nullptr.
   [[nodiscard]] const Node* find_database(std::string_view uuid) const;
-  [[nodiscard]] bool is_in_default_database(std::string_view table_uuid) const;
   [[nodiscard]] bool has_definition(const std::string& pool_table, std::string_view uuid) const;
   /// Adds the directories that the engine of a ref's table needs, and does not create at its load.
   void add_engine_directories(const PartInfo& part, std::string_view uuid);
@@ -62,7 +73,8 @@ class DiskLayout {
   [[nodiscard]] std::string resolve_uuid(const std::string& pool_table, std::string uuid) const;
   /// Returns the database's UUID. Its definition is a local one if the pool has none.
   std::string ensure_database(const std::string& database);
-  std::optional<RefPath> find_database_path(const ClickHouseRef& ref);
+  std::optional<RefPath> find_system_definition_path(const PartHandle& part);
+  std::optional<RefPath> find_database_path(const ClickHouseRef& ref, const PartInfo& part);
 
   Runtime& runtime_;
   Tree& tree_;
@@ -73,8 +85,5 @@ class DiskLayout {
   /// The pool table of each UUID. nullopt keeps the directory in memory.
   std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
 };
-
-/// Returns the UUID in the first line of a definition, or an empty string.
-std::string parse_definition_uuid(std::string_view statement);
 
 }  // namespace blobpool::clickhouse

@@ -17,7 +17,7 @@ std::vector<DefinitionSyntax::Clause> split_clauses(Tokens tokens) {
   std::vector<DefinitionSyntax::Clause> clauses;
   for (const std::string_view token : tokens) {
     const bool starts_clause =
-        clauses.empty() || *std::prev(token.data()) == '\n' || clauses.back()[0].starts_with('(');
+        clauses.empty() || *std::prev(token.begin()) == '\n' || clauses.back()[0].starts_with('(');
     if (starts_clause && token == "AS") break;
     if (starts_clause) clauses.emplace_back();
     clauses.back().push_back(token);

@@ -117,6 +117,8 @@ class Policy {
   [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
     return {};
   }
+  /// Whether the close of the new `file` has the effect of its directory's fsync.
+  [[nodiscard]] virtual bool completes_directory(const Node& /*file*/) const { return false; }
   /// Whether the fsync of a staging directory commits it under its staging name.
   [[nodiscard]] virtual bool is_committed_at_sync(const Node& /*staging*/) const { return false; }
   /// The same for a change of its time.

@@ -2,6 +2,8 @@
 
 #include "server/routes/clickhouse_routes.h"
 
+#include <absl/strings/str_split.h>
+
 #include "api/clickhouse_documents.h"
 #include "clickhouse/agent/agent_thread.h"
 #include "clickhouse/configuration.h"
@@ -9,12 +11,19 @@
 namespace blobpool::server {
 namespace {
 
-Task<ApiResult> get_configuration(std::filesystem::path mount_directory) {
+Task<ApiResult> get_configuration(std::filesystem::path mount_directory,
+                                  const ApiRequest& request) {
   if (mount_directory.empty()) {
     co_return make_error(ErrorCode::not_found, "the member was started without --mount");
   }
-  co_return make_json_response(json::value_from(
-      api::ClickHouseConfigDocument{clickhouse::format_configuration(mount_directory)}));
+  const std::string names = request.get_parameter("system_logs");
+  if (names.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_,") != std::string::npos) {
+    co_return make_error(ErrorCode::invalid_argument,
+                         "system_logs={:?} is no comma-separated list of log names", names);
+  }
+  const std::vector<std::string> system_logs = absl::StrSplit(names, ',', absl::SkipEmpty());
+  co_return make_json_response(json::value_from(api::ClickHouseConfigDocument{
+      clickhouse::format_configuration(mount_directory, system_logs)}));
 }
 
 Task<ApiResult> get_agent_status(clickhouse::AgentThread* agent) {
@@ -29,8 +38,12 @@ Task<ApiResult> get_agent_status(clickhouse::AgentThread* agent) {
 
 void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
                            clickhouse::AgentThread* agent) {
-  router.add_route({"GET", "/v1/clickhouse/config",
-                    [mount_directory](const auto&) { return get_configuration(mount_directory); }});
+  router.add_route({"GET",
+                    "/v1/clickhouse/config",
+                    [mount_directory](const ApiRequest& request) {
+                      return get_configuration(mount_directory, request);
+                    },
+                    {"system_logs"}});
   router.add_route(
       {"GET", "/v1/clickhouse/status", [agent](const auto&) { return get_agent_status(agent); }});
 }

@@ -26,7 +26,8 @@ inline std::string make_database_path(std::string_view name) {
 }
 
 inline std::string make_definition(std::string_view columns, std::string_view uuid = kTableUuid) {
-  return fmt::format("ATTACH TABLE _ UUID '{}'\n({})\nENGINE = MergeTree\n", uuid, columns);
+  return fmt::format("ATTACH TABLE _ UUID '{}'\n({})\nENGINE = MergeTree\nORDER BY a\n", uuid,
+                     columns);
 }
 
 /// A writer with ClickHouse's empty table `d.t`.

@@ -1,6 +1,7 @@
 // Replays the calls that ClickHouse makes, with a crash where its statements are not atomic.
 
 #include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/sql/classifier.h"
 #include "clickhouse_fixture.h"
 
 namespace blobpool::clickhouse {
@@ -140,7 +141,7 @@ TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
   crash_and_restart();
 
   const Files definitions = fixture.read_tree(*mount, make_database_path(""));
-  const std::string uuid = parse_definition_uuid(definitions.at("t.sql"));
+  const std::string uuid = classify_definition(definitions.at("t.sql")).uuid;
   EXPECT_EQ(definitions,
             (Files{{"t.sql", make_definition("a", uuid)}, {"u.sql", make_definition("a")}}));
   EXPECT_TRUE(fixture.read_tree(*mount, make_store_path(uuid, "")).contains("all_1_1_0"));
@@ -185,7 +186,7 @@ TEST_F(ClickHousePolicyTest, PromotedMemberGetsTheDefinitionAndRecoversInserts) 
 
   EXPECT_THAT(list_refs(), ElementsAre("all_1_1_0"));
   const std::string uuid =
-      parse_definition_uuid(fixture.read_tree(*mount, ".clickhouse/metadata").at("d.sql"));
+      classify_definition(fixture.read_tree(*mount, ".clickhouse/metadata").at("d.sql")).uuid;
   EXPECT_EQ(fixture.read_tree(*mount, make_store_path(uuid, "")),
             (Files{{"t.sql", make_definition("a")}}));
 }

@@ -37,7 +37,8 @@ TEST(DefinitionTest, MergeTreeTableMovesToTheViewDisk) {
             "ATTACH TABLE `d`.`t` UUID 'local' (\n    `SETTINGS` UInt8\n)\n"
             "ENGINE = ReplacingMergeTree(v)\nORDER BY SETTINGS\nSETTINGS merge_workload = 'x, y', "
             "non_replicated_deduplication_window = 0, refresh_parts_interval = 0, "
-            "max_suspicious_broken_parts = 0, disk = 'view'\nCOMMENT 'SETTINGS {}'");
+            "max_suspicious_broken_parts = 0, search_orphaned_parts_disks = 'none', "
+            "old_parts_lifetime = 0, disk = 'view'\nCOMMENT 'SETTINGS {}'");
 }
 
 TEST(DefinitionTest, MaterializedViewOnlyReadsItsTarget) {

@@ -1,0 +1,72 @@
+#include "clickhouse/disk/definition_checker.h"
+
+#include "clickhouse/disk/refusal.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+// ClickHouse applies MODIFY SETTING in memory first, and does not undo that after an error. If a
+// new storage policy were refused, the next start would not find the parts on its disks.
+FileStatus check_change(std::string_view subject, const Classification& previous,
+                        const Classification& next) {
+  if (next.placement == Placement::refused && next.reason != previous.reason) {
+    return refuse_write(EPERM,
+                        "the ALTER of {} is refused: {}; undo a MODIFY SETTING with RESET SETTING",
+                        subject, next.reason);
+  }
+  if (previous.placement == Placement::pool && next.placement == Placement::local) {
+    log_event(LogLevel::warning, "clickhouse_table_local", "{} is now local: {}", subject,
+              next.reason);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePointer directory,
+                                                     std::string name) {
+  // RENAME changes no placement, unless the table leaves `system`.
+  if (!get_definition_uuid(*file).empty() && !layout_.is_system_directory(*file->parent)) {
+    co_return FileStatus();
+  }
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await contents_.read_text(*file->content, kMaxStatementSize));
+  const Classification next = classify_definition(text);
+  file->policy_state = DefinitionState{next.uuid};
+  if (directory->name == kScratchDatabaseUuid || layout_.is_system_directory(*directory) ||
+      !layout_.locate_definition(*directory, name, next.uuid)) {
+    co_return FileStatus();
+  }
+
+  const std::string subject = layout_.describe_definition(*directory, name);
+  if (const Node* replaced = directory->find_child(name);
+      replaced != nullptr && replaced->content && get_definition_uuid(*replaced) == next.uuid) {
+    CO_ASSIGN_OR_RETURN(const std::string previous_text,
+                        co_await contents_.read_text(*replaced->content, kMaxStatementSize));
+    co_return check_change(subject, classify_definition(previous_text), next);
+  }
+  const std::string reason = find_creation_refusal(next);
+  co_return reason.empty() ? FileStatus()
+                           : refuse_write(EPERM, "{} is refused: {}", subject, reason);
+}
+
+// A definition does not say which disks a storage policy has, or which disk another one wraps. But
+// ClickHouse has already created the table's directory on each of them.
+std::string DefinitionChecker::find_creation_refusal(const Classification& definition) const {
+  if (definition.placement == Placement::refused) return definition.reason;
+  if (definition.kind == TableKind::database) return {};
+  if (definition.placement == Placement::local && layout_.has_any_directory(definition.uuid)) {
+    return fmt::format(
+        "{}, which uses the pool's disk, but no other server could read the table; use disk = "
+        "'{}', or a database with SETTINGS disk = 'default'",
+        definition.reason, kPoolDiskName);
+  }
+  if (definition.placement == Placement::pool && definition.kind == TableKind::merge_tree &&
+      layout_.find_uuid_directory(definition.uuid) == nullptr) {
+    return fmt::format("the server's default storage policy is not '{}'; name the table's disk",
+                       kPoolDiskName);
+  }
+  return {};
+}
+
+}  // namespace blobpool::clickhouse
