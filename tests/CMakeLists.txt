@@ -3,6 +3,7 @@ include(GoogleTest)
 
 add_subdirectory(support)
 add_subdirectory(mount_support)
+add_subdirectory(mount_simulation)
 file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt simulation/CMakeLists.txt fuzz/CMakeLists.txt)
 foreach(test_list ${test_lists})
   get_filename_component(test_directory ${test_list} DIRECTORY)

@@ -19,6 +19,7 @@ class MountedMember {
       : process(member_process) {}
 
   Task<FileResult<NodeStatus>> find_path(std::string path);
+  Task<FileResult<EntryName>> find_parent(std::string path);
   /// Succeeds if the directory exists.
   Task<FileStatus> make_directories(std::string path);
   /// Opens the file for writing, and creates it if it is absent.
@@ -38,9 +39,6 @@ class MountedMember {
   std::unique_ptr<FileSystem> file_system;
   /// Makes the calls.
   ThreadId thread = 1;
-
- private:
-  Task<FileResult<EntryName>> find_parent(std::string path);
 };
 
 struct FileSystemFixture : testing::MemberFixture {

@@ -22,6 +22,7 @@ blobpool_use_precompiled_header(blobpool_safety_switches)
 add_dependencies(blobpool_simulation blobpool_safety_switches)
 target_sources(blobpool_simulation INTERFACE $<TARGET_OBJECTS:blobpool_safety_switches>)
 
-blobpool_add_program(blobpool-simulator main.cc blobpool_simulation CLI11::CLI11)
+blobpool_add_program(blobpool-simulator main.cc blobpool_mount_simulation CLI11::CLI11)
 
 add_test(NAME simulator COMMAND blobpool-simulator --probes)
+add_test(NAME mount_simulator COMMAND blobpool-simulator --mount --probes)

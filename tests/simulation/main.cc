@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "mount_simulation/mount_simulation.h"
 #include "simulation/faults/incidents.h"
 #include "simulation/safety_rules.h"
 #include "simulation/seed_runner.h"
@@ -18,6 +19,7 @@ struct Options {
   std::uint64_t max_failure_count = 20;
   SafetyRule disabled_rule = SafetyRule::none;
   std::string incident;
+  bool is_mount = false;
   bool is_tracing = false;
   bool is_listing_probes = false;
 };
@@ -67,7 +69,9 @@ class Summary {
 
 int run_program(const Options& options) {
   set_log_level(options.is_tracing ? LogLevel::debug : LogLevel::off);
+  const auto recordings = options.is_mount ? load_recordings() : std::vector<Recording>();
   const auto run_seed = [&](std::uint64_t seed) {
+    if (options.is_mount) return run_mount_simulation(recordings, seed, options.is_tracing);
     Scenario scenario = generate_scenario(seed);
     scenario.disabled_rule = options.disabled_rule;
     scenario.incident = options.incident;
@@ -108,6 +112,7 @@ int main(int argc, char** argv) {
       ->transform(CLI::CheckedTransformer(blobpool::simulation::get_safety_rules()));
   app.add_option("--incident", options.incident, "Run this incident in every seed")
       ->check(CLI::IsMember(blobpool::simulation::Incidents::kProcedures));
+  app.add_flag("--mount", options.is_mount, "Replay ClickHouse's recorded calls on mounts instead");
   app.add_flag("--trace", options.is_tracing, "Print every event and log line to standard error");
   app.add_flag("--probes", options.is_listing_probes, "Print how often each probe was reached");
   CLI11_PARSE(app, argc, argv);

@@ -30,7 +30,8 @@ struct RunResult {
 class Recorder {
  public:
   /// A verbose recorder prints each event to standard error.
-  Recorder(const EventLoop& loop, bool is_verbose) : loop_(loop), is_verbose_(is_verbose) {}
+  Recorder(std::function<TimePoint()> get_time, bool is_verbose)
+      : get_time_(std::move(get_time)), is_verbose_(is_verbose) {}
 
   template <typename... Arguments>
   void record_event(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -56,7 +57,7 @@ class Recorder {
   void append_event(std::string_view event);
   void set_violation(Violation violation);
 
-  const EventLoop& loop_;
+  std::function<TimePoint()> get_time_;
   bool is_verbose_;
   RunResult result_;
 };

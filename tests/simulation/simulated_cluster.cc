@@ -30,7 +30,7 @@ std::filesystem::path create_temporary_directory() {
 SimulatedCluster::SimulatedCluster(Scenario scenario)
     : scenario_(std::move(scenario)),
       loop_(scenario_.seed),
-      recorder_(loop_, scenario_.is_verbose),
+      recorder_([this] { return loop_.get_time(); }, scenario_.is_verbose),
       history_{.grace_windows = {scenario_.gc_grace},
                .store_clock_skew = scenario_.store_clock_skew,
                .has_exact_stamps = !scenario_.bucket.bucket.has_arrival_stamps &&

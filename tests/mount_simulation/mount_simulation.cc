@@ -1,0 +1,231 @@
+#include "mount_simulation/mount_simulation.h"
+
+#include "base/log.h"
+#include "mount_simulation/follower_process.h"
+#include "mount_simulation/writer_process.h"
+#include "simulation/random_choice.h"
+
+namespace blobpool::simulation {
+namespace {
+
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr Duration kMaxFaultDuration = 40s;
+constexpr Duration kMaxPause = 60s;
+// Far above the sum of a replay's pauses and faults.
+constexpr Duration kReplayTimeout = 1h;
+
+class MountSimulation {
+ public:
+  MountSimulation(std::span<const Recording> recordings, std::uint64_t seed, bool is_verbose)
+      : recordings_(recordings),
+        fixture_(PoolSettings(), seed),
+        recorder_([this] { return time_.get_time(); }, is_verbose) {
+    if (is_verbose) set_log_level(LogLevel::info);
+    fixture_.options.find_process = WriterProcess::find_process;
+    fixture_.options.policies = {clickhouse::make_policy_registration(
+        [this](std::string query) -> Task<Result<std::string>> {
+          co_return writers_.back().format_statement(
+              std::stol(query.substr(query.find_first_of("123456789"))));
+        })};
+  }
+  MountSimulation(const MountSimulation&) = delete;
+  MountSimulation& operator=(const MountSimulation&) = delete;
+  ~MountSimulation() { time_.stop(); }
+
+  RunResult run() {
+    for (auto round_count = draw_integer(random_, 1, 3); round_count > 0; --round_count) {
+      restart_processes();
+      if (!recorder_.has_violation()) run_round();
+    }
+    if (!recorder_.has_violation()) check_convergence();
+    return recorder_.finish();
+  }
+
+ private:
+  using PoolState = std::map<std::string, DatabaseState>;
+
+  MountedMember* start_mount(const std::string& name, std::vector<FollowRule> follow_rules) {
+    MountedMember& mount = fixture_.start_mount(name, std::move(follow_rules));
+    mount.process.runtime.set_probe_observer(
+        [this, name](std::string_view probe) { recorder_.record_probe(name, probe); });
+    return &mount;
+  }
+
+  /// Starts the members that are not running, and a new ClickHouse on the writer.
+  PoolState restart_processes() {
+    if (!writers_.empty()) writers_.back().kill();
+    if (writer_ == nullptr || writer_->process.runtime.is_stopped())
+      writer_ = start_mount("writer", {});
+    if (follower_ == nullptr || follower_->process.runtime.is_stopped()) {
+      follower_ = start_mount("follower", {{"writer"}});
+      followers_.emplace_back(recorder_, *follower_, histories_);
+      follower_->process.runtime.spawn(run_queries(follower_->process.runtime, followers_.back()));
+    }
+    WriterProcess& process = writers_.emplace_back(recorder_, *writer_, std::ssize(writers_) + 1);
+    PoolState state;
+    const TimePoint deadline = std::max(fault_end_time_, time_.get_time()) + kRecoveryTimeout;
+    for (auto& [database, history] : histories_) {
+      FileResult<DatabaseState> tables = time_.run(process.load_database(database));
+      while (tables == filesystem::make_errno(EAGAIN) && time_.get_time() < deadline) {
+        time_.run_for(1s);
+        tables = time_.run(process.load_database(database));
+      }
+      if (tables) {
+        history.check_writer(state[database] = *tables);
+      } else {
+        recorder_.report_violation("load_failed", "database={} errno={}", database, tables.error());
+      }
+    }
+    return state;
+  }
+
+  Task<> run_queries(Runtime& runtime, FollowerProcess& process) {
+    while (true) {
+      co_await runtime.sleep_for(draw_duration(random_, 100ms, 5s));
+      runtime.spawn(process.run_query(draw_duration(random_, 10ms, kMaxPause)));
+    }
+  }
+
+  /// Replays recordings until they end or the writer's ClickHouse is killed.
+  void run_round() {
+    const double fault_probability = draw_magnitude(random_, 0.005, 0.2);
+    Runtime& runtime = writer_->process.runtime;
+    WriterProcess& process = writers_.back();
+    std::vector<Future<FileStatus>> replays;
+    for (auto count = draw_integer(random_, 1, 3); count > 0; --count) {
+      Recording recording = draw_element(random_, recordings_).make_instance(histories_.size());
+      const std::string database = recording.database;
+      DatabaseHistory& history =
+          histories_.try_emplace(database, recorder_, std::move(recording)).first->second;
+      replays.push_back(filesystem::FileSystemFixture::start_call(
+          *writer_, replay_recording(runtime, process, history, fault_probability)));
+    }
+    const TimePoint deadline = time_.get_time() + kReplayTimeout;
+    while (process.is_alive() && !std::ranges::all_of(replays, &Future<FileStatus>::is_ready) &&
+           !recorder_.has_violation()) {
+      time_.run_for(20ms);
+      if (time_.get_time() > deadline)
+        recorder_.report_violation("call_stuck", "a replay has not ended");
+    }
+    if (draw_boolean(random_)) kill_writer();
+    time_.run_for(draw_duration(random_, 1ms, 5s));
+  }
+
+  Task<FileStatus> replay_recording(Runtime& runtime, WriterProcess& process,
+                                    DatabaseHistory& history, double fault_probability) {
+    const auto prepare_event = [&](const RecordedEvent& event) -> Task<> {
+      // The other calls are most of a recording, and mostly change only a staging directory.
+      const bool is_decisive = event.operation == "rename" || event.operation == "make_directory" ||
+                               event.operation.ends_with("_statement");
+      if (process.is_alive() && draw_boolean(random_, fault_probability / (is_decisive ? 1 : 30))) {
+        co_await runtime.sleep_for(inject_fault());
+      } else if (is_decisive) {
+        co_await runtime.sleep_for(draw_duration(random_, 100us, 300ms));
+      }
+    };
+    const FileStatus status = co_await process.replay_recording(history, prepare_event);
+    if (status) co_return status;
+    if (status.error() != EAGAIN || time_.get_time() > fault_end_time_ + kRecoveryTimeout) {
+      recorder_.report_violation("call_failed", "statement={:.80?} errno={}",
+                                 history.get_statement(), status.error());
+    }
+    // ClickHouse's reaction to the error is not recorded, so it ends before that.
+    recorder_.record_probe("writer", "call_failed_in_outage");
+    process.kill();
+    co_return status;
+  }
+
+  /// Returns how long the calling thread pauses.
+  Duration inject_fault() {
+    const double choice = random_.generate_fraction();
+    if (choice < 0.1) {
+      kill_writer();
+    } else if (choice < 0.2) {
+      recorder_.record_probe("writer", "clickhouse_killed");
+      writers_.back().kill();
+    } else if (choice < 0.22) {
+      recorder_.record_probe("follower", "follower_killed");
+      follower_->process.kill();
+    } else if (choice < 0.32) {
+      kill_during_call();
+    } else if (choice < 0.5) {
+      inject_store_fault();
+    } else {
+      recorder_.record_probe("writer", "clickhouse_paused");
+      return draw_duration(random_, 200ms, kMaxPause);
+    }
+    return 0s;
+  }
+
+  void kill_writer() {
+    recorder_.record_probe("writer", "writer_killed");
+    writer_->process.kill();
+    writers_.back().kill();
+  }
+
+  void kill_during_call() {
+    fixture_.runtime.spawn([this, &process = writers_.back()]() -> Task<> {
+      co_await fixture_.runtime.sleep_for(draw_duration(random_, 1ms, 300ms));
+      if (process.is_alive() && draw_boolean(random_)) kill_writer();
+      process.kill();
+    });
+  }
+
+  void inject_store_fault() {
+    using enum emulator::FaultKind;
+    if (time_.get_time() < fault_end_time_) return;
+    const Duration duration = draw_duration(random_, 100ms, kMaxFaultDuration);
+    const Duration delay = draw_duration(random_, 100ms, 10s);
+    recorder_.record_probe("store", "store_fault");
+    fixture_.bucket.add_fault(
+        {.kind = draw_value(random_, {throttle, stall, stall_reply, lost_reply}),
+         .duration = duration,
+         .probability = draw_value(random_, {0.3, 0.8, 1.0}),
+         .access_key = draw_value(random_, {"", "writer", "follower"}),
+         .delay = delay});
+    fault_end_time_ = time_.get_time() + duration + delay;
+  }
+
+  void check_convergence() {
+    const PoolState expected = restart_processes();
+    const TimePoint deadline = std::max(fault_end_time_, time_.get_time()) + kRecoveryTimeout;
+    time_.run(fixture_.runtime.sleep_until(fault_end_time_));
+    const auto is_current = [&](const auto& database) {
+      return followers_.back().get_tables(database.first) == database.second;
+    };
+    while (!std::ranges::all_of(expected, is_current) && time_.get_time() < deadline)
+      time_.run_for(500ms);
+    if (const auto stale = std::ranges::find_if_not(expected, is_current);
+        stale != expected.end()) {
+      recorder_.report_violation("follower_stale", "database={}", stale->first);
+    }
+    BLOBPOOL_ASSERT(time_.run(writer_->file_system->recover_tables()).has_value());
+    kill_writer();
+    if (restart_processes() != expected) {
+      recorder_.report_violation("pool_differs_from_mount",
+                                 "a restart of the member has changed a table");
+    }
+  }
+
+  std::span<const Recording> recordings_;
+  filesystem::FileSystemFixture fixture_;
+  testing::VirtualTime& time_ = fixture_.time;
+  RandomGenerator& random_ = fixture_.runtime.get_random();
+  Recorder recorder_;
+  std::map<std::string, DatabaseHistory> histories_;
+  MountedMember* writer_ = nullptr;
+  MountedMember* follower_ = nullptr;
+  /// The last of each is the current one.
+  std::list<WriterProcess> writers_;
+  std::list<FollowerProcess> followers_;
+  TimePoint fault_end_time_;
+};
+
+}  // namespace
+
+RunResult run_mount_simulation(std::span<const Recording> recordings, std::uint64_t seed,
+                               bool is_verbose) {
+  return MountSimulation(recordings, seed, is_verbose).run();
+}
+
+}  // namespace blobpool::simulation

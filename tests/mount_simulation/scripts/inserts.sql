@@ -1,0 +1,10 @@
+CREATE TABLE {database}.t {table};
+INSERT INTO {database}.t (id) SELECT number FROM numbers(0, 1);
+INSERT INTO {database}.t (id) SELECT number FROM numbers(2, 1);
+INSERT INTO {database}.t (id) SELECT number FROM numbers(10, 4);
+OPTIMIZE TABLE {database}.t FINAL;
+INSERT INTO {database}.t (id) SELECT number FROM numbers(100, 40);
+INSERT INTO {database}.t (id) SELECT number FROM numbers(20, 1);
+OPTIMIZE TABLE {database}.t FINAL;
+TRUNCATE TABLE {database}.t;
+INSERT INTO {database}.t (id) SELECT number FROM numbers(30, 4);

@@ -1,0 +1,10 @@
+CREATE TABLE {database}.t {table};
+INSERT INTO {database}.t (id) SELECT number FROM numbers(0, 40);
+INSERT INTO {database}.t (id) SELECT number FROM numbers(100, 4);
+ALTER TABLE {database}.t DELETE WHERE id % 3 = 0 SETTINGS mutations_sync = 1;
+ALTER TABLE {database}.t UPDATE value = 0 WHERE id < 10 SETTINGS mutations_sync = 1;
+ALTER TABLE {database}.t ADD COLUMN text String;
+ALTER TABLE {database}.t RENAME COLUMN value TO amount;
+INSERT INTO {database}.t (id) SELECT number FROM numbers(200, 4);
+ALTER TABLE {database}.t DROP COLUMN amount;
+ALTER TABLE {database}.t DELETE WHERE id >= 100 SETTINGS mutations_sync = 1;

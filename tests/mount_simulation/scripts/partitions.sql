@@ -1,0 +1,12 @@
+CREATE TABLE {database}.t {table};
+CREATE TABLE {database}.u {table};
+INSERT INTO {database}.t (id) SELECT number FROM numbers(0, 4);
+INSERT INTO {database}.t (id) SELECT number FROM numbers(10, 4);
+INSERT INTO {database}.u (id) SELECT number FROM numbers(20, 4);
+INSERT INTO {database}.u (id) SELECT number FROM numbers(30, 4);
+ALTER TABLE {database}.t REPLACE PARTITION 0 FROM {database}.u;
+ALTER TABLE {database}.t ATTACH PARTITION 1 FROM {database}.u;
+ALTER TABLE {database}.u DROP PARTITION 1;
+ALTER TABLE {database}.t MOVE PARTITION 1 TO TABLE {database}.u;
+ALTER TABLE {database}.u DETACH PARTITION 1;
+ALTER TABLE {database}.u ATTACH PARTITION 1;

@@ -1,0 +1,14 @@
+CREATE TABLE {database}.t {table};
+CREATE TABLE {database}.u {table};
+INSERT INTO {database}.t (id) SELECT number FROM numbers(0, 4);
+INSERT INTO {database}.u (id) SELECT number FROM numbers(10, 4);
+EXCHANGE TABLES {database}.t AND {database}.u;
+RENAME TABLE {database}.t TO {database}.v;
+INSERT INTO {database}.v (id) SELECT number FROM numbers(20, 4);
+CREATE OR REPLACE TABLE {database}.u {table};
+INSERT INTO {database}.u (id) SELECT number FROM numbers(30, 4);
+DETACH TABLE {database}.v PERMANENTLY SYNC;
+ATTACH TABLE {database}.v;
+DROP TABLE {database}.u SYNC;
+CREATE TABLE {database}.u {table};
+INSERT INTO {database}.u (id) SELECT number FROM numbers(40, 4);
