@@ -80,7 +80,7 @@ Task<FileStatus> MountedMember::rename_path(std::string source, std::string targ
 Task<FileStatus> MountedMember::remove_path(std::string path) {
   CO_ASSIGN_OR_RETURN(const NodeStatus node, co_await find_path(path));
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_parent(path));
-  co_return co_await file_system->remove_entry(entry, node.metadata.is_directory());
+  co_return co_await file_system->remove_entry(entry, node.metadata.is_directory(), thread);
 }
 
 Task<FileStatus> MountedMember::sync_path(std::string path) {

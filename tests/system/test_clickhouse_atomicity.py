@@ -5,7 +5,7 @@ A writer has no --clickhouse-url unless its test says so.
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -58,6 +58,10 @@ DURABILITY_SCRIPTS = {
         "CREATE TABLE d.copy CLONE AS d.t",
         "CREATE TABLE d.log ENGINE = Log SETTINGS disk = 'blobpool' AS SELECT 1",
         "TRUNCATE TABLE d.log",
+        "CREATE TABLE d.join (id UInt8) ENGINE = Join(ANY, LEFT, id) SETTINGS disk = 'blobpool';"
+        " INSERT INTO d.join VALUES (1); INSERT INTO d.join VALUES (2);"
+        " ALTER TABLE d.join DELETE WHERE id = 1",
+        "TRUNCATE TABLE d.join",
         "DROP DATABASE d",
     ],
 }
@@ -186,21 +190,15 @@ def test_follower_gets_an_attach_after_a_skipped_block_number(fleet, evidence):
     wait_for_rows(reader, ID_QUERY, [[1], [2], [3], [10], [11]])
 
 
-def test_concurrent_mutations_are_all_applied_after_a_stall(fleet):
-    writer = start_writer(fleet)
-
-    def delete_row(index):
-        time.sleep(index * 0.12)
-        writer.run_query(f"ALTER TABLE d.t DELETE WHERE id = {index} SETTINGS mutations_sync = 1")
-
-    for _ in range(4):
-        writer.run_query("INSERT INTO d.t SELECT 1, number, 0 FROM numbers(8)")
-        with ThreadPoolExecutor(8) as executor:
-            with stall_commits(fleet, 1):
-                results = [executor.submit(delete_row, index) for index in range(8)]
-                wait(results, timeout=0.9)
-            for result in results:
-                result.result()
+def test_concurrent_mutations_are_all_applied(start_fleet):
+    writer = start_writer(start_fleet(latency="s3"))
+    statements = [
+        f"ALTER TABLE d.t DELETE WHERE id = {index} SETTINGS mutations_sync = 1"
+        for index in range(16)
+    ]
+    for _ in range(3):
+        writer.run_query("INSERT INTO d.t SELECT 1, number, 0 FROM numbers(16)")
+        map_in_parallel(writer.run_query, statements)
         assert writer.run_query(ID_QUERY) == []
 
 

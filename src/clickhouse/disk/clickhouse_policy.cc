@@ -124,8 +124,8 @@ bool ClickHousePolicy::is_committed_at_set_time(const Node& staging) const {
          staging.find_child("checksums.txt") != nullptr;
 }
 
-Durability ClickHousePolicy::observe_removal(Node& node) {
-  const Durability durability = statements_.observe_removal(node);
+Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {
+  const Durability durability = statements_.observe_removal(node, thread);
   if (&node.get_ref_root() != &node) return durability;
   if (&node == layout_.find_uuid_directory(node.name)) layout_.unbind_directory(node);
   layout_.unbind_definition(node);

@@ -55,7 +55,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source) override {
     return statements_.observe_creation(node, thread, link_source);
   }
-  Durability observe_removal(Node& node) override;
+  Durability observe_removal(Node& node, ThreadId thread) override;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
   void observe_open(Node& node, ThreadId thread) override;
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {

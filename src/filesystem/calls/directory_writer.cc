@@ -83,7 +83,7 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
   CO_RETURN_IF_ERROR(editor_.get_policy(*node).check_removal(*node, thread));
 
-  const Durability durability = editor_.get_policy(*node).observe_removal(*node);
+  const Durability durability = editor_.get_policy(*node).observe_removal(*node, thread);
   tree_.remove_node(*node);
   co_return co_await editor_.finish_call(
       std::max(durability, editor_.record_entry_change(*directory)), directory, thread,

@@ -132,7 +132,9 @@ class Policy {
     return Durability::deferred;
   }
   /// Called before `node` is removed.
-  virtual Durability observe_removal(Node& /*node*/) { return Durability::deferred; }
+  virtual Durability observe_removal(Node& /*node*/, ThreadId /*thread*/) {
+    return Durability::deferred;
+  }
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
   virtual Durability observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
                                    std::string_view /*bytes*/) {

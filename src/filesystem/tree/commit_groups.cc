@@ -1,7 +1,7 @@
 #include "filesystem/tree/commit_groups.h"
 
 #include <ranges>
-#include <set>
+
 #include "base/log.h"
 
 namespace blobpool::filesystem {
@@ -13,6 +13,14 @@ void CommitGroups::add_member(CommitGroupId id, Node& ref_root, UndoRecord undo)
   release_member(ref_root);
   ref_root.commit_group = id;
   BLOBPOOL_ASSERT(groups_[id].emplace(ref_root.inode, std::move(undo)).second);
+}
+
+void CommitGroups::add_removal(CommitGroupId id, Node& file) {
+  BLOBPOOL_ASSERT(!file.is_directory());
+  add_member(id, file, RestoreEntry{file.parent->inode, file.name});
+  file.policy_state = HeldRemovalState();
+  ++file.open_count;
+  removed_nodes_.insert(file.shared_from_this());
 }
 
 void CommitGroups::release_member(Node& node) {
@@ -28,6 +36,10 @@ void CommitGroups::end_group(CommitGroupId id, GroupOutcome outcome) {
     const UndoRecord undo = groups_.at(id).at(member->inode);
     release_member(*member);
     if (outcome == GroupOutcome::aborted) undo_change(*member, undo);
+    if (removed_nodes_.erase(member) > 0) {
+      member->policy_state = {};
+      tree_.close_node(*member);
+    }
   }
   groups_.erase(id);
 }
@@ -42,13 +54,17 @@ void CommitGroups::end_groups(Node& node, GroupOutcome outcome) {
   for (const CommitGroupId id : ids) end_group(id, outcome);
 }
 
+void CommitGroups::abort_all_groups() {
+  while (!groups_.empty()) end_group(groups_.begin()->first, GroupOutcome::aborted);
+}
+
 std::vector<NodePointer> CommitGroups::list_members(CommitGroupId id) const {
   std::vector<NodePointer> members;
   const auto group = groups_.find(id);
   if (group == groups_.end()) return members;
   for (const Inode inode : std::views::keys(group->second)) {
     const NodePointer node = tree_.find_node(inode).value_or(nullptr);
-    if (!node || !node->is_linked()) continue;
+    if (!node || (!node->is_linked() && !node->has_state<HeldRemovalState>())) continue;
     BLOBPOOL_ASSERT(node->commit_group == id);
     members.push_back(node);
   }
@@ -56,15 +72,15 @@ std::vector<NodePointer> CommitGroups::list_members(CommitGroupId id) const {
 }
 
 void CommitGroups::undo_change(Node& node, const UndoRecord& undo) {
-  log_event(LogLevel::info, "mount_change_rolled_back", "directory={} entry={}", node.parent->name,
-            node.name);
+  log_event(LogLevel::info, "mount_change_rolled_back", "entry={}", node.name);
   if (const auto* size = std::get_if<RestoreSize>(&undo)) {
     node.version.reset();
     node.get_mutable_content().set_size(size->size);
   } else if (const auto* entry = std::get_if<RestoreEntry>(&undo)) {
     const NodePointer directory = tree_.find_node(entry->directory).value_or(nullptr);
     if (directory && directory->is_linked() && directory->find_child(entry->name) == nullptr) {
-      Tree::link_node(*directory, entry->name, Tree::unlink_node(node));
+      Tree::link_node(*directory, entry->name,
+                      node.is_linked() ? Tree::unlink_node(node) : node.shared_from_this());
     }
   } else {
     tree_.remove_node(node);

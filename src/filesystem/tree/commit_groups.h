@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <variant>
 #include "filesystem/tree/tree.h"
 
@@ -28,7 +29,7 @@ enum class GroupOutcome : bool {
   aborted,
 };
 
-/// The open groups. Invariant: a linked node is a member of exactly the group that its
+/// The open groups. Invariant: a node is a member of exactly the group that its
 /// `commit_group` names.
 class CommitGroups {
  public:
@@ -38,12 +39,15 @@ class CommitGroups {
   CommitGroupId allocate_id() { return ++last_id_; }
   /// A node that already is a member keeps its first record. It leaves any other group.
   void add_member(CommitGroupId id, Node& ref_root, UndoRecord undo);
+  /// Call it before `file` is removed.
+  void add_removal(CommitGroupId id, Node& file);
   /// Lets the next transaction have the changes of `node`, if it is a member of a group.
   void release_member(Node& node);
   /// Does nothing unless the group is open.
   void end_group(CommitGroupId id, GroupOutcome outcome);
   /// Ends every group that has a member in the subtree of `node`.
   void end_groups(Node& node, GroupOutcome outcome);
+  void abort_all_groups();
   [[nodiscard]] bool is_open(CommitGroupId id) const { return groups_.contains(id); }
   /// In the order of their creation.
   [[nodiscard]] std::vector<NodePointer> list_members(CommitGroupId id) const;
@@ -53,6 +57,8 @@ class CommitGroups {
 
   Tree& tree_;
   std::map<CommitGroupId, CommitGroup> groups_;
+  /// The removed members, which also count as open.
+  std::set<NodePointer> removed_nodes_;
   CommitGroupId last_id_ = kNoCommitGroup;
 };
 

@@ -22,8 +22,11 @@ struct ProvisionalState {};
 /// Of a file that is valid only together with the next definition of its table.
 struct SchemaChangeState {};
 
+/// Of a removed node that keeps its ref until its commit group ends.
+struct HeldRemovalState {};
+
 /// What a Policy has learned about a ref root, beyond its path.
 using PolicyState = std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState,
-                                 ProvisionalState, SchemaChangeState>;
+                                 ProvisionalState, SchemaChangeState, HeldRemovalState>;
 
 }  // namespace blobpool::filesystem

@@ -52,7 +52,7 @@ Node* Tree::add_directories(Node& base, std::span<const std::string_view> path, 
 void Tree::remove_node(Node& node) {
   remove_children(node);
   const NodePointer removed = unlink_node(node);
-  node.commit_group = kNoCommitGroup;
+  if (!node.has_state<HeldRemovalState>()) node.commit_group = kNoCommitGroup;
   if (node.ref) add_dirty_node(node);
   if (node.open_count == 0) nodes_.erase(node.inode);
 }

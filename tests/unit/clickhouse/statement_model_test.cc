@@ -145,6 +145,34 @@ TEST_F(StatementModelTest, AnotherProgramsCopyOfAPartIsDurableAtItsSync) {
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0", "detached/1_1_1_0"));
 }
 
+TEST_F(StatementModelTest, RemovalsOfAFileTablesStatementAreOneTransaction) {
+  const auto remove_files = [&] {
+    for (const char* name : {"1.bin", "2.bin"}) run(mount->remove_path(make_table_path(name)));
+    commit_other_change();
+  };
+  const Files files{{"1.bin", "a"}, {"2.bin", "b"}, {"sizes.json", "{}"}};
+  run(mount->write_directory(make_table_path(""), files));
+  commit_other_change();
+  const Files expected = fixture.read_tree(*mount, make_table_path(""));
+  remove_files();
+  EXPECT_EQ(list_refs().size(), files.size());
+  restart_engine();
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")), expected);
+  remove_files();
+  run(mount->remove_path(make_table_path("sizes.json")));
+  EXPECT_THAT(list_refs(), IsEmpty());
+
+  run(mount->write_directory(make_table_path(""), {{"1.bin", "a"}, {"2.bin", "b"}}));
+  run(mount->write_directory(make_table_path("tmp"), {{"mut.bin", "c"}}));
+  commit_other_change();
+  remove_files();
+  EXPECT_THAT(list_refs(), ElementsAre("1.bin", "2.bin", "tmp/mut.bin"));
+  run(mount->rename_path(make_table_path("tmp/mut.bin"), make_table_path("1.bin")));
+  crash_and_restart();
+  EXPECT_THAT(list_refs(), ElementsAre("1.bin"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")).at("1.bin"), "c");
+}
+
 TEST_F(StatementModelTest, KilledAttachCanBeRepeated) {
   start_attach();
   fixture.time.run_for(kPause);

@@ -37,7 +37,8 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
                                staging.origin == PartOrigin::replacement ||
                                staging.origin == PartOrigin::move ||
                                (is_copy_of_active_part(node) && engine_.has_thread(thread));
-  if (staging.origin != PartOrigin::unknown || node.name.starts_with("tmp_mutation_")) {
+  if (is_group_member || staging.origin != PartOrigin::unknown ||
+      node.name.starts_with("tmp_mutation_")) {
     engine_.record_thread(thread);
   }
   if (staging.is_derived())
@@ -47,7 +48,7 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   return node.name.ends_with(".sql.detached") ? get_default_durability(node) : Durability::deferred;
 }
 
-Durability StatementModel::observe_removal(Node& node) {
+Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
   Node& ref_root = node.get_ref_root();
   if (&ref_root != &node) {
     // The last call of FREEZE for a part. The removal of any other file precedes that of its part.
@@ -56,6 +57,12 @@ Durability StatementModel::observe_removal(Node& node) {
     return is_last_call ? get_default_durability(ref_root) : Durability::deferred;
   }
   if (ref_root.is_plain_directory()) reset_table(ref_root);
+  if (rewrites_.observe_removal(ref_root)) return Durability::immediate;
+  if (FileTableRewrites::is_data_file(ref_root) && engine_.has_thread(thread)) {
+    engine_.record_thread(thread);
+    rewrites_.add_removal(ref_root);
+    return Durability::deferred;
+  }
   const bool is_cleanup =
       ref_root.role == DirectoryRole::discarded ||
       (ref_root.role == DirectoryRole::staging && !ref_root.is_committed_early) ||
@@ -69,11 +76,10 @@ Durability StatementModel::observe_removal(Node& node) {
 
 void StatementModel::observe_open(Node& node, ThreadId thread) {
   replacements_.observe_open(node, thread);
-  // A program such as tar reads this file too, while ClickHouse's statements are running.
-  if (node.name == kFormatVersionFile && (engine_.has_thread(thread) || !engine_.is_running())) {
-    engine_.record_thread(thread);
+  if (!node.has_state<DefinitionState>() && node.name != kFormatVersionFile) return;
+  if (engine_.record_reader(thread)) groups_.abort_all_groups();
+  if (node.name == kFormatVersionFile && engine_.has_thread(thread))
     observe_table_load(*node.parent);
-  }
 }
 
 void StatementModel::observe_table_load(Node& directory) {
@@ -124,6 +130,8 @@ Durability StatementModel::observe_rename(const CompletedRename& rename) {
                                             : observe_part_removal(rename);
   }
   groups_.release_member(node);
+  if (node.has_state<DefinitionState>()) engine_.record_thread(rename.thread);
+  if (rewrites_.observe_rename(rename)) return Durability::immediate;
   if (parse_mutation_number(node.name)) {
     replacements_.observe_publication(node, {}, rename.thread);
     node.has_state<filesystem::SchemaChangeState>()

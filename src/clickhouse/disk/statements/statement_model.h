@@ -1,6 +1,7 @@
 #pragma once
 
 #include "clickhouse/disk/statements/deduplication_logs.h"
+#include "clickhouse/disk/statements/file_table_rewrites.h"
 #include "clickhouse/disk/statements/insert_order.h"
 #include "clickhouse/disk/statements/mutation_order.h"
 #include "clickhouse/disk/statements/partition_statements.h"
@@ -16,8 +17,8 @@ namespace blobpool::clickhouse {
 /// - Work that ClickHouse repeats if it is lost: a mutated part other than the last, or a cleanup.
 /// - A step of a statement with a later call, which commits their commit group.
 ///
-/// A group is aborted only when ClickHouse's own state of the table is gone: at the table's next
-/// load, or when it is handed over.
+/// A group is aborted only when ClickHouse's own state of the table is gone: at its next start, at
+/// the table's load, or at a handover.
 class StatementModel {
  public:
   StatementModel(const filesystem::PolicyContext& context, const filesystem::Policy& policy,
@@ -31,7 +32,7 @@ class StatementModel {
 
   // These implement the hooks of Policy.
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
-  Durability observe_removal(Node& node);
+  Durability observe_removal(Node& node, ThreadId thread);
   void observe_open(Node& node, ThreadId thread);
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes);
   [[nodiscard]] Durability observe_sync(const Node& ref_root) const;
@@ -65,6 +66,7 @@ class StatementModel {
   PartitionStatements partitions_{tree_, groups_};
   Replacements replacements_;
   DeduplicationLogs deduplication_{tree_, groups_};
+  FileTableRewrites rewrites_{groups_};
   InsertOrder inserts_{runtime_};
   MutationOrder mutations_{runtime_};
 };
