@@ -88,25 +88,22 @@ def start_reader(fleet):
     return reader
 
 
-def stall_commits(fleet, seconds):
-    return fleet.cluster.emulator.inject_fault(
-        "stall", operations=["conditional_put"], delay_seconds=seconds
-    )
-
-
 def interrupt_replace(fleet, writer, executor, signal_number):
     """Signals ClickHouse while it waits for the commit of the new parts, and returns a future."""
-    with stall_commits(fleet, 1):
+    emulator = fleet.cluster.emulator
+    node_count = get_metric(writer.member, "mount_nodes")
+
+    def is_commit_stalled():
+        return (
+            get_metric(writer.member, "mount_nodes") > node_count
+            and get_metric(writer.member, "mount_pending_transactions") > 0
+            and emulator.get_statistics()["fault_count"] > 0
+        )
+
+    with emulator.inject_fault("stall", operations=["conditional_put"], delay_seconds=0.5):
         statement = "ALTER TABLE d.t REPLACE PARTITION 1 FROM d.source"
         result = executor.submit(writer.run_query, statement, timeout=30)
-        wait_until(
-            lambda: (
-                get_metric(writer.member, "mount_pending_transactions") > 0
-                and fleet.cluster.emulator.get_statistics()["fault_count"] > 0
-            ),
-            "a commit is stalled",
-            interval=0.01,
-        )
+        wait_until(is_commit_stalled, "the commit is stalled", interval=0.01)
         writer.send_signal(signal_number)
     return result
 
