@@ -47,7 +47,8 @@ WriterProcess::WriterProcess(Recorder& recorder, MountedMember& mount, ProcessId
 
 ProcessId WriterProcess::find_process(ThreadId thread) {
   const ProcessId process = thread / kThreadsPerProcess;
-  return process == 0 || process == get_live_process() ? process : filesystem::kExitedProcess;
+  return process == 0 || process == get_live_process() ? process * kThreadsPerProcess
+                                                       : filesystem::kExitedProcess;
 }
 
 bool WriterProcess::is_alive() const { return get_live_process() == id_; }
