@@ -42,7 +42,7 @@ def test_unsupported_definitions_are_refused_and_leave_nothing(fleet):
     writer = start_writer(fleet)
     permissions = (
         "SET allow_deprecated_syntax_for_merge_tree = 1, allow_deprecated_database_ordinary = 1,"
-        " allow_experimental_unique_key = 1;"
+        " allow_experimental_unique_key = 1, allow_experimental_time_series_table = 1;"
     )
     for storage, reason in {
         f"{MERGE_TREE} SETTINGS storage_policy = 'tiered'": "'tiered', which uses the pool's disk",
@@ -64,6 +64,10 @@ def test_unsupported_definitions_are_refused_and_leave_nothing(fleet):
         f" {MERGE_TREE} SETTINGS storage_policy = 'tiered'",
         "table=d.t is refused",
     )
+    assert_refused(writer, f"{permissions} CREATE TABLE d.t ENGINE = TimeSeries", "TimeSeries")
+    writer.run_query("CREATE DATABASE memory ENGINE = Memory")
+    assert_refused(writer, f"CREATE TABLE memory.t (id UInt8) {MERGE_TREE}", "is not Atomic")
+    writer.run_query(f"CREATE TABLE memory.t (id UInt8) {MERGE_TREE} SETTINGS disk = 'default'")
     assert_refused(writer, f"{permissions} CREATE DATABASE e ENGINE = Ordinary", "use Atomic")
     assert_refused(
         writer, "CREATE DATABASE e ENGINE = Atomic SETTINGS lazy_load_tables = 1", "database=e"
@@ -122,6 +126,18 @@ def test_configuration_changes_no_local_table(fleet):
     writer.restart_with_member()
     for table in tables:
         assert writer.run_query(f"SELECT * FROM {table}") == [[1]]
+
+
+def test_local_table_on_the_pools_disk_is_writable_only_after_its_load(fleet):
+    writer = start_writer(fleet)
+    writer.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    writer.run_query(f"CREATE TABLE local.t {MERGE_TREE} AS SELECT 1 AS id")
+    writer.member.restart()
+    statement = "INSERT INTO local.t VALUES (2)"
+    assert_refused(writer, statement, "restart ClickHouse", "Read-only file system")
+    writer.restart()
+    writer.run_query(statement)
+    assert writer.fetch_value("SELECT sum(id) FROM local.t") == 3
 
 
 def test_rename_between_a_pooled_and_a_local_database_loses_no_table(fleet):

@@ -31,6 +31,10 @@ Task<> ClickHousePolicy::recover_ref_roots(std::vector<NodePointer> ref_roots) {
   publish_committed_parts(runtime_, tree_, ref_roots);
   for (const NodePointer& ref_root : ref_roots) {
     if (!ref_root->is_linked() || !ref_root->ref) continue;
+    // DiskLayout has not seen the untagged refs, which are those of local tables.
+    if (ref_root->name == "format_version.txt" && ref_root->ref->get_attributes().tag.empty()) {
+      loads_.require_load(ref_root->parent->name);
+    }
     const std::optional<RefLocation> location = locate_ref(*ref_root);
     if (!location || location->tag == ref_root->ref->get_attributes().tag) continue;
     if (ref_root->ref->get_part_name() == kDefinitionRef) co_await recover_definition(ref_root);
@@ -98,7 +102,7 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
 
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
                                              ThreadId thread) {
-  if (!name.starts_with("tmp_")) return {};
+  if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
 }
@@ -134,7 +138,11 @@ Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {
 }
 
 std::vector<filesystem::UnloadedTable> ClickHousePolicy::list_unloaded_tables() const {
-  return loads_.list_unloaded_tables(std::bind_front(&DiskLayout::find_uuid_directory, &layout_));
+  // A table of a local database may no longer exist.
+  return loads_.list_unloaded_tables([&](std::string_view uuid) -> const Node* {
+    const Node* directory = layout_.find_uuid_directory(uuid);
+    return directory != nullptr && layout_.is_in_table_directory(*directory) ? directory : nullptr;
+  });
 }
 
 void ClickHousePolicy::observe_open(Node& node, ThreadId thread) {

@@ -45,16 +45,22 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
                         co_await contents_.read_text(*replaced->content, kMaxStatementSize));
     co_return check_change(subject, classify_definition(previous_text), next);
   }
-  const std::string reason = find_creation_refusal(next);
+  const std::string reason = find_creation_refusal(unescape_file_name(name), next);
   co_return reason.empty() ? FileStatus()
                            : refuse_write(EPERM, "{} is refused: {}", subject, reason);
 }
 
 // A definition does not say which disks a storage policy has, or which disk another one wraps. But
 // ClickHouse has already created the table's directory on each of them.
-std::string DefinitionChecker::find_creation_refusal(const Classification& definition) const {
+std::string DefinitionChecker::find_creation_refusal(std::string_view name,
+                                                     const Classification& definition) const {
   if (definition.placement == Placement::refused) return definition.reason;
   if (definition.kind == TableKind::database) return {};
+  // These would outlive their refused owner. A materialized view's is .inner_id.UUID.sql.
+  if (name.starts_with(".inner.") ||
+      (name.starts_with(".inner_id.") && std::ranges::count(name, '.') > 3)) {
+    return "the pool supports no window view or TimeSeries table";
+  }
   if (definition.placement == Placement::local && layout_.has_any_directory(definition.uuid)) {
     return fmt::format(
         "{}, which uses the pool's disk, but no other server could read the table; use disk = "

@@ -21,7 +21,8 @@ class DefinitionChecker {
 
  private:
   /// Returns why a new database or table is refused, or an empty string.
-  [[nodiscard]] std::string find_creation_refusal(const Classification& definition) const;
+  [[nodiscard]] std::string find_creation_refusal(std::string_view name,
+                                                  const Classification& definition) const;
 
   const DiskLayout& layout_;
   ContentStore& contents_;

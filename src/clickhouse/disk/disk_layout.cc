@@ -109,6 +109,23 @@ FileStatus DiskLayout::check_database_directory(const Node& directory,
                       directory.name);
 }
 
+// Only a database that is not Atomic has the directories data/DATABASE/TABLE.
+FileStatus DiskLayout::check_data_directory(const Node& directory, std::string_view name) const {
+  if (directory.parent != disk_.find_child("data")) return {};
+  const std::string database = unescape_file_name(directory.name);
+  const Node* definition = tree_.find_path(split_path(format_database_path(database)));
+  const std::string file_name = fmt::format("{}{}", name, kDefinitionSuffix);
+  if (definition == nullptr || !get_definition_uuid(*definition).empty() ||
+      tree_.find_path(Path{kClickHouseDisk, kMetadataDirectory, directory.name, file_name}) !=
+          nullptr) {
+    return {};
+  }
+  return refuse_write(
+      EPERM,
+      "table={} is refused: its database is not Atomic, so it needs SETTINGS disk = 'default'",
+      make_pool_table_name(directory.name, name));
+}
+
 std::string DiskLayout::describe_definition(const Node& directory, std::string_view name) const {
   const Node* database = find_database(directory.name);
   return database == nullptr
@@ -119,7 +136,12 @@ std::string DiskLayout::describe_definition(const Node& directory, std::string_v
 FileStatus DiskLayout::check_table_directory(const Node& directory) const {
   if (&directory != find_uuid_directory(directory.name)) return {};
   const auto binding = bindings_.find(directory.name);
-  if (binding == bindings_.end()) return {};
+  if (binding == bindings_.end()) {
+    // The table's database is local, so no definition has committed this file.
+    Node* version_file = directory.find_child("format_version.txt");
+    if (version_file != nullptr && !version_file->ref) tree_.mark_dirty(*version_file);
+    return {};
+  }
   const Node* other_parts =
       binding->second
           ? tree_.get_root().find_child(filesystem::get_directory_name(*binding->second))
@@ -150,7 +172,14 @@ std::optional<std::string> DiskLayout::find_table(const Path& path) const {
   if (const auto binding = bindings_.find(uuid); binding != bindings_.end()) return binding->second;
   if (is_local_uuid(uuid) || find_database(uuid) != nullptr) return std::nullopt;
   // CREATE TABLE writes these before the definition, with which they are committed.
-  const bool is_being_created = path.back() == "format_version.txt" || path.back() == "detached";
+  const auto is_initial_entry = [](std::string_view name) {
+    return name == "format_version.txt" || name == "detached";
+  };
+  const Node* directory = find_uuid_directory(uuid);
+  const bool is_being_created =
+      is_initial_entry(path.back()) &&
+      (directory == nullptr ||
+       std::ranges::all_of(std::views::keys(directory->children), is_initial_entry));
   if (is_being_created && disk_.find_child(kMetadataDirectory) != nullptr) return std::nullopt;
   return private_table_;
 }

@@ -46,6 +46,8 @@ class DiskLayout {
   /// Logs the cause and fails if `name` is that of a definition, and no database has `directory`.
   [[nodiscard]] FileStatus check_database_directory(const Node& directory,
                                                     std::string_view name) const;
+  /// The same if `name` is the directory of a new table whose database is not Atomic.
+  [[nodiscard]] FileStatus check_data_directory(const Node& directory, std::string_view name) const;
   /// Whether the table has a directory on this disk, or on one that wraps a subdirectory of it.
   [[nodiscard]] bool has_any_directory(std::string_view uuid) const;
   /// Returns nullptr if there is none.

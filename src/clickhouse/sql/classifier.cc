@@ -126,7 +126,10 @@ Decision classify_file_table(const DefinitionSyntax& syntax) {
         syntax.engine);
   }
   if (is_false_literal(syntax.find_setting("persistent").value_or("1"))) {
-    return make_local("it has persistent=0");
+    return classify_disk(syntax).transform([](const Decision& disk) { return disk.placement; }) ==
+                   Placement::pool
+               ? make_refusal("with persistent=0 it stores no rows in the pool; omit the disk")
+               : make_local("it has persistent=0");
   }
   Decision disk = classify_disk(syntax).value_or(make_refusal(
       "engine={} would have its rows only on the local disk; add SETTINGS disk = '{}', or "
