@@ -1,6 +1,7 @@
 #include "clickhouse/agent/rename_barrier.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -90,9 +91,6 @@ Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
   co_return true;
 }
 
-// ClickHouse resolves a name in two lookups, which both take the database's mutex. A query that
-// waits in the first, by name, will get the new table. One that waits in the second, by UUID,
-// already holds the old one. Only their call stacks differ.
 Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
   const TimePoint deadline = runtime_.get_time() + kExecutionTimeout;
   CO_RETURN_IF_ERROR(co_await update_queries());
@@ -115,8 +113,11 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
       if (++planning_listing_count == kMaxPlanningListingCount) co_return false;
     } else if (conflict.phase == QueryPhase::resolving) {
       if (stack_comparison_count == kMaxStackComparisonCount) co_return false;
-      if (stack_comparison_count++ == 0) start_probes(request.table, conflicts);
-      CO_ASSIGN_OR_RETURN(auto ids, co_await match_probe_stacks(connection_, conflicts));
+      // The first comparison uses the stacks of earlier probes, if there are any.
+      if ((stack_comparison_count++ > 0 || probe_stacks_.empty()) && running_probe_count_ == 0) {
+        start_probes(request.table, conflicts);
+      }
+      CO_ASSIGN_OR_RETURN(auto ids, co_await compare_stacks(conflicts));
       first_lookup_ids.merge(ids);
     } else {
       if (runtime_.get_time() >= deadline) co_return false;
@@ -124,6 +125,21 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
     }
     CO_RETURN_IF_ERROR(co_await update_queries());
   }
+}
+
+Task<Result<std::set<std::string>>> RenameBarrier::compare_stacks(
+    std::vector<RunningQuery> queries) {
+  CO_ASSIGN_OR_RETURN(auto stacks, co_await fetch_call_stacks(connection_, std::move(queries)));
+  std::set<std::string> ids = find_first_lookups(stacks);
+  const auto is_query = [](const CallStack& stack) { return stack.probe == Probe::none; };
+  if (!ids.empty()) {
+    std::erase_if(stacks, is_query);
+    probe_stacks_ = std::move(stacks);
+    co_return ids;
+  }
+  std::erase_if(stacks, std::not_fn(is_query));
+  stacks.append_range(probe_stacks_);
+  co_return find_first_lookups(stacks);
 }
 
 void RenameBarrier::start_probes(const TableName& table, const std::vector<RunningQuery>& queries) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/concurrency.h"
+#include "clickhouse/agent/lookup_probes.h"
 #include "clickhouse/agent/table_usage.h"
 #include "filesystem/view_host.h"
 
@@ -41,6 +42,8 @@ class RenameBarrier {
   Task<Result<bool>> run_held_statement(const Request& request);
   /// Requires that the rename is held.
   Task<Result<bool>> drain_queries(const Request& request);
+  /// Returns the IDs of those `queries` that wait in their first lookup.
+  Task<Result<std::set<std::string>>> compare_stacks(std::vector<RunningQuery> queries);
   void start_probes(const TableName& table, const std::vector<RunningQuery>& queries);
   Task<Status> update_queries();
 
@@ -50,6 +53,8 @@ class RenameBarrier {
   Semaphore mutex_{runtime_, 1};
   std::size_t running_probe_count_ = 0;
   Condition probe_ended_{runtime_};
+  /// They match no query once ClickHouse has restarted at other addresses.
+  std::vector<CallStack> probe_stacks_;
   /// The last listing.
   std::vector<RunningQuery> queries_;
   TimePoint listing_time_ = TimePoint::min();

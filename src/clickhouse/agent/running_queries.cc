@@ -3,13 +3,10 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/ranges.h>
-
-#include <algorithm>
-#include <ranges>
 
 #include "base/errors.h"
 #include "base/units.h"
+#include "clickhouse/sql/sql.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -28,22 +25,12 @@ WHERE query_id = queryID() OR NOT ({} OR query_kind IN ('Alter', 'Backup', 'Chec
   'Drop', 'Exists', 'KillQuery', 'Optimize', 'Rename', 'Restore', 'Show', 'System'))
 FORMAT TSV)";
 
-constexpr std::string_view kProbePrefix = "EXPLAIN QUERY TREE SELECT 1 FROM ";
-
-// In ClickHouse 26.7, the sixth frame tells a lookup by name from a lookup by UUID.
-constexpr std::string_view kStackComparison = R"(SELECT hex(arrayJoin(groupArray(query_id)))
-FROM system.stack_trace
-WHERE thread_id IN (SELECT arrayJoin(thread_ids) FROM system.processes WHERE {0} OR query_id IN ({1}))
-GROUP BY arraySlice(trace, 1, 8) AS frames
-HAVING length(frames) = 8 AND max(query_id IN (SELECT query_id FROM system.processes WHERE {0}))
-FORMAT TSV)";
+}  // namespace
 
 std::string format_own_statement_condition(std::string_view prefix) {
   return fmt::format("(user = currentUser() AND startsWith(query, {}))",
                      quote_string(fmt::format("{}{}", kOwnStatementPrefix, prefix)));
 }
-
-}  // namespace
 
 std::string format_as(const RunningQuery& query) {
   return fmt::format("query_id={:?}, which has run for {}", query.id, format_duration(query.age));
@@ -72,34 +59,6 @@ Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connect
     queries.push_back(std::move(query));
   }
   co_return queries;
-}
-
-std::vector<std::string> make_probe_statements(const TableName& table,
-                                               const std::vector<RunningQuery>& queries) {
-  std::vector<std::string> statements{fmt::format("{}{}", kProbePrefix, table)};
-  const auto uses_merge = [](const RunningQuery& query) { return query.text.contains("merge("); };
-  if (std::ranges::any_of(queries, uses_merge)) {
-    statements.push_back(fmt::format("{}merge({}, '^' || regexpQuoteMeta({}) || '$')", kProbePrefix,
-                                     quote_string(table.database), quote_string(table.table)));
-  }
-  return statements;
-}
-
-Task<Result<std::set<std::string>>> match_probe_stacks(Connection& connection,
-                                                       std::vector<RunningQuery> queries) {
-  const auto ids =
-      queries | std::views::transform(&RunningQuery::id) | std::views::transform(quote_string);
-  CO_ASSIGN_OR_RETURN(
-      const std::string output,
-      co_await connection.run_statement(fmt::format(
-          kStackComparison, format_own_statement_condition(kProbePrefix), fmt::join(ids, ", "))));
-  std::set<std::string> matching_ids;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    std::string id;
-    if (!absl::HexStringToBytes(line, &id)) co_return make_reply_error(line);
-    matching_ids.insert(std::move(id));
-  }
-  co_return matching_ids;
 }
 
 }  // namespace blobpool::clickhouse

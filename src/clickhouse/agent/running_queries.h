@@ -1,13 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "base/clock.h"
 #include "clickhouse/agent/connection.h"
-#include "clickhouse/sql/sql.h"
 
 namespace blobpool::clickhouse {
 
@@ -36,11 +34,7 @@ std::string format_as(const RunningQuery& query);
 /// kinds that select no rows.
 Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connection);
 
-/// Returns statements that look `table` up by its name, as `queries` may.
-std::vector<std::string> make_probe_statements(const TableName& table,
-                                               const std::vector<RunningQuery>& queries);
-/// Returns the IDs of those `queries` that wait in the same call stack as a running probe.
-Task<Result<std::set<std::string>>> match_probe_stacks(Connection& connection,
-                                                       std::vector<RunningQuery> queries);
+/// Selects the rows of system.processes for the member's statements that start with `prefix`.
+std::string format_own_statement_condition(std::string_view prefix);
 
 }  // namespace blobpool::clickhouse
