@@ -109,6 +109,8 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
     co_return Status();
   }
   CO_ASSIGN_OR_RETURN(std::string current_uuid, co_await catalog.find_table_uuid(name_));
+  // Only the reply to that ATTACH was lost.
+  if (current_uuid == uuid) co_return Status();
   if (current_uuid == source_uuid_ && !is_promoted_) {
     CO_RETURN_IF_ERROR(co_await catalog.detach_table(name_, definition.get_kind()));
     current_uuid.clear();
