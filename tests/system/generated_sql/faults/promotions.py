@@ -32,7 +32,7 @@ def promote_writer(
             old_server.member.kill()
         elif old_writer_state == "paused":
             old_server.member.pause()
-        output = context.run_command(*arguments)
+        output = context.run_command(*arguments, "--retry-timeout", "60s")
         new_server.restart()
         for group in pooled_groups:
             group.writer, group.is_being_promoted = new_name, False
