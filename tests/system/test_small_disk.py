@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 
@@ -14,20 +15,24 @@ from s3_support import MIB
 DISK_SIZE = 64 * MIB
 
 
-@pytest.fixture
-def member(cluster):
-    member = cluster.create_member("writer", mount=True, arguments=["--memory-limit", "256MiB"])
-    directory = member.state_directory
+@contextmanager
+def mount_small_disk(directory):
     directory.mkdir()
     command = ["mount", "-t", "tmpfs", "-o", f"size={DISK_SIZE}", "tmpfs", directory]
     if subprocess.run(command, capture_output=True).returncode != 0:
         pytest.skip("mounting a tmpfs needs CAP_SYS_ADMIN")
     try:
+        yield
+    finally:
+        subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.fixture
+def member(cluster):
+    member = cluster.create_member("writer", mount=True, arguments=["--memory-limit", "256MiB"])
+    with mount_small_disk(member.state_directory):
         member.restart()
         yield member
-    finally:
-        member.kill()
-        subprocess.run(["umount", "--lazy", directory], check=True)
 
 
 def get_free_bytes(directory):
@@ -63,3 +68,19 @@ def test_status_reports_a_disk_that_other_files_fill(member):
     wait_until(lambda: list_problem_kinds(member) == ["state_disk_full"], "the problem appears")
     filler.unlink()
     wait_until(lambda: not list_problem_kinds(member), "the problem ends")
+
+
+def test_clickhouse_writes_after_reading_more_than_the_disk_holds(fleet):
+    server = fleet.create_server("writer")
+    insert = "INSERT INTO t SELECT {} AS id, randomString(1024) FROM numbers(16384)"
+    with mount_small_disk(server.member.state_directory):
+        server.restart_with_member()
+        server.run_query("CREATE TABLE t (id UInt8, text String) PARTITION BY id ORDER BY id")
+        for index in range(8):
+            server.run_query(insert.format(index))
+        for _ in range(2):
+            server.restart_with_member()
+            server.run_query("SELECT sum(cityHash64(text)) FROM t SETTINGS max_threads = 1")
+        server.run_query(insert.format(8))
+        server.run_query("ALTER TABLE t DROP PARTITION 0")
+        assert server.fetch_value("SELECT count() FROM t") == 8 * 16384
