@@ -27,9 +27,11 @@ Task<Result<MemberInfo>> read_member_info(Pool& pool, Registration registration,
     info.lease_remaining = head.lease_expires_at - current->store_date.date;
   }
   if (!current->has_live_lease() && head.state != HeadState::retired) {
-    const auto ended_at = head.state == HeadState::released || head.lease_expires_at == WallTime()
+    const WallTime lease_end =
+        head.fenced_lease_end != WallTime() ? head.fenced_lease_end : head.lease_expires_at;
+    const auto ended_at = head.state == HeadState::released || lease_end == WallTime()
                               ? current->last_modified
-                              : std::max(head.lease_expires_at, head.fenced_lease_end);
+                              : lease_end;
     info.stopped_duration = std::max<Duration>(0s, current->store_date.date - ended_at);
     info.is_dead = head.state != HeadState::released && !head.is_drained;
     const auto retained =

@@ -22,8 +22,11 @@ Task<Result<Head>> make_fenced_head(Pool& pool, EffectiveHead current, RequestOp
   CO_RETURN_IF_ERROR(
       co_await upload_carried_blobs(pool, std::exchange(head.carried_blobs, {}), options));
   head.begin_epoch(HeadState::fenced);
+  if (current.head.state != HeadState::fenced) {
+    head.fenced_lease_end =
+        current.head.state == HeadState::released ? current.last_modified : head.lease_expires_at;
+  }
   if (!current.may_be_served) {
-    head.fenced_lease_end = std::max(head.fenced_lease_end, head.lease_expires_at);
     // So that no other reader waits for the holder, whichever store node answers it.
     head.lease_expires_at = std::min<WallTime>(
         head.lease_expires_at,

@@ -232,6 +232,25 @@ TEST_F(OperatorTest, UsageAndMemberListReportWhatStoppedMembersRetain) {
   }
 }
 
+TEST_F(OperatorTest, FencesKeepTheTimeAtWhichALeaseEnded) {
+  start_live_member("killed").kill();
+  ASSERT_TRUE(time.run(start_live_member("released").member->release(5s)));
+  std::map<std::string, TimePoint> lease_ends;
+  for (int step = 0; step < 30; ++step) {
+    time.run_for(1s);
+    const std::vector<MemberInfo> members = time.run(collector->list_members()).value();
+    for (const MemberInfo& member : members) {
+      if (!member.stopped_duration) continue;
+      const TimePoint lease_end = time.get_time() - *member.stopped_duration;
+      const TimePoint first_lease_end = lease_ends.emplace(member.name, lease_end).first->second;
+      // The store's Date has whole seconds.
+      ASSERT_NEAR(to_seconds(lease_end - first_lease_end), 0, 1) << member.name;
+    }
+    if (lease_ends.size() == 2) collect_repeatedly(1);
+  }
+  EXPECT_EQ(lease_ends.size(), 2);
+}
+
 TEST_F(OperatorTest, StatusIsIdleOnlyAfterASuccessfulRound) {
   EXPECT_EQ(get_collector_status().progress.phase, "waiting for a leader");
   collect_repeatedly(1);
