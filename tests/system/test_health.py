@@ -1,8 +1,11 @@
 """Every view of the pool's health shows the same problems, with their causes."""
 
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from harness import wait_until
+from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from raw_api import list_problem_kinds, send_request
 
@@ -95,3 +98,24 @@ def test_member_that_restarts_under_clickhouse_reports_its_read_only_tables(flee
     writer.restart()
     wait_until_healthy(writer.member)
     writer.run_query("INSERT INTO d.t VALUES (2)")
+
+
+def test_clickhouse_without_the_pools_configuration_is_reported(fleet):
+    [server] = fleet.start_servers({"reader": []}, configuration_directories=[])
+    problem, _ = wait_for_problem(server.member, "clickhouse_check_failed")
+    assert "clickhouse-config" in problem["message"]
+
+
+def test_call_that_waits_for_the_store_is_reported(fleet):
+    """Without an agent, nothing ends a read in ClickHouse's directories."""
+    [server] = fleet.start_servers({"writer": []}, has_agent=False)
+    server.run_query("CREATE TABLE t ORDER BY () AS SELECT randomString(1024) FROM numbers(1024)")
+    server.restart_with_member()
+    [path] = server.mount_directory.glob(".clickhouse/store/*/*/all_*/data.bin")
+    with ThreadPoolExecutor() as executor:
+        with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
+            content = executor.submit(subprocess.check_output, ["cat", path])
+            problem, _ = wait_for_problem(server.member, "mount_calls_blocked")
+        assert "data.bin" in problem["message"]
+        assert len(content.result()) > 2**20
+    wait_until_healthy(server.member)

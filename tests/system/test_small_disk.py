@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import wait_until
+from harness import BLOB_PREFIX, wait_until
 from raw_api import list_problem_kinds
 from s3_support import MIB
 
@@ -55,7 +55,7 @@ def test_cache_yields_its_space_to_the_mount(cluster, member):
     content = random.Random("spooled").randbytes(48 * MIB)
     path = member.mount / "events" / "spooled"
     with path.open("wb", buffering=0) as file:
-        with cluster.emulator.inject_fault("throttle", key_prefix="pool/blobs/"):
+        with cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
             assert file.write(content) == len(content)
         os.fsync(file)
     member.restart()
