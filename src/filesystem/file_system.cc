@@ -114,7 +114,11 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
 std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
   const NodePointer file = tree_.find_node(inode).value_or(nullptr);
   const Policy* policy = file && file->is_linked() ? state_.policies.find_policy(*file) : nullptr;
-  if (policy == nullptr || !policy->completes_directory(*file)) return std::nullopt;
+  if (policy == nullptr || file->name != policy->get_traits().last_file_name ||
+      file->parent->is_committed_early ||
+      policy->get_commit_trigger(*file->parent) != CommitTrigger::sync) {
+    return std::nullopt;
+  }
   return file->parent->inode;
 }
 

@@ -18,6 +18,7 @@ inline constexpr CommitGroupId kNoCommitGroup = 0;
 
 /// The calling thread.
 using ThreadId = std::int32_t;
+/// As on Linux, it is also the ID of the first thread of the process.
 using ProcessId = std::int32_t;
 /// Of a thread that has exited, or is being killed.
 inline constexpr ProcessId kExitedProcess = -1;

@@ -20,6 +20,20 @@ STRUCTURE = (
     "(p UInt8, id UInt32, value UInt32) ENGINE = MergeTree PARTITION BY p ORDER BY id"
     " SETTINGS max_bytes_to_merge_at_max_space_in_pool = 1"
 )
+STORAGE_CONFIGURATION = """<clickhouse><storage_configuration>
+  <disks><encrypted><type>encrypted</type><disk>blobpool</disk><path>encrypted/</path>
+    <key>0123456789abcdef</key></encrypted></disks>
+  <policies><round_robin><volumes>
+    <main><disk>blobpool</disk><disk>default</disk></main>
+  </volumes></round_robin></policies>
+</storage_configuration></clickhouse>"""
+LOCAL_DATABASE = "ENGINE = Atomic SETTINGS disk = 'default'"
+STORAGES = {
+    "pool": ("", ""),
+    "local_database": (LOCAL_DATABASE, ""),
+    "two_disks": (LOCAL_DATABASE, ", storage_policy = 'round_robin'"),
+    "encrypted": (LOCAL_DATABASE, ", disk = 'encrypted'"),
+}
 ID_QUERY = "SELECT id FROM d.t ORDER BY id"
 DURABILITY_SCRIPTS = {
     "partitions": [
@@ -67,13 +81,16 @@ DURABILITY_SCRIPTS = {
 }
 
 
-def start_writer(fleet, has_agent=False):
-    [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
+def start_writer(fleet, has_agent=False, storage="pool"):
+    writer = fleet.create_server("writer", has_agent=has_agent)
+    writer.write_configuration("storage", STORAGE_CONFIGURATION)
+    writer.restart_with_member()
+    database_clause, table_settings = STORAGES[storage]
     run_statements(
         writer,
-        "CREATE DATABASE d",
-        f"CREATE TABLE d.t {STRUCTURE}",
-        f"CREATE TABLE d.source {STRUCTURE}",
+        f"CREATE DATABASE d {database_clause}",
+        f"CREATE TABLE d.t {STRUCTURE}{table_settings}",
+        f"CREATE TABLE d.source {STRUCTURE}{table_settings}",
         "INSERT INTO d.t VALUES (1, 1, 1), (2, 2, 2)",
         "INSERT INTO d.source VALUES (1, 10, 1)",
         "INSERT INTO d.source VALUES (1, 11, 1)",
@@ -108,12 +125,20 @@ def interrupt_replace(fleet, writer, executor, signal_number):
     return result
 
 
-@pytest.mark.parametrize("script_name", DURABILITY_SCRIPTS)
-def test_acknowledged_statement_survives_a_kill_of_the_member(fleet, script_name):
-    writer = start_writer(fleet)
+@pytest.mark.parametrize(
+    ("script_name", "storage"),
+    [
+        (name, storage)
+        for name in DURABILITY_SCRIPTS
+        for storage in STORAGES
+        if name != "tables" or storage == "pool"
+    ],
+)
+def test_acknowledged_statement_survives_a_kill_of_the_member(fleet, script_name, storage):
+    writer = start_writer(fleet, storage=storage)
 
     def read_state():
-        frozen_files = writer.mount_directory.glob(".clickhouse/shadow/**/*.*")
+        frozen_files = writer.mount_directory.glob(".clickhouse/**/shadow/**/*.*")
         return (
             summarize_server(writer),
             count_detached_parts(writer),

@@ -8,11 +8,15 @@
 #include "clickhouse/sql/mutation_file.h"
 
 namespace blobpool::clickhouse {
-namespace {
-
-constexpr std::uint64_t kMinWriteBufferSize = 4 * kKiB;
-
-}  // namespace
+filesystem::PolicyTraits ClickHousePolicy::make_traits() {
+  return {.stores_entry_metadata = false,
+          .keeps_abandoned_staging = false,
+          .prefetches_parts = true,
+          // ClickHouse closes a part's files only at its end.
+          .write_size_multiple = 4 * kKiB,
+          // ClickHouse closes it before it takes the parts lock.
+          .last_file_name = kChecksumsFile};
+}
 
 std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,
                                                         std::string_view name,
@@ -34,6 +38,9 @@ Task<> ClickHousePolicy::recover_ref_roots(std::vector<NodePointer> ref_roots) {
     // DiskLayout has not seen the untagged refs, which are those of local tables.
     if (ref_root->name == "format_version.txt" && ref_root->ref->get_attributes().tag.empty()) {
       loads_.require_load(ref_root->parent->name);
+    }
+    if (ref_root->has_state<DefinitionState>()) {
+      runtime_.spawn(definitions_.classify_stored_definition(ref_root));
     }
     const std::optional<RefLocation> location = locate_ref(*ref_root);
     if (!location || location->tag == ref_root->ref->get_attributes().tag) continue;
@@ -70,11 +77,6 @@ bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
   return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
 }
 
-// ClickHouse closes a part's files only at its end. Every write but the last is a full buffer.
-bool ClickHousePolicy::is_final_size(std::uint64_t size) const {
-  return size % kMinWriteBufferSize != 0;
-}
-
 // A statement that has changed ClickHouse's memory by its first call is never refused: DROP TABLE
 // and DETACH TABLE have shut the table down, and an ALTER has set a comment or a setting.
 filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
@@ -105,27 +107,6 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
   if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
-}
-
-// ClickHouse closes this file after it has written all others, and before it takes the parts lock.
-bool ClickHousePolicy::completes_directory(const Node& file) const {
-  return file.name == "checksums.txt" && file.parent->name.starts_with(kInsertPrefix) &&
-         !file.parent->is_committed_early;
-}
-
-// The block number of a patch part is in its data, and a deduplication log names the part.
-bool ClickHousePolicy::is_committed_at_sync(const Node& staging) const {
-  const Node* checksums = staging.find_child("checksums.txt");
-  return StagingName::parse(staging.name).origin == PartOrigin::insert &&
-         !staging.name.contains("_patch-") && checksums != nullptr && !checksums->is_directory() &&
-         checksums->content->get_size() > 0 &&
-         staging.parent->find_child(kDeduplicationLogDirectory) == nullptr;
-}
-
-// A merge holds no lock then, and only its rename follows.
-bool ClickHousePolicy::is_committed_at_set_time(const Node& staging) const {
-  return StagingName::parse(staging.name).origin == PartOrigin::merge &&
-         staging.find_child("checksums.txt") != nullptr;
 }
 
 Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {

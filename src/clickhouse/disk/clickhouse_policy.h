@@ -10,13 +10,14 @@ namespace blobpool::clickhouse {
 class ClickHousePolicy final : public filesystem::Policy {
  public:
   ClickHousePolicy(const filesystem::PolicyContext& context, QueryRunner run_query)
-      : runtime_(context.runtime),
+      : Policy(make_traits()),
+        runtime_(context.runtime),
         tree_(context.tree),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         loads_(context.find_process),
         layout_(runtime_, tree_, context.refs, loads_, context.private_table),
-        statements_(context, *this, std::move(run_query)) {}
+        statements_(context, layout_, std::move(run_query)) {}
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
     return layout_.locate_ref(ref_root);
@@ -35,11 +36,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_implied_directory(const Node& directory) const override {
     return layout_.is_in_table_directory(directory);
   }
-  [[nodiscard]] bool stores_entry_metadata() const override { return false; }
-  [[nodiscard]] bool keeps_abandoned_staging() const override { return false; }
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
-  [[nodiscard]] bool prefetches_parts() const override { return true; }
-  [[nodiscard]] bool is_final_size(std::uint64_t size) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,
                                                        ThreadId thread) const override;
@@ -48,9 +45,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override {
     return loads_.check_definition_read(node, thread);
   }
-  [[nodiscard]] bool completes_directory(const Node& file) const override;
-  [[nodiscard]] bool is_committed_at_sync(const Node& staging) const override;
-  [[nodiscard]] bool is_committed_at_set_time(const Node& staging) const override;
+  [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const override {
+    return statements_.get_commit_trigger(staging);
+  }
 
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source) override {
     return statements_.observe_creation(node, thread, link_source);
@@ -68,6 +65,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   Task<> prepare_reply(NodePointer node) override;
 
  private:
+  static filesystem::PolicyTraits make_traits();
   Task<> recover_definition(NodePointer definition);
 
   Runtime& runtime_;

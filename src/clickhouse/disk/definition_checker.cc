@@ -32,7 +32,7 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   const Classification next = classify_definition(text);
-  file->policy_state = DefinitionState{next.uuid};
+  file->policy_state = DefinitionState{next.uuid, next.placement == Placement::pool};
   if (directory->name == kScratchDatabaseUuid || layout_.is_system_directory(*directory) ||
       !layout_.locate_definition(*directory, name, next.uuid)) {
     co_return FileStatus();
@@ -48,6 +48,13 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
   const std::string reason = find_creation_refusal(unescape_file_name(name), next);
   co_return reason.empty() ? FileStatus()
                            : refuse_write(EPERM, "{} is refused: {}", subject, reason);
+}
+
+Task<> DefinitionChecker::classify_stored_definition(NodePointer file) {
+  const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
+  if (auto* state = std::get_if<DefinitionState>(&file->policy_state); text && state != nullptr) {
+    state->is_pooled = classify_definition(*text).placement == Placement::pool;
+  }
 }
 
 // A definition does not say which disks a storage policy has, or which disk another one wraps. But

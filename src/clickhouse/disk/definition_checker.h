@@ -18,6 +18,7 @@ class DefinitionChecker {
   /// Gives `file` its UUID before it becomes the definition `name` of `directory`. Logs the reason
   /// and fails with EPERM if the definition is refused.
   Task<FileStatus> admit_definition(NodePointer file, NodePointer directory, std::string name);
+  Task<> classify_stored_definition(NodePointer file);
 
  private:
   /// Returns why a new database or table is refused, or an empty string.

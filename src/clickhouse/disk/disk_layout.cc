@@ -251,6 +251,15 @@ void DiskLayout::rebind_definition(Node& definition) {
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
 }
 
+bool DiskLayout::is_pooled_table(const Node& directory) const {
+  const auto binding = bindings_.find(directory.name);
+  if (binding == bindings_.end() || !binding->second) return false;
+  const Node* definition = refs_.find_node({*binding->second, std::string(kDefinitionRef)});
+  const auto* state =
+      definition != nullptr ? std::get_if<DefinitionState>(&definition->policy_state) : nullptr;
+  return state != nullptr && state->is_pooled;
+}
+
 bool DiskLayout::has_definition(const std::string& pool_table, std::string_view uuid) const {
   const Node* definition = refs_.find_node({pool_table, std::string(kDefinitionRef)});
   return definition != nullptr && get_definition_uuid(*definition) == uuid;

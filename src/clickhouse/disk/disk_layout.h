@@ -52,6 +52,8 @@ class DiskLayout {
   [[nodiscard]] bool has_any_directory(std::string_view uuid) const;
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
+  /// Whether the table of `directory` is known to have its definition and all its parts here.
+  [[nodiscard]] bool is_pooled_table(const Node& directory) const;
   /// True for a table's directory too.
   [[nodiscard]] bool is_in_table_directory(const Node& node) const;
   /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part

@@ -7,7 +7,7 @@
 
 namespace blobpool::clickhouse {
 
-inline constexpr std::string_view kInsertPrefix = "tmp_insert_";
+inline constexpr std::string_view kChecksumsFile = "checksums.txt";
 inline constexpr std::string_view kMutationPrefix = "mutation_";
 inline constexpr std::string_view kDetachedDirectory = "detached";
 

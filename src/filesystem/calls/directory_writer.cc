@@ -10,7 +10,8 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
         Policy& policy = editor_.get_policy(node);
         const std::uint16_t default_mode =
             node.is_directory() ? kDefaultDirectoryMode : kDefaultFileMode;
-        node.has_explicit_metadata = mode != default_mode && policy.stores_entry_metadata();
+        node.has_explicit_metadata =
+            mode != default_mode && policy.get_traits().stores_entry_metadata;
         if (type == NodeType::symlink) *node.content = FileContent(std::move(target));
         if (type == NodeType::file) {
           node.open_count = 1;
@@ -35,8 +36,8 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
   if (original->is_directory()) co_return make_errno(EPERM);
   co_return co_await add_entry(std::move(entry), original->metadata, thread, [&](Node& node) {
     *node.content = *original->content;
-    node.has_explicit_metadata =
-        original->has_explicit_metadata && editor_.get_policy(node).stores_entry_metadata();
+    node.has_explicit_metadata = original->has_explicit_metadata &&
+                                 editor_.get_policy(node).get_traits().stores_entry_metadata;
     // Two files must not append to one scratch file.
     node.content->streamed = {};
     editor_.convert_to_part(*node.parent);

@@ -29,8 +29,8 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   const Policy& policy = editor_.get_policy(*node);
   const bool is_ref_root = &node->get_ref_root() == node.get();
   const bool is_resized = change.size && *change.size != node->content->get_size();
-  const bool is_stored =
-      (change.mode || change.modified_at) && (is_ref_root || policy.stores_entry_metadata());
+  const bool is_stored = (change.mode || change.modified_at) &&
+                         (is_ref_root || policy.get_traits().stores_entry_metadata);
   if (is_resized) {
     node->get_mutable_content().set_size(*change.size);
     node->metadata.modified_at = tree_.get_time();
@@ -46,7 +46,7 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   if ((is_resized || is_stored) && !node->has_unflushed_writes) tree_.mark_dirty(*node);
 
   if (change.modified_at && node->role == DirectoryRole::staging &&
-      policy.is_committed_at_set_time(*node) && policy.locate_ref(*node) &&
+      policy.get_commit_trigger(*node) == CommitTrigger::time_change && policy.locate_ref(*node) &&
       node->write_error == 0) {
     // Recovery would publish it, so the checks of that rename apply.
     FileStatus status =
@@ -109,8 +109,9 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
     durability = std::max(durability, policy.observe_write(*file, offset, bytes.get_view()));
   }
   upload = get_upload(file->get_ref_root());
-  upload->stream_file(content, !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
-                                   policy.is_final_size(content.get_size()));
+  upload->stream_file(content,
+                      !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
+                          content.get_size() % policy.get_traits().write_size_multiple != 0);
 
   co_await upload->wait_for_backlog(editor_.make_caller(file, StallKind::failable, thread));
 
@@ -151,13 +152,14 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
     co_return make_errno(ESTALE);
   flush_writes(*node);
   // What is synchronized must be durable, under a staging name too.
-  if (ref_root.role == DirectoryRole::staging && policy->keeps_abandoned_staging()) {
+  if (ref_root.role == DirectoryRole::staging && policy->get_traits().keeps_abandoned_staging) {
     ref_root.role = DirectoryRole::part;
     tree_.mark_dirty(ref_root);
   }
   if (ref_root.role == DirectoryRole::plain || ref_root.role == DirectoryRole::part) {
     CO_RETURN_IF_ERROR(co_await editor_.finish_call(policy->observe_sync(ref_root), node, thread));
-  } else if (node->role == DirectoryRole::staging && policy->is_committed_at_sync(ref_root) &&
+  } else if (node->role == DirectoryRole::staging &&
+             policy->get_commit_trigger(ref_root) == CommitTrigger::sync &&
              policy->locate_ref(ref_root)) {
     const FileStatus status = co_await commit_staging(node, thread);
     // The engine may ignore the error of a directory's fsync.

@@ -94,7 +94,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
     // What was committed must stay so, inside a staging directory too.
     if (ref_root.role == DirectoryRole::staging &&
         move.node->get_ref_root().role != ref_root.role &&
-        editor_.get_policy(ref_root).keeps_abandoned_staging()) {
+        editor_.get_policy(ref_root).get_traits().keeps_abandoned_staging) {
       ref_root.role = DirectoryRole::part;
     }
   }

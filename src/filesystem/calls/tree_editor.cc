@@ -155,7 +155,8 @@ Durability TreeEditor::invalidate_version(Node& node) {
   Node& ref_root = node.get_ref_root();
   BLOBPOOL_ASSERT(ref_root.is_loaded);
   if (!ref_root.is_plain_directory()) ref_root.version.reset();
-  if (ref_root.role == DirectoryRole::staging && get_policy(ref_root).keeps_abandoned_staging()) {
+  if (ref_root.role == DirectoryRole::staging &&
+      get_policy(ref_root).get_traits().keeps_abandoned_staging) {
     ref_root.abandoned_at = runtime_.get_time() + kStagingTimeout;
   }
   if (!std::exchange(ref_root.is_committed_early, false)) return Durability::deferred;

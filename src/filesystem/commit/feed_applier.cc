@@ -166,7 +166,7 @@ Task<> FeedApplier::recover_ref_roots() {
         });
     std::vector<NodePointer> ref_roots(unrecovered_ref_roots_.begin(), others.begin());
     unrecovered_ref_roots_.erase(unrecovered_ref_roots_.begin(), others.begin());
-    if (policy->prefetches_parts()) {
+    if (policy->get_traits().prefetches_parts) {
       context_.runtime.spawn(state_.loader.prefetch_parts(
           ref_roots | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
     }

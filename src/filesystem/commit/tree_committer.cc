@@ -105,7 +105,7 @@ std::optional<RefLocation> TreeCommitter::locate_ref(Node& node) {
     return std::nullopt;
   }
   if (node.role == DirectoryRole::staging && !node.is_committed_early &&
-      !policy->keeps_abandoned_staging()) {
+      !policy->get_traits().keeps_abandoned_staging) {
     return std::nullopt;
   }
   return policy->locate_ref(node);

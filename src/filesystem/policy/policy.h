@@ -60,11 +60,30 @@ struct PolicyContext {
   ProcessFinder find_process;
 };
 
+struct PolicyTraits {
+  /// Whether a part stores the modes and times of its entries.
+  bool stores_entry_metadata = true;
+  /// Whether a staging directory is committed as it is, at an fsync or once it has long been idle.
+  bool keeps_abandoned_staging = true;
+  /// Whether the engine opens every own part when it starts.
+  bool prefetches_parts = false;
+  /// The size of every write to a part's file, except the last, is a multiple of this.
+  std::uint64_t write_size_multiple = 1;
+  /// The engine writes this file of a part last. Its close counts as an fsync of the directory.
+  std::string_view last_file_name;
+};
+
+/// The call at which a staging directory is committed. Before its rename it keeps its staging name.
+enum class CommitTrigger : std::uint8_t { rename, sync, time_change };
+
 /// The rules that depend on what an engine means by its names. One policy covers one subtree of
 /// the mount. The defaults of the hooks suit any program.
 class Policy {
  public:
+  explicit Policy(PolicyTraits traits = {}) : traits_(traits) {}
   virtual ~Policy() = default;
+
+  [[nodiscard]] const PolicyTraits& get_traits() const { return traits_; }
 
   [[nodiscard]] virtual std::vector<UnloadedTable> list_unloaded_tables() const { return {}; }
 
@@ -89,18 +108,11 @@ class Policy {
   [[nodiscard]] virtual bool is_implied_directory(const Node& /*directory*/) const { return true; }
   /// Whether a new directory becomes a part when it is renamed, synchronized or linked into.
   [[nodiscard]] virtual bool can_become_part(const Node& /*directory*/) const { return false; }
-  /// Whether a part stores the modes and times of its entries.
-  [[nodiscard]] virtual bool stores_entry_metadata() const { return true; }
-  /// Whether a staging directory is committed as it is, once it has been idle for long.
-  [[nodiscard]] virtual bool keeps_abandoned_staging() const { return true; }
 
   /// Whether the engine would take a failed read of `file` for valid data. `file` is in the
   /// policy's directory or in a view.
   [[nodiscard]] virtual bool ignores_failed_reads(const Node& /*file*/) const { return false; }
-  /// Whether the engine opens every own part when it starts.
-  [[nodiscard]] virtual bool prefetches_parts() const { return false; }
-  /// Whether a file inside a part that has reached `size` bytes is probably complete.
-  [[nodiscard]] virtual bool is_final_size(std::uint64_t /*size*/) const { return false; }
+
   /// For the creation of the entry `name` of `directory`, or the rename of `moved_node` to it.
   [[nodiscard]] virtual StoreCheck get_store_check(const Node& /*directory*/,
                                                    std::string_view /*name*/,
@@ -117,13 +129,8 @@ class Policy {
   [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
     return {};
   }
-  /// Whether the close of the new `file` has the effect of its directory's fsync.
-  [[nodiscard]] virtual bool completes_directory(const Node& /*file*/) const { return false; }
-  /// Whether the fsync of a staging directory commits it under its staging name.
-  [[nodiscard]] virtual bool is_committed_at_sync(const Node& /*staging*/) const { return false; }
-  /// The same for a change of its time.
-  [[nodiscard]] virtual bool is_committed_at_set_time(const Node& /*staging*/) const {
-    return false;
+  [[nodiscard]] virtual CommitTrigger get_commit_trigger(const Node& /*staging*/) const {
+    return CommitTrigger::rename;
   }
 
   /// Called for a new ref root, and for every new hard link.
@@ -151,6 +158,9 @@ class Policy {
   }
   /// Awaited after the commit, if any, of a rename or a successful fsync of `node`.
   virtual Task<> prepare_reply(NodePointer /*node*/) { co_return; }
+
+ private:
+  PolicyTraits traits_;
 };
 
 }  // namespace blobpool::filesystem

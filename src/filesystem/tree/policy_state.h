@@ -8,6 +8,8 @@ namespace blobpool::filesystem {
 /// Of a file that defines a table or a database.
 struct DefinitionState {
   std::string uuid;
+  /// Its table is known to have all its files on the mount.
+  bool is_pooled = false;
 };
 
 /// Of a part that has the rows of the parts that it has made obsolete.

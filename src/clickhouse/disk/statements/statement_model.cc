@@ -19,7 +19,23 @@ bool is_copy_of_active_part(const Node& node) {
 
 Durability StatementModel::get_default_durability(const Node& ref_root) const {
   return to_durability(ref_root.commit_group == kNoCommitGroup &&
-                       (ref_root.ref || policy_.locate_ref(ref_root)));
+                       (ref_root.ref || layout_.locate_ref(ref_root)));
+}
+
+filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging) const {
+  using enum filesystem::CommitTrigger;
+  const Node* checksums = staging.find_child(kChecksumsFile);
+  if (checksums == nullptr || checksums->is_directory() || checksums->content->get_size() == 0) {
+    return rename;
+  }
+  const PartOrigin origin = StagingName::parse(staging.name).origin;
+  // A merge holds no lock then, and only its rename follows.
+  if (origin == PartOrigin::merge) return time_change;
+  // The block number of a patch part is in its data, and a deduplication log names the part.
+  const bool can_be_renumbered = !staging.name.contains("_patch-") &&
+                                 layout_.is_pooled_table(*staging.parent) &&
+                                 staging.parent->find_child(kDeduplicationLogDirectory) == nullptr;
+  return origin == PartOrigin::insert && can_be_renumbered ? sync : rename;
 }
 
 Durability StatementModel::observe_creation(Node& node, ThreadId thread, const Node* link_source) {
@@ -33,17 +49,18 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
                : get_default_durability(node.get_ref_root());
   }
   const StagingName staging = node.is_directory() ? StagingName::parse(node.name) : StagingName();
-  const bool is_group_member = staging.origin == PartOrigin::covering ||
-                               staging.origin == PartOrigin::replacement ||
-                               staging.origin == PartOrigin::move ||
-                               (is_copy_of_active_part(node) && engine_.has_thread(thread));
+  const bool is_copy = is_copy_of_active_part(node) && engine_.has_thread(thread);
+  const bool is_group_member =
+      (is_copy || staging.origin == PartOrigin::covering ||
+       staging.origin == PartOrigin::replacement || staging.origin == PartOrigin::move) &&
+      layout_.is_pooled_table(is_copy ? *node.parent->parent : *node.parent);
   if (is_group_member || staging.origin != PartOrigin::unknown ||
       node.name.starts_with("tmp_mutation_")) {
     engine_.record_thread(thread);
   }
   if (staging.is_derived())
     partitions_.release_covered_parts(*node.parent, PartName::parse(staging.part_name).value());
-  replacements_.observe_creation(node, thread);
+  if (layout_.is_pooled_table(*node.parent)) replacements_.observe_creation(node, thread);
   if (is_group_member) partitions_.add_staged_part(node, thread, filesystem::RemoveEntry());
   return node.name.ends_with(".sql.detached") ? get_default_durability(node) : Durability::deferred;
 }
@@ -66,7 +83,8 @@ Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
   const bool is_cleanup =
       ref_root.role == DirectoryRole::discarded ||
       (ref_root.role == DirectoryRole::staging && !ref_root.is_committed_early) ||
-      ref_root.parent->name == kDeduplicationLogDirectory || is_finished_mutation(ref_root);
+      ref_root.parent->name == kDeduplicationLogDirectory ||
+      (is_finished_mutation(ref_root) && layout_.is_pooled_table(*ref_root.parent));
   const Durability durability =
       is_cleanup ? Durability::deferred : get_default_durability(ref_root);
   mutations_.release_lock(*ref_root.parent, ref_root.inode);
@@ -99,8 +117,10 @@ void StatementModel::reset_table(const Node& directory) {
 
 Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
                                          std::string_view bytes) {
-  if (ref_root.parent->name != kDeduplicationLogDirectory || !policy_.locate_ref(ref_root))
+  if (ref_root.parent->name != kDeduplicationLogDirectory || !layout_.locate_ref(ref_root))
     return Durability::deferred;
+  // The part of the previous record may be on another disk.
+  if (!layout_.is_pooled_table(*ref_root.parent->parent)) groups_.release_member(ref_root);
   return deduplication_.observe_write(ref_root, offset, bytes);
 }
 
@@ -134,7 +154,7 @@ Durability StatementModel::observe_rename(const CompletedRename& rename) {
   if (rewrites_.observe_rename(rename)) return Durability::immediate;
   if (parse_mutation_number(node.name)) {
     replacements_.observe_publication(node, {}, rename.thread);
-    node.has_state<filesystem::SchemaChangeState>()
+    node.has_state<filesystem::SchemaChangeState>() && layout_.is_pooled_table(*node.parent)
         ? groups_.add_member(groups_.allocate_id(), node, filesystem::RemoveEntry())
         : mutations_.extend_lock(*node.parent, node.inode);
   }
@@ -175,7 +195,8 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
       for (Node* file : list_entries(directory, kMutationPrefix)) {
         if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
       }
-      if (!completes_mutation(part)) return Durability::deferred;
+      if (layout_.is_pooled_table(directory) && !completes_mutation(part))
+        return Durability::deferred;
       break;
     case PartOrigin::covering:
       deduplication_.observe_covering_part(directory, *name);
@@ -206,7 +227,7 @@ Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
   if (const Node* detached = directory.find_child(kDetachedDirectory)) {
     if (Node* copy = detached->find_child(rename.old_name)) partitions_.release_part(*copy);
   }
-  return Durability::deferred;
+  return to_durability(part.ref && !layout_.is_pooled_table(directory));
 }
 
 Task<> StatementModel::prepare_reply(NodePointer node) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "clickhouse/disk/disk_layout.h"
 #include "clickhouse/disk/statements/deduplication_logs.h"
 #include "clickhouse/disk/statements/file_table_rewrites.h"
 #include "clickhouse/disk/statements/insert_order.h"
@@ -17,20 +18,24 @@ namespace blobpool::clickhouse {
 /// - Work that ClickHouse repeats if it is lost: a mutated part other than the last, or a cleanup.
 /// - A step of a statement with a later call, which commits their commit group.
 ///
+/// The mount sees only some calls for a table that also uses another disk, so it expects no later
+/// one.
+///
 /// A group is aborted only when ClickHouse's own state of the table is gone: at its next start, at
 /// the table's load, or at a handover.
 class StatementModel {
  public:
-  StatementModel(const filesystem::PolicyContext& context, const filesystem::Policy& policy,
+  StatementModel(const filesystem::PolicyContext& context, const DiskLayout& layout,
                  QueryRunner run_query)
       : runtime_(context.runtime),
         tree_(context.tree),
         groups_(context.groups),
-        policy_(policy),
+        layout_(layout),
         engine_(context.find_process),
         replacements_(runtime_, tree_, engine_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
+  [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
   Durability observe_removal(Node& node, ThreadId thread);
   void observe_open(Node& node, ThreadId thread);
@@ -61,7 +66,7 @@ class StatementModel {
   Runtime& runtime_;
   Tree& tree_;
   CommitGroups& groups_;
-  const filesystem::Policy& policy_;
+  const DiskLayout& layout_;
   EngineProcess engine_;
   PartitionStatements partitions_{tree_, groups_};
   Replacements replacements_;
