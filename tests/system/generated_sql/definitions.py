@@ -46,7 +46,7 @@ MERGE_TREE_STORAGES = POOLED_STORAGES | {
     Storage(Placement.POOLED_OR_REFUSED, "disk = 'encrypted_pool'"): 1,
     Storage(Placement.POOLED_OR_REFUSED, database="ordinary"): 1,
     Storage(Placement.POOLED_OR_REFUSED, database="memory"): 1,
-    Storage(Placement.POOLED_OR_REFUSED, "disk = 'blobpool'", "local"): 1,
+    Storage(Placement.LOCAL, "disk = 'blobpool'", "local"): 1,
 }
 FILE_STORAGES = {
     Storage(Placement.POOLED, "disk = 'blobpool'"): 4,
