@@ -132,6 +132,10 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
                         entry.path);
     }
     Node* node = parent->find_child(path.back());
+    if (node != nullptr && entry.is_removable) {
+      node->policy_state = RemovableViewState();
+      continue;
+    }
     if (node != nullptr &&
         (!node->version || node->version->get_stored_part()->handle != entry.part)) {
       tree_.remove_node(*std::exchange(node, nullptr));

@@ -22,6 +22,8 @@ struct ViewEntry {
   std::shared_ptr<PartHandle> part;
   /// An entry that is not listed can still be opened by its path.
   bool is_listed = true;
+  /// Keeps the directory at `path`, and lets the engine remove it and its entries.
+  bool is_removable = false;
 };
 
 /// Lets an agent decide which versions of parts an engine sees. Thread-safe. Calls fail once the

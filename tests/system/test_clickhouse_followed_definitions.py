@@ -1,5 +1,6 @@
 """Definitions that a follower cannot attach as their writer has stored them."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -53,6 +54,20 @@ def test_definitions_that_needed_a_setting_are_followed(fleet):
     wait_for_summary(reader, summarize_server(writer))
 
 
+def test_projection_that_no_server_could_load_is_refused(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    run_statements(writer, "CREATE DATABASE d", f"CREATE TABLE d.t (id UInt64) {ENGINE}")
+    statement = (
+        "ALTER TABLE d.t ADD PROJECTION p (SELECT id + 1, count() GROUP BY {})"
+        " SETTINGS enable_positional_arguments_for_projections = 1"
+    )
+    with pytest.raises(ClickHouseError, match="not permitted"):
+        writer.run_query(statement.format("1"))
+    writer.restart()
+    run_statements(writer, statement.format("id + 1"), "INSERT INTO d.t VALUES (1)")
+    wait_for_rows(reader, "SELECT * FROM d.t", [[1]])
+
+
 def test_distributed_table_acknowledges_no_row_that_its_shard_lacks(fleet):
     writer = fleet.create_server("writer")
     follower = fleet.create_server("follower", follow=["writer"])
@@ -78,3 +93,39 @@ def test_distributed_table_acknowledges_no_row_that_its_shard_lacks(fleet):
             follower.run_query(
                 "INSERT INTO d.all SETTINGS distributed_foreground_insert = 0 VALUES (1)"
             )
+
+
+@pytest.mark.parametrize("engine", ["Log", "TinyLog", "StripeLog", "Set", "Join(ANY, LEFT, id)"])
+def test_file_table_shows_only_states_of_its_writer(fleet, engine):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        f"CREATE TABLE d.t (id UInt64) ENGINE = {engine} SETTINGS disk = 'blobpool'",
+    )
+    query = "SELECT groupArray(number) FROM numbers(20) WHERE number IN d.t"
+    wait_for_rows(reader, query, [[[]]])
+    inserts = [f"INSERT INTO d.t VALUES ({index})" for index in range(10)]
+    deletes = ["ALTER TABLE d.t DELETE WHERE id = 3"] if engine.startswith("Join") else []
+
+    with ThreadPoolExecutor() as executor:
+        for statement in [*inserts, "TRUNCATE d.t", *inserts, *deletes]:
+            old_ids = writer.fetch_value(query)
+            result = executor.submit(writer.run_query, statement)
+            answers = [old_ids]
+            while not result.done() or answers[-1] != writer.fetch_value(query):
+                answers.append(reader.fetch_value(query))
+                assert len(answers) < 10_000, statement
+            result.result()
+            assert [ids for ids in answers if ids not in (old_ids, answers[-1])] == [], statement
+
+    for statement in ("INSERT INTO d.t VALUES (19)", "TRUNCATE d.t"):
+        with pytest.raises(ClickHouseError, match=r"another_member|Read-only"):
+            reader.run_query(statement)
+    assert reader.run_query(query) == writer.run_query(query)
+    for restart in (reader.restart, reader.restart_with_member):
+        restart()
+        wait_for_rows(reader, query, writer.run_query(query))
+    writer.run_query("DROP TABLE d.t SYNC")
+    wait_for_rows(reader, "SELECT name FROM system.tables WHERE database IN ('d', '.blobpool')", [])
+    wait_for_rows(reader, "SELECT table FROM system.dropped_tables", [])

@@ -24,6 +24,8 @@ constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
     {"old_parts_lifetime", "0"},
 });
 
+constexpr std::string_view kReadOnlyConstraint = "table_is_written_by_another_member CHECK 0";
+
 /// Returns the clauses whose first token satisfies `predicate`, each with a final line break.
 std::string join_clauses(const DefinitionSyntax& syntax, const auto& predicate) {
   std::string text;
@@ -34,7 +36,7 @@ std::string join_clauses(const DefinitionSyntax& syntax, const auto& predicate) 
 }
 
 /// Returns the settings of a follower, each with a final comma.
-std::string rewrite_settings(const DefinitionSyntax& syntax) {
+std::string rewrite_settings(const DefinitionSyntax& syntax, TableKind kind) {
   std::string result;
   for (const auto& [name, value] : syntax.settings) {
     if (name == "disk" || name == "storage_policy") continue;
@@ -42,6 +44,7 @@ std::string rewrite_settings(const DefinitionSyntax& syntax) {
       absl::StrAppend(&result, name, " = ", value, ", ");
     }
   }
+  if (kind != TableKind::merge_tree) return result;
   for (const auto& [name, value] : kFollowerSettings) {
     absl::StrAppend(&result, name, " = ", value, ", ");
   }
@@ -65,10 +68,11 @@ std::string rewrite_materialized_view(const DefinitionSyntax& syntax, std::strin
   return fmt::format("TO {}\n{}AS SELECT 1", find_view_target(syntax, database), clauses);
 }
 
-std::string add_constraint(const DefinitionSyntax& syntax, std::string_view constraint) {
+/// `clauses` starts with the column list of `syntax`.
+void add_constraint(std::string& clauses, const DefinitionSyntax& syntax,
+                    std::string_view constraint) {
   const std::size_t column_list_end = syntax.clauses.front().front().size() - 1;
-  return std::string(syntax.body)
-      .insert(column_list_end, absl::StrCat(", CONSTRAINT ", constraint));
+  clauses.insert(column_list_end, absl::StrCat(", CONSTRAINT ", constraint));
 }
 
 }  // namespace
@@ -79,9 +83,6 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
   if (classification.placement != Placement::pool) {
     return make_error(ErrorCode::unsupported, "the table is local to its writer: {}",
                       classification.reason);
-  }
-  if (classification.kind == TableKind::file_table) {
-    return make_error(ErrorCode::unsupported, "a follower cannot read engine={:?}", syntax.engine);
   }
   Definition definition(classification.kind, syntax.keywords, std::string(syntax.body));
   std::string& clauses = definition.clauses_;
@@ -94,15 +95,20 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
     definition.keywords_ = "CREATE VIEW";
   } else if (syntax.engine == "Null") {
     // Only the writer runs the table's materialized views, so a follower would discard the rows.
-    clauses = add_constraint(syntax, "table_is_written_by_another_member CHECK 0");
+    add_constraint(clauses, syntax, kReadOnlyConstraint);
   } else if (syntax.engine == "Distributed") {
     // A background insert's rows would wait in a local directory that the next reload abandons.
-    clauses = add_constraint(
-        syntax, "insert_must_not_be_queued CHECK getSetting('distributed_foreground_insert')");
-  } else if (classification.kind == TableKind::merge_tree) {
+    add_constraint(clauses, syntax,
+                   "insert_must_not_be_queued CHECK getSetting('distributed_foreground_insert')");
+  } else if (has_view_disk(classification.kind)) {
     clauses = join_clauses(
         syntax, [](std::string_view first) { return first != "SETTINGS" && first != "COMMENT"; });
-    absl::StrAppend(&clauses, "SETTINGS ", rewrite_settings(syntax), "disk = ");
+    // Set and Join add an INSERT's rows to their memory before they write them.
+    if (classification.kind == TableKind::file_table) {
+      add_constraint(clauses, syntax, kReadOnlyConstraint);
+    }
+    absl::StrAppend(&clauses, "SETTINGS ", rewrite_settings(syntax, classification.kind),
+                    "disk = ");
     definition.disk_offset_ = clauses.size();
     absl::StrAppend(&clauses, "\n", get_text(syntax.find_clause("COMMENT")));
   }
@@ -112,7 +118,7 @@ Result<Definition> Definition::parse(std::string_view statement, std::string_vie
 std::string Definition::format_statement(const TableName& name, std::string_view uuid,
                                          std::string_view disk) const {
   std::string clauses = clauses_;
-  if (kind_ == TableKind::merge_tree) clauses.insert(disk_offset_, quote_string(disk));
+  if (has_view_disk(kind_)) clauses.insert(disk_offset_, quote_string(disk));
   return fmt::format("{} {} UUID {} {}", keywords_, name, quote_string(uuid), clauses);
 }
 

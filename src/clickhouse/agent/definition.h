@@ -7,9 +7,14 @@
 
 namespace blobpool::clickhouse {
 
+/// Whether a table of `kind` has rows, which a follower reads from a read-only disk.
+constexpr bool has_view_disk(TableKind kind) {
+  return kind == TableKind::merge_tree || kind == TableKind::file_table;
+}
+
 /// A writer's table, view or dictionary, as a follower defines it.
 ///
-/// - A MergeTree table is on a read-only disk.
+/// - A table with rows is on a read-only disk.
 /// - A materialized view reads the writer's target table. It has no source and no refresh schedule,
 ///   because the target is read-only here.
 class Definition {
@@ -20,7 +25,7 @@ class Definition {
 
   [[nodiscard]] TableKind get_kind() const { return kind_; }
 
-  /// Returns the statement that adds the table to ClickHouse. Only a MergeTree table uses `disk`.
+  /// Returns the statement that adds the table to ClickHouse. Only a table with rows uses `disk`.
   [[nodiscard]] std::string format_statement(const TableName& name, std::string_view uuid,
                                              std::string_view disk) const;
 

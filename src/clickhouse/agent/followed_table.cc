@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/errors.h"
+#include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -17,6 +18,11 @@ constexpr std::size_t kMaxStepCount = 16;
 constexpr std::size_t kMaxPartsPerStep = 64;
 
 constexpr std::string_view kInsertPrefix = "tmp_insert_";
+
+bool is_data_file_name(std::string_view name) {
+  return !name.contains('/') &&
+         (name == kLogSizesFile || name.ends_with(".bin") || name.ends_with(".mrk"));
+}
 
 }  // namespace
 
@@ -41,6 +47,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   std::vector<PartName> added_parts;
   std::vector<PartName> dropped_parts;
   std::vector<Hash> renamed_inserts;
+  bool has_new_files = false;
   for (const RefChange& change : changes) {
     const PartInfo& info = change.ref.handle->get_info();
     if (info.name.starts_with(kInsertPrefix)) {
@@ -54,8 +61,13 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
       const bool is_absent = change.is_dropped || change.ref.is_replacement;
       if (!update_ref(parts_, *part, {change.ref, is_absent})) continue;
       (is_absent ? dropped_parts : added_parts).push_back(*part);
+    } else if (is_data_file_name(info.name)) {
+      const bool is_append =
+          !is_set_file_name(info.name) && info.name != kLogSizesFile && !is_truncation(change);
+      if (update_ref(data_files_, info.name, change) && !is_append) has_new_files = true;
     }
   }
+  if (has_new_files) publish_data_files();
 
   // Inserts and mutated parts are independent of each other. Other parts of one transaction may be
   // of one statement. Such a part either was the last, because its statement waited for this
@@ -80,6 +92,21 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   for (const PartName& part : dropped_parts) {
     if (active_parts_.contains(part)) require_reload();
   }
+}
+
+bool FollowedTable::is_truncation(const RefChange& change) const {
+  const PartInfo& info = change.ref.handle->get_info();
+  const auto file = data_files_.find(info.name);
+  return file != data_files_.end() && info.byte_count < file->second.handle->get_info().byte_count;
+}
+
+void FollowedTable::publish_data_files() {
+  published_files_.clear();
+  const bool has_sizes = data_files_.contains(std::string(kLogSizesFile));
+  for (const auto& [name, ref] : data_files_) {
+    if (has_sizes || is_set_file_name(name)) published_files_.push_back(ref.handle);
+  }
+  require_reload();
 }
 
 void FollowedTable::require_reload() {
@@ -147,7 +174,7 @@ std::optional<TableSnapshot> FollowedTable::take_snapshot() {
       metadata_files_.contains(std::string(kDetachedFlagRef))) {
     return std::nullopt;
   }
-  TableSnapshot snapshot{.definition = definition->second.handle};
+  TableSnapshot snapshot{definition->second.handle, published_files_};
   for (const PartName& part : std::views::keys(parts_)) activate_part(part);
   std::uint64_t min_data_version = std::numeric_limits<std::uint64_t>::max();
   for (const auto& [part, handle] : active_parts_) {

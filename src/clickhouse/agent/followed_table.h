@@ -30,7 +30,7 @@ struct RefChange {
 /// All that ClickHouse needs to load one state of a table.
 struct TableSnapshot {
   std::shared_ptr<PartHandle> definition;
-  /// The active parts, and the mutations that some of them lack.
+  /// The active parts, and the mutations that some of them lack; or a file table's files.
   std::vector<std::shared_ptr<PartHandle>> entries;
 };
 
@@ -78,6 +78,9 @@ class FollowedTable {
 
   template <typename Key>
   bool update_ref(std::map<Key, TableRef>& refs, const Key& key, const RefChange& change);
+  /// ClickHouse truncates a Log table's files to revert an incomplete INSERT.
+  [[nodiscard]] bool is_truncation(const RefChange& change) const;
+  void publish_data_files();
   /// Returns the parts that `part` covers, or nullopt if it is covered itself.
   std::optional<std::vector<std::shared_ptr<PartHandle>>> activate_part(const PartName& part);
   /// Whether `part` differs from an active part only in its higher mutation.
@@ -89,6 +92,9 @@ class FollowedTable {
   std::map<std::string, TableRef> metadata_files_;
   std::map<std::uint64_t, TableRef> mutations_;
   std::map<PartName, TableRef> parts_;
+  /// The files of a Log, Set or Join table: now, and at the end of its last statement.
+  std::map<std::string, TableRef> data_files_;
+  std::vector<std::shared_ptr<PartHandle>> published_files_;
   std::map<std::string, std::size_t> ref_counts_by_uuid_;
 
   bool needs_reload_ = true;

@@ -81,7 +81,7 @@ Task<Status> Replica::reload_table() {
     report_error(definition.error());
     co_return Status();
   }
-  if (definition->get_kind() != TableKind::merge_tree) {
+  if (!has_view_disk(definition->get_kind())) {
     end_first_attempt();
     while (context_.new_replica_count > 0) co_await context_.new_replicas_attached.wait();
   }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/log.h"
+#include "clickhouse/disk/file_engines.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -82,6 +83,11 @@ Task<Result<std::string>> Views::create_view(TableKind kind,
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
   const View view{kind, shard, fmt::format("{0}/store/{1:.3}/{1}", shard, uuid)};
   CO_RETURN_IF_ERROR(co_await set_entries(view, entries, /*is_listed=*/true));
+  if (kind == TableKind::file_table) {
+    // These engines create their directories unless those exist.
+    CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
+        {{.path = fmt::format("{}/{}/absent", view.path, kSetStagingDirectory)}}));
+  }
   views_.emplace(uuid, view);
   co_return uuid;
 }
@@ -142,7 +148,13 @@ Task<Status> Views::collect_views(TimePoint horizon,
 }
 
 Task<> Views::drop_view(std::string uuid, std::string table, Future<bool> has_ended) {
-  Status status = co_await catalog_.drop_scratch_table(std::move(table), views_.at(uuid).kind);
+  const View& view = views_.at(uuid);
+  Status status;
+  if (view.kind == TableKind::file_table) {
+    // The DROP of a Log table ends only once it has removed the files, on a read-only disk too.
+    status = co_await host_.set_view_entries({{.path = view.path, .is_removable = true}});
+  }
+  if (status) status = co_await catalog_.drop_scratch_table(std::move(table), view.kind);
   if (status) status = co_await remove_view(uuid);
   if (!status) {
     log_event(LogLevel::info, "clickhouse_drop_failed", "uuid={} error={}", uuid, status.error());

@@ -78,6 +78,11 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   if (directory->inode == kRootInode && state_.policies.is_reserved_name(entry.name)) {
     co_return make_errno(EPERM);
   }
+  for (const Node* ancestor = node.get(); ancestor != nullptr; ancestor = ancestor->parent) {
+    if (!ancestor->has_state<RemovableViewState>()) continue;
+    tree_.remove_node(*node);
+    co_return FileStatus();
+  }
   CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
   if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);

@@ -27,8 +27,12 @@ struct SchemaChangeState {};
 /// Of a removed node that keeps its ref until its commit group ends.
 struct HeldRemovalState {};
 
+/// Of a directory in kViewDirectory: see ViewEntry::is_removable.
+struct RemovableViewState {};
+
 /// What a Policy has learned about a ref root, beyond its path.
-using PolicyState = std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState,
-                                 ProvisionalState, SchemaChangeState, HeldRemovalState>;
+using PolicyState =
+    std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState, ProvisionalState,
+                 SchemaChangeState, HeldRemovalState, RemovableViewState>;
 
 }  // namespace blobpool::filesystem
