@@ -12,6 +12,8 @@ mutations. The goal was that each answer of a follower equals a state that the w
 | A new table for every change: ATTACH on a frozen view, EXCHANGE | Exact, but each insert loads every part again, and empties the table's mark and index caches. Not built alone. |
 | Views that the agent fills, with `SYSTEM RESTART DISK` after each safe step, and a new table otherwise | Chosen. An idle table costs nothing. |
 
+[Replacing a table under running queries](table-replacement.md) explains the EXCHANGE.
+
 `SYSTEM RESTART DISK` rescans every table of a disk, so the tables need many disks.
 
 | Disks | Result |
@@ -26,6 +28,18 @@ The first version asked `system.parts` after each refresh. With 1,000 tables tha
 three times the refresh. Now the agent reads a part's metadata files itself before it shows the part,
 which also warms the cache. A listing of `system.tables` every 5 s (18 ms) catches the remaining cases.
 
+## Releasing what ClickHouse has replaced
+
+The first version released a table or part once every query that was older than its replacement had ended. One long
+query, even on no table, then pinned every version. Now `DROP TABLE ... SYNC` returns when a replaced table is unused,
+and `system.parts.refcount` tells that of a part. The oldest query's age remains as the cheap first test for parts.
+
+## Work per change
+
+A mutation costs one reload, for its entry, and then refreshes: two loads of each part, where each of its
+transactions used to reload the table. `DROP PARTITION` and `ALTER` still reload. A refresh could apply the first as one
+empty part that covers the partition. ClickHouse refuses the second on a read-only disk.
+
 ## Wrong guesses
 
 - **A transaction's parts can be loaded in block order.** DROP PARTITION commits the deferred rename of
@@ -33,8 +47,9 @@ which also warms the cache. A listing of `system.tables` every 5 s (18 ms) catch
   the insert. Inserts now go first.
 - **The block that REPLACE PARTITION reserves tells it from ATTACH PARTITION FROM.** A dropped part leaves
   the same gap, which stalled a restarted follower. A timeout bounded the stall, but then a longer outage
-  showed old and new rows together. Now the writer's mount clears the parts' flag when no covering part
-  follows, and the follower leaves flagged parts out without any timeout.
+  showed old and new rows together. The next version moved the timeout to the writer, which cleared the parts' flag
+  after 1.25 s, so a paused ClickHouse showed both again. Now the writer clears it only on [evidence](statement-model.md),
+  and the follower takes a flagged part for absent.
 - **A column that read as zeros during RENAME COLUMN was our fault.** ClickHouse 26.7.2 does the same on
   a local disk, within 20 s of a loop that starts merges while a rename is pending.
 - **ATTACH PARTITION is atomic on the writer.** On a local disk, queries see its parts one by one.
@@ -45,3 +60,7 @@ which also warms the cache. A listing of `system.tables` every 5 s (18 ms) catch
 - **A failed read fails the query.** The history check saw zeros from a reader whose member was being
   killed. `pread` had returned `ENOTCONN`; with `EIO` injected on a local disk, the embedded build also
   answers with defaults for a wide part's column. See [failed reads](failed-reads.md).
+- **A `Distributed` table has no data.** It queues inserts in a directory named by its UUID, which each reload changes.
+  A stable UUID cannot be attached twice for an EXCHANGE, and the queue would still be lost with the disk. So nothing is queued.
+- **A definition that needed a session setting needs it at ATTACH.** Of 20 tried, only a projection with positional keys and a
+  text above `max_query_size` did. Not even its writer can attach the first again, so it is refused.
