@@ -21,6 +21,8 @@ struct PendingRelink {
   /// True once every blob that it names is in the bucket. It may not be committed earlier.
   std::function<bool()> is_uploaded;
   TimePoint applied_at;
+  /// Even if it only moves a cursor.
+  bool must_be_logged = false;
 };
 
 /// A PendingRelink in the queue. It is encoded while its refs are in the CPU's cache, which they

@@ -92,7 +92,7 @@ void NamespaceMemory::apply_relink(PendingRelink relink) {
   state_.apply_transaction(relink.transaction);
   observe_transaction_(&relink.transaction);
   // Logging a mere cursor would make mutual followers answer each other forever.
-  if (relink.transaction.has_effect())
+  if (relink.transaction.has_effect() || relink.must_be_logged)
     relinks_.push_relink(std::move(relink), std::move(created_tables));
   if (previous_cursor) relinks_.add_previous_cursor(*previous_cursor);
   changed_.notify_all();

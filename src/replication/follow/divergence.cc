@@ -62,7 +62,11 @@ class DropCauses {
     };
     Cause cause =
         is_from_source && lost_.contains(cursor.sequence) ? Cause::lost_drop : Cause::other;
-    if (std::ranges::any_of(transaction.puts, is_lost)) cause = Cause::lost_merge;
+    // A comparison with a relay also brings the relay's own drops, which only its log tells apart.
+    if ((is_from_source || transaction.skipped_versions.empty()) &&
+        std::ranges::any_of(transaction.puts, is_lost)) {
+      cause = Cause::lost_merge;
+    }
     for (const NamedRef& drop : transaction.drops)
       causes_[{drop.get_name(), drop.ref.version}] = cause;
     if (cause == Cause::other) return;

@@ -255,8 +255,8 @@ Task<Status> RelinkApplier::apply_relink(const Comparison& change, FollowCursor 
                                 sequence = cursor.sequence] {
         return blobs.is_uploaded(source, sequence);
       };
-      commit_queue_->apply_relink(
-          {std::move(transaction), evidence, is_uploaded, runtime_.get_time()});
+      commit_queue_->apply_relink({std::move(transaction), evidence, is_uploaded,
+                                   runtime_.get_time(), change.must_be_logged});
       co_return Status();
     }
     runtime_.record_probe("relink_waits_for_commit_queue");

@@ -111,6 +111,7 @@ Task<Status> StateResynchronizer::merge_state(const Head& head, const NamespaceS
   const auto apply_step = [&](Comparison step, std::size_t table_count) -> Task<Status> {
     cursor.is_partial = table_count < tables.size();
     if (cursor.is_partial) runtime_.record_probe("resynchronized_in_steps");
+    step.must_be_logged = has_lost_durable_cursor();
     step.transaction.handovers = source.summary.get_handover_set().get_handovers();
     CO_RETURN_IF_ERROR(co_await applier_.apply_relink(step, cursor, head.generation));
     tables.erase(tables.begin(), tables.begin() + static_cast<std::ptrdiff_t>(table_count));

@@ -12,6 +12,8 @@ struct Comparison {
   Transaction transaction;
   /// The versions that this member had seen, wherever the source had seen later ones.
   std::vector<TableVersion> seen_versions;
+  /// See PendingRelink.
+  bool must_be_logged = false;
 
   /// False if the member may since have got, from elsewhere, a ref that the source has dropped.
   [[nodiscard]] bool is_current(const NamespaceSummary& own) const;

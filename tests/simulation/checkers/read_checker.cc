@@ -109,8 +109,9 @@ void check_observation(Recorder& recorder, PoolHistory& history, const ProcessHi
   const bool spans_rebuild = start.time < own.rebuilt_at;
   const RefSet mask = get_observed_refs(history, observation);
   for (const std::string& part : history.rolled_back_parts) observation.parts.erase(part);
-  const RefState required =
+  RefState required =
       (spans_rebuild ? RefState() : start.observed).merge_with(observation.required, mask);
+  required.live |= required.seen & history.undropped_refs;
 
   const auto committed_states =
       own.get_visible_states() |

@@ -81,6 +81,8 @@ Task<> Incidents::restore_earlier_head() {
              ~saved.states.back().seen & history_.namespaces.at(saved.id).states.back().seen)) {
       history_.rolled_back_parts.insert(history_.catalog.get_ref(id).part);
     }
+    history_.undropped_refs =
+        saved.states.back().live & ~history_.namespaces.at(saved.id).states.back().live;
     checker.restore_history(saved);
     repairer_.emplace(cluster_, liveness_, member);
   }

@@ -161,6 +161,8 @@ struct PoolHistory {
   /// The parts whose insert the restore of an earlier head has undone. A follower with several
   /// sources shows either outcome until it converges.
   std::set<std::string> rolled_back_parts;
+  /// The refs whose drop it has undone. A follower that has shown such a drop may show them again.
+  RefSet undropped_refs;
   /// A repair has reported that a follower's log no longer tells its own drops from lost ones.
   bool has_inferred_drops = false;
   /// When an injected corruption of a stored object was or will be repaired.

@@ -26,6 +26,8 @@ Scenario generate_scenario_for(SafetyRule rule, std::uint64_t seed) {
       {SafetyRule::catch_up_before_rule_change, "rule_of_dead_follower_removed"},
       {SafetyRule::collector_compares_histories, "earlier_head_restored"},
       {SafetyRule::probe_reused_blobs, "blob_lost"},
+      {SafetyRule::quarantine_lost_evidence, "head_lost"},
+      {SafetyRule::refuse_diverged_source, "earlier_head_restored"},
       {SafetyRule::retain_dropped_sources, "source_of_dead_follower_dropped"},
       {SafetyRule::verdict_asks_followers, "dead_head_restamped"}};
   if (incidents.contains(rule)) scenario.incident = incidents.at(rule);
