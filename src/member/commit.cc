@@ -36,7 +36,6 @@ class PendingCommit {
       RETURN_IF_ERROR(std::visit(
           [&](const auto& typed) {
             request.table = typed.table;
-            add_name(request, typed.table, typed.part);
             add_to_checksum({std::to_string(operation.index()), typed.table, typed.part});
             return check_part_name(typed.table, typed.part).and_then([&] {
               return prepare_operation(typed, request);
@@ -46,6 +45,9 @@ class PendingCommit {
     }
     request.idempotency = make_idempotency_record(idempotency_key, request_checksum_);
     idempotency_ = request.idempotency;
+    if (operations_.size() > kLookupsPerStep) {
+      request.preload = [this](RefReader& reader) { return reader.preload_names(list_names()); };
+    }
     return request;
   }
 
@@ -130,8 +132,15 @@ class PendingCommit {
     return precondition(&info);
   }
 
-  void add_name(QueuedRequest& request, const std::string& table, const std::string& part) const {
-    if (operations_.size() > kLookupsPerStep) request.names.emplace_back(table, part);
+  [[nodiscard]] std::vector<RefName> list_names() const {
+    std::vector<RefName> names;
+    for (const Operation& operation : operations_) {
+      std::visit([&](const auto& typed) { names.emplace_back(typed.table, typed.part); },
+                 operation);
+      if (const auto* rename = std::get_if<RenameOperation>(&operation))
+        names.emplace_back(rename->to_table, rename->to_part);
+    }
+    return names;
   }
 
   void add_to_checksum(std::initializer_list<std::string_view> fields) {
@@ -164,8 +173,7 @@ class PendingCommit {
 
   static Status prepare_operation(const DropOperation&, QueuedRequest&) { return {}; }
 
-  Status prepare_operation(const RenameOperation& rename, QueuedRequest& request) {
-    add_name(request, rename.to_table, rename.to_part);
+  Status prepare_operation(const RenameOperation& rename, QueuedRequest&) {
     add_to_checksum({rename.to_table, rename.to_part});
     return check_part_name(rename.to_table, rename.to_part);
   }

@@ -41,7 +41,6 @@ Task<Result<std::map<NamespaceId, std::vector<AppliedSequence>>>> read_applied_s
           }
           co_return Status();
         });
-    // A dry run leaves damaged namespaces as they are.
     if (!status && !is_damage_error(status.error())) co_return std::unexpected(status.error());
   }
   co_return sequences;
@@ -69,8 +68,8 @@ class HistoryRepair {
           }
           co_return Status();
         });
-    if (!status && (!is_dry_run || !is_damage_error(status.error())))
-      co_return std::unexpected(status.error());
+    if (!status && is_damage_error(status.error())) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(status);
     if (changes_.empty() && !source_.is_diverged()) co_return std::nullopt;
     if (!is_dry_run) CO_RETURN_IF_ERROR(co_await undo_lost_changes());
     co_return make_report();

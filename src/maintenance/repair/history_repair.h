@@ -6,7 +6,7 @@
 namespace blobpool::gc {
 
 /// Lets the followers of each diverged namespace converge to its head: see
-/// replication/follow/divergence.h.
+/// replication/follow/divergence.h. Skips a namespace that is damaged, or has a damaged follower.
 Task<Result<std::vector<RepairedNamespace>>> repair_histories(Job& job, MemberClient& members,
                                                               bool is_dry_run);
 

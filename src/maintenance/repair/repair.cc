@@ -15,6 +15,10 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
                                        MemberClient& members, RepairOptions options) {
   Job& job = store.get_job();
   RepairReport report;
+  // Before the long scans, because tables are refused meanwhile.
+  CO_ASSIGN_OR_RETURN(report.namespaces,
+                      co_await repair_histories(job, members, options.is_dry_run));
+  const std::size_t diverged_count = report.namespaces.size();
   CO_ASSIGN_OR_RETURN(const State state, co_await shared.read_state());
   CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(job, state.pool));
   CO_ASSIGN_OR_RETURN(report.rebuilt_blobs,
@@ -30,9 +34,11 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
     if (repaired) report.namespaces.push_back(*repaired);
     job.add_progress(1);
   }
-  CO_ASSIGN_OR_RETURN(const auto histories,
-                      co_await repair_histories(job, members, options.is_dry_run));
-  report.namespaces.append_range(histories);
+  if (report.namespaces.size() > diverged_count && !options.is_dry_run) {
+    CO_ASSIGN_OR_RETURN(const auto histories,
+                        co_await repair_histories(job, members, /*is_dry_run=*/false));
+    report.namespaces.append_range(histories);
+  }
 
   CO_ASSIGN_OR_RETURN(const ReachabilityReport reachability,
                       co_await scan_reachability(store, options.is_deep));

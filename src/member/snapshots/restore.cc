@@ -136,6 +136,30 @@ struct RestoreStep {
   std::vector<std::string> skipped_tables;
   std::string next_table;
 
+  /// Compares the tables that build() is expected to reach.
+  Task<Status> preload_tables(RefReader& reader) const {
+    if (snapshot.starts_with(kVoidSnapshotPrefix)) co_return Status();
+    const LayeredRefs::Tables& tables = reader.get_layered_refs().get_tables();
+    const std::string prefix = make_snapshot_prefix(snapshot);
+    std::size_t part_count = 0;
+    for (auto entry = tables.lower_bound(std::max(prefix, first_table));
+         entry != tables.end() && entry->first.starts_with(prefix) &&
+         part_count <= max_part_count;) {
+      const std::string stored_table = entry->first;
+      const std::string source = get_source_table(stored_table);
+      if ((options.table.empty() || source == options.table) &&
+          !options.excluded_tables.contains(source)) {
+        CO_ASSIGN_OR_RETURN(
+            const std::size_t count,
+            co_await reader.preload_difference(
+                stored_table, options.to_table.empty() ? source : options.to_table));
+        part_count += count;
+      }
+      entry = tables.lower_bound(stored_table + '\0');
+    }
+    co_return Status();
+  }
+
   Status build(TransactionBuilder& builder, const CatalogServices& services) {
     const TableWriters writers = services.follower.get_table_writers();
     RETURN_IF_ERROR(copy_tables(builder, writers));
@@ -191,7 +215,7 @@ Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<Resto
     return {};
   };
   co_return co_await read_with_nodes(memory.get_state().refs, make_lookup_options(services.runtime),
-                                     build);
+                                     build, std::bind_front(&RestoreStep::preload_tables, step));
 }
 
 Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<RestoreStep> step) {
@@ -199,7 +223,8 @@ Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<Restor
   const auto build = [step, &services](TransactionBuilder& builder) {
     return step->build(builder, services);
   };
-  CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+  CO_RETURN_IF_ERROR(co_await commit_queue->commit(
+      {.build = build, .preload = std::bind_front(&RestoreStep::preload_tables, step)}));
   co_return Status();
 }
 
@@ -266,8 +291,10 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
       idempotency_key,
       compute_request_checksum({options.includes_followed_tables ? "restore_followed" : "restore",
                                 name, options.table, options.to_table, options.origin}));
-  const Result<CommitOutcome> outcome =
-      co_await commit_queue->commit({.build = build, .idempotency = idempotency});
+  const Result<CommitOutcome> outcome = co_await commit_queue->commit(
+      {.build = build,
+       .idempotency = idempotency,
+       .preload = std::bind_front(&RestoreStep::preload_tables, step)});
   if (has_error(outcome, ErrorCode::too_large))
     co_return co_await restore_in_steps(services, *step, idempotency);
   CO_RETURN_IF_ERROR(outcome);

@@ -113,7 +113,8 @@ bool BatchBuilder::add_own_tables(const Transaction& transaction) {
 bool BatchBuilder::must_wait(const TransactionBuilder& builder, bool lacks_nodes) {
   const auto names = builder.get_accessed_names() | std::views::keys;
   // A table must not become durable before the relink that makes it depend on its source.
-  const bool is_blocked = lacks_nodes || (builder.has_listed() && !own_tables_.empty()) ||
+  const bool is_blocked = lacks_nodes || memory_.get_relinks().has_own_versions(relink_count_) ||
+                          (builder.has_listed() && !own_tables_.empty()) ||
                           std::ranges::any_of(names, [&](const RefName& name) {
                             return waiting_names_.contains(name) ||
                                    own_tables_.contains(name.first) ||

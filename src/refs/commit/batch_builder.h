@@ -26,8 +26,8 @@ struct QueuedRequest {
   std::string table;
   /// See CommitRequest::is_in_burst.
   bool is_in_burst = false;
-  /// The names that `build` looks up, if they may be many.
-  std::vector<RefName> names;
+  /// Set if `build` may read many refs.
+  RefPreloader preload;
 };
 
 struct CommitOutcome {

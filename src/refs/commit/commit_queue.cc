@@ -47,7 +47,8 @@ Task<Result<CommitOutcome>> CommitQueue::commit(QueuedRequest request) {
     const auto commit =
         std::make_shared<QueuedCommit>(std::move(request), Future<Result<CommitOutcome>>(runtime_),
                                        RefReader(memory_.get_state().refs));
-    CO_RETURN_IF_ERROR(co_await commit->reader.preload_names(commit->request.names));
+    if (const auto& preload = commit->request.preload)
+      CO_RETURN_IF_ERROR(co_await preload(commit->reader));
     Result<CommitOutcome> result = co_await queue_commit(commit);
     if (!commit->is_retracted) co_return result;
     request = std::move(commit->request);
@@ -159,6 +160,7 @@ bool CommitQueue::can_apply_relink(const Transaction& transaction) const {
 
 void CommitQueue::apply_relink(PendingRelink relink) {
   BLOBPOOL_ASSERT(!relink.transaction.needs_evidence() || pins_->accepts_evidence(relink.evidence));
+  relink.has_own_versions = has_versions_of(relink.transaction, lease_->get_head().namespace_id);
   const bool is_first = memory_.get_relinks().is_empty();
   const TimePoint commit_time = get_relink_commit_time();
   memory_.apply_relink(std::move(relink));

@@ -46,10 +46,8 @@ bool OpenBatch::blocks_relink(const Transaction& relink, NamespaceId own_id) con
   relink.visit_refs([&](const NamedRef& named) {
     has_shared_name = has_shared_name || own_names_.contains(named.get_name());
   });
-  // A restored head can regain an own version, which followers would skip after a newer one.
-  return has_shared_name || std::ranges::contains(relink.puts, own_id, [](const NamedRef& put) {
-           return put.ref.version.origin;
-         });
+  // See PendingRelink::has_own_versions.
+  return has_shared_name || has_versions_of(relink, own_id);
 }
 
 std::uint64_t OpenBatch::estimate_segment_size() const {

@@ -14,12 +14,22 @@ std::uint64_t compute_name_checksum(std::string_view table, std::string_view par
 
 }  // namespace
 
+bool has_versions_of(const Transaction& transaction, NamespaceId origin) {
+  const auto get_put_origin = [](const NamedRef& put) { return put.ref.version.origin; };
+  const auto get_skipped_origin = [](const SkippedVersions& skipped) {
+    return skipped.version.origin;
+  };
+  return std::ranges::contains(transaction.puts, origin, get_put_origin) ||
+         std::ranges::contains(transaction.skipped_versions, origin, get_skipped_origin);
+}
+
 void RelinkQueue::push_relink(PendingRelink relink, std::set<std::string> created_tables) {
   const std::uint64_t index = popped_count_ + relinks_.size();
   QueuedRelink queued{.encoded_transaction = encode_transaction(relink.transaction),
                       .is_uploaded = std::move(relink.is_uploaded),
                       .applied_at = relink.applied_at,
                       .created_tables = std::move(created_tables)};
+  if (relink.has_own_versions) own_versions_end_ = index + 1;
   if (relink.transaction.needs_evidence()) queued.evidence = relink.evidence;
   queued.name_checksums.reserve(relink.transaction.get_change_count());
   relink.transaction.visit_refs([&](const NamedRef& ref) {

@@ -23,7 +23,13 @@ struct PendingRelink {
   TimePoint applied_at;
   /// Even if it only moves a cursor.
   bool must_be_logged = false;
+  /// It has versions that this namespace's own head had lost. Followers would skip them after a
+  /// newer one, so no own transaction may precede it in the log.
+  bool has_own_versions = false;
 };
+
+/// True if `transaction` puts or skips a version of `origin`.
+bool has_versions_of(const Transaction& transaction, NamespaceId origin);
 
 /// A PendingRelink in the queue. It is encoded while its refs are in the CPU's cache, which they
 /// have left by the time of its commit.
@@ -60,6 +66,10 @@ class RelinkQueue {
   [[nodiscard]] bool changes_name(const RefName& name, std::size_t first_index = 0) const;
   /// True if a relink at `first_index` or later creates the table.
   [[nodiscard]] bool creates_table(const std::string& table, std::size_t first_index) const;
+  /// True if a relink at `first_index` or later has PendingRelink::has_own_versions.
+  [[nodiscard]] bool has_own_versions(std::size_t first_index) const {
+    return own_versions_end_ > popped_count_ + first_index;
+  }
   /// True if a head at `generation` can commit the relinks from `first_index` on.
   [[nodiscard]] bool has_evidence_for(Generation generation, std::size_t first_index = 0) const;
 
@@ -67,6 +77,8 @@ class RelinkQueue {
   std::deque<QueuedRelink> relinks_;
   std::uint64_t popped_count_ = 0;
   std::size_t change_count_ = 0;
+  /// The index after the newest relink with own versions, plus `popped_count_`.
+  std::uint64_t own_versions_end_ = 0;
   /// Maps a name's checksum to the index of the newest relink that changes it, plus
   /// `popped_count_`.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> newest_indexes_;

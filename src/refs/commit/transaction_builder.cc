@@ -70,7 +70,8 @@ std::set<std::string> TransactionBuilder::list_differing_parts(const std::string
       parts.insert_range(get_table_entries(*overlay, *name) | std::views::keys |
                          std::views::values);
     }
-    if (parts.size() * kRefsPerLookup > refs_.get_layered_refs().get_table(*name).ref_count) {
+    if (!refs_.has_difference(table, other_table) &&
+        parts.size() * kRefsPerLookup > refs_.get_layered_refs().get_table(*name).ref_count) {
       list_stored_refs(*name);
     }
   }

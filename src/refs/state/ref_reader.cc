@@ -1,6 +1,6 @@
 #include "refs/state/ref_reader.h"
 
-#include "refs/runs/record_sum.h"
+#include "refs/runs/record_scanner.h"
 
 namespace blobpool {
 namespace {
@@ -58,13 +58,45 @@ std::vector<NamedRef> RefReader::list_refs(const std::string& table) {
 std::vector<std::string> RefReader::list_differing_parts(std::string_view table,
                                                          std::string_view other_table) {
   std::vector<std::string> parts;
-  for (RefRecord& record :
-       read_sum(RecordSum::from_difference(refs_.get_table(table), refs_.get_table(other_table)))) {
-    if (parts.empty() || parts.back() != record.named.part) {
-      parts.push_back(std::move(record.named.part));
+  const auto add_difference = [&](const LayeredTable& left, const LayeredTable& right) {
+    if (left.is_same_view(right)) return;
+    for (RefRecord& record : read_sum(RecordSum::from_difference(left, right))) {
+      if (parts.empty() || parts.back() != record.named.part)
+        parts.push_back(std::move(record.named.part));
     }
+  };
+  const auto preloaded = differences_.find({std::string(table), std::string(other_table)});
+  if (preloaded == differences_.end()) {
+    add_difference(refs_.get_table(table), refs_.get_table(other_table));
+  } else {
+    parts = preloaded->second.parts;
+    add_difference(preloaded->second.table, refs_.get_table(table));
+    add_difference(preloaded->second.other_table, refs_.get_table(other_table));
   }
   return parts;
+}
+
+Task<Result<std::size_t>> RefReader::preload_difference(std::string table,
+                                                        std::string other_table) {
+  PreloadedDifference difference{refs_.get_table(table), refs_.get_table(other_table)};
+  RecordSum sum = RecordSum::from_difference(difference.table, difference.other_table);
+  if (sum.get_record_count() <= kLookupsPerStep) co_return 0;
+  std::vector<RefName> names;
+  for (RecordScanner scanner(refs_.get_cache(), std::move(sum)); scanner.has_next_page();) {
+    const RequestOptions options = make_lookup_options(refs_.get_cache()->get_pool().get_runtime());
+    CO_ASSIGN_OR_RETURN(
+        const auto records,
+        (co_await scanner.read_page(options)).transform_error(make_node_error_transient));
+    for (const auto& [named, weight] : records) {
+      if (!difference.parts.empty() && difference.parts.back() == named.part) continue;
+      difference.parts.push_back(named.part);
+      names.insert(names.end(), {{table, named.part}, {other_table, named.part}});
+    }
+  }
+  const std::size_t part_count = difference.parts.size();
+  differences_[{table, other_table}] = std::move(difference);
+  CO_RETURN_IF_ERROR(co_await preload_names(std::move(names)));
+  co_return part_count;
 }
 
 void RefReader::require_table(std::string_view table) {

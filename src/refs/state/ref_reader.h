@@ -43,6 +43,14 @@ class RefReader {
   /// Decodes the leaves of many names in steps, between which other tasks run, and keeps the
   /// results for get_refs(). Does nothing for up to kLookupsPerStep names.
   Task<Status> preload_names(std::vector<RefName> names);
+  /// Likewise compares two large tables on worker threads. list_differing_parts() then compares
+  /// only what has changed since, and may include parts that no longer differ. Returns the number
+  /// of parts that it has found.
+  Task<Result<std::size_t>> preload_difference(std::string table, std::string other_table);
+  [[nodiscard]] bool has_difference(const std::string& table,
+                                    const std::string& other_table) const {
+    return differences_.contains({table, other_table});
+  }
 
   [[nodiscard]] bool is_complete() const { return nodes_.is_complete(); }
   Task<Status> load_missing_nodes(RequestOptions options);
@@ -54,6 +62,12 @@ class RefReader {
     absl::flat_hash_map<std::string, std::vector<RefRecord>> records_by_part;
   };
 
+  struct PreloadedDifference {
+    LayeredTable table;
+    LayeredTable other_table;
+    std::vector<std::string> parts;
+  };
+
   std::vector<RefRecord> read_run_records(std::string_view table, const StoredTable& stored,
                                           std::string_view part);
   std::vector<Bytes> find_leaves(const StoredTable& table, std::string_view part);
@@ -63,16 +77,19 @@ class RefReader {
   const LayeredRefs& refs_;
   NodeReader nodes_;
   absl::flat_hash_map<std::string, PreloadedTable> preloaded_tables_;
+  std::map<std::pair<std::string, std::string>, PreloadedDifference> differences_;
 };
 
+/// Prepares a reader for many lookups, without blocking the thread.
+using RefPreloader = std::function<Task<Status>(RefReader&)>;
+
 /// Calls `read` with a RefReader until no node is missing, and returns its last Result. There is no
-/// suspension between that call and the return. For `names`, see RefReader::preload_names().
+/// suspension between that call and the return.
 template <typename Read>
 auto read_with_nodes(const LayeredRefs& refs, RequestOptions options, Read read,
-                     std::vector<RefName> names = {})
-    -> Task<std::invoke_result_t<Read, RefReader&>> {
+                     RefPreloader preload = {}) -> Task<std::invoke_result_t<Read, RefReader&>> {
   RefReader reader(refs);
-  if (!names.empty()) CO_RETURN_IF_ERROR(co_await reader.preload_names(std::move(names)));
+  if (preload) CO_RETURN_IF_ERROR(co_await preload(reader));
   while (true) {
     auto result = read(reader);
     if (reader.is_complete()) co_return result;

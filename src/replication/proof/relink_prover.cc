@@ -146,8 +146,9 @@ Task<> RelinkProver::serve_waiters(std::string source_name) {
       };
       std::vector<RefName> names;
       if (evidence) names.assign_range(waiters | std::views::keys | std::views::join);
-      const auto proofs = co_await read_with_nodes(source.state.refs, make_lookup_options(runtime_),
-                                                   make_proofs, std::move(names));
+      const auto proofs = co_await read_with_nodes(
+          source.state.refs, make_lookup_options(runtime_), make_proofs,
+          [&](RefReader& reader) { return reader.preload_names(std::move(names)); });
       for (std::size_t index = 0; index < waiters.size(); ++index) {
         waiters[index].second.set_value(
             proofs.transform([&](const auto& all) { return all[index]; }));

@@ -174,6 +174,9 @@ void BucketChecker::resolve_last_batch(NamespaceHistory& history, const Head& he
   recorder_.record_event("  the last batch is void: {}", get_verdict_name(head.verdict->kind));
   lease_checker_.check_void_batch(history, *batch);
   history.states.resize(batch->first_index);
+  for (const auto& [key, ends] : batch->grace_ends) {
+    if (grace_ends_.at(key) == ends.second) grace_ends_[key] = ends.first;
+  }
   history.manifests = batch->previous_manifests;
   history.chain_checksum = batch->previous_checksum;
   for (const ManifestId& manifest : history.manifests | std::views::values) {
@@ -306,8 +309,12 @@ Status BucketChecker::release_manifest(NamespaceHistory& history, const NamedRef
   for (const std::string& key : blobs_by_manifest_[named.ref.manifest]) {
     evidence_[key] = std::max(evidence_[key], generation);
     history.release_generations[key] = generation;
-    grace_ends_[key] = get_time() + std::chrono::floor<WallTime::duration>(
-                                        *history_.grace_windows.begin() * (1 - kMaxClockDrift));
+    const WallTime grace_end =
+        get_time() + std::chrono::floor<WallTime::duration>(*history_.grace_windows.begin() *
+                                                            (1 - kMaxClockDrift));
+    const WallTime previous_end = std::exchange(grace_ends_[key], grace_end);
+    if (history.last_batch)
+      history.last_batch->grace_ends.try_emplace(key, previous_end, grace_end);
   }
   return {};
 }

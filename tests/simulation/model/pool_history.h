@@ -41,6 +41,8 @@ struct LastBatch {
   std::uint64_t previous_checksum = 0;
   /// They have found it absent a quarter of a TTL after the lease.
   std::vector<const ProcessHistory*> absence_readers;
+  /// By key, of the blobs whose refs it drops: the end of the grace window before and after it.
+  std::map<std::string, std::pair<WallTime, WallTime>> grace_ends;
 };
 
 /// Everything that one namespace has committed.
