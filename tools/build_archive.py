@@ -95,7 +95,13 @@ def stage_documents(prefix: Path) -> None:
     shutil.copytree(ROOT_DIRECTORY / "docs", prefix / "docs")
     for name in ("README.md", "CHANGELOG.md", "LICENSE"):
         shutil.copy(ROOT_DIRECTORY / name, prefix)
-    for name in ("alerts.yml", "blobpool.service", "blobpool-mount.conf", "iam-policy.json"):
+    for name in (
+        "alerts.yml",
+        "blobpool.service",
+        "blobpool-mount.conf",
+        "clickhouse-blobpool.conf",
+        "iam-policy.json",
+    ):
         shutil.copy(ROOT_DIRECTORY / "packaging" / name, prefix / "share/blobpool")
 
 

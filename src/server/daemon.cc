@@ -256,6 +256,7 @@ Task<Status> Daemon::check_host() {
   fuse::MountStatus mount;
   if (mount_) mount = co_await mount_->get_status();
   CO_RETURN_IF_ERROR(mount.failure);
+  is_mounted_ = mount.is_mounted;
   problems.append_range(mount.problems);
   const auto& unloaded_tables = mount.file_system.unloaded_tables;
   if (schema_agent_) {

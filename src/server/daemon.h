@@ -74,6 +74,8 @@ class Daemon {
   /// Samples the member for the status page, and fails if the member has given up. Call it several
   /// times a second.
   Task<Status> check_member();
+  /// Whether the last check has found the directory mounted, if there is one.
+  [[nodiscard]] bool has_started() const { return !mount_ || is_mounted_; }
 
   /// Applies the tokens, gateway keys, certificate and follow rules of `options`. After an error,
   /// the previous ones stay. check_member() repeats the change of the rules until it is durable.
@@ -110,6 +112,7 @@ class Daemon {
   std::unique_ptr<http::Server> gateway_server_;
   std::string url_;
   std::string gateway_url_;
+  bool is_mounted_ = false;
   bool are_follow_rules_applied_ = true;
 };
 

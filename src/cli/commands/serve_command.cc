@@ -6,6 +6,7 @@
 #include "cli/commands/commands.h"
 #include "cli/output/output.h"
 #include "cli/serve_options.h"
+#include "cli/service_manager.h"
 #include "cli/stop_signals.h"
 #include "server/follow_rules.h"
 
@@ -61,6 +62,7 @@ Task<Status> run_daemon(const CommandContext& context, const ServeArguments& arg
                        "");
 
   Status result;
+  bool is_ready = false;
   while (result && !co_await signals.wait_for_signal(kCheckInterval)) {
     if (reload_signal.take_signal()) {
       if (const Status reloaded = reload_configuration(*daemon, arguments, context.arguments)) {
@@ -71,6 +73,7 @@ Task<Status> run_daemon(const CommandContext& context, const ServeArguments& arg
       }
     }
     result = co_await daemon->check_member();
+    if (result && daemon->has_started() && !std::exchange(is_ready, true)) notify_service_ready();
   }
   log_event(LogLevel::info, "shutting_down", "member={}", options.member.name);
   if (const Status released = co_await daemon->shut_down(); !released && result) {
