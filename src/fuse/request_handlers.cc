@@ -189,6 +189,23 @@ Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint6
   co_return FileStatus();
 }
 
+Task<FileStatus> move_entry(fuse_req_t request, filesystem::EntryName source,
+                            filesystem::EntryName target, filesystem::RenameMode mode) {
+  RequestContext& context = get_context(request);
+  const FileStatus status =
+      co_await context.file_system.rename_entry(source, target, mode, get_thread(request));
+  if (status != filesystem::make_errno(EAGAIN)) co_return status;
+  // It may have taken effect. The notifications wait for the directories' locks, so for the reply.
+  context.runtime.spawn([&context, entries = std::array{source, target}]() -> Task<> {
+    co_await context.runtime.offload([&] {
+      for (const auto& [directory, name] : entries) {
+        fuse_lowlevel_notify_inval_entry(context.session, directory, name.c_str(), name.size());
+      }
+    });
+  });
+  co_return status;
+}
+
 void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
                   fuse_ino_t new_directory, const char* new_name, unsigned flags) {
   using enum filesystem::RenameMode;
@@ -198,9 +215,8 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
   }
   const auto flagged_mode = flags == RENAME_EXCHANGE ? exchange : no_replace;
   start_call(request, "rename",
-             get_file_system(request).rename_entry({directory, name}, {new_directory, new_name},
-                                                   flags == 0 ? replace : flagged_mode,
-                                                   get_thread(request)),
+             move_entry(request, {directory, name}, {new_directory, new_name},
+                        flags == 0 ? replace : flagged_mode),
              reply_success);
 }
 

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import make_part_files, wait_until
-from mount_support import get_metric, publish_part, read_files, sync_path, write_files
+from mount_support import expect_errno, get_metric, publish_part, read_files, sync_path, write_files
 
 
 @pytest.mark.parametrize(
@@ -40,6 +40,14 @@ def test_calls_fail_and_their_changes_are_committed_afterwards(cluster, kind, ru
         writer.wait_for_state("lapsed")
         for function, path in [(os.listdir, root / ".snapshots"), (sync_path, root / "logs")]:
             assert executor.submit(function, path).exception(timeout=60).errno == errno.EAGAIN
+
+        with expect_errno(errno.EAGAIN):
+            (root / "logs/new").rename(root / "logs/refused")
+        # The kernel caches the names inside a part for a day.
+        with expect_errno(errno.EAGAIN):
+            (root / "stored/listed/count.txt").rename(root / "stored/listed/renamed")
+        parts["listed"]["renamed"] = parts["listed"].pop("count.txt")
+        wait_until(lambda: not (root / "stored/listed/count.txt").exists(), "the name is gone")
 
     wait_until(lambda: get_metric(writer, "mount_pending_transactions") == 0, "an empty log")
     assert read_files(root / "stored/listed") == parts["listed"]

@@ -157,7 +157,9 @@ class ServerProcess:
         return self.log_path.read_text(errors="replace") if self._runs else ""
 
     def format_log_tail(self, line_count: int = 30) -> str:
-        return "\n".join([f"--- {self.log_path}", *self.read_log().splitlines()[-line_count:]])
+        status = self._runs[-1].poll() if self._runs else None
+        title = f"--- {self.log_path}" + ("" if status is None else f" (exit_status={status})")
+        return "\n".join([title, *self.read_log().splitlines()[-line_count:]])
 
     def find_crash_report(self) -> str | None:
         """Describes a sanitizer report or a fatal signal of any run."""

@@ -71,8 +71,8 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
   }
   const ReleasePlan plan = plan_releases(server_calls, activity);
   CO_RETURN_IF_ERROR(co_await cancel_queries(plan.query_ids));
-  remove_ended_merges(activity, request_time);
-  for (const std::string& path : plan.failed_merges) failed_merges_[path] = runtime_.get_time();
+  co_await remove_ended_merges(activity, request_time);
+  for (const std::string& path : plan.failed_merges) failed_merges_[path] = {runtime_.get_time()};
   std::set<std::string> refused_paths;
   for (std::string path : failed_merges_ | std::views::keys) {
     refused_paths.insert(path);
@@ -114,17 +114,27 @@ Task<Status> QueryCanceller::cancel_queries(const std::set<std::string>& query_i
   co_return Status();
 }
 
-void QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoint request_time) {
+Task<> QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoint request_time) {
   // Covers the resolution of ClickHouse's clock.
   constexpr Duration kClockError = 20ms;
-  std::erase_if(failed_merges_, [&](const auto& entry) {
-    const auto& [path, failure_time] = entry;
-    // A merge that began after the failure is another attempt.
-    return std::ranges::none_of(activity.merges, [&](const MergeActivity& merge) {
+  for (const auto& [path, failure] : auto(failed_merges_)) {
+    const auto is_failed_attempt = [&](const MergeActivity& merge) {
       return get_mount_path(merge.result_path) == path &&
-             merge.elapsed_seconds >= to_seconds(request_time - failure_time - kClockError);
-    });
-  });
+             merge.elapsed_seconds >= to_seconds(request_time - failure.failure_time - kClockError);
+    };
+    if (std::ranges::any_of(activity.merges, is_failed_attempt)) continue;
+    if (failure.is_cache_dropped) {
+      failed_merges_.erase(path);
+      continue;
+    }
+    // A mutation cannot be cancelled, so it has cached that no row matches its condition.
+    if (const auto output =
+            co_await connection_.run_statement("SYSTEM DROP QUERY CONDITION CACHE")) {
+      failed_merges_[path] = {runtime_.get_time(), true};
+    } else {
+      log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", output.error());
+    }
+  }
 }
 
 filesystem::ProcessId QueryCanceller::find_server_process(const ServerActivity& activity) const {

@@ -19,20 +19,27 @@ class QueryCanceller {
   Task<> serve_stalled_calls();
 
  private:
+  /// A merge or mutation that may have ignored a failed read.
+  struct FailedMerge {
+    /// An attempt that has begun before this time must not publish its part.
+    TimePoint failure_time;
+    bool is_cache_dropped = false;
+  };
+
   Task<Status> release_calls(std::vector<filesystem::StalledCall> calls);
   Task<Result<ServerActivity>> fetch_activity();
   /// Succeeds only if each of the queries is cancelled or has ended.
   Task<Status> cancel_queries(const std::set<std::string>& query_ids);
   /// `activity` was requested at `request_time`.
-  void remove_ended_merges(const ServerActivity& activity, TimePoint request_time);
+  Task<> remove_ended_merges(const ServerActivity& activity, TimePoint request_time);
   /// Returns 0 if it is unknown.
   [[nodiscard]] filesystem::ProcessId find_server_process(const ServerActivity& activity) const;
 
   Runtime& runtime_;
   Connection& connection_;
   filesystem::StallHost& host_;
-  /// The results of the merges that may have ignored a failed read, and the time of that failure.
-  std::map<std::string, TimePoint> failed_merges_;
+  /// By the path of the result.
+  std::map<std::string, FailedMerge> failed_merges_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -21,6 +21,12 @@ class DefaultPolicy final : public Policy {
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool can_become_part(const Node& directory) const override;
 
+  [[nodiscard]] StoreCheck get_store_check(const Node& /*directory*/, std::string_view /*name*/,
+                                           const Node* moved_node,
+                                           ThreadId /*thread*/) const override {
+    return {.is_refused_in_outage = moved_node != nullptr};
+  }
+
  private:
   const std::string& private_table_;
 };

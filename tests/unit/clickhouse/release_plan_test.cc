@@ -1,0 +1,85 @@
+#include "clickhouse/agent/release_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace blobpool::clickhouse {
+namespace {
+
+using filesystem::CallRelease;
+using filesystem::make_errno;
+using filesystem::StallKind;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr filesystem::ThreadId kThread = 10;
+
+class ReleasePlanTest : public ::testing::Test {
+ public:
+  [[nodiscard]] ReleasePlan make_plan() const { return plan_releases({&call, 1}, activity); }
+  void add_merge(std::string result_path = "/mnt/.clickhouse/t/all_1_2_1/") {
+    activity.merges.push_back({{"/mnt/.clickhouse/t/all_1_1_0/"}, std::move(result_path)});
+  }
+  void add_overdue_statement() { activity.queries.push_back({"queued", "Alter", {}, 8}); }
+
+  filesystem::StalledCall call{.id = 1,
+                               .kind = StallKind::read,
+                               .thread = kThread,
+                               .path = ".clickhouse/t/all_1_1_0/id.bin",
+                               .is_overdue = true,
+                               .follows_release = true};
+  ServerActivity activity;
+};
+
+TEST_F(ReleasePlanTest, ReadFailsAfterEveryQueryOfItsThreadIsCancelled) {
+  activity.queries = {{"a", "Select", {kThread}}, {"b", "Insert", {kThread}}, {"c", "Select", {9}}};
+  EXPECT_THAT(make_plan().query_ids, ElementsAre("a", "b"));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+}
+
+TEST_F(ReleasePlanTest, PossibleReadAheadIsOnlyInterrupted) {
+  activity.queries = {{"a", "Select", {kThread}}};
+  call.follows_release = false;
+  EXPECT_THAT(make_plan().query_ids, IsEmpty());
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EINTR)}));
+  activity.queries[0].uses_mmap = true;
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+}
+
+TEST_F(ReleasePlanTest, LoadWaitsOrGetsARetryableError) {
+  call.kind = StallKind::lookup;
+  call.path = ".clickhouse/t/all_1_1_0";
+  add_overdue_statement();
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+  activity.queries = {{.id = "a", .kind = "Create", .threads = {kThread}, .is_own = true}};
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+  activity.queries[0].is_own = false;
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EMFILE)}));
+}
+
+TEST_F(ReleasePlanTest, MergeFailsOnlyIfAStatementMayBeQueuedBehindIt) {
+  add_merge();
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+  add_overdue_statement();
+  EXPECT_THAT(make_plan().failed_merges, ElementsAre(".clickhouse/t/all_1_2_1"));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+}
+
+TEST_F(ReleasePlanTest, MergeOntoAnotherDiskNeverSeesAFailedRead) {
+  add_merge("/var/lib/clickhouse/t/all_1_2_1/");
+  activity.queries = {{"a", "Optimize", {kThread}, 8}};
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+}
+
+TEST_F(ReleasePlanTest, CommitIsReleasedOnlyIfNothingCanAcknowledgeIt) {
+  call.kind = StallKind::commit;
+  call.path = ".clickhouse/t/all_3_3_0";
+  activity.queries = {{"former", "Select", {kThread}}};
+  add_overdue_statement();
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+  activity.queries.push_back({"caller", "Insert", {kThread}});
+  EXPECT_THAT(make_plan().query_ids, ElementsAre("caller", "queued"));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1}));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
