@@ -1,4 +1,4 @@
-# Reads that must not fail
+# Failing the calls of ClickHouse
 
 ## Problem
 
@@ -21,9 +21,9 @@ empty column. The error number (`EIO`, `EBADF`, `EAGAIN`, `EMFILE`, `ENOMEM`, `E
 An older version of ClickHouse's own `ReadBufferFromFileDescriptor` throws in that place, so the server binary
 may be unaffected. It could not be tested, so the mount treats both alike.
 
-## Options
+## A dead mount
 
-A running mount simply retries. For a dead one, a second process must hold the FUSE connection:
+The first design had a second process hold the FUSE connection:
 
 | That process | Why not |
 |---|---|
@@ -32,10 +32,62 @@ A running mount simply retries. For a dead one, a second process must hold the F
 | Passes the connection to the next member | Inode numbers and uncommitted files would have to survive a crash, and the reads block as above until then. |
 | **Kills the processes that have such a file open, and exits** | Chosen. ClickHouse must restart with its member anyway, and its clients get an error at once. It needs no FUSE protocol. |
 
-The member tells the watchdog when a process opens its first such file and closes its last, before it
+The member records when a process opens its first such file and closes its last, before it
 replies to the open. So no reader is unknown when the member dies, which a scan of `/proc` could not ensure.
 
 The first version covered only a writer's own disk, and its tests used only a writer. A follower, which
 reads through `.views`, still returned zeros, also for a missing blob.
 
 A wrong guess: holding the connection "would only delay the error". The delay is enough to end the reader.
+
+That watchdog could be killed together with the member, as by a container's stop, and could not signal another user's
+process. The kernel does its job better: a socket's hangup can send any signal (`F_SETSIG`), and an unread `SCM_RIGHTS` message
+keeps the connection open until after the hangup. So the process is gone, and a reader that the signal would not reach is refused.
+
+One history run lost a reader's ClickHouse 1.7 s into a pause of 4.8 s. A stopped process ends only by SIGKILL, or after
+another sender's SIGCONT. 360 pauses under load and 8 runs of that schedule on two cores did not reproduce it; each ClickHouse
+used about 400 MiB. The cause is unknown. The harness now prints each process's exit status.
+
+## An outage
+
+A running mount used to block, because no errno seemed safe. Statements then hung, ignored `KILL QUERY`, and blocked others through
+the parts lock, the kernel's directory locks and locked pages.
+
+What `clickhouse-server` does, from its source (several recent versions; the binary was not run):
+
+| Place | Behaviour | Consequence |
+|---|---|---|
+| `isRetryableException` | Of a failed `open` or `read`, only `EMFILE` and `ENOMEM` are retryable. | A statement that can load parts gets `EMFILE`. |
+| `reportBroken` | The readers call it after any other error. Its callback does nothing by default. | A `SELECT` can get an errno that names the cause. |
+| Loading outdated parts | Any exception calls `std::terminate`. | A load that belongs to no client's query waits. |
+| `MergeTreeSink::commitPart` | Adds the block to the deduplication log before the rename. Only the newest version removes it after an error. | That rename must not fail: the retry would be acknowledged as a duplicate. |
+| `LocalDirectorySyncGuard` | Its destructor only logs an error. | The following rename repeats the error. |
+| `DiskLocalCheckThread` | Writes a file, and can mark the disk broken. | Such calls are never refused. |
+| `ReadBufferFromFileDescriptor` | Repeats a read after `EINTR`. | `EINTR` unlocks pages without a failure. |
+| `executeQuery` | Checks the kill flag after the interpreter has run. | A killed DDL statement fails, although it has taken effect. |
+
+### Writes
+
+| Option | Result |
+|---|---|
+| Fail the call, and commit its inverse | The first commit may have landed, so followers could show a state that the writer never had. It also loses the retry of a deduplicated insert. Kept only for `tmp_insert_*` and `tmp_merge_*`, which no follower shows. |
+| **Refuse a statement's first call** | No effect, an explicit errno, and no agent needed. An outage that has just begun is unknown, so that call waits for an empty commit. This costs one more head write for a `CREATE`, `RENAME`, mutation or partition command, and none for an `INSERT`. |
+| **Cancel the query, then let the call succeed** | For a commit in doubt. ClickHouse's memory, the tree and later the pool agree. Every running write is cancelled too, because a duplicate or a mutation's waiter could acknowledge the change. Alone, it would apply each retry of a failed `UPDATE`. |
+
+Refusing `ALTER` at its rename failed: after `MODIFY COMMENT`, the writer showed the new comment and the follower the old one.
+
+### Reads
+
+`system.processes` lists every thread that a query has ever used, so the agent cancels all queries with the caller's thread. A long query
+that has returned that thread to the pool is cancelled needlessly. The kernel's read-ahead carries the ID of a thread that may have moved on,
+so an overdue read first gets `EINTR`, and only its repetition counts.
+
+Merges cannot simply wait: `DROP PARTITION` and `mutations_sync` wait for them. They cannot be cancelled either. So their reads fail once a
+statement is 7 s old, and the mount refuses to publish their results. The tests found:
+
+- A `DELETE` whose condition was unreadable cloned its part unchanged. The refused rename left `tmp_clone_*`, which blocked every retry; the mount now removes it.
+- Its retry then skipped the part too, because the query condition cache remembered that no row matched. The agent drops that cache before it admits a retry.
+  Until then, on the embedded build, a `SELECT` with the same condition may see the entry; that was not tested.
+- A cancelled query went on to read each of its 50 columns, and ended after 11 to 13 s. Failing its next `open` ends it at once.
+- `EAGAIN` from `read` made Python's `read_bytes()` return without an error. Reads and writes get `ETIMEDOUT`.
+- A store that stalls only blobs stays "healthy" most of the time. So 7 s without a completed transfer count as a failure too.

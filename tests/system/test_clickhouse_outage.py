@@ -190,3 +190,65 @@ def test_uncached_queries_fail(fleet, fault, key_prefix):
     for query in queries:
         wait_for_rows(reader, query, writer.run_query(query))
     assert count_detached_parts(reader) == 0
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize("has_agent", [True, False])
+def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
+    [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)
+    writer.run_query("CREATE DATABASE d")
+    templates = [
+        "INSERT INTO {0} VALUES (10, 0)",
+        "ALTER TABLE {0} UPDATE value = value || 'x' WHERE 1",
+        "ALTER TABLE {0} DETACH PARTITION 1",
+        "ALTER TABLE {0} MOVE PARTITION 1 TO TABLE d.t0",
+        "OPTIMIZE TABLE {0} FINAL",
+        "EXCHANGE TABLES {0} AND d.t0",
+        "ALTER TABLE {0} ATTACH PARTITION 1",
+    ]
+    for table in TABLES[: len(templates)]:
+        create_table(writer, table)
+    writer.run_query("ALTER TABLE d.t6 DETACH PARTITION 1")
+    expected = summarize_server(writer)
+    statements = list(map(str.format, templates, TABLES))
+    with fleet.cluster.emulator.inject_fault("throttle"):
+        for _ in range(2):
+            run_concurrently(expect_failure, writer, statements)
+    wait_for_rows(writer, "CREATE DATABASE e", [])
+    writer.run_query("DROP DATABASE e")
+    assert summarize_server(writer) == expected
+    assert count_detached_parts(writer) == 1
+    assert list(writer.mount_directory.glob(".clickhouse/store/*/*/tmp_*")) == []
+    run_statements(writer, *statements)
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize("fault", ["throttle", "stall"])
+def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer.run_query("CREATE DATABASE d")
+    for table in TABLES[:4]:
+        writer.run_query(
+            f"CREATE TABLE {table} ORDER BY id SETTINGS min_bytes_for_wide_part = 0,"
+            " index_granularity = 8 AS SELECT rand64() AS id, rand64(1) AS value FROM numbers(200000)"
+        )
+    run_statements(writer, "DETACH TABLE d.t0 PERMANENTLY", "ALTER TABLE d.t1 DETACH PARTITION ()")
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    statements = [
+        "ATTACH TABLE d.t0",
+        "ALTER TABLE d.t1 ATTACH PARTITION ()",
+        "OPTIMIZE TABLE d.t2 FINAL",
+    ]
+    kind, rule = FAULTS[fault]
+    with fleet.cluster.emulator.inject_fault(kind, key_prefix=BLOB_PREFIX, **rule):
+        writer.run_query(
+            "ALTER TABLE d.t3 UPDATE value = value + 1 WHERE 1 SETTINGS mutations_sync = 0"
+        )
+        run_concurrently(functools.partial(expect_failure, pattern="Code: "), writer, statements)
+        # It waits until the mutation has stopped, and needs no blob itself.
+        writer.run_query("TRUNCATE TABLE d.t3", timeout=60)
+    for statement in statements:
+        wait_for_rows(writer, statement, [])
+    assert writer.fetch_value("SELECT countIf(value != 0) FROM merge(d, '^t')") == 600000
+    check_agreement(writer, reader)

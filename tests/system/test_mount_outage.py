@@ -45,9 +45,9 @@ def test_calls_fail_and_their_changes_are_committed_afterwards(cluster, kind, ru
             (root / "logs/new").rename(root / "logs/refused")
         # The kernel caches the names inside a part for a day.
         with expect_errno(errno.EAGAIN):
-            (root / "stored/listed/count.txt").rename(root / "stored/listed/renamed")
-        parts["listed"]["renamed"] = parts["listed"].pop("count.txt")
-        wait_until(lambda: not (root / "stored/listed/count.txt").exists(), "the name is gone")
+            (root / "events/p/count.txt").rename(root / "events/p/renamed")
+        parts["new"]["renamed"] = parts["new"].pop("count.txt")
+        wait_until(lambda: not (root / "events/p/count.txt").exists(), "the name is gone")
 
     wait_until(lambda: get_metric(writer, "mount_pending_transactions") == 0, "an empty log")
     assert read_files(root / "stored/listed") == parts["listed"]

@@ -102,8 +102,13 @@ def test_member_serves_and_protects_an_unprivileged_user(host, member_user):
 
 def test_engine_that_the_member_cannot_kill_is_refused(host):
     member = host.start_member(["setpriv", "--bounding-set=-setuid,-kill"], mount_user="nobody")
-    assert host.run_script("nobody", f"{WRITE_COLUMN}; echo 1 > file; cat file").stdout == "1\n"
-    for path in [COLUMN_PATH, ".clickhouse"]:
+    assert (
+        host.run_script(
+            "nobody", f"{WRITE_COLUMN}; echo 1 | tee file > .clickhouse/file; cat file"
+        ).stdout
+        == "1\n"
+    )
+    for path in [COLUMN_PATH, ".clickhouse/file"]:
         assert "Operation not permitted" in host.run_script("nobody", f"cat {path}").stderr
     assert "mount_reader_refused" in member.read_log()
 
