@@ -70,11 +70,12 @@ What `clickhouse-server` does, from its source (several recent versions; the bin
 
 | Option | Result |
 |---|---|
-| Fail the call, and commit its inverse | The first commit may have landed, so followers could show a state that the writer never had. It also loses the retry of a deduplicated insert. Kept only for `tmp_insert_*` and `tmp_merge_*`, which no follower shows. |
+| Fail the call, and commit its inverse | The first commit may have landed, so followers could show a state that the writer never had. It also loses the retry of a deduplicated insert. Kept only for `tmp_insert_*`, which no follower shows. |
 | **Refuse a statement's first call** | No effect, an explicit errno, and no agent needed. An outage that has just begun is unknown, so that call waits for an empty commit. This costs one more head write for a `CREATE`, `RENAME`, mutation or partition command, and none for an `INSERT`. |
 | **Cancel the query, then let the call succeed** | For a commit in doubt. ClickHouse's memory, the tree and later the pool agree. Every running write is cancelled too, because a duplicate or a mutation's waiter could acknowledge the change. Alone, it would apply each retry of a failed `UPDATE`. |
 
 Refusing `ALTER` at its rename failed: after `MODIFY COMMENT`, the writer showed the new comment and the follower the old one.
+So did failing a finished merge: ClickHouse kept its name reserved until its next cleanup (`PART_IS_TEMPORARILY_LOCKED`).
 
 ### Reads
 
@@ -85,7 +86,7 @@ so an overdue read first gets `EINTR`, and only its repetition counts.
 Merges cannot simply wait: `DROP PARTITION` and `mutations_sync` wait for them. They cannot be cancelled either. So their reads fail once a
 statement is 7 s old, and the mount refuses to publish their results. The tests found:
 
-- A `DELETE` whose condition was unreadable cloned its part unchanged. The refused rename left `tmp_clone_*`, which blocked every retry; the mount now removes it.
+- A `DELETE` whose condition was unreadable cloned its part unchanged. The refused rename left `tmp_clone_*`, which blocked every retry; the mount now refuses its creation.
 - Its retry then skipped the part too, because the query condition cache remembered that no row matched. The agent drops that cache before it admits a retry.
   Until then, on the embedded build, a `SELECT` with the same condition may see the entry; that was not tested.
 - A cancelled query went on to read each of its 50 columns, and ended after 11 to 13 s. Failing its next `open` ends it at once.

@@ -62,7 +62,7 @@ class StallHost {
 
   /// Returns all stalled calls, once one has stalled or become overdue, or after `timeout`.
   virtual Task<Result<std::vector<StalledCall>>> poll_stalled_calls(Duration timeout) = 0;
-  /// Until the next call, a rename to any of `refused_paths` fails with EAGAIN.
+  /// Until the next call, no part in `refused_paths` can be created, get an entry, or be published.
   virtual Task<Status> release_calls(std::vector<CallRelease> releases,
                                      std::set<std::string> refused_paths) = 0;
   [[nodiscard]] virtual ProcessId find_process(ThreadId thread) const = 0;

@@ -202,7 +202,7 @@ def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
         "ALTER TABLE {0} UPDATE value = value || 'x' WHERE 1",
         "ALTER TABLE {0} DETACH PARTITION 1",
         "ALTER TABLE {0} MOVE PARTITION 1 TO TABLE d.t0",
-        "OPTIMIZE TABLE {0} FINAL",
+        "OPTIMIZE TABLE {0} FINAL" if has_agent else "TRUNCATE TABLE {0}",
         "EXCHANGE TABLES {0} AND d.t0",
         "ALTER TABLE {0} ATTACH PARTITION 1",
     ]
@@ -230,7 +230,8 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
     for table in TABLES[:4]:
         writer.run_query(
             f"CREATE TABLE {table} ORDER BY id SETTINGS min_bytes_for_wide_part = 0,"
-            " index_granularity = 8 AS SELECT rand64() AS id, rand64(1) AS value FROM numbers(200000)"
+            " index_granularity = 1, compress_marks = 0"
+            " AS SELECT rand64() AS id, rand64(1) AS value FROM numbers(200000)"
         )
     run_statements(writer, "DETACH TABLE d.t0 PERMANENTLY", "ALTER TABLE d.t1 DETACH PARTITION ()")
     writer.stop_with_member()

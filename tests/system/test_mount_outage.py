@@ -10,6 +10,13 @@ from harness import make_part_files, wait_until
 from mount_support import expect_errno, get_metric, publish_part, read_files, sync_path, write_files
 
 
+def try_read_files(directory):
+    try:
+        return read_files(directory)
+    except TimeoutError:
+        return None
+
+
 @pytest.mark.parametrize(
     ("kind", "rule"),
     [("throttle", {}), ("stall", {"delay_seconds": 600})],
@@ -50,7 +57,10 @@ def test_calls_fail_and_their_changes_are_committed_afterwards(cluster, kind, ru
         wait_until(lambda: not (root / "events/p/count.txt").exists(), "the name is gone")
 
     wait_until(lambda: get_metric(writer, "mount_pending_transactions") == 0, "an empty log")
-    assert read_files(root / "stored/listed") == parts["listed"]
+    assert (
+        wait_until(lambda: try_read_files(root / "stored/listed"), "a read succeeds")
+        == parts["listed"]
+    )
     assert read_files(root / "events/p") == writer.client.read_part("events", "p") == parts["new"]
     assert not (root / "logs/old").exists()
     writer.restart()

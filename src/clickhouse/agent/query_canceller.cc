@@ -74,11 +74,8 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
   co_await remove_ended_merges(activity, request_time);
   for (const std::string& path : plan.failed_merges) failed_merges_[path] = {runtime_.get_time()};
   std::set<std::string> refused_paths;
-  for (std::string path : failed_merges_ | std::views::keys) {
-    refused_paths.insert(path);
-    // A merge is committed under this name first.
-    refused_paths.insert(path.insert(path.rfind('/') + 1, "tmp_merge_"));
-  }
+  for (const auto& [path, failure] : failed_merges_)
+    refused_paths.insert_range(list_result_paths(path));
   releases.append_range(plan.releases);
   co_return co_await host_.release_calls(std::move(releases), std::move(refused_paths));
 }

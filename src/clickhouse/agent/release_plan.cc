@@ -62,7 +62,7 @@ class ReleasePlanner {
   // statement could then acknowledge that change: a duplicate, or one that awaits a mutation.
   void release_commit(const StalledCall& call, const QueryList& queries) {
     const auto is_result = [&](const MergeActivity& merge) {
-      return get_mount_path(merge.result_path) == call.path;
+      return std::ranges::contains(list_result_paths(get_mount_path(merge.result_path)), call.path);
     };
     // Other background work, such as a Kafka consumer, acknowledges its rows by itself.
     const bool is_repeatable =
@@ -116,6 +116,14 @@ std::string get_mount_path(std::string_view part_path) {
   const std::size_t position = part_path.rfind(fmt::format("/{}/", kClickHouseDisk));
   if (position == std::string_view::npos) return {};
   return std::string(absl::StripSuffix(part_path.substr(position + 1), "/"));
+}
+
+std::vector<std::string> list_result_paths(const std::string& part_path) {
+  std::vector<std::string> paths;
+  for (const char* prefix : {"", "tmp_merge_", "tmp_mut_", "tmp_clone_"}) {
+    paths.emplace_back(part_path).insert(part_path.rfind('/') + 1, prefix);
+  }
+  return paths;
 }
 
 ReleasePlan plan_releases(std::span<const StalledCall> calls, const ServerActivity& activity) {

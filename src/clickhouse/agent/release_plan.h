@@ -49,6 +49,9 @@ struct ReleasePlan {
 /// Returns the path of a part relative to the mount, or an empty string if it is on another disk.
 std::string get_mount_path(std::string_view part_path);
 
+/// Returns the path of a merged or mutated part, and those under which it may be prepared.
+std::vector<std::string> list_result_paths(const std::string& part_path);
+
 /// Decides which of ClickHouse's stalled calls end, and how. `activity` must have been fetched
 /// after `calls`. journal/failed-reads.md has the reasons.
 ReleasePlan plan_releases(std::span<const filesystem::StalledCall> calls,

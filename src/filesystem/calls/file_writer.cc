@@ -49,11 +49,10 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
       policy.get_commit_trigger(*node) == CommitTrigger::time_change && policy.locate_ref(*node) &&
       node->write_error == 0) {
     // Recovery would publish it, so the checks of that rename apply.
-    FileStatus status =
-        co_await editor_.check_store({node->parent->shared_from_this(), node->name, node}, thread);
-    if (status) status = co_await commit_staging(node, thread);
-    if (!status) editor_.remove_failed_staging(*node);
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(
+        co_await editor_.check_store({node->parent->shared_from_this(), node->name, node}, thread));
+    // After an error here, the engine would keep the part's name reserved for minutes.
+    CO_RETURN_IF_ERROR(co_await commit_staging(node, thread, StallKind::commit));
   }
   CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
   co_return describe_node(*node);
@@ -161,7 +160,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   } else if (node->role == DirectoryRole::staging &&
              policy->get_commit_trigger(ref_root) == CommitTrigger::sync &&
              policy->locate_ref(ref_root)) {
-    const FileStatus status = co_await commit_staging(node, thread);
+    const FileStatus status = co_await commit_staging(node, thread, StallKind::failable);
     // The engine may ignore the error of a directory's fsync.
     if (!status) node->write_error = status.error();
     CO_RETURN_IF_ERROR(status);
@@ -171,14 +170,15 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
 }
 
 // The upload comes before the transaction, so a large part delays no other.
-Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread) {
+Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread,
+                                            StallKind engine_kind) {
   const TimePoint start_time =
       staging->upload ? staging->upload->get_progress_time() : uploads_.runtime.get_time();
   std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
   const PartVersion::Staging upload = version->prepare_commit();
-  const Caller caller = editor_.make_caller(staging, StallKind::failable, thread);
+  const Caller caller = editor_.make_caller(staging, engine_kind, thread);
   CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, start_time, upload));
-  if (!upload.get_value()) co_return make_errno(EIO);
+  if (upload.is_ready() && !upload.get_value()) co_return make_errno(EIO);
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
   if (staging->version != version || staging->role != DirectoryRole::staging) {
     co_return FileStatus();
@@ -189,7 +189,7 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
   tree_.mark_dirty(*staging);
   // No reader shows the directory before its rename, so this commit can be reverted.
   const FileStatus status =
-      co_await editor_.finish_call(Durability::immediate, staging, thread, StallKind::failable);
+      co_await editor_.finish_call(Durability::immediate, staging, thread, engine_kind);
   if (!status && std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
   co_return status;
 }

@@ -26,7 +26,7 @@ class FileWriter {
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
   /// Commits the directory under its staging name, with a later time than the previous one.
-  Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread);
+  Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread, StallKind engine_kind);
 
   UploadContext& uploads_;
   TreeState& state_;

@@ -133,15 +133,20 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
   const Policy* policy = state_.policies.find_policy(*directory);
   const Node& ref_root = directory->get_ref_root();
   if (ref_root.upload && ref_root.upload->is_overdue()) co_return uploads_.outages.refuse_call();
-  if (policy == nullptr || !ref_root.is_plain_directory()) co_return FileStatus();
-  Caller caller = make_caller(directory, StallKind::failable, thread);
-  const std::set<std::string>& refused_paths = uploads_.outages.refused_paths;
-  if (node && !refused_paths.empty() && refused_paths.contains(caller.get_path() + '/' + name)) {
-    remove_failed_staging(*node);
-    co_return uploads_.outages.refuse_call();
+  if (const std::set<std::string>& refused_paths = uploads_.outages.refused_paths;
+      !refused_paths.empty()) {
+    Path path = ref_root.get_path();
+    if (ref_root.is_plain_directory()) path.emplace_back(name);
+    if (refused_paths.contains(absl::StrJoin(path, "/"))) {
+      if (node) remove_failed_staging(*node);
+      co_return uploads_.outages.refuse_call();
+    }
   }
+  if (policy == nullptr || !ref_root.is_plain_directory()) co_return FileStatus();
+  if (!log_.get_status()) co_return make_errno(EIO);
   co_return co_await gate_.check_store(
-      policy->get_store_check(*directory, name, node.get(), thread), std::move(caller));
+      policy->get_store_check(*directory, name, node.get(), thread),
+      make_caller(directory, StallKind::failable, thread));
 }
 
 void TreeEditor::remove_failed_staging(Node& node) {

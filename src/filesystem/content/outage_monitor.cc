@@ -39,7 +39,9 @@ Task<FileStatus> OutageMonitor::wait_until(const Caller& caller, TimePoint start
     co_return FileStatus();
   }
   Stall stall = make_stall(caller, now, condition);
-  stall.operation_start_time = start_time;
+  // The next step of a released statement has no timeout of its own.
+  const bool is_next_step = stall.call.follows_release && caller.kind == StallKind::commit;
+  stall.operation_start_time = is_next_step ? now - kOutageTimeout : start_time;
   co_return co_await wait_as_stalled(std::move(stall), std::move(is_complete), kNoDeadline);
 }
 
@@ -165,8 +167,9 @@ Task<> OutageMonitor::sample_store() {
       status.statistics.store.bytes_sent + status.statistics.store.bytes_received;
   if (bytes >= transferred_bytes_ + kMinProgressSize) {
     transferred_bytes_ = bytes;
-    progress_time_ = now;
+    progress_time_ = sample_time_;
   }
+  sample_time_ = now;
   progress_deadline_ = progress_time_ + kOutageTimeout +
                        std::chrono::seconds((spool_.get_memory_size() + spool_.get_disk_size()) /
                                             kMinUploadBytesPerSecond);

@@ -101,6 +101,7 @@ class OutageMonitor {
   /// When the store counts as unresponsive, unless it has transferred further bytes by then.
   TimePoint progress_deadline_ = kNoDeadline;
   TimePoint progress_time_;
+  TimePoint sample_time_;
   std::uint64_t transferred_bytes_ = 0;
   std::string store_error_;
   /// Of the latest read that failed permanently.

@@ -51,8 +51,9 @@ TEST_F(FileSystemTest, MountStopsOnceAnotherProcessHasHeldTheLease) {
   fixture.time.run_for(1s);
   // The first process can reach the store again only after the second has released the lease.
   const auto outage = fixture.bucket.add_fault({.access_key = "writer"});
+  // The rename stays queued.
+  EXPECT_EQ(fixture.time.run(writer.rename_path("t/tmp_p", "t/p")), make_errno(EAGAIN));
   fixture.time.run_for(25s);
-  const auto rename = FileSystemFixture::start_call(writer, writer.rename_path("t/tmp_p", "t/p"));
   auto& standby = fixture.start_process({.name = "writer"}, "other disk", "standby");
   ASSERT_TRUE(fixture.time.run(standby.member->wait_until_live(60s)));
   ASSERT_TRUE(fixture.insert_part(standby, "t", "p", {{"a", "current"}}));
@@ -60,7 +61,7 @@ TEST_F(FileSystemTest, MountStopsOnceAnotherProcessHasHeldTheLease) {
   fixture.bucket.remove_fault(outage);
   fixture.time.run_for(10s);
 
-  EXPECT_EQ(rename.get_value(), make_errno(EIO));
+  EXPECT_EQ(fixture.time.run(writer.sync_path("t")), make_errno(EIO));
   EXPECT_EQ(fixture.time.run(writer.make_directories("t/q")), make_errno(EIO));
   EXPECT_EQ(fixture.read_part(writer.process, "t", "p"), (Files{{"a", "current"}}));
 }
