@@ -207,12 +207,25 @@ Task<FileStatus> FileSystem::check_write_access(Inode inode) {
   co_return co_await editor_.check_node_writable(node);
 }
 
+Task<FileStatus> FileSystem::load_inlined_file(NodePointer node, ThreadId thread) {
+  const std::shared_ptr<FileContent> content = node->content;
+  if (content->find_stored_prefix() == nullptr || !node->is_linked()) co_return FileStatus();
+  const std::optional<RefLocation> location = editor_.get_policy(*node).locate_ref(*node);
+  if (!location || !location->is_inlined) co_return FileStatus();
+  CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                      co_await read_node(uploads_, node, {0, content->get_size()},
+                                         editor_.make_caller(node, StallKind::lookup, thread)));
+  content->make_resident(bytes);
+  co_return FileStatus();
+}
+
 Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (outages_.has_failed_read(thread) && mode == OpenMode::read && node->content) {
     CO_RETURN_IF_ERROR(
         co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));
   }
+  if (node->ref && node->content) CO_RETURN_IF_ERROR(co_await load_inlined_file(node, thread));
   // An engine may ignore a failed write, so its append must not need the store.
   if (mode == OpenMode::write && node->content && state_.policies.is_engine_node(*node)) {
     const std::uint64_t size = node->content->get_size();

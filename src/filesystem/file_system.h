@@ -98,6 +98,8 @@ class FileSystem {
 
  private:
   Task<> follow_feed();
+  /// Reads a file into memory if its RefLocation is inlined.
+  Task<FileStatus> load_inlined_file(NodePointer node, ThreadId thread);
 
   Runtime& runtime_;
   ContentStore contents_;

@@ -76,9 +76,13 @@ def run_concurrently(function, server, statements):
         list(executor.map(lambda statement: function(server, statement), statements))
 
 
+def wait_for_recovery(writer):
+    wait_for_rows(writer, "CREATE OR REPLACE VIEW d.recovered AS SELECT 1", [])
+
+
 def check_agreement(writer, reader):
     """Compares the writer's memory with the follower, and with the pool."""
-    wait_for_rows(writer, "CREATE OR REPLACE VIEW d.recovered AS SELECT 1", [])
+    wait_for_recovery(writer)
     wait_for_rows(writer, "SELECT command FROM system.mutations WHERE NOT is_done", [])
     query = "SELECT create_table_query FROM system.tables WHERE database = 'd' ORDER BY name"
     summary, definitions = summarize_server(writer), writer.run_query(query)
@@ -94,6 +98,8 @@ def test_statements_fail_and_take_effect_whole_or_not_at_all(fleet, fault):
     writer, reader = start_with_tables(fleet)
     for table in ["d.dropped", "d.renamed", "d.dropped_late"]:
         create_table(writer, table)
+    # This definition is too large for its ref's attributes.
+    writer.run_query(f"ALTER TABLE d.t12 MODIFY COMMENT '{'x' * 10_000}'")
     writer.restart_with_member()
     summarize_server(writer)
     statements = list(map(str.format, STATEMENTS, TABLES))
@@ -103,7 +109,11 @@ def test_statements_fail_and_take_effect_whole_or_not_at_all(fleet, fault):
     with fleet.cluster.emulator.inject_fault(kind, access_key=writer.member.access_key, **rule):
         run_concurrently(expect_failure, writer, statements + queued_inserts + others)
         writer.member.wait_for_state("lapsed")
-        late_statements = [*statements[:5], "DROP TABLE d.dropped_late"]
+        late_statements = [
+            *statements[:5],
+            "DROP TABLE d.dropped_late",
+            "ALTER TABLE d.t12 MODIFY COMMENT 'late'",
+        ]
         run_concurrently(expect_failure, writer, late_statements)
     check_agreement(writer, reader)
     for table, expected_sum in zip(TABLES, STATEMENTS.values(), strict=True):
@@ -214,8 +224,8 @@ def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
     with fleet.cluster.emulator.inject_fault("throttle"):
         for _ in range(2):
             run_concurrently(expect_failure, writer, statements)
-    wait_for_rows(writer, "CREATE DATABASE e", [])
-    writer.run_query("DROP DATABASE e")
+    wait_for_recovery(writer)
+    writer.run_query("DROP VIEW d.recovered")
     assert summarize_server(writer) == expected
     assert count_detached_parts(writer) == 1
     assert list(writer.mount_directory.glob(".clickhouse/store/*/*/tmp_*")) == []
@@ -230,7 +240,7 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
     for table in TABLES[:4]:
         writer.run_query(
             f"CREATE TABLE {table} ORDER BY id SETTINGS min_bytes_for_wide_part = 0,"
-            " index_granularity = 1, compress_marks = 0"
+            " index_granularity = 1, primary_key_lazy_load = 0"
             " AS SELECT rand64() AS id, rand64(1) AS value FROM numbers(200000)"
         )
     run_statements(writer, "DETACH TABLE d.t0 PERMANENTLY", "ALTER TABLE d.t1 DETACH PARTITION ()")

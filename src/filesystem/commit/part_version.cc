@@ -58,6 +58,7 @@ void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {
   const std::unique_ptr<NewContent> new_content = std::exchange(new_content_, nullptr);
   if (!new_content) return;
   for (auto& [path, content] : new_content->files) {
+    if (content->is_resident()) continue;
     StoredFile file{stored_, std::move(path), content->get_size()};
     if (const auto bytes = content->find_in_memory())
       context_.contents.cache.add_file(file, *bytes);

@@ -58,6 +58,7 @@ std::optional<ByteChain> FileContent::find_in_memory() const {
 
 void FileContent::write_extent(std::uint64_t offset, Extent extent) {
   if (extent.range.length == 0) return;
+  is_resident_ = false;
   const std::uint64_t end = offset + extent.range.length;
   if (std::exchange(streamed.tail_id, std::nullopt)) streamed.has_outdated_tail = true;
   if (offset != size_) {
@@ -86,6 +87,11 @@ void FileContent::set_size(std::uint64_t size) {
   size_ = size;
   is_sequential_ = size == 0;
   streamed = {};
+}
+
+void FileContent::make_resident(const ByteChain& bytes) {
+  *this = FileContent(std::string(bytes.flatten().get_view()));
+  is_resident_ = true;
 }
 
 void FileContent::split_extent(std::uint64_t offset) {

@@ -79,6 +79,9 @@ class FileContent {
 
   void write_extent(std::uint64_t offset, Extent extent);
   void set_size(std::uint64_t size);
+  /// Replaces the extents by a copy of `bytes`, their content, which a commit leaves in memory.
+  void make_resident(const ByteChain& bytes);
+  [[nodiscard]] bool is_resident() const { return is_resident_; }
 
   /// A change resets what it invalidates.
   StreamedPrefix streamed;
@@ -90,6 +93,7 @@ class FileContent {
   std::map<std::uint64_t, Extent> extents_;
   std::uint64_t size_ = 0;
   bool is_sequential_ = true;
+  bool is_resident_ = false;
 };
 
 }  // namespace blobpool::filesystem

@@ -108,7 +108,7 @@ Task<FileStatus> OutageMonitor::check_open(Caller caller) {
 
 Task<FileStatus> OutageMonitor::check_store(TimePoint start_time) {
   co_await sample_store();
-  co_return is_overdue(start_time) ? refuse_call() : FileStatus();
+  co_return is_overdue(start_time, StallKind::failable) ? refuse_call() : FileStatus();
 }
 
 FileStatus OutageMonitor::refuse_call() {
@@ -147,12 +147,18 @@ Task<> OutageMonitor::run_checks() {
     co_await sample_store();
     for (const auto& [id, stall] : stalls_) {
       if (id > checked_count) has_unreported_change_ = true;
-      if (stall->call.is_overdue || !is_overdue(stall->operation_start_time)) continue;
+      if (stall->call.is_overdue || !is_overdue(stall->operation_start_time, stall->call.kind))
+        continue;
       stall->call.is_overdue = has_unreported_change_ = true;
       if (stall->call.kind == StallKind::failable) release_calls({{id, make_errno(EAGAIN)}});
     }
     stalls_changed_.notify_all();
   }
+}
+
+void OutageMonitor::TransferProgress::record_total(std::uint64_t total_bytes,
+                                                   TimePoint previous_sample_time) {
+  if (total_bytes >= byte_count + kMinProgressSize) *this = {total_bytes, previous_sample_time};
 }
 
 Task<> OutageMonitor::sample_store() {
@@ -163,28 +169,26 @@ Task<> OutageMonitor::sample_store() {
   store_error_ = store.last_error;
   downtime_ = is_down ? store.state_age : 0s;
   const TimePoint now = runtime_.get_time();
-  const std::uint64_t bytes =
-      status.statistics.store.bytes_sent + status.statistics.store.bytes_received;
-  if (bytes >= transferred_bytes_ + kMinProgressSize) {
-    transferred_bytes_ = bytes;
-    progress_time_ = sample_time_;
-  }
+  const StoreStatistics& totals = status.statistics.store;
+  downloads_.record_total(totals.bytes_received, sample_time_);
+  transfers_.record_total(totals.bytes_received + totals.bytes_sent, sample_time_);
   sample_time_ = now;
-  progress_deadline_ = progress_time_ + kOutageTimeout +
-                       std::chrono::seconds((spool_.get_memory_size() + spool_.get_disk_size()) /
-                                            kMinUploadBytesPerSecond);
   if (is_healthy && status.state == MemberState::live) co_return;
   if (std::exchange(last_failure_time_, now) + kMaxFailureGap < now) {
     failure_start_time_ = is_healthy ? now : now - store.state_age;
   }
 }
 
-bool OutageMonitor::is_overdue(TimePoint start_time) const {
+bool OutageMonitor::is_overdue(TimePoint start_time, StallKind kind) const {
   const TimePoint now = runtime_.get_time();
   const bool is_failing = now <= last_failure_time_ + kMaxFailureGap &&
                           last_failure_time_ >= failure_start_time_ + kMinFailureDuration;
-  return downtime_ >= kOutageTimeout ||
-         (now >= start_time + kOutageTimeout && (is_failing || now >= progress_deadline_));
+  const std::chrono::seconds upload_duration((spool_.get_memory_size() + spool_.get_disk_size()) /
+                                             kMinUploadBytesPerSecond);
+  const bool is_download = kind == StallKind::read || kind == StallKind::lookup;
+  const TimePoint progress_time = is_download ? downloads_.time : transfers_.time + upload_duration;
+  return downtime_ >= kOutageTimeout || (now >= start_time + kOutageTimeout &&
+                                         (is_failing || now >= progress_time + kOutageTimeout));
 }
 
 Task<std::vector<StalledCall>> OutageMonitor::poll_stalled_calls(Duration timeout) {

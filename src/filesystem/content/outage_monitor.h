@@ -71,13 +71,21 @@ class OutageMonitor {
     std::optional<FileStatus> result;
   };
 
+  struct TransferProgress {
+    void record_total(std::uint64_t total_bytes, TimePoint previous_sample_time);
+
+    std::uint64_t byte_count = 0;
+    /// No large transfer is known to have completed since.
+    TimePoint time;
+  };
+
   Stall make_stall(const Caller& caller, TimePoint call_start_time, Condition& condition);
   Task<FileStatus> wait_as_stalled(Stall stall, std::function<bool()> is_complete,
                                    TimePoint deadline);
   [[nodiscard]] bool follows_release(ThreadId thread, TimePoint call_start_time) const;
   Task<> run_checks();
   Task<> sample_store();
-  [[nodiscard]] bool is_overdue(TimePoint start_time) const;
+  [[nodiscard]] bool is_overdue(TimePoint start_time, StallKind kind) const;
 
   Runtime& runtime_;
   Member& member_;
@@ -98,11 +106,9 @@ class OutageMonitor {
   TimePoint last_failure_time_ = TimePoint::min();
   /// How long all requests have failed.
   Duration downtime_{};
-  /// When the store counts as unresponsive, unless it has transferred further bytes by then.
-  TimePoint progress_deadline_ = kNoDeadline;
-  TimePoint progress_time_;
+  TransferProgress downloads_;
+  TransferProgress transfers_;
   TimePoint sample_time_;
-  std::uint64_t transferred_bytes_ = 0;
   std::string store_error_;
   /// Of the latest read that failed permanently.
   std::string damage_description_;

@@ -16,7 +16,8 @@ namespace blobpool::filesystem {
 struct RefLocation {
   RefName name;
   std::string tag;
-  /// A small file's content is copied into the ref's attributes.
+  /// The file stays in memory, so that an outage cannot fail its reads. If it is small, it is also
+  /// copied into the ref's attributes.
   bool is_inlined = false;
 };
 
