@@ -176,8 +176,9 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
       staging->upload ? staging->upload->get_progress_time() : uploads_.runtime.get_time();
   std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
   const PartVersion::Staging upload = version->prepare_commit();
-  const Caller caller = editor_.make_caller(staging, engine_kind, thread);
+  Caller caller = editor_.make_caller(staging, engine_kind, thread);
   CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, start_time, upload));
+  if (!upload.is_ready()) caller.first_wait_time = start_time;
   if (upload.is_ready() && !upload.get_value()) co_return make_errno(EIO);
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
   if (staging->version != version || staging->role != DirectoryRole::staging) {
@@ -188,8 +189,7 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
   staging->is_committed_early = true;
   tree_.mark_dirty(*staging);
   // No reader shows the directory before its rename, so this commit can be reverted.
-  const FileStatus status =
-      co_await editor_.finish_call(Durability::immediate, staging, thread, engine_kind);
+  const FileStatus status = co_await editor_.commit_changes(std::move(caller));
   if (!status && std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
   co_return status;
 }

@@ -39,9 +39,7 @@ Task<FileStatus> OutageMonitor::wait_until(const Caller& caller, TimePoint start
     co_return FileStatus();
   }
   Stall stall = make_stall(caller, now, condition);
-  // The next step of a released statement has no timeout of its own.
-  const bool is_next_step = stall.call.follows_release && caller.kind == StallKind::commit;
-  stall.operation_start_time = is_next_step ? now - kOutageTimeout : start_time;
+  stall.operation_start_time = std::min(start_time, caller.first_wait_time);
   co_return co_await wait_as_stalled(std::move(stall), std::move(is_complete), kNoDeadline);
 }
 
