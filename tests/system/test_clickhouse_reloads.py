@@ -18,6 +18,7 @@ ROW_POLICY = """<clickhouse><users><default>
 FETCH_COMMENT = "SELECT comment FROM system.tables WHERE database = 'd' AND name = 't'"
 COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
 SUMMARY = "count(), max(tenant), any(_database), any(_table)"
+SLOWLY_PLANNED_QUERY = "SELECT count() FROM d.t WHERE (SELECT sleep(0.3)) = 0"
 EXPECTED_ROWS = {
     f"SELECT {SUMMARY} FROM d.t": [[10, 1, "d", "t"]],
     "SELECT count() FROM d.t": [[10]],
@@ -82,18 +83,23 @@ def stream_query(server, pipe_path, query):
         result.result()
 
 
-def test_concurrent_queries_keep_the_name_and_its_rules_through_reloads(servers):
+@pytest.mark.parametrize(
+    ("queries", "reload_count"),
+    [(list(EXPECTED_ROWS.items()), 20), ([(SLOWLY_PLANNED_QUERY, [[10]])] * 6, 3)],
+    ids=["short", "always_planning"],
+)
+def test_concurrent_queries_keep_the_name_and_its_rules(servers, queries, reload_count):
     writer, reader = servers
     is_stopped = threading.Event()
 
-    def repeat_query(query):
+    def repeat_query(query, expected_rows):
         while not is_stopped.is_set():
-            assert reader.run_query(query) == EXPECTED_ROWS[query], query
+            assert reader.run_query(query) == expected_rows, query
 
-    with ThreadPoolExecutor(len(EXPECTED_ROWS)) as executor:
-        results = executor.map(repeat_query, EXPECTED_ROWS)
+    with ThreadPoolExecutor(len(queries)) as executor:
+        results = executor.map(lambda pair: repeat_query(*pair), queries)
         try:
-            for version in range(20):
+            for version in range(reload_count):
                 writer.run_query("ALTER TABLE d.t UPDATE value = value + 1 WHERE 1")
                 writer.run_query(f"ALTER TABLE d.t MODIFY COMMENT '{version}'")
                 wait_for_rows(reader, FETCH_COMMENT, [[str(version)]])

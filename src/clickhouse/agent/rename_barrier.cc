@@ -10,12 +10,12 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// A query that is planning in this many listings probably waits for the database's mutex itself.
-constexpr int kMaxPlanningListingCount = 2;
+// A query that may end is awaited for this multiple of its age. It may also wait for the database's
+// mutex itself.
+constexpr int kHoldToAgeRatio = 2;
+constexpr Duration kMaxHoldDuration = 1s;
 // The probes can be later than the first comparison.
 constexpr int kMaxStackComparisonCount = 2;
-// For the queries that conflict until they end.
-constexpr Duration kExecutionTimeout = 1s;
 // Failed attempts block a database for at most a third of the time.
 constexpr int kPauseToHoldRatio = 2;
 constexpr Duration kListingInterval = 100ms;
@@ -56,7 +56,7 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
                         co_await TableUsage::fetch_usage(connection_, request.table.table));
   }
   const auto long_query = std::ranges::find_if(queries_, [&](const RunningQuery& query) {
-    return query.age > kExecutionTimeout && request.usage.can_read_name(query);
+    return query.age > kMaxHoldDuration && request.usage.can_read_name(query);
   });
   if (long_query == queries_.end()) co_return co_await run_held_statement(request);
   conflicts_[request.table] = *long_query;
@@ -77,7 +77,7 @@ Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
   Result<bool> is_drained = false;
   if (is_held.value_or(false)) is_drained = co_await drain_queries(request);
   const Result<bool> is_allowed = co_await host_.finish_rename(is_drained.value_or(false));
-  const Duration hold_duration = std::min(runtime_.get_time() - hold_time, kExecutionTimeout);
+  const Duration hold_duration = std::min(runtime_.get_time() - hold_time, kMaxHoldDuration);
   co_await output.wait();
   co_await probe_ended_.wait_until([this] { return running_probe_count_ == 0; });
 
@@ -92,13 +92,19 @@ Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
 }
 
 Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
-  const TimePoint deadline = runtime_.get_time() + kExecutionTimeout;
+  const TimePoint hold_time = runtime_.get_time();
   CO_RETURN_IF_ERROR(co_await update_queries());
   // A query that starts later cannot resolve the table.
-  const auto earlier_ids =
-      queries_ | std::views::transform(&RunningQuery::id) | std::ranges::to<std::set>();
+  std::set<std::string> earlier_ids;
+  Duration max_age{};
+  for (const RunningQuery& query : queries_) {
+    earlier_ids.insert(query.id);
+    if (request.usage.can_read_name(query)) {
+      max_age = std::max(max_age, query.age - (listing_time_ - hold_time));
+    }
+  }
+  const TimePoint deadline = listing_time_ + std::min(kHoldToAgeRatio * max_age, kMaxHoldDuration);
   std::set<std::string> first_lookup_ids;
-  int planning_listing_count = 0;
   int stack_comparison_count = 0;
   while (true) {
     std::vector<RunningQuery> conflicts = queries_;
@@ -107,21 +113,20 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
              (query.phase == QueryPhase::resolving && first_lookup_ids.contains(query.id));
     });
     if (conflicts.empty()) co_return true;
-    const RunningQuery conflict = std::ranges::min(conflicts, {}, &RunningQuery::phase);
-    conflicts_[request.table] = conflict;
-    if (conflict.phase == QueryPhase::planning) {
-      if (++planning_listing_count == kMaxPlanningListingCount) co_return false;
-    } else if (conflict.phase == QueryPhase::resolving) {
-      if (stack_comparison_count == kMaxStackComparisonCount) co_return false;
+    conflicts_[request.table] = std::ranges::max(conflicts, {}, &RunningQuery::age);
+    if (std::ranges::count(conflicts, QueryPhase::resolving, &RunningQuery::phase) ==
+            std::ssize(conflicts) &&
+        stack_comparison_count < kMaxStackComparisonCount) {
       // The first comparison uses the stacks of earlier probes, if there are any.
       if ((stack_comparison_count++ > 0 || probe_stacks_.empty()) && running_probe_count_ == 0) {
         start_probes(request.table, conflicts);
       }
       CO_ASSIGN_OR_RETURN(auto ids, co_await compare_stacks(conflicts));
       first_lookup_ids.merge(ids);
+    } else if (listing_time_ > deadline) {
+      co_return false;
     } else {
-      if (runtime_.get_time() >= deadline) co_return false;
-      co_await runtime_.sleep_for(kRetryDelay);
+      co_await runtime_.sleep_for(std::min(max_age, kRetryDelay));
     }
     CO_RETURN_IF_ERROR(co_await update_queries());
   }

@@ -29,8 +29,10 @@ constexpr std::string_view kPolicyListing =
     "FORMAT TSV";
 
 /// Table functions that can compute a table's name, and a setting that truncates a query's text.
-constexpr auto kOpaqueWordPrefixes = std::to_array<std::string_view>(
-    {"cluster", "eval", "log_queries_cut_to_length", "loop", "merge", "remote"});
+constexpr auto kOpaqueWords = std::to_array<std::string_view>(
+    {"cluster", "clusterallreplicas", "eval", "log_queries_cut_to_length", "loop", "merge",
+     "mergetreeanalyzeindexes", "mergetreeindex", "mergetreeprojection", "mergetreetextindex",
+     "remote", "remotesecure"});
 /// The default of that setting.
 constexpr std::size_t kTruncatedTextSize = 100'000;
 
@@ -43,15 +45,13 @@ std::set<std::string> split_words(std::string_view text) {
 }
 
 bool can_refer_to(std::string_view text, std::span<const std::string> names) {
-  if (text.empty() || text.contains('\\') || text.size() >= kTruncatedTextSize) return true;
+  if (text.empty()) return true;
   const std::set<std::string> words = split_words(text);
-  const auto has_prefix = [&](std::string_view prefix) {
-    const auto word = words.lower_bound(std::string(prefix));
-    return word != words.end() && word->starts_with(prefix);
-  };
-  return std::ranges::any_of(kOpaqueWordPrefixes, has_prefix) ||
+  const auto has_word = [&](std::string_view word) { return words.contains(std::string(word)); };
+  return std::ranges::any_of(kOpaqueWords, has_word) ||
          std::ranges::any_of(names, [&](const std::string& name) {
-           return std::ranges::includes(words, split_words(name));
+           return std::ranges::any_of(name, absl::ascii_iscntrl) ||
+                  std::ranges::includes(words, split_words(name));
          });
 }
 
@@ -102,9 +102,11 @@ Task<Result<TableUsage>> TableUsage::fetch_usage(Connection& connection, std::st
 
 bool TableUsage::can_read_name(const RunningQuery& query) const {
   if (query.is_insert && has_materialized_view_) return true;
+  // Unlike a stored definition, a query can escape any character of a name.
+  const bool is_unreadable = query.text.contains('\\') || query.text.size() >= kTruncatedTextSize;
   return (query.phase != QueryPhase::executing || has_iterative_view_ ||
           is_iterative(query.text)) &&
-         can_refer_to(query.text, names_);
+         (is_unreadable || can_refer_to(query.text, names_));
 }
 
 }  // namespace blobpool::clickhouse

@@ -1,0 +1,64 @@
+# Replacing a table under running queries
+
+A follower [reloads](clickhouse-followers.md) a table by attaching it under a scratch name and exchanging the two. Beside
+mutations, 0.4% of a reader's queries then ignored their row policy.
+
+`DatabaseAtomic::renameTable` changes the name inside the table object, which running queries hold. The planner reads that
+name for row policies, grants, `additional_table_filters` and `_table`, long after the query has resolved it. With
+`WHERE (SELECT sleep(3)) = 0` every reload or drop gave the wrong answer, and so it did for a recursive CTE.
+
+## Options
+
+Those without figures were judged from ClickHouse's source.
+
+| Option | Result |
+|---|---|
+| DETACH or DROP, which keep the old object's name, and then RENAME the new table in | No statement does both under the database's mutex. In the gap queries fail, and a `Merge` table silently lacks the rows. |
+| A stable `Alias`, `Merge` table or view in front of the versions | The first two need grants on the hidden table. All change the engine and `system.parts`, and a promoted table needs the real name. |
+| The same row policies on the scratch name | Filters and `_table` stay wrong, and the agent needs access management. |
+| Only refreshes | A refresh activates parts one by one, and never reloads the definition or the mutations. It now covers mutated parts, but cannot cover an ALTER or a promotion. |
+| Hold the EXCHANGE until no query can observe it | Chosen. |
+
+## The barrier
+
+ClickHouse renames the definition's file first, under the database's mutex. The mount holds that call, so no query can
+resolve the table. The agent reads `system.processes` until each earlier query is harmless:
+
+| Harmless because | Evidence |
+|---|---|
+| It has ended | |
+| It executes its plan | `QueryPipelineBuildMicroseconds`, which only the outermost SELECT counts. It does not suffice for a recursive CTE, `loop()`, or an INSERT whose materialized view joins the table. |
+| It cannot reach the table | Its text lacks the name, and the names of the views, functions and tables with policies that lead there. |
+| It waits for its first lookup | It has no table lock, and has the call stack of a probe. |
+
+Otherwise the mount fails the call, which has no effect, and the agent tries again. So a timeout only postpones. The hold
+lasts at most twice the age of the oldest conflicting query, and at most 1 s; a query older than that is awaited without
+a hold. Queries that each plan for over 1 s, and always overlap, therefore keep their table stale, and health names one.
+
+The probes calibrate the comparison. Two make the first lookup from different callers, and their common frames are
+those to compare. A third takes the mutex elsewhere. Unless it differs at least two frames earlier, no query is cleared.
+In a build with other stacks or counters, reloads are thus slower, and not unsafe. Only the embedded 26.7.2 was tested.
+
+## Cost
+
+The writer repeats an ALTER as soon as the reader shows the last one, which is the worst case for queries. Clients run
+queries on 30 rows in a closed loop. These are single runs of 15 s, on 32 cores with a load average of 70 to 125.
+
+| Clients | | Wrong answers | Reload lag p50 / max, ms | Query p50 / p99, ms |
+|---|---|---|---|---|
+| None | Release 0.2.0 | | 39 / 80 | |
+| | Barrier | | 42 / 460 | |
+| 8 on the table, a view and `Merge` tables | Release 0.2.0 | 87 of 6,935 | 54 / 120 | 16 / 37 |
+| | Barrier | 0 of 4,272 | 218 / 1,270 | 19 / 175 |
+| 16 on a self-join | Release 0.2.0 | 77 of 10,088 | 67 / 140 | 22 / 53 |
+| | Barrier | 0 of 6,832 | 263 / 2,050 | 24 / 337 |
+| 6 with a scalar subquery of 300 ms | Barrier | 0 of 262 | 330 / 2,090 | 342 / 556 |
+
+## Wrong guesses
+
+- **A query without a table lock holds no table.** ClickHouse looks a table up by name, and again by UUID. The second
+  lookup takes the object and then waits for the mutex. One of the first three test runs lost a row policy that way.
+- **`system.query_log` tells when planning has ended.** It should on a server, but the embedded build has none.
+- **One counter per query does.** The lazy load of a dictionary adds its own counters to the query that caused it.
+- **Fixed holds suffice: two listings for a planning query, and 1 s for others.** The first is too short for overlapping
+  subqueries. The second stalled a database whenever the awaited query needed the mutex itself.
