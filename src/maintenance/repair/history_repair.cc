@@ -13,6 +13,8 @@ namespace blobpool::gc {
 namespace {
 
 constexpr std::size_t kMaxRefsPerRequest = 4096;
+// The request is one commit, and may be repeated.
+constexpr Duration kReissueTimeout = 5s;
 
 /// How far `follower` has applied a source, which it may no longer follow.
 struct AppliedSequence {
@@ -108,7 +110,7 @@ class HistoryRepair {
           job_, source_,
           [&](const MemberHead& member) {
             return members_.call_member<proto::EmptyReply>(member, PeerMethod::reissue_refs,
-                                                           request);
+                                                           request, kReissueTimeout);
           },
           [&](const Head& head) { return make_fence_transaction(head, request); }));
     }
