@@ -8,7 +8,7 @@
 namespace blobpool {
 namespace {
 
-Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
+Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
   const std::uint64_t size = pack.content.size();
   context.sending_bytes += size;
   const absl::Cleanup end_sending = [&] { context.sending_bytes -= size; };
@@ -18,24 +18,26 @@ Task<Status> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
   } else {
     request.body_crc32c = pack.crc32c;
   }
-  CO_RETURN_IF_ERROR(co_await context.store.put_object(
-      std::move(request), {RequestClass::upload, context.get_deadline(size)}));
+  CO_ASSIGN_OR_RETURN(const PutReply reply,
+                      co_await context.store.put_object(
+                          std::move(request), {RequestClass::upload, context.get_deadline(size)}));
   ++context.statistics.uploaded_blob_count;
   context.avoided_blobs.erase_value(key);
-  co_return Status();
+  co_return reply.store_date.date;
 }
 
-Task<> run_upload(BlobContext& context, BlobKey key, Pack pack,
-                  std::weak_ptr<const PackUpload> upload, Future<Status> result,
-                  Future<Status> first_result) {
-  Status status = co_await put_pack(context, key, pack);
+Task<> run_upload(BlobContext& context, BlobKey key, Pack pack, std::weak_ptr<PackUpload> upload,
+                  Future<Status> result, Future<Status> first_result) {
+  Result<WallTime> date = co_await put_pack(context, key, pack);
   for (Backoff backoff = make_recovery_backoff(context.runtime);
-       !status && status.error().is_transient();) {
-    first_result.set_value(status);
+       !date && date.error().is_transient();) {
+    first_result.set_value(std::unexpected(date.error()));
     co_await backoff.wait();
     if (upload.expired()) break;
-    status = co_await put_pack(context, key, pack);
+    date = co_await put_pack(context, key, pack);
   }
+  if (const auto pending = upload.lock()) pending->stored_date = date.value_or({});
+  const Status status = date.transform([](WallTime) {});
   result.set_value(status);
   first_result.set_value(status);
 }
@@ -83,7 +85,7 @@ Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
                          std::vector<std::shared_ptr<WritePin>> pins) {
   Runtime& runtime = context.runtime;
   const std::uint64_t size = pack.content.size();
-  const auto upload = std::make_shared<const PackUpload>(
+  const auto upload = std::make_shared<PackUpload>(
       key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime));
   for (const auto& pin : pins) pin->add_upload(upload);
   const Future<Status> first_result(runtime);

@@ -18,6 +18,8 @@ struct PackUpload {
   TimePoint deadline;
   /// Success, or a permanent error.
   Future<Status> result;
+  /// The store's Date in the successful reply.
+  WallTime stored_date;
 
   [[nodiscard]] bool is_stored() const { return result.is_ready() && result.get_value(); }
 };

@@ -322,8 +322,8 @@ Task<Status> CommitQueue::write_head() {
   const bool is_urgent = has_batch && open_batch_->is_urgent(next);
   is_blocking_barrier_ = has_batch && open_batch_->get_generation() < next.generation;
   ++statistics_.head_write_count;
-  const auto wait_for_blobs = [this](TimePoint deadline) {
-    return wait_for_uploads(open_batch_->get_uploads(), deadline);
+  const auto wait_for_blobs = [this](TimePoint deadline, WallTime max_date) {
+    return open_batch_.value().wait_for_blobs(deadline, max_date);
   };
   CO_ASSIGN_OR_RETURN(const bool is_confirmed,
                       co_await lease_->write_head(std::move(next), is_urgent, wait_for_blobs));

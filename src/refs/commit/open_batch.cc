@@ -40,6 +40,16 @@ OpenBatch::OpenBatch(BatchBuilder builder, CommitList commits, UploadList upload
       commits_(std::move(commits)),
       uploads_(std::move(uploads)) {}
 
+Task<Status> OpenBatch::wait_for_blobs(TimePoint deadline, WallTime max_date) const {
+  CO_RETURN_IF_ERROR(co_await wait_for_uploads(uploads_, deadline));
+  for (const auto& upload : uploads_) {
+    if (upload->stored_date <= max_date) continue;
+    co_return make_error(ErrorCode::storage_unavailable, "key={} was stored too late",
+                         make_blob_key(upload->key));
+  }
+  co_return Status();
+}
+
 bool OpenBatch::blocks_relink(const Transaction& relink, NamespaceId own_id) const {
   if (skips_versions_ || own_names_.empty()) return skips_versions_;
   bool has_shared_name = false;

@@ -35,7 +35,8 @@ class OpenBatch {
   [[nodiscard]] std::size_t get_transaction_count() const { return batch_.transactions.size(); }
   [[nodiscard]] Generation get_generation() const { return batch_.generation; }
   [[nodiscard]] bool has_commits() const { return !commits_.empty(); }
-  [[nodiscard]] const UploadList& get_uploads() const { return uploads_; }
+  /// A Lease::BlobWaiter.
+  [[nodiscard]] Task<Status> wait_for_blobs(TimePoint deadline, WallTime max_date) const;
   /// True if `relink` must wait for the outcome of this batch of namespace `own_id`.
   [[nodiscard]] bool blocks_relink(const Transaction& relink, NamespaceId own_id) const;
 

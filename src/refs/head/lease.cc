@@ -136,9 +136,11 @@ Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
     deadline = std::min(deadline, clock_.get_earliest_time(head_.lease_expires_at));
     if (result && !is_stamp_before(result->store_date.date, head_.lease_expires_at)) deadline = now;
   }
+  // So can the Date of a blob, whose absence may meanwhile have made the batch void.
   if (result && !result->is_confirmed && !next.required_blobs.empty() &&
       runtime_.is_enforced(SafetyRule::confirm_needs_required_blobs) &&
-      !co_await wait_for_blobs(std::min(deadline, now + kRequiredBlobTimeout))) {
+      !co_await wait_for_blobs(std::min(deadline, now + kRequiredBlobTimeout),
+                               result->store_date.date + kStampResolution)) {
     retracted_write_ids_.insert(next.write_id);
     next.record_void_batch(VerdictKind::incomplete, next.log.back());
     next.remove_last_batch();

@@ -61,7 +61,8 @@ class Lease {
   }
 
   /// Succeeds once the required blobs of a head are stored, and fails at `deadline`.
-  using BlobWaiter = std::function<Task<Status>(TimePoint deadline)>;
+  /// Fails if the store has received a blob at a Date after `max_date`.
+  using BlobWaiter = std::function<Task<Status>(TimePoint deadline, WallTime max_date)>;
 
   /// Writes the next version of get_head(), which renews the lease. One write may be pending. An
   /// urgent write is hedged early. An error ends the lease, and leaves the write's outcome unknown.

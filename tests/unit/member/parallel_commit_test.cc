@@ -61,6 +61,15 @@ struct ParallelCommitTest : ::testing::Test {
   std::shared_ptr<const StagedPart> staged;
 };
 
+TEST_F(ParallelCommitTest, BatchIsRetractedIfItsBlobIsLateOnlyByTheStoresClock) {
+  const auto result = begin_insert({.kind = FaultKind::stall, .delay = 400ms});
+  // As if the writer's machine were suspended.
+  fixture.time.shift_wall_time(3s);
+  fixture.time.run(result.wait());
+  EXPECT_TRUE(result.get_value());
+  EXPECT_EQ(read_verdict(), VerdictKind::incomplete);
+}
+
 TEST_F(ParallelCommitTest, CommitFollowsItsUploadWhileAnotherUploadIsOverdue) {
   stall_uploads();
   const auto other_part = stage_files(make_files(std::string(kMiB, 'y')));
