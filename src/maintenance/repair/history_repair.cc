@@ -12,6 +12,8 @@
 namespace blobpool::gc {
 namespace {
 
+// Tables are refused meanwhile, so the reads do not wait behind background work.
+constexpr RequestOptions kOptions{RequestClass::metadata};
 constexpr std::size_t kMaxRefsPerRequest = 4096;
 // The request is one commit, and may be repeated.
 constexpr Duration kReissueTimeout = 5s;
@@ -32,7 +34,7 @@ Task<Result<std::map<NamespaceId, std::vector<AppliedSequence>>>> read_applied_s
         co_await scan_current_head(job, follower, [&](const MemberHead& member) -> Task<Status> {
           CO_ASSIGN_OR_RETURN(const NamespaceState loaded,
                               co_await load_state(std::make_shared<NodeCache>(job.get_pool()),
-                                                  member.head, Job::kBulkOptions));
+                                                  member.head, kOptions));
           for (const Registration& source : state.registrations) {
             const FollowCursor* recorded = member.head.find_cursor(source.namespace_id);
             const Sequence logged =
@@ -60,7 +62,7 @@ class HistoryRepair {
     const Status status =
         co_await scan_current_head(job_, source_, [&](const MemberHead& member) -> Task<Status> {
           CO_ASSIGN_OR_RETURN(const NamespaceState state,
-                              co_await load_state(cache_, member.head, Job::kBulkOptions));
+                              co_await load_state(cache_, member.head, kOptions));
           for (const auto& [follower, sequence, is_following] : followers) {
             if (!find_lost_range(state, sequence) || (!is_following && !source_.is_diverged()))
               continue;
@@ -79,11 +81,10 @@ class HistoryRepair {
 
  private:
   Task<Status> add_follower(const MemberHead& follower, const NamespaceState& source) {
-    CO_ASSIGN_OR_RETURN(NamespaceState state,
-                        co_await load_state(cache_, follower.head, Job::kBulkOptions));
+    CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(cache_, follower.head, kOptions));
     adopt_cursors(follower.head, state.summary);
-    CO_ASSIGN_OR_RETURN(auto changes, co_await find_lost_changes(follower.head, state, source_,
-                                                                 source, Job::kBulkOptions));
+    CO_ASSIGN_OR_RETURN(
+        auto changes, co_await find_lost_changes(follower.head, state, source_, source, kOptions));
     if (changes && !changes->is_repaired) changes_[follower.name] = *std::move(changes);
     co_return Status();
   }
@@ -130,12 +131,11 @@ class HistoryRepair {
                            "start it, and repeat the repair",
                            source_.name);
     }
-    CO_ASSIGN_OR_RETURN(const NamespaceState state,
-                        (co_await load_state(cache_, head, Job::kBulkOptions))
-                            .transform_error(make_node_error_transient));
+    CO_ASSIGN_OR_RETURN(
+        const NamespaceState state,
+        (co_await load_state(cache_, head, kOptions)).transform_error(make_node_error_transient));
     co_return co_await read_with_nodes(
-        state.refs, Job::kBulkOptions,
-        [&](RefReader& reader) -> Result<std::optional<Transaction>> {
+        state.refs, kOptions, [&](RefReader& reader) -> Result<std::optional<Transaction>> {
           const RefOverlay overlay;
           TransactionBuilder builder(reader, overlay, {head.namespace_id, head.get_next_sequence()},
                                      head.generation, job_.get_runtime().get_wall_time());

@@ -60,8 +60,8 @@ class Lease {
     return next_successor_id_ != head_.successor_instance_id;
   }
 
-  /// Succeeds once the required blobs of a head are stored, and fails at `deadline`.
-  /// Fails if the store has received a blob at a Date after `max_date`.
+  /// Succeeds once the required blobs of a head are stored. Fails at `deadline`, and if the
+  /// store has received one at a Date after `max_date`.
   using BlobWaiter = std::function<Task<Status>(TimePoint deadline, WallTime max_date)>;
 
   /// Writes the next version of get_head(), which renews the lease. One write may be pending. An
