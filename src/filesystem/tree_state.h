@@ -10,8 +10,9 @@ namespace blobpool::filesystem {
 /// The tree, and how it corresponds to the pool. Calls and the feed both change it.
 struct TreeState {
   TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit,
-            ProcessFinder find_process, std::span<const PolicyRegistration> registrations)
+            ProcessFinder process_finder, std::span<const PolicyRegistration> registrations)
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
+        find_process(process_finder),
         tree(context.runtime),
         loader(context.runtime, tree, context.contents.cache, node_memory_limit),
         access(context.runtime, context.member),
@@ -21,6 +22,7 @@ struct TreeState {
                  registrations) {}
 
   std::string private_table;
+  ProcessFinder find_process;
   Tree tree;
   CommitGroups groups{tree};
   RefIndex refs;

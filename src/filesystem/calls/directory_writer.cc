@@ -48,10 +48,12 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
 Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
     EntryName entry, Metadata metadata, ThreadId thread,
     std::function<Durability(Node&)> initialize) {
+  const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_store({directory, entry.name}, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name}}));
+  CO_RETURN_IF_ERROR(editor_.check_caller(thread, start_time));
   if (directory->find_child(entry.name) != nullptr) co_return make_errno(EEXIST);
   CO_RETURN_IF_ERROR(check_entry_name(state_.policies, *directory, entry.name, 0));
   CO_RETURN_IF_ERROR(

@@ -51,6 +51,7 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
 
 Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target,
                                                RenameMode mode) {
+  const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer old_parent,
                       co_await editor_.load_directory(source.directory, thread_));
   CO_ASSIGN_OR_RETURN(const NodePointer new_parent,
@@ -69,6 +70,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   for (const ChangedEntry& move : moves)
     CO_RETURN_IF_ERROR(co_await editor_.check_store(move, thread_));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable(std::move(entries)));
+  CO_RETURN_IF_ERROR(editor_.check_caller(thread_, start_time));
   if (node != find_entry_node(*old_parent, source.name) ||
       replaced != find_entry_node(*new_parent, target.name)) {
     co_return make_errno(ESTALE);

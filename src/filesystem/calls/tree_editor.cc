@@ -156,6 +156,14 @@ void TreeEditor::remove_failed_staging(Node& node) {
   }
 }
 
+FileStatus TreeEditor::check_caller(ThreadId thread, TimePoint call_start_time) const {
+  // Saves a read of /proc. The thread of a shorter call cannot exit before the reply.
+  constexpr Duration kMinInterruptedCallAge = 1ms;
+  const bool has_exited = runtime_.get_time() >= call_start_time + kMinInterruptedCallAge &&
+                          state_.find_process(thread) == kExitedProcess;
+  return has_exited ? make_errno(EINTR) : FileStatus();
+}
+
 Durability TreeEditor::invalidate_version(Node& node) {
   Node& ref_root = node.get_ref_root();
   BLOBPOOL_ASSERT(ref_root.is_loaded);

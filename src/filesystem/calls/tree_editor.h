@@ -19,6 +19,7 @@ class TreeEditor {
   TreeEditor(UploadContext& uploads, TreeState& state, CommitLog& log, TreeCommitter& committer)
       : uploads_(uploads), state_(state), log_(log), gate_(uploads, log, committer) {}
 
+  [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
   Policy& get_policy(const Node& node) { return *state_.policies.find_policy(node); }
   /// `engine_kind` applies if the node is an engine's.
   [[nodiscard]] Caller make_caller(NodePointer node, StallKind engine_kind, ThreadId thread) const;
@@ -35,6 +36,10 @@ class TreeEditor {
   /// An engine leaves a staging directory that it could not publish, and its next attempt would
   /// find that name in use.
   void remove_failed_staging(Node& node);
+
+  /// Fails with EINTR if `thread` was killed while its call waited. Its successor may already have
+  /// read the tree.
+  [[nodiscard]] FileStatus check_caller(ThreadId thread, TimePoint call_start_time) const;
 
   /// Records that the content of the ref root of `node` has changed.
   Durability invalidate_version(Node& node);

@@ -24,8 +24,8 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
   StatementModelTest() {
     first_live_thread = 0;
     fixture.options.find_process = [](ThreadId thread) -> ProcessId {
-      return thread < first_live_thread ? filesystem::kExitedProcess
-                                        : thread - (thread % kThreadsPerProcess);
+      return thread > 0 && thread < first_live_thread ? filesystem::kExitedProcess
+                                                      : thread - (thread % kThreadsPerProcess);
     };
     crash_and_restart();
     restart_engine();
