@@ -1,0 +1,74 @@
+# ClickHouse's statements on the mount
+
+## Problem
+
+The mount sees file calls, and must make statements atomic and durable. Release 0.2.0 held changes
+for 1 s, 30 s or 10 minutes, and deferred whatever it did not recognize. A pause inside
+`REPLACE PARTITION` showed old and new rows on followers, a killed `ATTACH PARTITION` could not be
+repeated, and a kill undid `FREEZE`. The first version of `test_clickhouse_atomicity.py` also found
+that an insert after `TRUNCATE` and a kill was discarded as a duplicate.
+
+## Choice
+
+One mechanism, the commit group: a set of inodes, each with an undo record. It completes at the
+statement's last call. It is aborted only when ClickHouse's memory of the table is gone: at a new
+process's first read of a definition, at the table's load, or at a handover. Everything else is durable
+before the reply, apart from a short list of known exceptions. The state is plain data, keyed by inode,
+so that it can be journaled.
+
+| Statement | Last call |
+|---|---|
+| Partition statements | The rename of the part that the thread staged last |
+| Insert with deduplication | The rename of its part |
+| RENAME and DROP COLUMN | The exchange of the definition |
+| TRUNCATE of a Log, or of a Set or Join | The removal of `sizes.json`, or of the directory |
+
+Two timeouts remain, and neither decides what is durable. An insert waits up to 100 ms for its
+predecessor's rename; one that is overtaken commits its own rename. A mutation's lock expires after 3 s; a
+mutation that then arrives out of order is refused.
+
+## Options
+
+- **Complete a group when none of its parts has a staging name.** The remains of a failed statement
+  on the same thread would keep the next one from being committed. The part staged last is always of
+  the running statement.
+- **Undo a statement when its commit fails.** ClickHouse has by then activated the first parts of an
+  ATTACH, or the destination of a MOVE, or added a block to its deduplication log. So a sealed
+  change always rolls forward.
+- **Take a skipped block number as proof of REPLACE PARTITION.** Up to its last rename it makes the
+  calls of `ATTACH PARTITION FROM`, which is acknowledged next. A deduplicated insert skips a number
+  too, and a wrong guess would drop rows. So the mount reads the thread's statement from
+  `system.processes`, and drops the old parts itself. Without a URL, a skipped number only hides the
+  new parts from followers.
+- **Keep the ref of a removed covering part until the covered parts are gone.** Dropping their refs
+  with the covering commit needs no hold.
+- **Commit every insert's rename**, to keep ReplacingMergeTree's order. That serializes a table's inserts.
+  Instead the early commit stores its time, recovery sorts by it, and the replies leave in that order.
+- **Commit every link of FREEZE.** One commit per file. A copy is complete when it has as many entries as
+  its source.
+
+## Figures
+
+Embedded ClickHouse 26.7.2, the `s3` latency profile, 32 cores with a load of 40 to 90.
+
+| | 0.2.0 | This design |
+|---|---|---|
+| Unapplied of 480 `ALTER DELETE`, eight at once | 3 | 0 |
+| Mutation of 200 parts of one row, s | 23.7, 23.6, 25.1 | 1.5, 6.3, 1.9 |
+| Inserts/s of 16 clients into one table | 67, 62, 52 | 64, 59, 39 |
+
+`strace` killed ClickHouse at each `mkdir` and `rename` of ATTACH, DETACH, MOVE and REPLACE PARTITION, with
+two parts. 32 of 33 kills left all or none of the rows. The other was the `mkdir` of REPLACE's covering
+part, without a URL.
+
+## Wrong guesses
+
+- **A stall reproduces the skipped mutations.** With staggered clients and a 1 s stall, 0.2.0 lost none of
+  480. Simultaneous clients did. ClickHouse's own race remains possible if a thread is not scheduled for
+  20 ms and one commit.
+- **Any name with five fields is a part with a mutation.** In the deprecated syntax each part then covers its
+  predecessors, and would have dropped their refs.
+- **A table's calls all reach the mount.** With a second disk, the covering part of a DETACH, or a higher block
+  number, can be there. Such tables get no early commit of inserts, and no hold for a covering part.
+- **A dead process makes no change.** A rename that waited for the store took effect after the next
+  ClickHouse had started. The simulator found it.
