@@ -111,12 +111,12 @@ Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> ta
   co_return get_status();
 }
 
+// The file may still be empty, so only sync_node() can ask for the commit trigger.
 std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
   const NodePointer file = tree_.find_node(inode).value_or(nullptr);
   const Policy* policy = file && file->is_linked() ? state_.policies.find_policy(*file) : nullptr;
   if (policy == nullptr || file->name != policy->get_traits().last_file_name ||
-      file->parent->is_committed_early ||
-      policy->get_commit_trigger(*file->parent) != CommitTrigger::sync) {
+      file->parent->is_committed_early || file->parent->role != DirectoryRole::staging) {
     return std::nullopt;
   }
   return file->parent->inode;
