@@ -35,6 +35,7 @@ STORAGES = {
     "encrypted": (LOCAL_DATABASE, ", disk = 'encrypted'"),
 }
 ID_QUERY = "SELECT id FROM d.t ORDER BY id"
+REPLACE_STATEMENT = "ALTER TABLE d.t REPLACE PARTITION 1 FROM d.source"
 DURABILITY_SCRIPTS = {
     "partitions": [
         "ALTER TABLE d.t ATTACH PARTITION 1 FROM d.source",
@@ -105,7 +106,7 @@ def start_reader(fleet):
     return reader
 
 
-def interrupt_replace(fleet, writer, executor, signal_number):
+def interrupt_statement(fleet, writer, executor, signal_number, statement=REPLACE_STATEMENT):
     """Signals ClickHouse while it waits for the commit of the new parts, and returns a future."""
     emulator = fleet.cluster.emulator
     node_count = get_metric(writer.member, "mount_nodes")
@@ -118,7 +119,6 @@ def interrupt_replace(fleet, writer, executor, signal_number):
         )
 
     with emulator.inject_fault("stall", operations=["conditional_put"], delay_seconds=0.5):
-        statement = "ALTER TABLE d.t REPLACE PARTITION 1 FROM d.source"
         result = executor.submit(writer.run_query, statement, timeout=30)
         wait_until(is_commit_stalled, "the commit is stalled", interval=0.01)
         writer.send_signal(signal_number)
@@ -163,7 +163,7 @@ def test_interrupted_replace_never_shows_old_and_new_rows(fleet, signal_number):
     writer = start_writer(fleet)
     reader = start_reader(fleet)
     with ThreadPoolExecutor() as executor:
-        result = interrupt_replace(fleet, writer, executor, signal_number)
+        result = interrupt_statement(fleet, writer, executor, signal_number)
         end_time = time.monotonic() + 4
         while time.monotonic() < end_time:
             assert reader.run_query(ID_QUERY) == [[1], [2]]
@@ -184,7 +184,7 @@ def test_replace_is_one_transaction_if_the_member_can_ask_clickhouse(fleet):
     reader = start_reader(fleet)
     expected = [[2], [10], [11]]
     with ThreadPoolExecutor() as executor:
-        interrupt_replace(fleet, writer, executor, signal.SIGSTOP)
+        interrupt_statement(fleet, writer, executor, signal.SIGSTOP)
         wait_for_rows(reader, ID_QUERY, expected)
         writer.restart_with_member()
     assert writer.run_query(ID_QUERY) == expected
@@ -222,6 +222,23 @@ def test_concurrent_mutations_are_all_applied(start_fleet):
         writer.run_query("INSERT INTO d.t SELECT 1, number, 0 FROM numbers(16)")
         map_in_parallel(writer.run_query, statements)
         assert writer.run_query(ID_QUERY) == []
+
+
+def test_insert_is_committed_before_its_rename_also_after_a_restart(fleet):
+    writer = start_writer(fleet)
+    writer.restart_with_member()
+    with ThreadPoolExecutor() as executor:
+        statement = "INSERT INTO d.t VALUES (1, 3, 3)"
+        interrupt_statement(fleet, writer, executor, signal.SIGSTOP, statement)
+        wait_until(
+            lambda: any(
+                part.name.startswith("tmp_insert_")
+                for part in writer.member.client.list_parts("d.t")
+            ),
+            "the pool has the staging directory",
+        )
+        writer.restart_with_member()
+    assert writer.run_query(ID_QUERY) == [[1], [2], [3]]
 
 
 def test_last_of_concurrent_inserts_of_one_key_is_the_same_after_a_kill(start_fleet):
