@@ -40,6 +40,9 @@ A mutation costs one reload, for its entry, and then refreshes: two loads of eac
 transactions used to reload the table. `DROP PARTITION` and `ALTER` still reload. A refresh could apply the first as one
 empty part that covers the partition. ClickHouse refuses the second on a read-only disk.
 
+A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
+1,000 covered parts, or twice its active parts if that is more.
+
 ## Wrong guesses
 
 - **A transaction's parts can be loaded in block order.** DROP PARTITION commits the deferred rename of

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <ranges>
+#include <set>
 #include <tuple>
 
 #include "base/errors.h"
@@ -17,7 +18,11 @@ namespace {
 constexpr std::size_t kMaxStepCount = 16;
 constexpr std::size_t kMaxPartsPerStep = 64;
 
-constexpr std::string_view kInsertPrefix = "tmp_insert_";
+// ClickHouse keeps each part that a refresh has covered in memory, until the table is dropped.
+constexpr std::size_t kMaxCoveredPartCount = 1000;
+
+/// In the order in which the parts of one transaction are loaded.
+enum class Origin : std::uint8_t { insert, merge, mutation, other };
 
 bool is_data_file_name(std::string_view name) {
   return !name.contains('/') &&
@@ -47,11 +52,14 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   std::vector<PartName> added_parts;
   std::vector<PartName> dropped_parts;
   std::vector<Hash> renamed_inserts;
+  std::set<std::string> renamed_merges;
   bool has_new_files = false;
   for (const RefChange& change : changes) {
     const PartInfo& info = change.ref.handle->get_info();
-    if (info.name.starts_with(kInsertPrefix)) {
+    if (info.name.starts_with("tmp_insert_")) {
       if (change.is_dropped) renamed_inserts.push_back(info.content_hash);
+    } else if (info.name.starts_with("tmp_merge_")) {
+      if (change.is_dropped) renamed_merges.insert(info.name);
     } else if (info.name.starts_with(kDefinitionRef)) {
       if (update_ref(metadata_files_, info.name, change)) require_reload();
     } else if (const auto number = parse_mutation_number(info.name)) {
@@ -69,14 +77,16 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   }
   if (has_new_files) publish_data_files();
 
-  // Inserts and mutated parts are independent of each other. Other parts of one transaction may be
-  // of one statement. Such a part either was the last, because its statement waited for this
-  // commit, or is the result of a merge, which is concurrent with the others.
-  enum class Origin : std::uint8_t { insert, mutation, other };
+  // Inserted, merged and mutated parts are independent of each other. Other parts of one
+  // transaction may be of one statement. Such a part was the last, because its statement waited for
+  // this commit.
   std::vector<std::tuple<Origin, std::uint64_t, PartName>> ordered_parts;
   std::size_t other_part_count = 0;
   for (const PartName& part : added_parts) {
-    if (std::ranges::contains(renamed_inserts, parts_.at(part).handle->get_info().content_hash)) {
+    const PartInfo& info = parts_.at(part).handle->get_info();
+    if (renamed_merges.contains("tmp_merge_" + info.name)) {
+      ordered_parts.emplace_back(Origin::merge, part.level, part);
+    } else if (std::ranges::contains(renamed_inserts, info.content_hash)) {
       ordered_parts.emplace_back(Origin::insert, part.max_block, part);
     } else if (is_mutation_result(part)) {
       ordered_parts.emplace_back(Origin::mutation, part.mutation, part);
@@ -113,6 +123,7 @@ void FollowedTable::require_reload() {
   needs_reload_ = true;
   active_parts_.clear();
   steps_.clear();
+  covered_part_count_ = 0;
 }
 
 std::optional<std::vector<std::shared_ptr<PartHandle>>> FollowedTable::activate_part(
@@ -137,7 +148,8 @@ bool FollowedTable::is_mutation_result(const PartName& part) const {
 
 void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
   if (active_parts_.contains(part) || part.get_data_version() < omitted_mutation_ ||
-      steps_.size() == kMaxStepCount) {
+      steps_.size() == kMaxStepCount ||
+      covered_part_count_ > std::max(kMaxCoveredPartCount, 2 * active_parts_.size())) {
     require_reload();
   }
   if (needs_reload_) return;
@@ -156,6 +168,7 @@ void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
   pending.mutation = mutation;
   pending.last_part = part;
   pending.step.added_parts.push_back(parts_.at(part).handle);
+  covered_part_count_ += covered_parts->size();
   pending.step.covered_parts.append_range(*covered_parts);
 }
 

@@ -102,6 +102,8 @@ class FollowedTable {
   /// ClickHouse's parts after the last step.
   std::map<PartName, std::shared_ptr<PartHandle>> active_parts_;
   std::deque<PendingStep> steps_;
+  /// Since the last snapshot.
+  std::size_t covered_part_count_ = 0;
   /// The highest mutation that the last snapshot has left out.
   std::uint64_t omitted_mutation_ = 0;
 };

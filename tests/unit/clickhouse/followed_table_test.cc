@@ -93,6 +93,20 @@ TEST_F(FollowedTableTest, MergeFollowsThePartsThatItCovers) {
   EXPECT_EQ(take_update(), "[a_3_3_0 / ][a_1_3_1 / a_1_1_0 a_3_3_0]");
 }
 
+TEST_F(FollowedTableTest, MergesOfOneTransactionNeedNoReload) {
+  apply_changes("+a_1_1_1 +b_2_2_1 -tmp_merge_a_1_1_1 -tmp_merge_b_2_2_1 -a_1_1_0 -b_2_2_0");
+  EXPECT_EQ(take_update(), "[a_1_1_1 / a_1_1_0][b_2_2_1 / b_2_2_0]");
+}
+
+TEST_F(FollowedTableTest, ReloadBoundsTheCoveredPartsInClickHouse) {
+  int reload_count = 0;
+  for (int level = 1; level <= 2500; ++level) {
+    apply_changes(fmt::format("+a_1_1_{} -a_1_1_{}", level, level - 1));
+    reload_count += take_update().starts_with("reload") ? 1 : 0;
+  }
+  EXPECT_EQ(reload_count, 2);
+}
+
 TEST_F(FollowedTableTest, EachPartOfABacklogIsReportedOnceForPrefetching) {
   for (const char* changes : {"+a_3_3_0", "+a_1_3_1", "+b_4_4_0"}) apply_changes(changes);
   EXPECT_EQ(join_names(table_.take_step().later_parts), "a_1_3_1 b_4_4_0");
