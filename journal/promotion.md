@@ -78,3 +78,48 @@ A retry at the new writer inserted a part again that the old writer had committe
 
 A key does not name its table, and clients may use one key on two members. So an inherited key counts only
 for a request with the same operations, and never for a snapshot, which a promotion does not move.
+
+## Tables that move together
+
+`promote --table 'shop.ord*'` moved a table without its materialized view, which then never ran, and `promote` moved
+the definitions of tables whose rows were on the old writer's disk. The new writer now reads the old writer's definitions
+from the bucket, since it need not follow it, and passes included and excluded tables.
+
+| Option | Result |
+|---|---|
+| A list of tables in the handover | A new format version: an older member would keep writing those tables. |
+| A wider pattern with exclusions | Takes every future name from the old writer. |
+| One more handover per included table, in the same transaction, accepted together (chosen) | No format change. Lookups are linear in the handovers, so it suits tens of included tables. |
+
+A rename out of the pattern takes the new name with one such handover. Refusing the rename would have broken
+`RENAME a TO a_old, a_new TO a`.
+
+## Failback
+
+A handover of `*` back to the first writer left the survivor unable to create tables. One handover per table would
+add 1,000 records. Instead the failback reuses the original patterns, excludes the survivor's tables, and appends a
+handover from an unused member name, which gives the survivor the right to new names again. That record ends a run of
+round trips, so failbacks are not pruned.
+
+## Under a running ClickHouse
+
+A restart of ClickHouse was the only way to load promoted tables, and the demotion's `DETACH` and `ATTACH` made a `Merge` table
+return 0 of 400 rows. Both now load the other table under a swap name, and exchange. The mount acknowledges that rename without
+moving the pool's definition, so a crash at any step needs no recovery.
+
+Exchanging targets, then views, then sources is not enough. `InterpreterRenameQuery` removes a table's view dependencies
+before the rename, and adds them again after it has released the database, so a waiting `INSERT` can find none.
+
+| Option | Result |
+|---|---|
+| The mount refuses writes until the exchange has returned | An `INSERT` that planned in the gap writes later. |
+| Also wait for every earlier `INSERT` | An unrelated long one delays the promotion. |
+| Load the source with `CHECK 0`, and drop that after the views are attached (chosen) | An `INSERT` reads the constraints before the views. The `ALTER` rewrites an identical definition, which the mount does not commit. |
+
+A `Null` table cannot drop a constraint, so it is attached after its views, and detached before them.
+
+## A fenced writer's pending changes
+
+The mount's log stopped at the first refused commit, and so took down the tables that the member still wrote. It now rejects
+the pending updates of the lost tables, fails the calls that wait for them, and reloads those names from the feed. A table
+that shares a pending rename with a lost one is rejected too, because half of a rename loses the part.

@@ -96,21 +96,6 @@ struct FollowListDocument {
 };
 BOOST_DESCRIBE_STRUCT(FollowListDocument, (), (follows))
 
-struct PromotionRequestDocument {
-  std::string from;
-  /// A shell glob. Absent for all tables.
-  std::optional<std::string> table;
-};
-BOOST_DESCRIBE_STRUCT(PromotionRequestDocument, (), (from, table))
-
-struct PromotionDocument {
-  std::string from;
-  std::string to;
-  std::uint64_t term = 0;
-  std::vector<std::string> tables;
-};
-BOOST_DESCRIBE_STRUCT(PromotionDocument, (), (from, to, term, tables))
-
 /// Fails with `invalid_argument` if `text` is not JSON of the type's shape.
 template <typename Document>
 Result<Document> parse_document(std::string_view text) {

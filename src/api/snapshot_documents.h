@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "api/documents.h"
 #include "blobpool/snapshot.h"
 
@@ -26,6 +28,14 @@ struct SnapshotListDocument {
 };
 BOOST_DESCRIBE_STRUCT(SnapshotListDocument, (), (snapshots))
 
+struct SnapshotCreationDocument {
+  std::string name;
+  std::string position;
+  /// The ClickHouse tables whose rows the snapshot lacks, each with the reason.
+  std::map<std::string, std::string> local_tables;
+};
+BOOST_DESCRIBE_STRUCT(SnapshotCreationDocument, (), (name, position, local_tables))
+
 struct RestoreDocument {
   std::string name;
   bool is_dry_run = false;
@@ -33,10 +43,12 @@ struct RestoreDocument {
   std::string position;
   std::vector<RestoredTable> tables;
   std::vector<std::string> skipped_tables;
+  std::map<std::string, std::string> local_tables;
   /// ClickHouse loads the restored tables only at its next start.
   bool needs_clickhouse_start = false;
 };
 BOOST_DESCRIBE_STRUCT(RestoreDocument, (),
-                      (name, is_dry_run, position, tables, skipped_tables, needs_clickhouse_start))
+                      (name, is_dry_run, position, tables, skipped_tables, local_tables,
+                       needs_clickhouse_start))
 
 }  // namespace blobpool::api

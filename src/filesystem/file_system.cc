@@ -122,6 +122,12 @@ std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
   return file->parent->inode;
 }
 
+Task<Status> FileSystem::call_policy(std::string root_name, std::function<void(Policy&)> function) {
+  CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
+  function(editor_.get_policy(*tree_.get_root().find_child(root_name)));
+  co_return Status();
+}
+
 Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
   Node& views = *tree_.get_root().find_child(kViewDirectory);
   for (const ViewEntry& entry : entries) {

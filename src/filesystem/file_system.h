@@ -79,6 +79,7 @@ class FileSystem {
   std::optional<Inode> find_completed_directory(Inode inode);
 
   Status set_view_entries(const std::vector<ViewEntry>& entries);
+  Task<Status> call_policy(std::string root_name, std::function<void(Policy&)> function);
   RenameGate& get_rename_gate() { return state_.rename_gate; }
   /// Commits all that can be committed of `tables`, or of every table if that is nullopt. The
   /// caller has made them read-only, or has stopped making calls.

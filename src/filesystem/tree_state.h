@@ -18,7 +18,7 @@ struct TreeState {
         access(context.runtime, context.member),
         rename_gate(context.runtime),
         policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,
-                  find_process},
+                  find_process, context.member},
                  registrations) {}
 
   std::string private_table;

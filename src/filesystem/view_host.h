@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -7,6 +8,8 @@
 #include "blobpool/part_feed.h"
 
 namespace blobpool::filesystem {
+
+class Policy;
 
 /// A read-only directory in the mount's root, which exists only in memory.
 inline constexpr std::string_view kViewDirectory = ".views";
@@ -40,6 +43,11 @@ class ViewHost {
   virtual Task<Result<bool>> hold_rename() = 0;
   /// Lets that rename proceed, or fails it. Returns true if a rename proceeds.
   virtual Task<Result<bool>> finish_rename(bool is_allowed) = 0;
+
+  /// Calls `function` with the policy of the directory `root_name`, on the mount's thread, once the
+  /// mount shows what the member does.
+  virtual Task<Status> call_policy(std::string root_name,
+                                   std::function<void(Policy&)> function) = 0;
 };
 
 /// Returns the content of a ref that is a single file. It needs no request if the ref carries it.

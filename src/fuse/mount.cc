@@ -92,6 +92,12 @@ class ThreadedMount final : public Mount, public HandoverListener {
     });
   }
 
+  Task<Status> call_policy(std::string root_name,
+                           std::function<void(filesystem::Policy&)> function) override {
+    co_return co_await call_when_mounted(
+        [&] { return file_system_->call_policy(root_name, function); });
+  }
+
   Task<Result<bool>> finish_rename(bool is_allowed) override {
     co_return co_await call_when_mounted([&]() -> Task<Result<bool>> {
       co_return file_system_->get_rename_gate().finish_rename(is_allowed);

@@ -78,6 +78,13 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     offer_succession(runtime, channel, own_namespace, options.advertised_url,
                      *options.takeover_timeout);
   }
+  member_client->serve_method<proto::EmptyRequest>(
+      PeerMethod::list_held_tables, [this](auto) -> Task<Result<proto::HeldTablesReply>> {
+        proto::HeldTablesReply reply;
+        if (!part_tracker) co_return reply;
+        for (const std::string& table : part_tracker->list_held_tables()) reply.add_tables(table);
+        co_return reply;
+      });
   const auto evict_consumer_caches = [this]() -> Task<Status> {
     if (!part_tracker) co_return Status();
     co_return co_await part_tracker->evict_consumer_caches();

@@ -159,6 +159,7 @@ Status Daemon::start_services() {
   }
   RETURN_IF_ERROR(start_member());
   service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy);
+  add_promotion_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_snapshot_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_clickhouse_routes(service_->get_router(), options_.mount_directory, schema_agent_.get());
   return options_.gateway_listen_address.empty() ? Status() : start_gateway();

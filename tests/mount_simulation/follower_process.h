@@ -36,6 +36,10 @@ class FollowerProcess final : private clickhouse::Connection, private filesystem
   Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
     co_return mount_.file_system->set_view_entries(entries);
   }
+  Task<Status> call_policy(std::string root_name,
+                           std::function<void(filesystem::Policy&)> function) override {
+    return mount_.file_system->call_policy(std::move(root_name), std::move(function));
+  }
   Task<Result<bool>> hold_rename() override {
     co_return co_await mount_.file_system->get_rename_gate().hold_rename();
   }

@@ -5,6 +5,8 @@ import json
 import pytest
 
 from blobpool import ConflictError
+from clickhouse_checks import wait_for_rows
+from clickhouse_tables import create_tables
 from harness import make_part_files, map_in_parallel, wait_until
 from pool_checks import assert_members_hold, get_blob_bytes, wait_for_parts
 from pool_objects import read_object
@@ -149,3 +151,15 @@ def test_grace_window_changes_for_every_member(cluster, member):
     member.client.set_grace_window(120)
     assert "2m" in cluster.run_cli("gc", "status", *cluster.pool_arguments).stdout
     assert cluster.run_cli("gc", "grace", "0s", "--server", member.url, check=False).returncode != 0
+
+
+def test_erasure_names_a_follower_whose_clickhouse_is_down(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    create_tables(writer, "t")
+    writer.run_query("INSERT INTO d.t SELECT rand64() FROM numbers(100000)")
+    wait_for_rows(reader, "SELECT count() FROM d.t", [[100000]])
+    reader.kill()
+    writer.run_query("DROP TABLE d.t SYNC")
+    result = fleet.cluster.run_cli("gc", "--erase", "--server", writer.member.url, check=False)
+    assert "ClickHouse of member=reader still holds dropped parts" in result.stderr
+    assert "member=writer" not in result.stderr

@@ -71,6 +71,7 @@ def test_dead_writer_returns_and_members_restart_with_their_old_flags(cluster):
     result = cluster.run_cli("promote", "--from", "writer", "--server", replica.url, "--json")
 
     expected_reply = {"from": "writer", "to": "replica", "term": 1, "tables": ["events"]}
+    expected_reply |= {"is_dry_run": False, "local_tables": {}, "needs_clickhouse_start": False}
     assert json.loads(result.stdout) == expected_reply
     assert (
         replica.client.request_json("POST", "/v1/promotions", {"from": "writer"}) == expected_reply

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "api/promotion_documents.h"
 #include "cli/commands/commands.h"
 #include "cli/options.h"
 #include "cli/output/output.h"
@@ -24,6 +25,23 @@ Task<CommandStatus> send_follow_request(const CommandContext& context, const api
   co_return Status();
 }
 
+std::string format_promotion(const api::PromotionDocument& promotion) {
+  const std::string old_writer = escape_name(promotion.from);
+  std::string text = fmt::format("{} {} {} in place of {}\n", escape_name(promotion.to),
+                                 promotion.is_dry_run ? "would write" : "now writes",
+                                 format_count(promotion.tables.size(), "table"), old_writer);
+  if (promotion.is_dry_run) {
+    for (const std::string& table : promotion.tables)
+      text += fmt::format("  {}\n", escape_name(table));
+  }
+  for (const auto& [table, reason] : promotion.local_tables) {
+    text +=
+        fmt::format("{} stays with {}: {}\n", escape_name(table), old_writer, escape_name(reason));
+  }
+  if (promotion.needs_clickhouse_start) text += "start or restart ClickHouse to write the tables\n";
+  return text;
+}
+
 Task<CommandStatus> promote_member(const CommandContext& context, const api::Client& client,
                                    api::PromotionRequestDocument arguments) {
   const api::Request request{.method = "POST",
@@ -31,10 +49,7 @@ Task<CommandStatus> promote_member(const CommandContext& context, const api::Cli
                              .make_body = api::make_json_body(json::value_from(arguments))};
   CO_ASSIGN_OR_RETURN(const auto promotion,
                       co_await client.fetch_document<api::PromotionDocument>(request));
-  context.print_result(
-      json::value_from(promotion),
-      fmt::format("{} now writes {} in place of {}\n", escape_name(promotion.to),
-                  format_count(promotion.tables.size(), "table"), escape_name(promotion.from)));
+  context.print_result(json::value_from(promotion), format_promotion(promotion));
   co_return Status();
 }
 
@@ -51,6 +66,9 @@ void add_promote_command(CommandLine& command_line) {
       ->type_name("MEMBER")
       ->required();
   command.add_option("--table", arguments->table, "Only the matching tables")->type_name("GLOB");
+  command.add_flag("--failback", arguments->failback,
+                   "Only the tables that the old writer has taken over from this member");
+  command.add_flag("--dry-run", arguments->dry_run, "List what would move, or what prevents it");
 }
 
 }  // namespace

@@ -23,6 +23,15 @@ struct SnapshotArguments {
 
 using Rows = std::vector<std::vector<std::string>>;
 
+std::string format_local_tables(const std::map<std::string, std::string>& reasons_by_table) {
+  std::string text;
+  for (const auto& [table, reason] : reasons_by_table) {
+    text += fmt::format("skipped {}, which is not in the pool: {}\n", escape_name(table),
+                        escape_name(reason));
+  }
+  return text;
+}
+
 Task<Result<api::SnapshotListDocument>> fetch_snapshots(const api::Client& client) {
   return client.fetch_document<api::SnapshotListDocument>({.segments = {"v1", "snapshots"}});
 }
@@ -40,12 +49,16 @@ Task<CommandStatus> list_snapshots(const CommandContext& context, const api::Cli
 
 Task<CommandStatus> create_snapshot(const CommandContext& context, const api::Client& client,
                                     SnapshotArguments arguments) {
-  CO_ASSIGN_OR_RETURN(const api::WriteResult result,
-                      co_await client.send_write({.method = "PUT",
-                                                  .segments = {"v1", "snapshots", arguments.name},
-                                                  .query = {{"table", arguments.table}}}));
-  context.print_result({{"name", arguments.name}, {"position", result.position}},
-                       fmt::format("created snapshot {}\n", escape_name(arguments.name)));
+  api::Request request{.method = "PUT",
+                       .segments = {"v1", "snapshots", arguments.name},
+                       .query = {{"table", arguments.table}}};
+  request.headers.add(api::kIdempotencyKeyHeader, api::make_idempotency_key());
+  CO_ASSIGN_OR_RETURN(
+      const auto snapshot,
+      co_await client.fetch_document<api::SnapshotCreationDocument>(std::move(request)));
+  context.print_result(json::value_from(snapshot),
+                       fmt::format("created snapshot {}\n{}", escape_name(arguments.name),
+                                   format_local_tables(snapshot.local_tables)));
   co_return Status();
 }
 
@@ -65,6 +78,7 @@ std::string format_restore(const api::RestoreDocument& restore) {
   for (const std::string& table : restore.skipped_tables) {
     text += fmt::format("skipped {}, which another member writes\n", escape_name(table));
   }
+  text += format_local_tables(restore.local_tables);
   if (restore.needs_clickhouse_start) text += "start or restart ClickHouse to load the tables\n";
   return text;
 }

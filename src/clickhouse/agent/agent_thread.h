@@ -34,6 +34,13 @@ class AgentThread {
   Task<Result<api::ClickHouseStatusDocument>> get_status();
   Task<Result<std::vector<HealthProblem>>> list_problems(
       std::vector<filesystem::UnloadedTable> unloaded_tables);
+  /// Both are thread-safe. See TableHandovers.
+  Task<Status> wait_for_demotions() {
+    return runtime_.call(agent_->get_handovers().wait_for_demotions());
+  }
+  Task<Result<bool>> wait_for_promoted_tables(std::vector<std::string> pool_tables) {
+    return runtime_.call(agent_->get_handovers().wait_for_promoted_tables(std::move(pool_tables)));
+  }
   TableRestorer& get_restorer() { return *restorer_; }
 
  private:

@@ -62,6 +62,8 @@ Task<> Replica::run_update() {
 }
 
 Task<Status> Replica::reload_table() {
+  // ClickHouse has the table, so no view needs to wait for it.
+  if (context_.handovers.is_demoted(name_)) end_first_attempt();
   if (renamed_view_name_) CO_RETURN_IF_ERROR(co_await hide_view(*renamed_view_name_));
   renamed_view_name_.reset();
   if (is_incomplete_) CO_RETURN_IF_ERROR(co_await remove_table());
@@ -104,6 +106,13 @@ Task<Status> Replica::reload_table() {
 Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   Catalog& catalog = context_.catalog;
   const std::size_t shard = context_.views.get_shard(uuid);
+  CO_ASSIGN_OR_RETURN(
+      const bool is_installed,
+      co_await context_.handovers.replace_writable_table(name_, [&](TableName swap_name) {
+        is_name_unused_ = false;
+        return catalog.attach_table(definition, std::move(swap_name), uuid, shard);
+      }));
+  if (is_installed) co_return Status();
   if (std::exchange(is_name_unused_, false) &&
       co_await catalog.attach_table(definition, name_, uuid, shard)) {
     co_return Status();
@@ -131,6 +140,7 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
 Task<Status> Replica::remove_table() {
   context_.views.retire_view(std::exchange(view_uuid_, ""));
   error_.reset();
+  CO_RETURN_IF_ERROR(co_await context_.handovers.replace_writable_table(name_, nullptr));
   if (is_promoted_ || is_name_unused_) co_return Status();
   co_return co_await hide_view(name_);
 }

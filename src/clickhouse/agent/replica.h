@@ -4,6 +4,7 @@
 #include <string>
 
 #include "clickhouse/agent/views.h"
+#include "clickhouse/promotion/table_handovers.h"
 
 namespace blobpool::clickhouse {
 
@@ -15,21 +16,23 @@ class Replica {
     Runtime& runtime;
     Catalog& catalog;
     Views& views;
+    TableHandovers& handovers;
     /// The replicas whose first attempt has not ended. A view or a Merge table waits for them,
     /// because it would fail, or lack rows, without its tables.
     std::size_t new_replica_count = 0;
     Condition new_replicas_attached{runtime};
   };
 
-  /// `source_uuid` is that of the table's first ref. If this member has handed the table over, its
-  /// ClickHouse still has the writable table with that UUID, which the replica replaces.
+  /// `source_uuid` is that of the table's first ref. A ClickHouse that has outlived its
+  /// member's process can still have a writable table with that UUID, which the replica replaces.
   Replica(Context& context, TableName name, std::string source_uuid);
 
   FollowedTable& get_source() { return source_; }
   /// Why the table is absent or stale.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
 
-  /// This member now writes the table. The view stays as it is, until ClickHouse restarts.
+  /// This member now writes the table. The view stays as it is, until the TablePromoter replaces
+  /// it.
   void set_promoted(bool is_promoted) { is_promoted_ = is_promoted; }
 
   /// Has ClickHouse load the source's changes, in the background. Retries until that succeeds.

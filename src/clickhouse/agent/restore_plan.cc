@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "clickhouse/agent/catalog.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/sql/view_links.h"
 #include "format/private_table.h"
 
 namespace blobpool::clickhouse {
@@ -15,18 +16,16 @@ struct TargetTable {
   bool exists = false;
 };
 
+Task<Result<std::optional<ViewLinks>>> read_view_links(Member& member, std::string snapshot,
+                                                       std::string table) {
+  CO_ASSIGN_OR_RETURN(auto definitions, co_await read_definitions(member, table, snapshot));
+  co_return parse_view_links(definitions[table], "");
+}
+
 /// The copy of a materialized view would write to the original's target table.
 Task<Status> check_copy(Member& member, std::string snapshot, std::string table) {
-  constexpr std::string_view kViewKeywords = "ATTACH MATERIALIZED VIEW";
-  CO_ASSIGN_OR_RETURN(
-      const auto reader,
-      co_await member.open_part(table, std::string(kDefinitionRef), {.snapshot = snapshot}));
-  for (const FileInfo& file : reader->list_files()) {
-    CO_ASSIGN_OR_RETURN(
-        const auto stream,
-        reader->read_file(file.path, {0, std::min(file.size, kViewKeywords.size())}));
-    CO_ASSIGN_OR_RETURN(const ByteChain keywords, co_await read_all(*stream, kViewKeywords.size()));
-    if (keywords.flatten().get_view() != kViewKeywords) continue;
+  CO_ASSIGN_OR_RETURN(const auto links, co_await read_view_links(member, snapshot, table));
+  if (links) {
     co_return make_error(ErrorCode::invalid_argument,
                          "table={} is a materialized view, whose copy would duplicate its inserts; "
                          "restore its target table under another name instead",
@@ -116,23 +115,27 @@ Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
 
 }  // namespace
 
-// A listing, unlike a read, also succeeds for a conflicted ref.
-Task<Result<std::optional<PartInfo>>> find_definition(Member& member, std::string table,
-                                                      std::string snapshot) {
-  const ListOptions options{
-      .prefix = std::string(kDefinitionRef), .limit = 1, .snapshot = snapshot};
-  CO_ASSIGN_OR_RETURN(const std::vector<PartInfo> parts,
-                      co_await member.list_parts(table, options));
-  if (parts.empty() || !parse_clickhouse_ref(table, parts.front())) co_return std::nullopt;
-  co_return parts.front();
+Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& request) {
+  RestoreOptions& options = request.options;
+  CO_ASSIGN_OR_RETURN(const auto saved,
+                      co_await read_definitions(member, options.table, request.snapshot));
+  LocalTables local_tables = select_local_tables(saved);
+  for (const std::string& table : saved | std::views::keys) {
+    if (!options.to_table.empty()) break;
+    CO_ASSIGN_OR_RETURN(const auto current, co_await read_definitions(member, table, ""));
+    local_tables.merge(select_local_tables(current));
+  }
+  if (!local_tables.empty() && !(options.table.empty() && options.to_table.empty())) {
+    const auto& [table, reason] = *local_tables.begin();
+    co_return make_error(ErrorCode::conflict,
+                         "table={} belongs to one server, so no snapshot has all its rows: {}",
+                         table, reason);
+  }
+  options.excluded_tables.insert_range(local_tables | std::views::keys);
+  co_return local_tables;
 }
 
 Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
-  if (!request.options.is_dry_run) {
-    const Result<CommitResult> first_commit = co_await member.find_commit(request.idempotency_key);
-    if (first_commit) co_return RestorePlan{std::move(request)};
-    if (!has_error(first_commit, ErrorCode::not_found)) CO_RETURN_IF_ERROR(first_commit);
-  }
   CO_ASSIGN_OR_RETURN(auto targets, co_await select_targets(member, request));
   RestorePlan plan{request};
   if (targets.empty()) co_return plan;
@@ -144,6 +147,11 @@ Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
     if (!target) continue;
     plan.tables.emplace(table.name, target.mapped().name);
     if (target.mapped().exists) plan.existing_tables.push_back(table.name);
+    for (const std::string& snapshot : {request.snapshot, std::string()}) {
+      CO_ASSIGN_OR_RETURN(const auto links,
+                          co_await read_view_links(member, snapshot, table.source));
+      if (links && links->source) plan.views.insert(table.name);
+    }
   }
   plan.request.options.excluded_tables.insert_range(targets | std::views::keys);
   co_return plan;

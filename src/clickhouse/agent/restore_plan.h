@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "blobpool/member.h"
+#include "clickhouse/promotion/stored_definitions.h"
 #include "clickhouse/sql/sql.h"
 
 namespace blobpool::clickhouse {
@@ -11,6 +11,8 @@ struct RestoreRequest {
   std::string snapshot;
   std::string idempotency_key;
   RestoreOptions options;
+  /// The user states that the ClickHouse on the mount is not running.
+  bool is_clickhouse_stopped = false;
 };
 
 /// The ClickHouse tables that a restore changes.
@@ -21,12 +23,13 @@ struct RestorePlan {
   std::map<std::string, TableName> tables;
   /// Those of `tables` that exist. ClickHouse must not use them during the restore.
   std::vector<std::string> existing_tables;
+  /// Those of `tables` that are materialized views with a source, now or in the snapshot.
+  std::set<std::string> views;
 };
 
-/// Returns the definition of a pool table, in `snapshot` unless that is empty, or nullopt unless
-/// ClickHouse has written the table.
-Task<Result<std::optional<PartInfo>>> find_definition(Member& member, std::string table,
-                                                      std::string snapshot);
+/// Excludes the tables that are not wholly in the pool, now or in the snapshot, and returns them.
+/// Fails with `conflict` if `request` names one.
+Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& request);
 
 /// Fails as the restore would.
 Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request);

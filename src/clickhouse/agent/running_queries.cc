@@ -12,14 +12,16 @@ namespace blobpool::clickhouse {
 namespace {
 
 // Only a query's outermost SELECT counts QueryPipelineBuildMicroseconds, at the end of the
-// planning; but so does a nested statement, such as the load of a dictionary.
+// planning; but so does a nested statement, such as the load of a dictionary. A plain INSERT that
+// has not locked its table has not resolved any view.
 constexpr std::string_view kQueryListing = R"(SELECT hex(query_id), toUInt64(elapsed * 1000),
 multiIf(query_id = queryID(), 'listing',
   ProfileEvents['QueryPipelineBuildMicroseconds'] > 0 AND ProfileEvents['Query'] <= 1, 'executing',
-  is_insert AND positionCaseInsensitive(query, 'select') = 0 AND
-    ProfileEvents['ScalarSubqueriesCacheMiss'] = 0, 'executing',
-  ProfileEvents['RWLockAcquiredReadLocks'] = 0, 'resolving', 'planning'),
-query_kind IN ('Insert', 'AsyncInsertFlush') AS is_insert, hex(concat(query, toString(Settings)))
+  ((query_kind IN ('Insert', 'AsyncInsertFlush') AS is_insert) AND
+    positionCaseInsensitive(query, 'select') = 0 AND
+    ProfileEvents['ScalarSubqueriesCacheMiss'] = 0 AS is_plain_insert), 'executing',
+  ProfileEvents['RWLockAcquiredReadLocks'] = 0 AS has_no_table, 'resolving', 'planning'),
+is_insert AND NOT (is_plain_insert AND has_no_table), hex(concat(query, toString(Settings)))
 FROM system.processes
 WHERE query_id = queryID() OR NOT ({} OR query_kind IN ('Alter', 'Backup', 'Check', 'Delete',
   'Drop', 'Exists', 'KillQuery', 'Optimize', 'Rename', 'Restore', 'Show', 'System'))

@@ -25,15 +25,22 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
     : runtime_(runtime),
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
-      views_(runtime, view_host, catalog_) {}
+      views_(runtime, view_host, catalog_),
+      handovers_({runtime, catalog_, views_, view_host, {runtime, connection}},
+                 [this](const TableName& name) {
+                   const auto replica = replicas_.find(name);
+                   return replica != replicas_.end() && replica->second.is_updating();
+                 }) {}
 
 void SchemaAgent::start(Member& member) {
+  handovers_.start(member);
   runtime_.spawn(follow_feed(member));
   runtime_.spawn(maintain_server());
 }
 
 api::ClickHouseStatusDocument SchemaAgent::get_status() const {
   api::ClickHouseStatusDocument status{.is_connected = catalog_.is_connected()};
+  status.pending_table_count = handovers_.get_promoter().get_pending_count();
   if (error_) status.error = format_as(*error_);
   for (const auto& [name, replica] : replicas_) {
     ++status.table_count;
@@ -65,6 +72,7 @@ Task<> SchemaAgent::follow_feed(Member& member) {
 }
 
 void SchemaAgent::apply_transaction(const VisibleTransaction& transaction) {
+  handovers_.apply_transaction(transaction);
   std::map<TableName, std::vector<RefChange>> changes_by_table;
   for (const VisibleChange& change : transaction) {
     const PartInfo& info = change.part->get_info();
@@ -114,6 +122,8 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
   if (std::optional<HealthProblem> problem = find_table_problem())
     problems.push_back(*std::move(problem));
   if (retention_problem_) problems.push_back(*retention_problem_);
+  if (auto problem = handovers_.get_promoter().find_problem(kMaxHealthyLag))
+    problems.push_back(*std::move(problem));
   return problems;
 }
 

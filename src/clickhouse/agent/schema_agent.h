@@ -26,6 +26,7 @@ class SchemaAgent {
   [[nodiscard]] api::ClickHouseStatusDocument get_status() const;
   /// Sends no statement, so it also works while ClickHouse does not answer.
   [[nodiscard]] std::vector<HealthProblem> list_problems() const;
+  TableHandovers& get_handovers() { return handovers_; }
 
  private:
   struct Database {
@@ -52,7 +53,8 @@ class SchemaAgent {
   std::string view_directory_;
   Catalog catalog_;
   Views views_;
-  Replica::Context replica_context_{runtime_, catalog_, views_};
+  TableHandovers handovers_;
+  Replica::Context replica_context_{runtime_, catalog_, views_, handovers_};
   std::map<TableName, Replica> replicas_;
   std::map<std::string, Database> databases_;
   TimePoint last_audit_time_ = TimePoint::min();

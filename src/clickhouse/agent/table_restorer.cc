@@ -1,27 +1,39 @@
 #include "clickhouse/agent/table_restorer.h"
 
-#include <array>
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "base/log.h"
 #include "clickhouse/agent/catalog.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
 constexpr Duration kLockTimeout = 10s;
 constexpr Duration kRecoveryInterval = 250ms;
-constexpr std::string_view kInnerTablePrefix = ".inner_id.";
 
-// Their keys hold a table's UUID and a part's name, which new parts reuse after a restore.
-constexpr auto kPartCaches = std::to_array<std::string_view>(
-    {"MARK CACHE", "INDEX MARK CACHE", "PRIMARY INDEX CACHE", "UNCOMPRESSED CACHE",
-     "INDEX UNCOMPRESSED CACHE", "QUERY CONDITION CACHE", "VECTOR SIMILARITY INDEX CACHE",
-     "TEXT INDEX CACHES", "MMAP CACHE", "PAGE CACHE"});
+Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& request) {
+  if (request.options.is_dry_run) co_return false;
+  const Result<CommitResult> commit = co_await member.find_commit(request.idempotency_key);
+  if (!has_error(commit, ErrorCode::not_found)) CO_RETURN_IF_ERROR(commit);
+  co_return commit.has_value();
+}
 
-}  // namespace
+/// Returns the views first, because an INSERT would skip a view that is not attached.
+std::vector<TableName> list_in_attach_order(const RestorePlan& plan) {
+  std::vector<TableName> tables;
+  for (const bool is_view : {true, false}) {
+    for (const auto& [pool_table, table] : plan.tables) {
+      if (plan.views.contains(pool_table) == is_view) tables.push_back(table);
+    }
+  }
+  return tables;
+}
 
+/// Restores tables that ClickHouse does not use, and returns once the mount shows them.
 Task<Result<RestoreResult>> restore_detached_tables(Member& member,
                                                     MountSynchronizer synchronize_mount,
                                                     RestoreRequest request) {
@@ -35,6 +47,44 @@ Task<Result<RestoreResult>> restore_detached_tables(Member& member,
   co_return make_error(ErrorCode::outcome_unknown,
                        "snapshot={} is restored, but not yet in the mount: {}", request.snapshot,
                        synchronized.error().message);
+}
+
+}  // namespace
+
+Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer synchronize_mount,
+                                             TableRestorer* restorer, RestoreRequest request) {
+  RestoreReport report;
+  CO_ASSIGN_OR_RETURN(const bool is_repeated, co_await is_request_committed(member, request));
+  if (!is_repeated) {
+    CO_ASSIGN_OR_RETURN(report.local_tables, co_await exclude_local_tables(member, request));
+  }
+  RestorePlan plan{request};
+  if (synchronize_mount && !is_repeated) {
+    CO_ASSIGN_OR_RETURN(plan, co_await plan_restore(member, request));
+  }
+  bool is_connected = false;
+  if (!plan.tables.empty() && restorer != nullptr && !request.is_clickhouse_stopped) {
+    CO_ASSIGN_OR_RETURN(is_connected, co_await restorer->probe_server());
+  }
+  if (!plan.existing_tables.empty() && !is_connected && !request.is_clickhouse_stopped) {
+    co_return make_error(
+        ErrorCode::conflict,
+        "ClickHouse may be using tables={}, and the member does not reach it by "
+        "--clickhouse-url; stop ClickHouse, and repeat the restore with --clickhouse-stopped",
+        plan.existing_tables);
+  }
+  if (plan.tables.empty() || request.options.is_dry_run) {
+    CO_ASSIGN_OR_RETURN(report.result,
+                        co_await member.restore_snapshot(request.snapshot, request.idempotency_key,
+                                                         plan.request.options));
+  } else if (is_connected) {
+    CO_ASSIGN_OR_RETURN(report.result, co_await restorer->restore_tables(plan, synchronize_mount));
+  } else {
+    CO_ASSIGN_OR_RETURN(report.result,
+                        co_await restore_detached_tables(member, synchronize_mount, plan.request));
+    report.needs_clickhouse_start = true;
+  }
+  co_return report;
 }
 
 Task<Result<bool>> TableRestorer::send_probe() {
@@ -65,21 +115,6 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
                        plan.request.snapshot, attached.error().message);
 }
 
-Task<Status> TableRestorer::run_command(std::string statement) {
-  const Result<std::string> output = co_await connection_.run_statement(statement);
-  if (output) co_return Status();
-  co_return make_error(output.error().code, "statement={:?} failed: {}", statement,
-                       output.error().message);
-}
-
-Task<Status> TableRestorer::run_table_command(std::string_view verb, std::string clauses) {
-  const Status status = co_await run_command(fmt::format("{} TABLE {}", verb, clauses));
-  if (!has_error(status, ErrorCode::internal)) co_return status;
-  const Status dictionary_status =
-      co_await run_command(fmt::format("{} DICTIONARY {}", verb, clauses));
-  co_return dictionary_status ? dictionary_status : status;
-}
-
 // A materialized view and its inner table name each other by UUID, so neither can get a new one
 // while a pending drop occupies the original.
 Task<Status> TableRestorer::check_dropped_views(const RestorePlan& plan) {
@@ -102,35 +137,22 @@ Task<Status> TableRestorer::check_dropped_views(const RestorePlan& plan) {
 }
 
 Task<Status> TableRestorer::detach_tables(const RestorePlan& plan) {
-  CO_RETURN_IF_ERROR(
-      co_await run_command(fmt::format("CREATE DATABASE IF NOT EXISTS {} UUID '{}' ENGINE = Atomic",
-                                       quote_identifier(kScratchDatabase), kScratchDatabaseUuid)));
-  for (const TableName& table : plan.tables | std::views::values) {
-    CO_RETURN_IF_ERROR(
-        co_await run_command("CREATE DATABASE IF NOT EXISTS " + quote_identifier(table.database)));
-    CO_RETURN_IF_ERROR(co_await run_table_command(
-        "DETACH", fmt::format("IF EXISTS {} SYNC SETTINGS check_table_dependencies = 0, "
-                              "check_referential_table_dependencies = 0",
-                              table)));
+  CO_RETURN_IF_ERROR(co_await statements_.run_command(
+      fmt::format("CREATE DATABASE IF NOT EXISTS {} UUID '{}' ENGINE = Atomic",
+                  quote_identifier(kScratchDatabase), kScratchDatabaseUuid)));
+  for (const TableName& table : list_in_attach_order(plan) | std::views::reverse) {
+    CO_RETURN_IF_ERROR(co_await statements_.run_command("CREATE DATABASE IF NOT EXISTS " +
+                                                        quote_identifier(table.database)));
+    CO_RETURN_IF_ERROR(co_await statements_.detach_table(table));
   }
   co_return Status();
 }
 
-// ATTACH without a definition accepts only a UUID that ClickHouse knows, as it does a detached
-// table's.
 Task<Status> TableRestorer::reserve_uuid(std::string pool_table) {
   CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member_, pool_table, ""));
   const auto ref = parse_clickhouse_ref(pool_table, definition.value_or(PartInfo()));
   if (!ref) co_return Status();
-  const TableName name{
-      std::string(kScratchDatabase),
-      fmt::format("{}{}", kUuidReservationPrefix, runtime_.get_random().generate_bits())};
-  // This fails if ClickHouse knows the UUID. After any other error, so does the table's ATTACH.
-  if (!co_await run_command(fmt::format("ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null",
-                                        name, quote_string(ref->uuid)))) {
-    co_return Status();
-  }
-  co_return co_await run_command(fmt::format("DETACH TABLE {} SYNC", name));
+  co_return co_await statements_.reserve_uuid(ref->uuid);
 }
 
 Task<Status> TableRestorer::attach_tables(const RestorePlan& plan) {
@@ -138,19 +160,17 @@ Task<Status> TableRestorer::attach_tables(const RestorePlan& plan) {
   const auto record_status = [&](Status status) {
     if (first_error) first_error = std::move(status);
   };
-  for (const std::string_view cache : kPartCaches) {
-    record_status(co_await run_command(fmt::format("SYSTEM DROP {}", cache)));
-  }
+  record_status(co_await statements_.drop_part_caches());
   for (const std::string& table : plan.tables | std::views::keys)
     record_status(co_await reserve_uuid(table));
   // A table can depend on a later one, so each pass repeats the failures of the previous pass.
-  auto pending_tables = plan.tables;
+  std::vector<TableName> pending_tables = list_in_attach_order(plan);
   Status status;
   for (std::size_t count = 0;
        std::exchange(count, pending_tables.size()) != pending_tables.size();) {
-    for (const auto& [pool_table, table] : std::map(pending_tables)) {
-      status = co_await run_table_command("ATTACH", fmt::format("IF NOT EXISTS {}", table));
-      if (status) pending_tables.erase(pool_table);
+    for (const TableName& table : std::exchange(pending_tables, {})) {
+      status = co_await statements_.attach_table(table);
+      if (!status) pending_tables.push_back(table);
     }
   }
   record_status(std::move(status));

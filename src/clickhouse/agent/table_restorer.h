@@ -3,18 +3,13 @@
 #include <functional>
 
 #include "base/concurrency.h"
-#include "clickhouse/agent/connection.h"
 #include "clickhouse/agent/restore_plan.h"
+#include "clickhouse/agent/table_statements.h"
 
 namespace blobpool::clickhouse {
 
 /// Commits the mount's changes, and makes it show the member's transactions.
 using MountSynchronizer = std::function<Task<Status>()>;
-
-/// Restores tables that ClickHouse does not use, and returns once the mount shows them.
-Task<Result<RestoreResult>> restore_detached_tables(Member& member,
-                                                    MountSynchronizer synchronize_mount,
-                                                    RestoreRequest request);
 
 /// Restores the tables of a running ClickHouse, which must not have one attached while its files
 /// change. Both methods are thread-safe.
@@ -37,9 +32,6 @@ class TableRestorer {
  private:
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
-  Task<Status> run_command(std::string statement);
-  /// Runs "VERB TABLE CLAUSES", and after a refusal the same for a dictionary.
-  Task<Status> run_table_command(std::string_view verb, std::string clauses);
   Task<Status> check_dropped_views(const RestorePlan& plan);
   Task<Status> detach_tables(const RestorePlan& plan);
   Task<Status> reserve_uuid(std::string pool_table);
@@ -51,8 +43,22 @@ class TableRestorer {
   Runtime& runtime_;
   Connection& connection_;
   Member& member_;
+  TableStatements statements_{runtime_, connection_};
   /// Held while any table is detached.
   Semaphore mutex_{runtime_, 1};
 };
+
+struct RestoreReport {
+  RestoreResult result;
+  /// These are not restored.
+  LocalTables local_tables;
+  /// ClickHouse loads the restored tables only at its next start.
+  bool needs_clickhouse_start = false;
+};
+
+/// Member::restore_snapshot(), for a pool that may have ClickHouse's tables. `synchronize_mount` is
+/// empty if the member has no mount, and `restorer` is null if it has no agent.
+Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer synchronize_mount,
+                                             TableRestorer* restorer, RestoreRequest request);
 
 }  // namespace blobpool::clickhouse

@@ -14,8 +14,12 @@
 namespace blobpool::clickhouse {
 namespace {
 
+// A materialized view reads the inserted block, and not its source table.
 constexpr std::string_view kViewListing =
-    R"(SELECT hex(name), hex(as_select), engine = 'MaterializedView' FROM system.tables
+    R"(SELECT hex(name), hex(if(engine = 'MaterializedView' AND
+  countSubstrings(as_select, 'SELECT') = 1,
+  replaceRegexpOne(as_select, ' FROM [[:word:]]+[.][[:word:]]+', ''), as_select)),
+engine = 'MaterializedView' FROM system.tables
 WHERE database IN (SELECT name FROM system.databases
   WHERE engine IN ('Atomic', 'Memory', 'Ordinary', 'Replicated')
   AND lower(name) NOT IN ('system', 'information_schema'))

@@ -32,6 +32,10 @@ std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,
 }
 
 Task<> ClickHousePolicy::recover_ref_roots(std::vector<NodePointer> ref_roots) {
+  for (const NodePointer& ref_root : ref_roots) {
+    if (ref_root->ref->get_part_name() == kDefinitionRef)
+      swaps_.remove_uncommitted_entries(*ref_root);
+  }
   publish_committed_parts(runtime_, tree_, ref_roots);
   for (const NodePointer& ref_root : ref_roots) {
     if (!ref_root->is_linked() || !ref_root->ref) continue;
@@ -151,11 +155,15 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   }
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
+  CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get()) {
     CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
   }
-  if (is_definition) co_return co_await definitions_.admit_definition(node, new_parent, new_name);
+  if (is_definition) {
+    CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name));
+    co_return co_await writer_checks_.admit_definition(node, new_parent, new_name);
+  }
   if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));

@@ -3,6 +3,8 @@
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/disk_layout.h"
 #include "clickhouse/disk/statements/statement_model.h"
+#include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/disk/writer_checks.h"
 
 namespace blobpool::clickhouse {
 
@@ -17,7 +19,11 @@ class ClickHousePolicy final : public filesystem::Policy {
         rename_gate_(context.rename_gate),
         loads_(context.find_process),
         layout_(runtime_, tree_, context.refs, loads_, context.private_table),
-        statements_(context, layout_, std::move(run_query)) {}
+        statements_(context, layout_, std::move(run_query)),
+        swaps_(context, layout_),
+        writer_checks_(context, layout_) {}
+
+  TableSwaps& get_table_swaps() { return swaps_; }
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
     return layout_.locate_ref(ref_root);
@@ -35,6 +41,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool is_implied_directory(const Node& directory) const override {
     return layout_.is_in_table_directory(directory);
+  }
+  [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
+    return ref_root.is_directory() && swaps_.is_retention_enabled();
   }
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
@@ -76,6 +85,8 @@ class ClickHousePolicy final : public filesystem::Policy {
   DiskLayout layout_;
   DefinitionChecker definitions_{layout_, contents_};
   StatementModel statements_;
+  TableSwaps swaps_;
+  WriterChecks writer_checks_;
 };
 
 }  // namespace blobpool::clickhouse

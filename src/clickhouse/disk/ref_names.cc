@@ -53,6 +53,10 @@ std::string make_pool_table_name(std::string_view database_file, std::string_vie
       unescape_file_name(table_file));
 }
 
+std::string make_pool_table_name(const TableName& name) {
+  return make_pool_table_name(escape_file_name(name.database), escape_file_name(name.table));
+}
+
 std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid,
                                 bool is_replacement) {
   return fmt::format("{} {} {}{}", kTagPrefix, uuid, format_table_checksum(pool_table),

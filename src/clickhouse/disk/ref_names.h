@@ -6,6 +6,7 @@
 
 #include "blobpool/options.h"
 #include "blobpool/part_feed.h"
+#include "clickhouse/sql/sql.h"
 
 // ClickHouse's table `t` in database `d` is the pool table `d.t`. Its refs are kDefinitionRef, and
 // the entries of the table's directory under their own names.
@@ -47,6 +48,7 @@ TableIdentity parse_table_id(std::string_view pool_table, const PartInfo& part);
 
 /// The inverses of parse_clickhouse_ref(). Both names are escaped as in ClickHouse's file names.
 std::string make_pool_table_name(std::string_view database_file, std::string_view table_file);
+std::string make_pool_table_name(const TableName& name);
 std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uuid,
                                 bool is_replacement);
 

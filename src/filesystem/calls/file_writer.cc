@@ -144,8 +144,8 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   if (node->is_new && co_await editor_.check_node_writable(node)) editor_.convert_to_part(*node);
   Policy* policy = state_.policies.find_policy(*node);
   Node& ref_root = node->get_ref_root();
-  if (policy == nullptr || !node->is_linked()) co_return FileStatus();
   if (ref_root.write_error != 0) co_return make_errno(ref_root.write_error);
+  if (policy == nullptr || !node->is_linked()) co_return FileStatus();
   // Its directory was dropped from the pool, so the file cannot become durable.
   if (ref_root.role == DirectoryRole::discarded && !node->is_directory())
     co_return make_errno(ESTALE);

@@ -66,7 +66,10 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   if (mode == RenameMode::exchange) moves.emplace_back(old_parent, source.name, replaced);
   std::vector<ChangedEntry> entries;
   if (replaced) entries.emplace_back(new_parent, target.name, replaced);
-  for (const ChangedEntry& move : moves) CO_RETURN_IF_ERROR(co_await prepare_move(move, entries));
+  for (const ChangedEntry& move : moves) {
+    const FileStatus status = co_await prepare_move(move, entries);
+    if (!status) co_return status.error() == kRenameIsComplete ? FileStatus() : status;
+  }
   for (const ChangedEntry& move : moves)
     CO_RETURN_IF_ERROR(co_await editor_.check_store(move, thread_));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable(std::move(entries)));

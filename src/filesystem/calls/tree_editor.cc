@@ -199,7 +199,17 @@ void TreeEditor::convert_to_part(Node& directory) {
 Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread,
                                          StallKind engine_kind) {
   if (durability == Durability::deferred) co_return FileStatus();
-  co_return co_await gate_.commit_changes(make_caller(std::move(node), engine_kind, thread));
+  std::optional<std::string> table;
+  if (node->is_linked()) {
+    // Any name stands for the entries of a directory.
+    table = node->is_directory()
+                ? get_policy(*node).find_table(*node, "entry", nullptr)
+                : get_policy(*node).find_table(*node->parent, node->name, node.get());
+  }
+  const std::size_t rejection_count = log_.get_rejection_count(table);
+  CO_RETURN_IF_ERROR(
+      co_await gate_.commit_changes(make_caller(std::move(node), engine_kind, thread)));
+  co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
 }
 
 }  // namespace blobpool::filesystem

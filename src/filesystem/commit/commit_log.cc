@@ -1,5 +1,7 @@
 #include "filesystem/commit/commit_log.h"
 
+#include <fmt/ranges.h>
+
 #include <ranges>
 
 #include "base/retry.h"
@@ -108,13 +110,6 @@ Task<> CommitLog::run_commits() {
 
 Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count) {
   Commit commit;
-  RefUpdates updates;
-  for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
-    for (const auto& [name, value] : transaction.updates) {
-      commit.names.push_back(name);
-      updates[name] = value;
-    }
-  }
   const std::string key = fmt::format("{}-{}", key_prefix_, committed_count_);
   bool needs_restaging = false;
   CO_RETURN_IF_ERROR(
@@ -123,18 +118,30 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();
         }
-        const Status status = co_await try_commit(updates, key, commit);
-        needs_restaging = has_error(status, ErrorCode::not_mounted);
-        co_return status;
+        while (true) {
+          const Status status = co_await try_commit(count, key, commit);
+          needs_restaging = has_error(status, ErrorCode::not_mounted);
+          if (status || status.error().is_transient() || !status_) co_return status;
+          CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
+          if (is_committed) co_return Status();
+          CO_ASSIGN_OR_RETURN(const bool has_rejected, co_await reject_lost_tables());
+          if (!has_rejected) co_return status;
+        }
       }));
   for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
     for (PartVersion* version : get_versions(transaction.updates)) version->discard_staging();
+    commit.names.append_range(transaction.updates | std::views::keys);
   }
   co_return commit;
 }
 
-Task<Status> CommitLog::try_commit(const RefUpdates& updates, std::string idempotency_key,
-                                   Commit& commit) {
+Task<Status> CommitLog::try_commit(std::size_t count, std::string idempotency_key, Commit& commit) {
+  RefUpdates updates;
+  for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
+    for (const auto& [name, value] : transaction.updates) updates[name] = value;
+  }
+  std::erase_if(commit.parts, [&](const auto& entry) { return !updates.contains(entry.first); });
+  if (updates.empty()) co_return Status();
   for (PartVersion* version : get_versions(updates)) version->start_staging();
   CommitRequest request{.idempotency_key = std::move(idempotency_key)};
   for (const auto& [name, value] : updates) {
@@ -168,6 +175,47 @@ Task<Result<bool>> CommitLog::resolve_lapse(std::string idempotency_key) {
     }
   }
   co_return false;
+}
+
+Task<Result<std::set<std::string>>> CommitLog::list_lost_tables() {
+  std::set<std::string> tables;
+  for (const PendingTransaction& transaction : transactions_) {
+    tables.insert_range(transaction.updates | std::views::keys | std::views::keys);
+  }
+  for (const std::string& table : std::exchange(tables, {})) {
+    CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
+    if (!access.is_writable) tables.insert(table);
+  }
+  // Half of a rename would lose or duplicate the part.
+  for (std::size_t count = 0; std::exchange(count, tables.size()) != tables.size();) {
+    for (const auto& [name, value] :
+         transactions_ | std::views::transform(&PendingTransaction::updates) | std::views::join) {
+      if (value && !value->previous_table.empty() &&
+          (tables.contains(name.first) || tables.contains(value->previous_table))) {
+        tables.insert({name.first, value->previous_table});
+      }
+    }
+  }
+  co_return tables;
+}
+
+Task<Result<bool>> CommitLog::reject_lost_tables() {
+  CO_ASSIGN_OR_RETURN(const std::set<std::string> tables, co_await list_lost_tables());
+  if (tables.empty()) co_return false;
+  log_event(LogLevel::warning, "mount_changes_rejected", "another member has taken over tables={}",
+            tables);
+  rejected_tables_.insert_range(tables);
+  Commit rejection{.is_rejected = true};
+  for (PendingTransaction& transaction : transactions_) {
+    std::erase_if(transaction.updates, [&](const auto& update) {
+      const bool is_lost = tables.contains(update.first.first);
+      if (is_lost) rejection.names.push_back(update.first);
+      return is_lost;
+    });
+  }
+  if (const Status status = co_await observer_(std::move(rejection)); !status)
+    set_failure(status.error());
+  co_return status_.has_value();
 }
 
 }  // namespace blobpool::filesystem

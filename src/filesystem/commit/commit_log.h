@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "filesystem/commit/commit_window.h"
 #include "filesystem/commit/part_version.h"
@@ -16,13 +17,16 @@ namespace blobpool::filesystem {
 struct RefValue {
   RefAttributes attributes;
   std::shared_ptr<PartVersion> version;
+  /// Set if a rename has moved the ref here from another table.
+  std::string previous_table;
 };
 
 /// What each name gets. nullopt drops it.
 using RefUpdates = std::map<RefName, std::optional<RefValue>>;
 
 /// Commits transactions in the order in which they were appended, exactly once, through outages and
-/// lapses. So the pool always has a prefix of them.
+/// lapses. So the pool always has a prefix of them. Only the updates of a table that another member
+/// has taken over meanwhile are *rejected*.
 ///
 /// All transactions upload in parallel. One commit is in flight, and the next takes every
 /// transaction whose uploads, and those of its predecessors, have finished meanwhile.
@@ -36,6 +40,8 @@ class CommitLog {
   struct Commit {
     std::vector<RefName> names;
     std::map<RefName, CommittedPart> parts;
+    /// The updates of `names` will never be committed, so the tree must forget them.
+    bool is_rejected = false;
   };
   /// Awaited after each commit, before the next.
   using Observer = std::function<Task<Status>(Commit)>;
@@ -55,6 +61,10 @@ class CommitLog {
 
   [[nodiscard]] std::size_t get_pending_count() const { return transactions_.size(); }
   [[nodiscard]] std::uint64_t get_committed_count() const { return committed_count_; }
+  /// Grows whenever updates of `table` are rejected, or of any table for nullopt.
+  [[nodiscard]] std::size_t get_rejection_count(const std::optional<std::string>& table) const {
+    return table ? rejected_tables_.count(*table) : rejected_tables_.size();
+  }
   /// The age of the oldest transaction that is not durable.
   [[nodiscard]] Duration get_lag() const;
 
@@ -67,9 +77,13 @@ class CommitLog {
 
   Task<> run_commits();
   Task<Result<Commit>> commit_transactions(std::size_t count);
-  Task<Status> try_commit(const RefUpdates& updates, std::string idempotency_key, Commit& commit);
+  Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);
   /// Returns true if the commit took effect before the lapse. Otherwise uploads the parts again.
   Task<Result<bool>> resolve_lapse(std::string idempotency_key);
+  /// Those with pending updates that the member no longer writes, or that share a rename with one.
+  Task<Result<std::set<std::string>>> list_lost_tables();
+  /// Removes their updates from all transactions. Returns false if there are none.
+  Task<Result<bool>> reject_lost_tables();
 
   Runtime& runtime_;
   Member& member_;
@@ -81,6 +95,7 @@ class CommitLog {
   std::uint64_t committed_count_ = 0;
   CommitWindow window_;
   std::string key_prefix_;
+  std::multiset<std::string> rejected_tables_;
   Status status_;
 };
 

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/retry.h"
 #include "filesystem/tree/part_layout.h"
 
 namespace blobpool::filesystem {
@@ -32,7 +33,35 @@ void FeedApplier::expect_updates(const RefUpdates& updates) {
   for (const auto& [name, value] : updates) ++pending_names_[name].update_count;
 }
 
+Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
+  CO_ASSIGN_OR_RETURN(const auto feed, co_await retry_operation(
+                                           context_.runtime, {"mount_waits_for_member"},
+                                           [this] { return context_.member.open_part_feed(); }));
+  CO_ASSIGN_OR_RETURN(const auto transactions, co_await feed->read_transactions(0s));
+  for (const VisibleChange& change : transactions.front()) {
+    if (!names.contains(get_ref_name(change))) continue;
+    std::optional<VisibleChange>& latest_change =
+        pending_names_.at(get_ref_name(change)).latest_change;
+    if (!latest_change) latest_change = change;
+  }
+  state_.access.invalidate_tables();
+  for (const RefName& name : names) {
+    Node* node = state_.refs.find_node(name);
+    if (node == nullptr) continue;
+    node->is_followed = true;
+    node->visit_subtree([](Node& inner) {
+      if (inner.get_ref_root().is_plain_directory()) return false;
+      inner.write_error = EROFS;
+      return true;
+    });
+    remove_node(*node);
+  }
+  co_return Status();
+}
+
 Task<Status> FeedApplier::confirm_commit(CommitLog::Commit commit) {
+  if (commit.is_rejected)
+    CO_RETURN_IF_ERROR(co_await revert_names({std::from_range, commit.names}));
   CO_RETURN_IF_ERROR(co_await apply_transactions(0s));
   for (const auto& [name, part] : commit.parts) {
     const std::optional<VisibleChange>& change = pending_names_.at(name).latest_change;
@@ -107,6 +136,10 @@ void FeedApplier::remove_node(Node& node) {
     node.has_explicit_metadata = node.is_followed = false;
   } else if (node.is_linked()) {
     if (&node.get_ref_root() != &node) return;
+    if (node.is_followed && state_.policies.find_policy(node)->retains_dropped_node(node)) {
+      node.is_listed = false;
+      return;
+    }
     directory = node.parent;
     if (!directory->ref) directory->metadata.modified_at = tree.get_time();
     tree.remove_node(node);
@@ -136,7 +169,8 @@ bool FeedApplier::add_node(const VisibleChange& change) {
     node->version = value.version;
     node->has_explicit_metadata = true;
   } else {
-    if (node != nullptr && !node->children.empty() && !node->has_state<ObsoleteState>()) {
+    if (node != nullptr && !node->is_followed && !node->children.empty() &&
+        !node->has_state<ObsoleteState>()) {
       return false;
     }
     if (node != nullptr) tree.remove_node(*node);

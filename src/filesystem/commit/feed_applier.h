@@ -35,6 +35,8 @@ class FeedApplier {
     std::optional<VisibleChange> latest_change;
   };
 
+  /// Removes the nodes of `names`, and finds what the pool has under those names.
+  Task<Status> revert_names(std::set<RefName> names);
   void apply_changes(VisibleTransaction changes);
   /// Returns true if the node of the ref already shows `change`. Otherwise removes that node.
   bool update_node(const RefName& name, const VisibleChange& change);

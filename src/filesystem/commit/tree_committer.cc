@@ -133,6 +133,8 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
       (node.is_committed_early || node.ref->get_attributes() == value.attributes)) {
     return;
   }
+  if (node.ref && node.ref->get_table() != location->name.first)
+    value.previous_table = node.ref->get_table();
   updates[location->name] = value;
   state_.refs.bind_ref(node, {std::move(location->name), std::move(value)});
 }

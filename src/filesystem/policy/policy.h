@@ -10,7 +10,14 @@
 #include "filesystem/tree/commit_groups.h"
 #include "filesystem/tree/ref_index.h"
 
+namespace blobpool {
+class Member;
+}
+
 namespace blobpool::filesystem {
+
+/// With this error, Policy::prepare_rename() makes the call succeed without a further change.
+inline constexpr int kRenameIsComplete = EALREADY;
 
 /// The ref that a ref root should have.
 struct RefLocation {
@@ -59,6 +66,7 @@ struct PolicyContext {
   RenameGate& rename_gate;
   const std::string& private_table;
   ProcessFinder find_process;
+  Member& member;
 };
 
 struct PolicyTraits {
@@ -107,6 +115,8 @@ class Policy {
   [[nodiscard]] virtual DirectoryRole get_directory_role(const Path& path) const = 0;
   /// Whether a directory without a marker disappears with the last ref under it.
   [[nodiscard]] virtual bool is_implied_directory(const Node& /*directory*/) const { return true; }
+  /// Whether a node stays readable, but unlisted, after another member has dropped its ref.
+  [[nodiscard]] virtual bool retains_dropped_node(const Node& /*ref_root*/) const { return false; }
   /// Whether a new directory becomes a part when it is renamed, synchronized or linked into.
   [[nodiscard]] virtual bool can_become_part(const Node& /*directory*/) const { return false; }
 

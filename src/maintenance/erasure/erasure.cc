@@ -168,11 +168,23 @@ class Erasure {
 
   Task<Result<CollectionResult>> explain_stall(const SparseBlobs& blobs) {
     CO_RETURN_IF_ERROR(check_retainers(co_await find_blob_retainers(job_, blobs)));
+    std::set<std::string> holders;
+    CO_RETURN_IF_ERROR(co_await call_running_members([&](const MemberHead& member) -> Task<Status> {
+      const auto reply = co_await members_.call_member<proto::HeldTablesReply>(
+          member, PeerMethod::list_held_tables, proto::EmptyRequest());
+      if (reply && !reply->tables().empty()) {
+        holders.insert(
+            fmt::format("; an open file or the ClickHouse of member={} still holds dropped parts "
+                        "of table_count={} tables, such as table={}",
+                        member.name, reply->tables_size(), reply->tables(0)));
+      }
+      co_return Status();
+    }));
     co_return make_error(
         ErrorCode::conflict,
         "blob_count={} blobs with dropped bytes, such as key={}, are retained by a "
-        "write in progress, an open file, or a part that cannot be repacked",
-        blobs.keys.size(), make_blob_key(blobs.keys.at(0)));
+        "write in progress, an open file, or a part that cannot be repacked{}",
+        blobs.keys.size(), make_blob_key(blobs.keys.at(0)), fmt::join(holders, ""));
   }
 
   Job& job_;

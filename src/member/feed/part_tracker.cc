@@ -135,6 +135,14 @@ Task<Status> PartTracker::evict_consumer_caches() {
   co_return Status();
 }
 
+std::set<std::string> PartTracker::list_held_tables() const {
+  std::set<std::string> tables;
+  for (const std::weak_ptr<TrackedPart>& weak_part : dropped_parts_) {
+    if (const PartPointer part = weak_part.lock()) tables.insert(part->get_table());
+  }
+  return tables;
+}
+
 void PartTracker::apply_transaction(const Transaction& transaction) {
   ChangedNames changed;
   for (const NamedRef& drop : transaction.drops) {

@@ -18,6 +18,8 @@ class PartTracker {
   Task<Status> reconcile_with_state();
   /// Returns once the feeds' consumers have emptied their caches.
   Task<Status> evict_consumer_caches();
+  /// The tables with a dropped part whose handle is still held.
+  [[nodiscard]] std::set<std::string> list_held_tables() const;
 
  private:
   class Feed;

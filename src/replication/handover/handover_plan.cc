@@ -217,7 +217,8 @@ Result<std::vector<Handover>> plan_patterns(const HandoverRequest& request,
   }
   RETURN_IF_ERROR(status);
   for (const std::string& table : request.options.included_tables) {
-    if (merged.get_handover_set().find_successor(table, request.old_writer) != nullptr) continue;
+    const TableWriters writers(merged, pool_state, request.old_writer);
+    if (!writers.get_writers(table).contains(request.old_writer)) continue;
     ASSIGN_OR_RETURN(const auto handover,
                      plan_pattern(request, escape_pattern(table), merged, pool_state, sequence));
     if (handover) add_handover(*handover);

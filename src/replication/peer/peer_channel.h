@@ -27,6 +27,7 @@ enum class PeerMethod : std::uint8_t {
   rewrite_checkpoint = 36,
   poll_eviction = 37,
   reissue_refs = 38,
+  list_held_tables = 39,
 };
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.

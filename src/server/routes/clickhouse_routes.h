@@ -15,7 +15,8 @@ namespace blobpool::server {
 /// and otherwise must outlive the router's requests.
 void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
                            clickhouse::AgentThread* agent);
-/// A restore involves the ClickHouse on `mount`. Both pointers may be null.
+/// A restore and a promotion involve the ClickHouse on `mount`. Both pointers may be null.
+void add_promotion_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);
 void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);
 
 }  // namespace blobpool::server

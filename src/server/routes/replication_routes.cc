@@ -1,4 +1,4 @@
-// Follow rules, promotions, and the endpoint of the other members.
+// Follow rules, table access, and the endpoint of the other members.
 
 #include <fmt/ranges.h>
 
@@ -50,21 +50,6 @@ Task<ApiResult> change_follow_rules(const ApiRequest& request, std::atomic<bool>
   co_return make_rules_response(rules);
 }
 
-Task<ApiResult> promote_member(const ApiRequest& request) {
-  CO_ASSIGN_OR_RETURN(const auto body, co_await request.read_document<json::object>());
-  const auto document = json::try_value_to<api::PromotionRequestDocument>(json::value(body));
-  // A misspelled "table" must not hand over every table.
-  if (!document || body.size() != 1 + body.count("table")) {
-    co_return make_error(ErrorCode::invalid_argument,
-                         R"(the body needs the string "from", and may have only "table" besides)");
-  }
-  CO_ASSIGN_OR_RETURN(Promotion promotion, co_await request.member.promote(
-                                               document->from, document->table.value_or("*")));
-  const MemberStatus status = co_await request.member.get_status();
-  co_return make_json_response(json::value_from(api::PromotionDocument{
-      document->from, status.name, promotion.term, std::move(promotion.tables)}));
-}
-
 Task<ApiResult> get_table_access(const ApiRequest& request) {
   CO_ASSIGN_OR_RETURN(const TableAccess access,
                       co_await request.member.get_table_access(request.variables.at("table")));
@@ -81,7 +66,6 @@ Task<ApiResult> answer_peer(const ApiRequest& request) {
 
 void add_replication_routes(Router& router) {
   router.add_route({"GET", "/v1/follows", list_follow_rules});
-  router.add_route({"POST", "/v1/promotions", promote_member});
   router.add_route({"GET", "/v1/tables/{table}/access", get_table_access});
   const auto is_changing = std::make_shared<std::atomic<bool>>(false);
   for (const char* method : {"PUT", "POST", "DELETE"}) {

@@ -1,7 +1,5 @@
 // Named snapshots.
 
-#include <fmt/ranges.h>
-
 #include "api/snapshot_documents.h"
 #include "clickhouse/agent/agent_thread.h"
 #include "server/routes/clickhouse_routes.h"
@@ -10,11 +8,6 @@ namespace blobpool::server {
 namespace {
 
 constexpr Duration kMountTimeout = 30s;
-
-Task<ApiResult> reply_after_commit(Task<Result<CommitResult>> task, int status) {
-  CO_ASSIGN_OR_RETURN(const CommitResult commit, co_await std::move(task));
-  co_return make_commit_response(commit, status);
-}
 
 Task<ApiResult> list_snapshots(const ApiRequest& request) {
   CO_ASSIGN_OR_RETURN(const auto snapshots, co_await request.member.list_snapshots());
@@ -27,10 +20,16 @@ Task<ApiResult> list_snapshots(const ApiRequest& request) {
 }
 
 Task<ApiResult> create_snapshot(const ApiRequest& request) {
-  return reply_after_commit(
-      request.member.create_snapshot(request.variables.at("name"), request.get_parameter("table"),
-                                     request.get_header(api::kIdempotencyKeyHeader)),
-      201);
+  const std::string table = request.get_parameter("table");
+  CO_ASSIGN_OR_RETURN(const auto definitions,
+                      co_await clickhouse::read_definitions(request.member, table, ""));
+  CO_ASSIGN_OR_RETURN(
+      const CommitResult commit,
+      co_await request.member.create_snapshot(request.variables.at("name"), table,
+                                              request.get_header(api::kIdempotencyKeyHeader)));
+  const json::value document = json::value_from(api::SnapshotCreationDocument{
+      request.variables.at("name"), commit.position, clickhouse::select_local_tables(definitions)});
+  co_return make_commit_response(commit, 201, document.as_object());
 }
 
 Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& request) {
@@ -39,64 +38,36 @@ Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& reque
                          .origin = request.get_parameter("origin")};
   ASSIGN_OR_RETURN(options.is_dry_run, request.get_flag("dry_run"));
   ASSIGN_OR_RETURN(options.includes_followed_tables, request.get_flag("include_followed"));
+  ASSIGN_OR_RETURN(const bool is_clickhouse_stopped, request.get_flag("clickhouse_stopped"));
   return clickhouse::RestoreRequest{request.variables.at("name"),
                                     request.get_header(api::kIdempotencyKeyHeader),
-                                    std::move(options)};
-}
-
-ApiResult make_restore_response(const clickhouse::RestoreRequest& restore,
-                                const Result<RestoreResult>& result,
-                                bool needs_clickhouse_start = false) {
-  RETURN_IF_ERROR(result);
-  const bool is_dry_run = restore.options.is_dry_run;
-  const json::value document = json::value_from(
-      api::RestoreDocument{restore.snapshot, is_dry_run, result->position, result->tables,
-                           result->skipped_tables, needs_clickhouse_start});
-  return is_dry_run ? make_json_response(document)
-                    : make_commit_response(*result, 200, document.as_object());
+                                    std::move(options), is_clickhouse_stopped};
 }
 
 Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
                                  clickhouse::AgentThread* agent) {
-  Member& member = request.member;
-  CO_ASSIGN_OR_RETURN(const bool is_clickhouse_stopped, request.get_flag("clickhouse_stopped"));
-  clickhouse::RestorePlan plan;
-  const clickhouse::RestoreRequest& restore = plan.request;
-  CO_ASSIGN_OR_RETURN(plan.request, parse_restore_request(request));
-  if (mount != nullptr) {
-    CO_ASSIGN_OR_RETURN(plan, co_await clickhouse::plan_restore(member, restore));
-  }
-  bool is_connected = false;
-  if (!plan.tables.empty() && agent != nullptr && !is_clickhouse_stopped) {
-    CO_ASSIGN_OR_RETURN(is_connected, co_await agent->get_restorer().probe_server());
-  }
-  if (!plan.existing_tables.empty() && !is_connected && !is_clickhouse_stopped) {
-    co_return make_error(ErrorCode::conflict,
-                         "ClickHouse may be using tables={}, and the member does not reach it by "
-                         "--clickhouse-url; stop "
-                         "ClickHouse, and repeat the restore with --clickhouse-stopped",
-                         plan.existing_tables);
-  }
-  if (plan.tables.empty() || restore.options.is_dry_run) {
-    co_return make_restore_response(
-        restore, co_await member.restore_snapshot(restore.snapshot, restore.idempotency_key,
-                                                  restore.options));
-  }
-  const auto synchronize_mount = [mount] { return mount->synchronize(kMountTimeout); };
-  if (is_connected) {
-    co_return make_restore_response(
-        restore, co_await agent->get_restorer().restore_tables(plan, synchronize_mount));
-  }
-  co_return make_restore_response(
-      restore, co_await clickhouse::restore_detached_tables(member, synchronize_mount, restore),
-      /*needs_clickhouse_start=*/true);
+  CO_ASSIGN_OR_RETURN(const auto restore, parse_restore_request(request));
+  clickhouse::MountSynchronizer synchronize_mount;
+  if (mount != nullptr) synchronize_mount = [mount] { return mount->synchronize(kMountTimeout); };
+  CO_ASSIGN_OR_RETURN(const auto report,
+                      co_await clickhouse::restore_snapshot(
+                          request.member, synchronize_mount,
+                          agent == nullptr ? nullptr : &agent->get_restorer(), restore));
+  const RestoreResult& result = report.result;
+  const bool is_dry_run = restore.options.is_dry_run;
+  const json::value document = json::value_from(api::RestoreDocument{
+      restore.snapshot, is_dry_run, result.position, result.tables, result.skipped_tables,
+      report.local_tables, report.needs_clickhouse_start});
+  co_return is_dry_run ? make_json_response(document)
+                       : make_commit_response(result, 200, document.as_object());
 }
 
 Task<ApiResult> delete_snapshot(const ApiRequest& request) {
-  return reply_after_commit(
-      request.member.delete_snapshot(request.variables.at("name"),
-                                     request.get_header(api::kIdempotencyKeyHeader)),
-      204);
+  CO_ASSIGN_OR_RETURN(
+      const CommitResult commit,
+      co_await request.member.delete_snapshot(request.variables.at("name"),
+                                              request.get_header(api::kIdempotencyKeyHeader)));
+  co_return make_commit_response(commit, 204);
 }
 
 }  // namespace

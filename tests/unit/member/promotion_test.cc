@@ -340,5 +340,40 @@ TEST_F(InterruptedPromotionTest, NextWriterCopiesNoExcludedTable) {
   expect_parts({&unrelated}, {"own"});
 }
 
+TEST_F(PromotionTest, MovesTheIncludedTablesAndLeavesTheExcludedOnes) {
+  for (const char* table : {"t2", "*", "other"}) ASSERT_TRUE(insert_part(old_writer, "a", table));
+  PromotionOptions options{.table_pattern = "t*",
+                           .is_dry_run = true,
+                           .included_tables = {"*"},
+                           .excluded_tables = {"t2"}};
+  for (const bool is_dry_run : {true, false, false}) {
+    options.is_dry_run = is_dry_run;
+    EXPECT_THAT(fixture.time.run(new_writer.member->promote("old", options)).value().tables,
+                ElementsAre("*", "t"));
+    EXPECT_EQ(get_access(old_writer).is_writable, is_dry_run);
+  }
+  EXPECT_TRUE(insert_part(new_writer, "b", "*"));
+  for (const char* table : {"t2", "other", "later"})
+    EXPECT_TRUE(insert_part(old_writer, "b", table));
+}
+
+TEST_F(PromotionTest, FailbackLeavesTheSurvivorItsTablesAndNewNames) {
+  for (const std::string round : {"1", "2"}) {
+    ASSERT_TRUE(promote(new_writer, "old"));
+    ASSERT_TRUE(insert_part(new_writer, round));
+    ASSERT_TRUE(insert_part(new_writer, "a", "during" + round));
+    if (round == "2") ASSERT_TRUE(insert_part(new_writer, "b", "on_old1"));
+    ASSERT_TRUE(
+        fixture.time.run(old_writer.member->promote("new", PromotionOptions{.is_failback = true})));
+    expect_refusal(insert_part(new_writer, "late"), "old");
+    EXPECT_TRUE(insert_part(new_writer, "b", "during" + round));
+    EXPECT_TRUE(insert_part(new_writer, "a", "on_new" + round));
+    EXPECT_TRUE(insert_part(old_writer, "a", "on_old" + round));
+  }
+  expect_parts({&old_writer, &new_writer, &reader}, {"1", "2", "a"});
+  EXPECT_TRUE(insert_part(old_writer, "c", "on_old1"));
+  EXPECT_TRUE(insert_part(new_writer, "c", "on_new1"));
+}
+
 }  // namespace
 }  // namespace blobpool

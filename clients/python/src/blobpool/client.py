@@ -119,12 +119,17 @@ class Client(ReadClient):
         response = self._send_write("DELETE", _make_snapshot_path(name), idempotency_key, {})
         return response.headers[_POSITION_HEADER]
 
-    def promote(self, old_writer: str, *, table: str = "*") -> models.Promotion:
+    def promote(
+        self, old_writer: str, *, table: str = "*", failback: bool = False, dry_run: bool = False
+    ) -> models.Promotion:
         """Makes this member the writer of `old_writer`'s tables that match the glob `table`.
 
+        `failback` selects only the tables that `old_writer` has taken over from this member.
+        `dry_run` gives the same result or error, and changes nothing.
         Idempotent. Waits, within `retry_timeout`, for the lease of a dead `old_writer` to end.
         """
-        document = self.request_json("POST", "/v1/promotions", {"from": old_writer, "table": table})
+        body = {"from": old_writer, "table": table, "failback": failback, "dry_run": dry_run}
+        document = self.request_json("POST", "/v1/promotions", body)
         return models.parse_model(models.Promotion, document)
 
     def get_table_access(self, table: str) -> models.TableAccess:

@@ -91,6 +91,8 @@ class RestoreResult:
     """Those that change."""
     skipped_tables: list[str]
     """Those that are not restored because another member writes them."""
+    local_tables: dict[str, str]
+    """The ClickHouse tables that are not restored because they are local, each with the reason."""
     needs_clickhouse_start: bool
     """ClickHouse loads the restored tables only at its next start."""
 
@@ -98,7 +100,12 @@ class RestoreResult:
 @dataclass(frozen=True)
 class Promotion:
     term: int
+    """Zero after a dry run."""
     tables: list[str]
+    local_tables: dict[str, str]
+    """The ClickHouse tables that stay with the old writer, each with the reason."""
+    needs_clickhouse_start: bool
+    """ClickHouse writes the tables only after its next start."""
 
 
 @dataclass(frozen=True)

@@ -33,7 +33,8 @@ def promote_writer(
         elif old_writer_state == "paused":
             old_server.member.pause()
         output = context.run_command(*arguments, "--retry-timeout", "60s")
-        new_server.restart()
+        if "restart ClickHouse" in output:
+            raise ViolationError("promotion_needs_restart", output)
         for group in pooled_groups:
             group.writer, group.is_being_promoted = new_name, False
         context.record_event(f"{new_name} is promoted")

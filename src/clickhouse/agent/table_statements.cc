@@ -1,0 +1,66 @@
+#include "clickhouse/agent/table_statements.h"
+
+#include <array>
+
+#include "base/errors.h"
+#include "clickhouse/agent/catalog.h"
+#include "clickhouse/disk/ref_names.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr auto kPartCaches = std::to_array<std::string_view>(
+    {"MARK CACHE", "INDEX MARK CACHE", "PRIMARY INDEX CACHE", "UNCOMPRESSED CACHE",
+     "INDEX UNCOMPRESSED CACHE", "QUERY CONDITION CACHE", "VECTOR SIMILARITY INDEX CACHE",
+     "TEXT INDEX CACHES", "MMAP CACHE", "PAGE CACHE"});
+
+}  // namespace
+
+Task<Status> TableStatements::run_command(std::string statement) {
+  const Result<std::string> output = co_await connection_.run_statement(statement);
+  if (output) co_return Status();
+  co_return make_error(output.error().code, "statement={:?} failed: {}", statement,
+                       output.error().message);
+}
+
+Task<Status> TableStatements::run_table_command(std::string_view verb, std::string clauses) {
+  const Status status = co_await run_command(fmt::format("{} TABLE {}", verb, clauses));
+  if (!has_error(status, ErrorCode::internal)) co_return status;
+  const Status dictionary_status =
+      co_await run_command(fmt::format("{} DICTIONARY {}", verb, clauses));
+  co_return dictionary_status ? dictionary_status : status;
+}
+
+Task<Status> TableStatements::attach_table(TableName name) {
+  return run_table_command("ATTACH", fmt::format("IF NOT EXISTS {}", name));
+}
+
+Task<Status> TableStatements::detach_table(TableName name) {
+  return run_table_command("DETACH",
+                           fmt::format("IF EXISTS {} SYNC SETTINGS check_table_dependencies = 0, "
+                                       "check_referential_table_dependencies = 0",
+                                       name));
+}
+
+Task<Status> TableStatements::reserve_uuid(std::string uuid) {
+  const TableName name{
+      std::string(kScratchDatabase),
+      fmt::format("{}{}", kUuidReservationPrefix, runtime_.get_random().generate_bits())};
+  // This fails if ClickHouse knows the UUID. After any other error, so does the table's ATTACH.
+  if (!co_await run_command(fmt::format("ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null",
+                                        name, quote_string(uuid)))) {
+    co_return Status();
+  }
+  co_return co_await run_command(fmt::format("DETACH TABLE {} SYNC", name));
+}
+
+Task<Status> TableStatements::drop_part_caches() {
+  Status first_error;
+  for (const std::string_view cache : kPartCaches) {
+    Status status = co_await run_command(fmt::format("SYSTEM DROP {}", cache));
+    if (first_error) first_error = std::move(status);
+  }
+  co_return first_error;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,161 @@
+#include "clickhouse/disk/table_swaps.h"
+
+#include "clickhouse/disk/definition_checker.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+// The UUIDs of the stubs' nodes.
+constexpr std::string_view kWritableStubUuid = "b10b9001-0000-4000-8000-000000000001";
+constexpr std::string_view kFollowerStubUuid = "b10b9001-0000-4000-8000-000000000002";
+static_assert(kWritableStubUuid.starts_with(kLocalUuidPrefix) &&
+              kFollowerStubUuid.starts_with(kLocalUuidPrefix));
+
+std::string make_file_name(std::string_view name) { return escape_file_name(name) + ".sql"; }
+
+/// Returns the files and parts under `directory`, which may be null, that satisfy `predicate`.
+std::vector<Node*> select_ref_roots(Node* directory, const auto& predicate) {
+  std::vector<Node*> nodes;
+  if (directory == nullptr) return nodes;
+  directory->visit_subtree([&](Node& node) {
+    if (!node.is_plain_directory() && predicate(node)) nodes.push_back(&node);
+    return node.is_plain_directory();
+  });
+  return nodes;
+}
+
+}  // namespace
+
+Node* TableSwaps::find_database_directory(std::string_view database) const {
+  const Node* definition =
+      tree_.find_path(Path{kClickHouseDisk, "metadata", make_file_name(database)});
+  return definition == nullptr ? nullptr
+                               : layout_.find_uuid_directory(get_definition_uuid(*definition));
+}
+
+Node* TableSwaps::find_definition(const TableName& name) const {
+  const Node* directory = find_database_directory(name.database);
+  return directory == nullptr ? nullptr : directory->find_child(make_file_name(name.table));
+}
+
+std::string TableSwaps::find_own_uuid(const TableName& name) const {
+  const Node* definition = find_definition(name);
+  return definition != nullptr && definition->ref ? get_definition_uuid(*definition) : "";
+}
+
+std::string TableSwaps::set_definitions_listed(std::string_view database, bool are_listed) {
+  const Node* directory = find_database_directory(database);
+  if (directory == nullptr) return {};
+  for (const auto& [name, definition] : directory->children) {
+    if (definition->ref) definition->is_listed = are_listed;
+  }
+  return directory->name;
+}
+
+Node& TableSwaps::replace_with_stub(Node& directory, const std::string& name,
+                                    std::string_view uuid) {
+  if (Node* replaced = directory.find_child(name)) tree_.remove_node(*replaced);
+  Node& stub = tree_.add_node(directory, name, {.modified_at = tree_.get_time()});
+  stub.policy_state = DefinitionState{std::string(uuid)};
+  stub.is_listed = false;
+  *stub.content =
+      FileContent(fmt::format("ATTACH TABLE _ UUID '{}' (unused UInt8) ENGINE = Null", uuid));
+  return stub;
+}
+
+Status TableSwaps::add_stub(const TableName& name, std::string text) {
+  Node* directory = find_database_directory(name.database);
+  if (directory == nullptr)
+    return make_error(ErrorCode::conflict, "the database of table={} is not in the pool", name);
+  if (!find_own_uuid(name).empty()) return {};
+  Node& stub = replace_with_stub(*directory, make_file_name(name.table), kWritableStubUuid);
+  *stub.content = FileContent(std::move(text));
+  return {};
+}
+
+void TableSwaps::remove_stub(const TableName& name) {
+  Node* stub = find_definition(name);
+  if (stub != nullptr && get_definition_uuid(*stub) == kWritableStubUuid) tree_.remove_node(*stub);
+}
+
+void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
+  constrained_uuids_.erase(uuid);
+  if (is_constrained) constrained_uuids_.insert(uuid);
+}
+
+void TableSwaps::release_table(std::string_view uuid) {
+  Node* directory = layout_.find_uuid_directory(uuid);
+  const bool is_own = !select_ref_roots(directory, [](const Node& node) {
+                         return node.ref && !node.is_followed;
+                       }).empty();
+  for (Node* node : select_ref_roots(
+           directory, [&](const Node& entry) { return entry.is_followed || !is_own; })) {
+    refs_.unbind_ref(*node);
+    tree_.remove_node(*node);
+  }
+}
+
+void TableSwaps::remove_uncommitted_entries(const Node& definition) {
+  const auto is_uncommitted = [](const Node& node) {
+    return !node.ref && !node.is_followed && !node.has_state<ObsoleteState>();
+  };
+  for (Node* node : select_ref_roots(layout_.find_uuid_directory(get_definition_uuid(definition)),
+                                     is_uncommitted)) {
+    tree_.remove_node(*node);
+  }
+}
+
+Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_parent,
+                                            std::string new_name) {
+  Node* entry = new_parent->find_child(new_name);
+  const NodePointer replaced =
+      entry != nullptr && entry->content ? entry->shared_from_this() : nullptr;
+  const std::string& uuid = get_definition_uuid(*file);
+  if (layout_.is_definition(*new_parent, new_name)) {
+    if (uuid.empty()) co_return co_await check_new_definition(file, replaced);
+    if (new_name.starts_with(escape_file_name(kSwapPrefix)))
+      co_return co_await swap_definition(file, new_parent, new_name);
+  }
+  if (uuid == kWritableStubUuid || constrained_uuids_.contains(uuid)) co_return make_errno(EROFS);
+  co_return FileStatus();
+}
+
+Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer directory,
+                                             std::string swap_name) {
+  CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
+  if (!definition->is_linked() || !directory->is_linked()) co_return make_errno(EBUSY);
+  const Node* swap_file = directory->find_child(swap_name);
+  if (swap_file == nullptr || swap_file->ref) co_return make_errno(EBUSY);
+  const std::string swap_uuid = get_definition_uuid(*swap_file);
+  const bool is_promotion = swap_uuid == kWritableStubUuid;
+  if (!definition->ref) {
+    if (is_promotion || get_definition_uuid(*definition) != kWritableStubUuid)
+      co_return make_errno(EBUSY);
+    Node& moved = replace_with_stub(*definition->parent, auto(definition->name), swap_uuid);
+    moved.content = swap_file->content;
+    moved.is_listed = true;
+  }
+  replace_with_stub(*directory, swap_name, is_promotion ? kFollowerStubUuid : kWritableStubUuid);
+  co_return make_errno(filesystem::kRenameIsComplete);
+}
+
+// ClickHouse holds the database's mutex here, so commits would serialize the tables' promotions.
+Task<FileStatus> TableSwaps::check_new_definition(NodePointer file, NodePointer replaced) {
+  const bool replaces_database = replaced && replaced->parent->name == "metadata";
+  if (constrained_uuids_.empty() && !replaces_database) co_return FileStatus();
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await contents_.read_text(*file->content, kMaxStatementSize));
+  // A promotion has added the database, with its tables, while CREATE DATABASE was running.
+  if (replaces_database && get_definition_uuid(*replaced).starts_with(kLocalUuidPrefix) &&
+      classify_definition(text).uuid != get_definition_uuid(*replaced)) {
+    co_return make_errno(EEXIST);
+  }
+  if (text.contains(kPromotionConstraint)) co_return make_errno(EROFS);
+  if (!replaced || constrained_uuids_.erase(get_definition_uuid(*replaced)) == 0)
+    co_return FileStatus();
+  CO_ASSIGN_OR_RETURN(const std::string stored_text,
+                      co_await contents_.read_text(*replaced->content, kMaxStatementSize));
+  co_return text == stored_text ? make_errno(filesystem::kRenameIsComplete) : FileStatus();
+}
+
+}  // namespace blobpool::clickhouse

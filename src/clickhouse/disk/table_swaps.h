@@ -1,0 +1,70 @@
+#pragma once
+
+#include <set>
+
+#include "clickhouse/disk/disk_layout.h"
+
+namespace blobpool::clickhouse {
+
+/// Starts the name of a table that the agent is about to exchange, or has exchanged.
+inline constexpr std::string_view kSwapPrefix = ".swap_";
+/// Refuses inserts into a promoted table until its materialized views are attached.
+inline constexpr std::string_view kPromotionConstraint = "table_is_being_promoted";
+
+/// The disk's side of a promotion or a demotion, in which the agent exchanges a writable table with
+/// a follower's.
+///
+/// ClickHouse needs a `.sql` file under both names. The missing one is a *stub*: a file that is
+/// never committed, and is not listed, so that a ClickHouse that restarts loads each UUID once. A
+/// pool's definition never moves, so a crash at any point loses nothing.
+class TableSwaps {
+ public:
+  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout)
+      : tree_(context.tree),
+        refs_(context.refs),
+        contents_(context.contents),
+        rename_gate_(context.rename_gate),
+        layout_(layout) {}
+
+  /// The UUID under which the disk shows an own table, or an empty string.
+  [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
+  /// Shows or hides the definitions in a database's directory, and returns its UUID.
+  std::string set_definitions_listed(std::string_view database, bool are_listed);
+  /// A table with this stub can only be exchanged or detached. A DROP would remove its parts.
+  /// Does nothing if `name` has a definition in the pool.
+  Status add_stub(const TableName& name, std::string text);
+  /// Does nothing unless `name` has the stub of a writable table.
+  void remove_stub(const TableName& name);
+  /// While it is set, the table's definition accepts only the removal of kPromotionConstraint.
+  void set_constrained(const std::string& uuid, bool is_constrained);
+
+  /// From then on, a demoted table keeps the parts that its new writer drops, for running queries.
+  void enable_retention() { is_retention_enabled_ = true; }
+  [[nodiscard]] bool is_retention_enabled() const { return is_retention_enabled_; }
+  /// Removes the entries of a demoted table that ClickHouse no longer uses.
+  void release_table(std::string_view uuid);
+  /// Removes what an earlier instance of a table has left uncommitted in its directory.
+  void remove_uncommitted_entries(const Node& definition);
+
+  /// As in Policy.
+  Task<FileStatus> prepare_rename(NodePointer file, NodePointer new_parent, std::string new_name);
+
+ private:
+  [[nodiscard]] Node* find_database_directory(std::string_view database) const;
+  [[nodiscard]] Node* find_definition(const TableName& name) const;
+  /// Gives the entry a new inode, so that the kernel finds the one that it has cached stale.
+  Node& replace_with_stub(Node& directory, const std::string& name, std::string_view uuid);
+  Task<FileStatus> swap_definition(NodePointer definition, NodePointer directory,
+                                   std::string swap_name);
+  Task<FileStatus> check_new_definition(NodePointer file, NodePointer replaced);
+
+  Tree& tree_;
+  RefIndex& refs_;
+  ContentStore& contents_;
+  filesystem::RenameGate& rename_gate_;
+  DiskLayout& layout_;
+  std::set<std::string> constrained_uuids_;
+  bool is_retention_enabled_ = false;
+};
+
+}  // namespace blobpool::clickhouse

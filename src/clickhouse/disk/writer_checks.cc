@@ -1,0 +1,75 @@
+#include "clickhouse/disk/writer_checks.h"
+
+#include <absl/strings/strip.h>
+
+#include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/refusal.h"
+#include "clickhouse/sql/view_links.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+/// CREATE OR REPLACE and a view's refresh rename a table only to drop it.
+bool is_temporary_table(std::string_view pool_table) {
+  const std::string_view table = pool_table.substr(pool_table.find('.') + 1);
+  return table.starts_with("_tmp_replace_") || table.starts_with(kRefreshTablePrefix);
+}
+
+bool is_table_definition(const Node& node) {
+  return node.ref && node.ref->get_part_name() == kDefinitionRef;
+}
+
+}  // namespace
+
+Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer directory,
+                                                std::string name) {
+  const std::string uuid = get_definition_uuid(*file);
+  std::map<std::string, std::string> new_names;
+  if (const auto location = layout_.locate_definition(*directory, name, uuid);
+      location && location->name.second == kDefinitionRef) {
+    if (!is_table_definition(*file))
+      co_return co_await check_view_source(file, location->name.first);
+    new_names[file->ref->get_table()] = location->name.first;
+  } else if (const Node* database = layout_.find_uuid_directory(uuid)) {
+    for (const auto& [file_name, child] : database->children) {
+      if (!is_table_definition(*child)) continue;
+      new_names[child->ref->get_table()] = make_pool_table_name(
+          absl::StripSuffix(name, ".sql"), absl::StripSuffix(file_name, ".sql"));
+    }
+  }
+  for (const auto& [table, new_name] : new_names)
+    CO_RETURN_IF_ERROR(co_await claim_name(table, new_name));
+  co_return FileStatus();
+}
+
+Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string table) {
+  CO_ASSIGN_OR_RETURN(const std::string text,
+                      co_await contents_.read_text(*file->content, kMaxStatementSize));
+  const std::optional<ViewLinks> links = parse_view_links(text, "");
+  if (!links || !links->source || is_system_database(links->source->database))
+    co_return FileStatus();
+  const std::string source = make_pool_table_name(*links->source);
+  const Result<TableAccess> access = co_await member_.get_table_access(source);
+  if (!access) co_return make_errno(EAGAIN);
+  if (access->is_writable) co_return FileStatus();
+  co_return refuse_write(EPERM,
+                         "the materialized view={} would never run, because member={} writes its "
+                         "source table={}; create it there",
+                         table, access->writer, source);
+}
+
+Task<FileStatus> WriterChecks::claim_name(std::string table, std::string new_name) {
+  if (table == new_name || is_temporary_table(table) || is_temporary_table(new_name))
+    co_return FileStatus();
+  for (const std::string& name : {table, new_name}) {
+    const Result<TableAccess> access = co_await member_.get_table_access(name);
+    if (access && !access->is_writable) co_return make_errno(EROFS);
+  }
+  const Status status = co_await member_.claim_table_name(table, new_name);
+  if (status) co_return FileStatus();
+  co_return refuse_write(status.error().is_transient() ? EAGAIN : EPERM,
+                         "the followers of the promoted table={} would not follow new_name={}: {}",
+                         table, new_name, status.error());
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "clickhouse/agent/table_statements.h"
+#include "clickhouse/agent/views.h"
+
+namespace blobpool::clickhouse {
+
+class TableSwaps;
+
+/// What the promotion and the demotion of tables share. Use it on the agent's runtime.
+struct HandoverContext {
+  /// Runs `function` on the mount's thread, once the mount shows all that the member does.
+  Task<Status> update_disk(std::function<void(TableSwaps&)> function) const;
+  /// As in TableSwaps.
+  Task<Status> add_stub(TableName name, std::string text) const;
+  Task<Status> remove_stub(TableName name) const;
+  /// Returns an unused name with which ClickHouse can exchange `name`, whose definition is `text`.
+  [[nodiscard]] TableName make_swap_name(const TableName& name, std::string_view text) const;
+
+  Runtime& runtime;
+  Catalog& catalog;
+  Views& views;
+  filesystem::ViewHost& host;
+  TableStatements statements;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,95 @@
+#include "clickhouse/promotion/promotion_plan.h"
+
+#include <ranges>
+
+#include "base/errors.h"
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/promotion/view_graph.h"
+#include "format/handover.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+/// Adds the views whose source or target is local, or is in a database that is not in the pool.
+Task<Status> add_local_views(Member& member, const StoredDefinitions& definitions,
+                             const ViewGraph& graph, LocalTables& local_tables) {
+  for (const auto& [view, links] : graph.get_views()) {
+    for (const std::string& table : {links.source, links.target}) {
+      if (table.empty()) continue;
+      bool is_pooled = !local_tables.contains(table);
+      if (!definitions.contains(table)) {
+        CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member, table, ""));
+        is_pooled = definition.has_value();
+      }
+      if (!is_pooled)
+        local_tables.emplace(
+            view,
+            fmt::format("it is a materialized view that uses table={}, which is not in the pool",
+                        table));
+    }
+  }
+  co_return Status();
+}
+
+/// Sets the included and excluded tables of `options`, and returns the matching local tables.
+Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
+                                         PromotionOptions& options) {
+  CO_ASSIGN_OR_RETURN(const StoredDefinitions definitions,
+                      co_await read_writer_definitions(member, old_writer));
+  ViewGraph graph;
+  for (const auto& [table, text] : definitions) graph.add_definition(table, text);
+  LocalTables local_tables = select_local_tables(definitions);
+  CO_RETURN_IF_ERROR(co_await add_local_views(member, definitions, graph, local_tables));
+  options.excluded_tables.insert_range(local_tables | std::views::keys);
+
+  if (!graph.get_views().empty()) {
+    PromotionOptions dry_run = options;
+    dry_run.is_dry_run = true;
+    const Result<Promotion> result = co_await member.promote(old_writer, dry_run);
+    if (!has_error(result, ErrorCode::not_found)) CO_RETURN_IF_ERROR(result);
+    const Promotion preview = result.value_or(Promotion());
+    const std::set<std::string> tables =
+        graph.list_connected_tables(preview.tables, options.excluded_tables);
+    for (const auto& [view, links] : graph.get_views()) {
+      if (tables.contains(view) && !links.refresh_table.empty())
+        options.included_tables.insert(links.refresh_table);
+      if (!local_tables.contains(view) || !tables.contains(links.source)) continue;
+      co_return make_error(ErrorCode::conflict,
+                           "table={} cannot move without its materialized view={}, which stays "
+                           "with member={} because {}; drop that view first",
+                           links.source, view, old_writer, local_tables.at(view));
+    }
+    for (const std::string& table : tables) {
+      if (definitions.contains(table) && !std::ranges::binary_search(preview.tables, table))
+        options.included_tables.insert(table);
+    }
+  }
+  std::erase_if(local_tables, [&](const auto& entry) {
+    return !matches_table_pattern(options.table_pattern, entry.first) &&
+           !matches_table_pattern(entry.first, options.table_pattern);
+  });
+  co_return local_tables;
+}
+
+}  // namespace
+
+Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
+                                             PromotionOptions options) {
+  PromotionReport report;
+  CO_ASSIGN_OR_RETURN(report.local_tables, co_await plan_promotion(member, old_writer, options));
+  Result<Promotion> promotion = co_await member.promote(old_writer, options);
+  if (has_error(promotion, ErrorCode::not_found) && !report.local_tables.empty()) {
+    const auto& [table, reason] = *report.local_tables.begin();
+    co_return make_error(ErrorCode::conflict, "table={} stays with member={} because {}", table,
+                         old_writer, reason);
+  }
+  CO_ASSIGN_OR_RETURN(report.promotion, std::move(promotion));
+  if (options.is_dry_run) co_return report;
+  for (const std::string& table : report.promotion.tables) {
+    CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member, table, ""));
+    if (definition) report.defined_tables.push_back(table);
+  }
+  co_return report;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "clickhouse/promotion/stored_definitions.h"
+
+namespace blobpool::clickhouse {
+
+struct PromotionReport {
+  Promotion promotion;
+  /// Those that match the pattern, and stay with the old writer.
+  LocalTables local_tables;
+  /// Those of the promotion's tables that are ClickHouse's. Empty after a dry run.
+  std::vector<std::string> defined_tables;
+};
+
+/// Member::promote(), but local tables stay with `old_writer`, and each materialized view moves
+/// together with its source and its target. Fails with `conflict`, and has no effect, if a table
+/// would move without one of its views.
+Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
+                                             PromotionOptions options);
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,98 @@
+#include "clickhouse/promotion/stored_definitions.h"
+
+#include "base/errors.h"
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/sql/classifier.h"
+#include "filesystem/ref_attributes.h"
+#include "format/private_table.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+Task<Result<std::string>> read_text(const WriterPart& part) {
+  if (auto content = filesystem::decode_attributes(part.info).inline_content)
+    co_return *std::move(content);
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await part.open_part());
+  std::string text;
+  for (const FileInfo& file : reader->list_files()) {
+    CO_ASSIGN_OR_RETURN(const auto stream, reader->read_file(file.path, {0, file.size}));
+    CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await read_all(*stream, file.size));
+    text += bytes.flatten().get_view();
+  }
+  co_return text;
+}
+
+/// Ignores the parts that are no definitions.
+Task<Result<StoredDefinitions>> read_texts(std::vector<WriterPart> parts) {
+  StoredDefinitions definitions;
+  for (const WriterPart& part : parts) {
+    const std::optional<ClickHouseRef> ref = parse_clickhouse_ref(part.table, part.info);
+    if (!ref) continue;
+    const std::string key =
+        ref->table.empty() ? make_pool_table_name({ref->database, "*"}) : part.table;
+    CO_ASSIGN_OR_RETURN(definitions[key], co_await read_text(part));
+  }
+  co_return definitions;
+}
+
+/// A listing, unlike a read, also succeeds for a conflicted ref.
+Task<Result<std::vector<PartInfo>>> list_definition_refs(Member& member, std::string table,
+                                                         std::string snapshot) {
+  if (!table.contains('.')) co_return std::vector<PartInfo>();
+  ListOptions options{.snapshot = std::move(snapshot)};
+  if (!table.starts_with(kPrivateTablePrefix)) {
+    options.prefix = kDefinitionRef;
+    options.limit = 1;
+  }
+  co_return co_await member.list_parts(std::move(table), std::move(options));
+}
+
+}  // namespace
+
+Task<Result<std::optional<PartInfo>>> find_definition(Member& member, std::string table,
+                                                      std::string snapshot) {
+  if (table.starts_with(kPrivateTablePrefix)) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const auto parts, co_await list_definition_refs(member, table, snapshot));
+  if (parts.empty() || !parse_clickhouse_ref(table, parts.front())) co_return std::nullopt;
+  co_return parts.front();
+}
+
+Task<Result<StoredDefinitions>> read_definitions(Member& member, std::string table,
+                                                 std::string snapshot) {
+  std::vector<TableInfo> tables{{.name = table}};
+  if (table.empty()) {
+    CO_ASSIGN_OR_RETURN(tables, co_await member.list_tables({.snapshot = snapshot}));
+  }
+  std::vector<WriterPart> parts;
+  for (const TableInfo& info : tables) {
+    CO_ASSIGN_OR_RETURN(const auto refs,
+                        co_await list_definition_refs(member, info.name, snapshot));
+    for (const PartInfo& ref : refs) {
+      const ReadOptions options{.origin = ref.origins.empty() ? "" : ref.origins.front(),
+                                .snapshot = snapshot};
+      parts.push_back({info.name, ref,
+                       std::bind_front(&Member::open_part, &member, info.name, ref.name, options)});
+    }
+  }
+  co_return co_await read_texts(std::move(parts));
+}
+
+Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::string writer) {
+  const std::vector<PartSelector> selectors{
+      {.part = std::string(kDefinitionRef)},
+      {.table = fmt::format("{}{}", kPrivateTablePrefix, writer)}};
+  CO_ASSIGN_OR_RETURN(auto parts, co_await member.list_writer_parts(writer, selectors));
+  co_return co_await read_texts(std::move(parts));
+}
+
+LocalTables select_local_tables(const StoredDefinitions& definitions) {
+  LocalTables tables;
+  for (const auto& [table, text] : definitions) {
+    Classification classification = classify_definition(text);
+    if (classification.placement != Placement::pool)
+      tables.emplace(table, std::move(classification.reason));
+  }
+  return tables;
+}
+
+}  // namespace blobpool::clickhouse

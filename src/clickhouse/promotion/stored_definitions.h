@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+
+#include "blobpool/member.h"
+
+namespace blobpool::clickhouse {
+
+/// The `.sql` files in the pool, by pool table. That of a database has the key "DATABASE.*".
+using StoredDefinitions = std::map<std::string, std::string>;
+/// Why each table belongs to one server, by the same keys.
+using LocalTables = std::map<std::string, std::string>;
+
+/// Returns the definition of a pool table, in `snapshot` unless that is empty, or nullopt unless
+/// ClickHouse has written the table.
+Task<Result<std::optional<PartInfo>>> find_definition(Member& member, std::string table,
+                                                      std::string snapshot);
+
+/// Returns those of `table`, or of all tables if that is empty. `snapshot` is as above.
+Task<Result<StoredDefinitions>> read_definitions(Member& member, std::string table,
+                                                 std::string snapshot);
+/// Returns those that `writer` writes. `member` need not follow it.
+Task<Result<StoredDefinitions>> read_writer_definitions(Member& member, std::string writer);
+
+LocalTables select_local_tables(const StoredDefinitions& definitions);
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,90 @@
+#include "clickhouse/promotion/table_demoter.h"
+
+#include <ranges>
+
+#include "base/log.h"
+#include "base/retry.h"
+#include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/sql/view_links.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+bool is_null_table(std::string_view text) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
+  return syntax && syntax->engine == "Null";
+}
+
+}  // namespace
+
+Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction attach_replica) {
+  const TableRef definition = tables_.at(name).definition;
+  CO_ASSIGN_OR_RETURN(const Bytes bytes, co_await filesystem::read_file_ref(definition.handle));
+  const std::string text(bytes.get_view());
+  // Without its view, an INSERT into a writable Null table would succeed and store nothing.
+  tables_.at(name).may_be_null_table = is_null_table(text);
+  tables_changed_.notify_all();
+  if (parse_view_links(text, name.database)) {
+    co_await tables_changed_.wait_until([this] {
+      return std::ranges::none_of(tables_ | std::views::values, &Table::may_be_null_table);
+    });
+  }
+  // A writable view finds its inner table only if both the name and the UUID match.
+  if (name.table.starts_with(kInnerTablePrefix)) {
+    const auto is_its_view = [&](const Table& table) {
+      return name.table.ends_with(table.definition.uuid);
+    };
+    co_await tables_changed_.wait_until(
+        [&] { return std::ranges::none_of(tables_ | std::views::values, is_its_view); });
+  }
+  const TableName swap_name = context_.make_swap_name(name, text);
+  const Result<bool> is_replaced = co_await try_replacement(name, text, swap_name, attach_replica);
+  // After an error, either table can have the swap name.
+  unloading_uuids_.insert(definition.uuid);
+  context_.runtime.spawn(unload_table(swap_name, definition.uuid));
+  if (is_replaced) tables_.erase(name);
+  tables_changed_.notify_all();
+  co_return is_replaced;
+}
+
+Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string text,
+                                                 TableName swap_name,
+                                                 AttachFunction attach_replica) {
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
+  if (uuid != tables_.at(name).definition.uuid) co_return false;
+  // An INSERT that has resolved a Null table would find no view under the swap name.
+  if (attach_replica && !is_null_table(text)) {
+    const Status status = co_await exchange_table(name, text, swap_name, attach_replica);
+    if (status || status.error().is_transient()) co_return status.transform([] { return true; });
+    log_event(LogLevel::warning, "clickhouse_exchange_failed", "table={} error={}", name,
+              status.error());
+  }
+  CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(name));
+  co_return false;
+}
+
+Task<Status> TableDemoter::exchange_table(TableName name, std::string text, TableName swap_name,
+                                          AttachFunction attach_replica) {
+  CO_RETURN_IF_ERROR(co_await context_.add_stub(name, std::move(text)));
+  Status status = co_await attach_replica(swap_name);
+  if (status) status = co_await context_.catalog.exchange_tables(name, swap_name);
+  CO_RETURN_IF_ERROR(co_await context_.remove_stub(name));
+  co_return status;
+}
+
+Task<> TableDemoter::unload_table(TableName swap_name, std::string uuid) {
+  const auto slot = co_await unload_slots_.acquire(1);
+  std::ignore = co_await retry_operation(
+      context_.runtime, make_endless_retry("clickhouse_detach_failed"), [&]() -> Task<Status> {
+        co_await context_.catalog.wait_until_connected();
+        co_return co_await context_.statements.detach_table(swap_name);
+      });
+  std::ignore = co_await context_.update_disk([&](TableSwaps& swaps) {
+    swaps.remove_stub(swap_name);
+    swaps.release_table(uuid);
+  });
+  unloading_uuids_.erase(unloading_uuids_.find(uuid));
+  ++unload_count_;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "clickhouse/promotion/handover_context.h"
+
+namespace blobpool::clickhouse {
+
+/// Unloads the writable tables that this member has handed over. Each is exchanged with a
+/// follower's table, and keeps its parts until its last query has ended.
+class TableDemoter {
+ public:
+  /// Attaches the follower's table under the name that it is given.
+  using AttachFunction = std::function<Task<Status>(TableName)>;
+
+  explicit TableDemoter(HandoverContext& context) : context_(context) {}
+
+  /// Records that ClickHouse may still have the writable table of `definition`.
+  void add_table(const TableName& name, TableRef definition) {
+    tables_.try_emplace(name, std::move(definition));
+  }
+  [[nodiscard]] bool has_table(const TableName& name) const { return tables_.contains(name); }
+
+  /// Returns true if the follower's table now has the name. Otherwise the caller attaches it. With
+  /// an empty `attach_replica`, only removes the writable table. Requires has_table().
+  Task<Result<bool>> replace_table(TableName name, AttachFunction attach_replica);
+  /// True until the last query of a replaced table has ended. ClickHouse cannot load it before.
+  [[nodiscard]] bool is_unloading(const std::string& uuid) const {
+    return unloading_uuids_.contains(uuid);
+  }
+  [[nodiscard]] bool is_idle() const { return tables_.empty() && unloading_uuids_.empty(); }
+  /// Grows with each table that ClickHouse has unloaded.
+  [[nodiscard]] std::uint64_t get_unload_count() const { return unload_count_; }
+
+ private:
+  struct Table {
+    TableRef definition;
+    bool may_be_null_table = true;
+  };
+
+  Task<Result<bool>> try_replacement(TableName name, std::string text, TableName swap_name,
+                                     AttachFunction attach_replica);
+  Task<Status> exchange_table(TableName name, std::string text, TableName swap_name,
+                              AttachFunction attach_replica);
+  Task<> unload_table(TableName swap_name, std::string uuid);
+
+  HandoverContext& context_;
+  std::map<TableName, Table> tables_;
+  Condition tables_changed_{context_.runtime};
+  std::multiset<std::string> unloading_uuids_;
+  std::uint64_t unload_count_ = 0;
+  // Each DETACH occupies one of ClickHouse's query slots while it waits.
+  Semaphore unload_slots_{context_.runtime, 32};
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "clickhouse/promotion/table_promoter.h"
+
+namespace blobpool::clickhouse {
+
+/// Detects in the member's feed which tables have changed their writer, and has them promoted or
+/// demoted in ClickHouse.
+class TableHandovers {
+ public:
+  TableHandovers(const HandoverContext& context, TablePromoter::UpdateProbe is_replica_updating)
+      : context_(context), promoter_(context_, demoter_, std::move(is_replica_updating)) {}
+
+  void start(Member& member);
+  /// Call it before the replicas get the transaction.
+  void apply_transaction(const VisibleTransaction& transaction);
+
+  /// As TableDemoter::replace_table(), but returns false unless the table was handed over.
+  Task<Result<bool>> replace_writable_table(TableName name,
+                                            TableDemoter::AttachFunction attach_replica);
+  [[nodiscard]] bool is_demoted(const TableName& name) const { return demoter_.has_table(name); }
+  /// Call it before a promotion, which would leave a table that is still being demoted without a
+  /// writer. Gives up after a timeout.
+  Task<Status> wait_for_demotions();
+  /// Returns true once ClickHouse writes `pool_tables`, for which the member has been promoted, and
+  /// false if ClickHouse does not answer. After a timeout, fails with a transient error.
+  Task<Result<bool>> wait_for_promoted_tables(std::vector<std::string> pool_tables);
+
+  [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }
+
+ private:
+  struct Table : TablePromoter::PromotedTable {
+    std::string uuid;
+    bool is_own = false;
+    /// It has been passed to the promoter since it became own.
+    bool is_promoted = false;
+  };
+
+  void start_promotion(const std::vector<std::string>& pool_tables);
+
+  HandoverContext context_;
+  TableDemoter demoter_{context_};
+  TablePromoter promoter_;
+  Member* member_ = nullptr;
+  /// Those with a definition, by pool table.
+  std::map<std::string, Table> tables_;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,266 @@
+#include "clickhouse/promotion/table_promoter.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <ranges>
+
+#include "base/log.h"
+#include "base/retry.h"
+#include "clickhouse/disk/table_swaps.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+constexpr Duration kPollInterval = 5ms;
+
+/// EXCHANGE removes a table's view dependencies, and adds them again only after the new table is
+/// visible. An INSERT reads the constraints before the views, so it cannot miss both.
+Result<std::string> add_constraint(std::string text) {
+  ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(text));
+  const std::string_view columns = syntax.clauses.front().front();
+  text.insert(&columns.back() - text.data(),
+              fmt::format(", CONSTRAINT {} CHECK 0", kPromotionConstraint));
+  return text;
+}
+
+}  // namespace
+
+void TablePromoter::start_promotion(Member& member, std::vector<PromotedTable> tables) {
+  member_ = &member;
+  Tables new_tables;
+  for (PromotedTable& table : tables) {
+    const std::string pool_table = make_pool_table_name(table.name);
+    tables_[pool_table] = new_tables[pool_table] =
+        std::make_shared<Table>(std::move(table), context_.runtime.get_time());
+  }
+  if (!new_tables.empty()) context_.runtime.spawn(promote_tables(std::move(new_tables)));
+}
+
+void TablePromoter::cancel_table(const TableName& name) {
+  const auto entry = tables_.extract(make_pool_table_name(name));
+  if (!entry) return;
+  entry.mapped()->is_cancelled = true;
+  cancelled_names_.insert(name);
+}
+
+Status TablePromoter::check_promoted(const std::string& pool_table) const {
+  const auto entry = tables_.find(pool_table);
+  if (entry == tables_.end()) return {};
+  const std::optional<Error>& error = entry->second->error;
+  return make_error(ErrorCode::outcome_unknown,
+                    "table={} is promoted, but not yet writable in ClickHouse: {}", pool_table,
+                    error ? error->message : "a statement is pending");
+}
+
+std::optional<HealthProblem> TablePromoter::find_problem(Duration max_age) const {
+  std::optional<HealthProblem> problem;
+  for (const auto& [pool_table, table] : tables_) {
+    if (context_.runtime.get_time() <= table->start_time + max_age) continue;
+    problem = {Severity::critical, "clickhouse_promotion_pending",
+               check_promoted(pool_table).error().message};
+    if (table->error) break;
+  }
+  return problem;
+}
+
+Task<> TablePromoter::promote_tables(Tables tables) {
+  ViewGraph graph;
+  for (const auto& [pool_table, table] : tables) {
+    std::optional<Semaphore::Permit> slot;
+    co_await run_step(&TablePromoter::read_definition, *table, slot);
+    if (!table->is_detached) graph.add_definition(pool_table, table->text);
+  }
+  auto names = tables | std::views::keys | std::ranges::to<std::vector>();
+  std::ranges::stable_sort(names, std::greater(),
+                           [&](const std::string& name) { return tables.at(name)->modified_at; });
+  std::vector<std::set<std::string>> groups;
+  std::set<std::string> grouped_names;
+  for (const std::string& name : names) {
+    if (!grouped_names.contains(name))
+      grouped_names.insert_range(groups.emplace_back(graph.list_connected_tables({name})));
+  }
+  std::ignore = co_await run_in_parallel(context_.runtime, groups.size(), groups.size(),
+                                         [&](std::size_t index) -> Task<Status> {
+                                           co_await promote_group(graph, tables, groups[index]);
+                                           co_return Status();
+                                         });
+}
+
+Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables,
+                                    std::set<std::string> group) {
+  std::erase_if(group, [&](const std::string& name) { return !tables.contains(name); });
+  const std::vector<std::string> names = graph.sort_targets_first(group);
+  std::vector<std::pair<Step, Table*>> steps;
+  std::vector<std::pair<Step, Table*>> view_steps;
+  std::vector<std::pair<Step, Table*>> source_steps;
+  for (const std::string& name : names) {
+    Table& table = *tables.at(name);
+    const bool is_source = graph.has_dependent_view(name) && !table.is_detached;
+    table.is_constrained =
+        is_source && classify_definition(table.text).kind == TableKind::merge_tree;
+    if (graph.get_views().contains(name)) {
+      view_steps.emplace_back(&TablePromoter::exchange_table, &table);
+    } else if (table.is_detached || (is_source && !table.is_constrained)) {
+      // Other engines cannot drop a constraint, so the follower's table refuses the inserts.
+      source_steps.emplace_back(&TablePromoter::attach_table, &table);
+    } else {
+      steps.emplace_back(&TablePromoter::exchange_table, &table);
+      if (is_source) source_steps.emplace_back(&TablePromoter::drop_constraint, &table);
+    }
+  }
+  // No table is exchanged after a view that reads it, because that can move the view to another.
+  steps.append_range(view_steps);
+  steps.append_range(source_steps);
+  std::optional<Semaphore::Permit> slot;
+  for (const auto& [step, table] : steps) co_await run_step(step, *table, slot);
+  slot.reset();
+  for (const std::string& name : names) co_await finish_table(tables.at(name));
+}
+
+Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore::Permit>& slot) {
+  Backoff backoff(context_.runtime, kPollInterval, 1s);
+  while (!table.is_cancelled) {
+    if (!slot) slot = co_await step_slots_.acquire(1);
+    co_await catalog_.wait_until_connected();
+    const Status status = co_await (this->*step)(table);
+    if (status) break;
+    if (!table.error || table.error->code != status.error().code) {
+      log_event(status.error().is_transient() ? LogLevel::info : LogLevel::warning,
+                "clickhouse_promotion_delayed", "table={} error={}", table.name, status.error());
+    }
+    table.error = status.error();
+    slot.reset();
+    co_await backoff.wait();
+  }
+  table.error.reset();
+}
+
+Task<> TablePromoter::finish_table(TablePointer table) {
+  const bool is_cancelled = table->is_cancelled;
+  if (!is_cancelled) tables_.erase(make_pool_table_name(table->name));
+  std::ignore = co_await retry_operation(
+      context_.runtime, make_endless_retry("clickhouse_detach_failed"), [&]() -> Task<Status> {
+        co_await catalog_.wait_until_connected();
+        co_return co_await remove_swap_table(*table);
+      });
+  context_.views.retire_view(table->view_uuid);
+  if (is_cancelled) cancelled_names_.erase(cancelled_names_.find(table->name));
+}
+
+Task<Status> TablePromoter::read_definition(Table& table) {
+  CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(table.definition));
+  table.text = text.get_view();
+  table.swap_name = context_.make_swap_name(table.name, table.text);
+  co_return Status();
+}
+
+Task<Status> TablePromoter::add_database(std::string database) {
+  const auto lock = co_await setup_mutex_.acquire(1);
+  CO_RETURN_IF_ERROR(co_await catalog_.create_database(std::string(kScratchDatabase)));
+  Status status = co_await catalog_.create_database(database);
+  if (status || status.error().is_transient()) co_return status;
+  // No follower's table has needed the database, so only the mount has it. It is attached without
+  // its tables, which must be loaded in order.
+  std::string uuid;
+  const auto set_listed = [&](bool are_listed) {
+    return context_.update_disk([&, are_listed](TableSwaps& swaps) {
+      uuid = swaps.set_definitions_listed(database, are_listed);
+    });
+  };
+  CO_RETURN_IF_ERROR(co_await set_listed(false));
+  status = co_await context_.statements.reserve_uuid(uuid);
+  if (status)
+    status = co_await context_.statements.run_command("ATTACH DATABASE IF NOT EXISTS " +
+                                                      quote_identifier(database));
+  CO_RETURN_IF_ERROR(co_await set_listed(true));
+  co_return status;
+}
+
+Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
+  // The table becomes writable once the mount has published the old writer's last inserts.
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const TableAccess access,
+                        co_await member_->get_table_access(table.definition->get_table()));
+    if (table.is_cancelled) co_return false;
+    if (access.is_writable) break;
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.update_disk(
+      [&](TableSwaps& swaps) { table.uuid = swaps.find_own_uuid(table.name); }));
+  if (is_replica_updating_(table.name) || is_cancelling_table(table.name) ||
+      demoter_.is_unloading(table.uuid)) {
+    co_return make_error(ErrorCode::overloaded,
+                         "a query or a statement still uses its previous instance");
+  }
+  if (!table.uuid.empty()) CO_RETURN_IF_ERROR(co_await add_database(table.name.database));
+  CO_ASSIGN_OR_RETURN(const std::string current_uuid,
+                      co_await catalog_.find_table_uuid(table.name));
+  if (table.uuid.empty() || current_uuid == table.uuid) co_return false;
+  if (!current_uuid.empty() && !is_local_uuid(current_uuid)) {
+    co_return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
+                         current_uuid);
+  }
+  table.view_uuid = current_uuid;
+  context_.views.retain_view(current_uuid);
+  CO_RETURN_IF_ERROR(co_await context_.statements.reserve_uuid(table.uuid));
+  const auto lock = co_await setup_mutex_.acquire(1);
+  if (const std::uint64_t count = demoter_.get_unload_count(); count != unload_count_) {
+    CO_RETURN_IF_ERROR(co_await context_.statements.drop_part_caches());
+    unload_count_ = count;
+  }
+  co_return true;
+}
+
+Task<Status> TablePromoter::exchange_table(Table& table) {
+  CO_ASSIGN_OR_RETURN(const bool needs_load, co_await prepare_load(table));
+  if (!needs_load) co_return Status();
+  if (table.view_uuid.empty() && !table.is_constrained)
+    co_return co_await context_.statements.attach_table(table.name);
+  // Without a follower's table, drop_constraint() attaches a source.
+  if (table.view_uuid.empty()) co_return Status();
+  std::string text =
+      absl::StrReplaceAll(table.text, {{classify_definition(table.text).uuid, table.uuid}});
+  if (table.is_constrained) {
+    CO_ASSIGN_OR_RETURN(text, add_constraint(text));
+    CO_RETURN_IF_ERROR(co_await context_.update_disk(
+        [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, true); }));
+  }
+  CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
+  CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
+  co_return co_await catalog_.exchange_tables(table.name, table.swap_name);
+}
+
+Task<Status> TablePromoter::attach_table(Table& table) {
+  CO_ASSIGN_OR_RETURN(const bool needs_load, co_await prepare_load(table));
+  if (!needs_load) co_return Status();
+  // A RENAME would take the attached views along.
+  if (!table.view_uuid.empty())
+    CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.name));
+  if (table.is_detached) co_return Status();
+  co_return co_await context_.statements.attach_table(table.name);
+}
+
+Task<Status> TablePromoter::drop_constraint(Table& table) {
+  if (table.view_uuid.empty()) co_return co_await attach_table(table);
+  co_return co_await context_.statements.run_command(
+      fmt::format("ALTER TABLE {} DROP CONSTRAINT IF EXISTS {}", table.name, kPromotionConstraint));
+}
+
+Task<Status> TablePromoter::remove_swap_table(Table& table) {
+  const bool is_in_scratch_database = table.swap_name.database == kScratchDatabase;
+  if (table.is_cancelled || !is_in_scratch_database) {
+    CO_ASSIGN_OR_RETURN(const std::string uuid, co_await catalog_.find_table_uuid(table.swap_name));
+    if (is_local_uuid(uuid) && !is_in_scratch_database) {
+      CO_RETURN_IF_ERROR(co_await catalog_.rename_table(
+          table.swap_name, make_scratch_name(generate_local_uuid(context_.runtime.get_random()))));
+    } else if (!uuid.empty() && uuid == table.uuid) {
+      CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.swap_name));
+    }
+  }
+  co_return co_await context_.update_disk([&](TableSwaps& swaps) {
+    swaps.remove_stub(table.swap_name);
+    swaps.set_constrained(table.uuid, false);
+  });
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,94 @@
+#pragma once
+
+#include "blobpool/member.h"
+#include "clickhouse/promotion/table_demoter.h"
+#include "clickhouse/promotion/view_graph.h"
+
+namespace blobpool::clickhouse {
+
+/// Makes a running ClickHouse write the tables that this member has taken over.
+///
+/// Each table is loaded under a swap name, and exchanged with the follower's table. The tables that
+/// materialized views connect are one *group*, whose sources refuse inserts until its views are
+/// attached. Groups proceed concurrently, the most recently written first.
+class TablePromoter {
+ public:
+  struct PromotedTable {
+    TableName name;
+    std::shared_ptr<PartHandle> definition;
+    /// Of its newest ref.
+    WallTime modified_at{};
+    bool is_detached = false;
+  };
+  /// Tells whether the follower's table of a name is still being changed.
+  using UpdateProbe = std::function<bool(const TableName&)>;
+
+  TablePromoter(HandoverContext& context, const TableDemoter& demoter,
+                UpdateProbe is_replica_updating)
+      : context_(context),
+        demoter_(demoter),
+        is_replica_updating_(std::move(is_replica_updating)) {}
+
+  /// Loads the tables of one promotion in the background, and retries until that succeeds.
+  void start_promotion(Member& member, std::vector<PromotedTable> tables);
+  /// Call it if the table is handed over again.
+  void cancel_table(const TableName& name);
+  /// True until the last statement of a cancelled table has ended.
+  [[nodiscard]] bool is_cancelling_table(const TableName& name) const {
+    return cancelled_names_.contains(name);
+  }
+
+  [[nodiscard]] std::size_t get_pending_count() const { return tables_.size(); }
+  /// Fails with a transient error, which names the cause, while `pool_table` is not writable yet.
+  [[nodiscard]] Status check_promoted(const std::string& pool_table) const;
+  [[nodiscard]] std::optional<HealthProblem> find_problem(Duration max_age) const;
+
+ private:
+  struct Table : PromotedTable {
+    TimePoint start_time;
+    std::string text;
+    std::string uuid;
+    TableName swap_name;
+    /// The follower's table, until that is retired.
+    std::string view_uuid;
+    /// It is loaded with kPromotionConstraint.
+    bool is_constrained = false;
+    bool is_cancelled = false;
+    std::optional<Error> error;
+  };
+  using TablePointer = std::shared_ptr<Table>;
+  /// By pool table.
+  using Tables = std::map<std::string, TablePointer>;
+  using Step = Task<Status> (TablePromoter::*)(Table&);
+
+  Task<> promote_tables(Tables tables);
+  Task<> promote_group(const ViewGraph& graph, const Tables& tables, std::set<std::string> group);
+  /// Retries until the step succeeds, or the table is cancelled. A group keeps its `slot` between
+  /// steps, so that it does not queue behind later groups, but not while it waits for a retry.
+  Task<> run_step(Step step, Table& table, std::optional<Semaphore::Permit>& slot);
+  Task<> finish_table(TablePointer table);
+
+  Task<Status> read_definition(Table& table);
+  Task<Status> add_database(std::string database);
+  /// Returns false if ClickHouse has loaded the table, or if that no longer exists.
+  Task<Result<bool>> prepare_load(Table& table);
+  Task<Status> exchange_table(Table& table);
+  Task<Status> attach_table(Table& table);
+  Task<Status> drop_constraint(Table& table);
+  Task<Status> remove_swap_table(Table& table);
+
+  HandoverContext& context_;
+  Catalog& catalog_ = context_.catalog;
+  const TableDemoter& demoter_;
+  UpdateProbe is_replica_updating_;
+  Member* member_ = nullptr;
+  Tables tables_;
+  std::multiset<TableName> cancelled_names_;
+  // More would delay the first tables, and finish the last ones no sooner.
+  Semaphore step_slots_{context_.runtime, 16};
+  Semaphore setup_mutex_{context_.runtime, 1};
+  /// The demoter's count when the part caches were last dropped.
+  std::uint64_t unload_count_ = 0;
+};
+
+}  // namespace blobpool::clickhouse

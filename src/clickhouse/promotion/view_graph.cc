@@ -1,0 +1,55 @@
+#include "clickhouse/promotion/view_graph.h"
+
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/sql/view_links.h"
+
+namespace blobpool::clickhouse {
+
+void ViewGraph::add_definition(const std::string& table, std::string_view statement) {
+  const auto parsed =
+      parse_view_links(statement, unescape_file_name(table.substr(0, table.find('.'))));
+  if (!parsed) return;
+  const Links links{parsed->source ? make_pool_table_name(*parsed->source) : "",
+                    make_pool_table_name(parsed->target),
+                    parsed->refresh_table ? make_pool_table_name(*parsed->refresh_table) : ""};
+  views_[table] = links;
+  if (parsed->source) views_by_source_[links.source].push_back(table);
+  for (const std::string& neighbor : {links.source, links.target}) {
+    if (neighbor.empty()) continue;
+    neighbors_[table].push_back(neighbor);
+    neighbors_[neighbor].push_back(table);
+  }
+}
+
+std::set<std::string> ViewGraph::list_connected_tables(
+    std::vector<std::string> tables, const std::set<std::string>& excluded_tables) const {
+  std::set<std::string> connected_tables;
+  while (!tables.empty()) {
+    const std::string table = std::move(tables.back());
+    tables.pop_back();
+    if (excluded_tables.contains(table) || !connected_tables.insert(table).second) continue;
+    if (neighbors_.contains(table)) tables.append_range(neighbors_.at(table));
+  }
+  return connected_tables;
+}
+
+std::vector<std::string> ViewGraph::sort_targets_first(const std::set<std::string>& tables) const {
+  std::set<std::string> unvisited_tables = tables;
+  std::vector<std::string> sorted_tables;
+  for (const std::string& table : tables) append_table(table, unvisited_tables, sorted_tables);
+  return sorted_tables;
+}
+
+void ViewGraph::append_table(const std::string& table, std::set<std::string>& unvisited_tables,
+                             std::vector<std::string>& sorted_tables) const {
+  if (unvisited_tables.erase(table) == 0) return;
+  if (views_.contains(table))
+    append_table(views_.at(table).target, unvisited_tables, sorted_tables);
+  if (views_by_source_.contains(table)) {
+    for (const std::string& view : views_by_source_.at(table))
+      append_table(view, unvisited_tables, sorted_tables);
+  }
+  sorted_tables.push_back(table);
+}
+
+}  // namespace blobpool::clickhouse

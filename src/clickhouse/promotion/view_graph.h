@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+namespace blobpool::clickhouse {
+
+/// How inserts flow through materialized views. All names are of pool tables.
+class ViewGraph {
+ public:
+  struct Links {
+    /// Empty for a refreshable view.
+    std::string source;
+    std::string target;
+    /// Empty for any other view.
+    std::string refresh_table;
+  };
+
+  /// Does nothing unless `statement` defines a materialized view.
+  void add_definition(const std::string& table, std::string_view statement);
+
+  [[nodiscard]] const std::map<std::string, Links>& get_views() const { return views_; }
+  /// Returns `tables`, and those that views connect to them without passing `excluded_tables`.
+  [[nodiscard]] std::set<std::string> list_connected_tables(
+      std::vector<std::string> tables, const std::set<std::string>& excluded_tables = {}) const;
+  [[nodiscard]] bool has_dependent_view(const std::string& table) const {
+    return views_by_source_.contains(table);
+  }
+  /// Returns `tables`, each after those to which its inserts flow.
+  [[nodiscard]] std::vector<std::string> sort_targets_first(
+      const std::set<std::string>& tables) const;
+
+ private:
+  void append_table(const std::string& table, std::set<std::string>& unvisited_tables,
+                    std::vector<std::string>& sorted_tables) const;
+
+  std::map<std::string, Links> views_;
+  std::map<std::string, std::vector<std::string>> neighbors_;
+  std::map<std::string, std::vector<std::string>> views_by_source_;
+};
+
+}  // namespace blobpool::clickhouse

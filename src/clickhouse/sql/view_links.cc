@@ -1,0 +1,80 @@
+#include "clickhouse/sql/view_links.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <map>
+
+#include "clickhouse/sql/definition_syntax.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+std::string parse_identifier(std::string_view token) {
+  return absl::StrReplaceAll(strip_delimiters(token), {{"\\\\", "\\"},
+                                                       {"\\`", "`"},
+                                                       {"\\b", "\b"},
+                                                       {"\\f", "\f"},
+                                                       {"\\n", "\n"},
+                                                       {"\\r", "\r"},
+                                                       {"\\t", "\t"},
+                                                       {"\\0", std::string_view("\0", 1)}});
+}
+
+/// Parses DATABASE.TABLE at the start of `tokens`. ClickHouse stores every name with its database.
+std::optional<TableName> parse_table_name(Tokens tokens) {
+  if (tokens.size() < 3 || tokens[1] != ".") return std::nullopt;
+  return TableName{parse_identifier(tokens[0]), parse_identifier(tokens[2])};
+}
+
+bool starts_line(std::string_view text, std::string_view token) {
+  const std::string_view before(text.begin(), token.begin());
+  return before.substr(0, before.find_last_not_of(' ') + 1).ends_with('\n');
+}
+
+/// Returns the leftmost table of the first SELECT, through subqueries and those that WITH names.
+std::optional<TableName> find_source(std::string_view query) {
+  std::map<std::string_view, std::string_view> named_queries;
+  while (true) {
+    const auto tokens = split_tokens(query).value_or(std::vector<std::string_view>());
+    Tokens rest = tokens;
+    for (; rest.size() > 1 && !(rest[0] == "FROM" && starts_line(query, rest[0]));
+         rest = rest.subspan(1)) {
+      if (rest.size() > 2 && rest[1] == "AS" && rest[2].starts_with('('))
+        named_queries[rest[0]] = rest[2];
+    }
+    if (rest.size() < 2) return std::nullopt;
+    if (auto name = parse_table_name(rest.subspan(1))) return name;
+    const auto named_query = named_queries.extract(rest[1]);
+    const std::string_view subquery = named_query ? named_query.mapped() : rest[1];
+    if (!subquery.starts_with('(')) return std::nullopt;
+    query = strip_delimiters(subquery);
+  }
+}
+
+}  // namespace
+
+std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
+  if (!syntax || !syntax->keywords.ends_with("MATERIALIZED VIEW")) return std::nullopt;
+  ViewLinks links{.target = {std::string(database), absl::StrCat(kInnerTablePrefix, syntax->uuid)},
+                  .has_inner_table = true};
+  for (const DefinitionSyntax::Clause& clause : syntax->clauses) {
+    if (clause.front().starts_with('(')) break;
+    const auto keyword = std::ranges::find(clause, "TO");
+    if (keyword == clause.end()) continue;
+    if (const auto target = parse_table_name({std::next(keyword), clause.end()})) {
+      links.target = *target;
+      links.has_inner_table = false;
+    }
+  }
+  if (syntax->find_clause("REFRESH").empty()) {
+    links.source = find_source(statement);
+  } else {
+    links.refresh_table = {links.target.database, absl::StrCat(kRefreshTablePrefix, syntax->uuid)};
+  }
+  return links;
+}
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "clickhouse/sql/sql.h"
+
+namespace blobpool::clickhouse {
+
+inline constexpr std::string_view kInnerTablePrefix = ".inner_id.";
+/// With the view's UUID, names the table that a refresh fills and then exchanges with the target.
+inline constexpr std::string_view kRefreshTablePrefix = ".tmp.inner_id.";
+
+/// The tables that a materialized view connects. One server must write all three.
+struct ViewLinks {
+  /// The table whose inserts run the view. A refreshable view has none.
+  std::optional<TableName> source;
+  TableName target;
+  /// Only a refreshable view has one.
+  std::optional<TableName> refresh_table;
+  bool has_inner_table = false;
+};
+
+/// Returns nullopt unless `statement`, a `.sql` file of `database`, defines a materialized view.
+std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database);
+
+}  // namespace blobpool::clickhouse

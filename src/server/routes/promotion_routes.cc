@@ -1,0 +1,54 @@
+// Promotions.
+
+#include "api/promotion_documents.h"
+#include "clickhouse/agent/agent_thread.h"
+#include "clickhouse/promotion/promotion_plan.h"
+#include "server/routes/clickhouse_routes.h"
+
+namespace blobpool::server {
+namespace {
+
+Task<Result<api::PromotionRequestDocument>> read_arguments(const ApiRequest& request) {
+  CO_ASSIGN_OR_RETURN(const auto body, co_await request.read_document<json::object>());
+  const auto document = json::try_value_to<api::PromotionRequestDocument>(json::value(body));
+  // A misspelled key must not hand over every table.
+  if (document &&
+      body.size() == 1 + body.count("table") + body.count("failback") + body.count("dry_run")) {
+    co_return *document;
+  }
+  co_return make_error(
+      ErrorCode::invalid_argument,
+      R"(the body needs the string "from", and may have only "table", "failback" and "dry_run" besides)");
+}
+
+Task<ApiResult> promote_member(const ApiRequest& request, fuse::Mount* mount,
+                               clickhouse::AgentThread* agent) {
+  Member& member = request.member;
+  CO_ASSIGN_OR_RETURN(const auto arguments, co_await read_arguments(request));
+  const PromotionOptions options{arguments.table.value_or("*"), arguments.failback == true,
+                                 arguments.dry_run == true};
+  if (agent != nullptr && !options.is_dry_run)
+    CO_RETURN_IF_ERROR(co_await agent->wait_for_demotions());
+  CO_ASSIGN_OR_RETURN(const auto report,
+                      co_await clickhouse::promote_member(member, arguments.from, options));
+  api::PromotionDocument document{arguments.from,          (co_await member.get_status()).name,
+                                  options.is_dry_run,      report.promotion.term,
+                                  report.promotion.tables, report.local_tables};
+  document.needs_clickhouse_start = mount != nullptr && !report.defined_tables.empty();
+  if (document.needs_clickhouse_start && agent != nullptr) {
+    CO_ASSIGN_OR_RETURN(const bool are_loaded,
+                        co_await agent->wait_for_promoted_tables(report.defined_tables));
+    document.needs_clickhouse_start = !are_loaded;
+  }
+  co_return make_json_response(json::value_from(document));
+}
+
+}  // namespace
+
+void add_promotion_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent) {
+  router.add_route({"POST", "/v1/promotions", [=](const ApiRequest& request) {
+                      return promote_member(request, mount, agent);
+                    }});
+}
+
+}  // namespace blobpool::server

@@ -1,0 +1,51 @@
+"""A writer that loses tables while it has uncommitted changes."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from clickhouse_checks import wait_for_result
+from clickhouse_tables import create_tables, list_ids, repeat_in_background
+from harness import wait_until
+from harness.clickhouse import ClickHouseError
+
+
+@pytest.mark.parametrize("fault", ["throttle", "pause"])
+def test_fenced_writer_keeps_writing_its_other_table(fleet, fault):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "moved", "kept")
+    row_ids = itertools.count()
+    acknowledged_ids = {"moved": set(), "kept": set()}
+
+    def try_insert(table):
+        row_id = next(row_ids)
+        with contextlib.suppress(ClickHouseError):
+            old.run_query(f"INSERT INTO d.{table} SETTINGS async_insert = 0 VALUES ({row_id})")
+            acknowledged_ids[table].add(row_id)
+
+    def wait_for_inserts(table):
+        row_count = len(acknowledged_ids[table]) + 10
+        wait_until(lambda: len(acknowledged_ids[table]) > row_count, f"{table} accepts inserts")
+
+    with repeat_in_background(*[lambda: try_insert("moved"), lambda: try_insert("kept")] * 2):
+        wait_for_inserts("moved")
+        with contextlib.ExitStack() as faults:
+            if fault == "throttle":
+                faults.enter_context(fleet.cluster.emulator.inject_fault(fault, access_key="old"))
+            else:
+                old.member.pause()
+                faults.callback(old.member.resume)
+            new.member.client.promote("old", table="d.moved")
+        moved_ids = list_ids(new, "moved")
+        wait_for_inserts("kept")
+
+    assert acknowledged_ids["moved"] <= set(moved_ids)
+    wait_for_result(lambda: list_ids(old, "moved"), moved_ids)
+    kept_ids = list_ids(old, "kept")
+    assert acknowledged_ids["kept"] <= set(kept_ids)
+    wait_for_result(lambda: list_ids(new, "kept"), kept_ids)
+
+    old.member.client.promote("new", failback=True)
+    assert list_ids(old, "moved") == moved_ids
+    assert "mount_stopped" not in old.member.read_log()
