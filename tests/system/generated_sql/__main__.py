@@ -16,7 +16,7 @@ from generated_sql.faults import FAULTS, LOCAL_DISK_FAULTS
 from generated_sql.history import History, ViolationError
 from generated_sql.operations import OPERATIONS
 from generated_sql.report import format_failure, format_history
-from generated_sql.run import run_on_local_disk, run_on_pool
+from generated_sql.run import POOL_ONLY_PATTERN, run_on_local_disk, run_on_pool
 from generated_sql.script import Selection, generate_script
 
 
@@ -48,8 +48,7 @@ def parse_options() -> argparse.Namespace:
 def run_seed(seed: int, options: argparse.Namespace) -> Result:
     faults = options.fault or (LOCAL_DISK_FAULTS if options.local_disk else FAULTS)
     weights = {name: FAULTS[name].weight for name in faults}
-    # Without the pool, these databases of the embedded build do not survive a restart.
-    patterns = filter(None, [options.exclude, options.local_disk and "^(memory|default)"])
+    patterns = filter(None, [options.exclude, options.local_disk and POOL_ONLY_PATTERN])
     script = generate_script(seed, Selection(weights, options.operation, "|".join(patterns)))
     run_script, history = run_on_local_disk if options.local_disk else run_on_pool, History()
     with tempfile.TemporaryDirectory(prefix="generated-sql-") as directory:

@@ -27,6 +27,8 @@ from harness.clickhouse import ClickHouse, ClickHouseError
 from harness.clickhouse_fleet import Fleet
 
 FAULT_INTERVAL_SECONDS = (0.5, 2)
+# Without the pool, these databases of the embedded build do not survive a restart.
+POOL_ONLY_PATTERN = "^(memory|default)"
 
 
 def run_on_pool(script: Script, directory: Path, history: History) -> list[ViolationError]:

@@ -48,7 +48,7 @@ def refuse_puts_and_kill(context: FaultContext) -> None:
     server = context.get_server(name)
     with context.disrupt_servers(name, is_crash=True, may_lack_tables=True):
         with inject_rule(context, "throttle", operations=["put"], access_key=name):
-            context.deployment.sleep(context.generator.uniform(0.2, 1.5))
+            context.deployment.sleep(context.generator.choice([0.2, 0.5, 1, 1.5, 9]))
             context.record_event(f"kill the member of {name}")
             server.member.kill()
         server.restart_with_member()
