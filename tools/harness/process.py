@@ -101,6 +101,8 @@ class ServerProcess:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                # The kernel sends SIGHUP to a group with a paused process if it becomes orphaned.
+                start_new_session=True,
             )
             self._runs.append(spawn.result())
 
