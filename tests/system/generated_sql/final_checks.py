@@ -3,11 +3,11 @@
 import shutil
 
 from generated_sql.clients import fetch_answer, list_servers, list_sources
-from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, WRITERS, Deployment
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS, Deployment
 from generated_sql.faults.context import FaultContext
 from generated_sql.history import ViolationError
 from generated_sql.table_group import TableGroup
-from harness import BLOB_PREFIX, Cluster
+from harness import BLOB_PREFIX
 
 RECLAMATION_TIMEOUT_SECONDS = 60
 # The definitions and the probe tables remain, in blobs that may have held small parts too.
@@ -52,14 +52,6 @@ def check_parts(deployment: Deployment, groups: list[TableGroup]) -> None:
         for server, path in group.frozen_parts:
             if not (path / "checksums.txt").exists():
                 raise ViolationError("lost_frozen_part", f"{server} lacks path={path}")
-
-
-def check_reader_uploads(cluster: Cluster) -> None:
-    statistics = cluster.emulator.get_statistics(BLOB_PREFIX)["by_access_key"]
-    if READER in statistics and (put_count := statistics[READER]["requests"]["PUT"]):
-        raise ViolationError(
-            "reader_upload", f"the reader has sent put_count={put_count} for blobs"
-        )
 
 
 def check_reclamation(context: FaultContext) -> None:

@@ -82,7 +82,7 @@ class ScriptRun:
                 final_checks.check_parts(deployment, context.groups)
             if self._cluster:
                 with self._record_violation():
-                    final_checks.check_reader_uploads(self._cluster)
+                    context.check_reader_uploads()
                 context.run_command("fsck", *self._cluster.pool_arguments)
                 final_checks.check_reclamation(context)
         self._check_history(check_errors, check_outage_waits)

@@ -6,8 +6,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from generated_sql.clients import list_servers, list_sources
-from generated_sql.deployment import MAX_RECOVERY_SECONDS, Deployment
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, Deployment
 from generated_sql.history import ViolationError
+from generated_sql.metrics import fetch_counter
 from generated_sql.table_group import TableGroup
 from harness import Cluster, ServerProcess
 from harness.clickhouse_fleet import Server
@@ -69,6 +70,11 @@ class FaultContext:
         for process in processes:
             if not process.is_running():
                 raise ViolationError("process_exit", process.format_log_tail(5))
+
+    def check_reader_uploads(self) -> None:
+        """The reader creates no blob. It may only complete the PUT of one that a head carries."""
+        if blob_count := fetch_counter(self.get_server(READER).member, "uploaded_blobs"):
+            raise ViolationError("reader_upload", f"the reader has uploaded {blob_count:.0f} blobs")
 
     def _find_unmet_condition(self, server: str) -> str | None:
         """A server has recovered when its member is live, and it can read and write."""

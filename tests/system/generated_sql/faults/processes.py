@@ -21,6 +21,7 @@ def kill_clickhouse(context: FaultContext) -> None:
 def kill_member(context: FaultContext, *, is_disk_lost: bool = False) -> None:
     name = context.choose_server()
     server = context.get_server(name)
+    context.check_reader_uploads()
     has_local_tables = any(g.definition.is_local and g.writer == name for g in context.groups)
     with context.disrupt_servers(name, is_crash=True, may_lack_tables=True):
         context.record_event(f"kill the member of {name}, is_disk_lost={is_disk_lost}")
