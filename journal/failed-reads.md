@@ -92,3 +92,12 @@ statement is 7 s old, and the mount refuses to publish their results. The tests 
 - A cancelled query went on to read each of its 50 columns, and ended after 11 to 13 s. Failing its next `open` ends it at once.
 - `EAGAIN` from `read` made Python's `read_bytes()` return without an error. Reads and writes get `ETIMEDOUT`.
 - A store that stalls only blobs stays "healthy" most of the time. So 7 s without a completed transfer count as a failure too.
+
+### Measured
+
+`test_clickhouse_outage.py` prints each statement's duration. On a heavily loaded machine, with the whole store failing, most ended after
+7.1 to 8.5 s, and the slowest after 10.1 s. With only blobs stalled, queries took up to 10.0 s. On the `s3` profile, a statement
+with the empty commit took about 200 ms, and an `INSERT` 114 ms.
+
+The generated check found the cost of letting a call succeed: the writer returned the rows of a cancelled `INSERT`, and a kill took them back.
+Reads of such a part now wait for its commit. What ClickHouse answers from memory cannot be intercepted.

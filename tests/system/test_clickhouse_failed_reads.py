@@ -195,3 +195,22 @@ def test_only_readers_of_wide_columns_are_killed_with_the_member(fleet):
     assert first_reader.returncode == last_reader.returncode == -signal.SIGKILL
     assert former_reader.returncode == other_reader.returncode == 0
     assert writer.run_query("SELECT 1") == [[1]]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can create a PID namespace")
+@pytest.mark.parametrize("has_pid_namespace", [False, True])
+def test_callers_are_identified_across_processes(fleet, has_pid_namespace):
+    server, expected = start_with_uncached_column(fleet, "writer")
+    if has_pid_namespace:
+        server.command = ["unshare", "--pid", "--kill-child", *server.command]
+        server.restart()
+    part = server.fetch_value("SELECT path FROM system.parts WHERE table = 'wide'")
+    with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):
+        if has_pid_namespace:
+            with pytest.raises(ClickHouseError, match="Code: "):
+                server.run_query(WIDE_QUERY, timeout=60)
+        else:
+            command = ["sha256sum", f"{part}value.bin"]
+            result = subprocess.run(command, capture_output=True, timeout=60, check=False)
+            assert b"Connection timed out" in result.stderr, result.stdout
+    wait_for_rows(server, WIDE_QUERY, expected)

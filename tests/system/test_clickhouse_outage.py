@@ -263,3 +263,16 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
         wait_for_rows(writer, statement, [])
     assert writer.fetch_value("SELECT countIf(value != 0) FROM merge(d, '^t')") == 600000
     check_agreement(writer, reader)
+
+
+@pytest.mark.fleet
+def test_rows_of_a_cancelled_insert_are_readable_only_once_durable(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    writer.run_query("CREATE DATABASE d")
+    create_table(writer, "d.t", deduplication_window=100)
+    query = "SELECT sum(id) FROM d.t"
+    assert writer.fetch_value(query) == 6
+    with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
+        expect_failure(writer, "INSERT INTO d.t VALUES (10, '')", "QUERY_WAS_CANCELLED")
+        expect_failure(writer, query)
+    wait_for_rows(writer, query, [[16]])

@@ -15,7 +15,7 @@ Task<FileStatus> CommitGate::check_store(StoreCheck check, Caller caller) {
   co_return FileStatus();
 }
 
-Task<FileStatus> CommitGate::commit_changes(Caller caller) {
+Task<FileStatus> CommitGate::commit_changes(Caller caller, Inode changed_node) {
   committer_.seal_transaction();
   const std::uint64_t count = log_.get_committed_count() + log_.get_pending_count();
   CO_RETURN_IF_ERROR(co_await wait_until_durable(caller));
@@ -23,6 +23,8 @@ Task<FileStatus> CommitGate::commit_changes(Caller caller) {
     admitted_threads_.erase(caller.thread);
   } else {
     admitted_threads_.insert(caller.thread);
+    if (log_.get_committed_count() >= released_count_) released_nodes_.clear();
+    released_nodes_.insert(changed_node);
     released_count_ = std::max(released_count_, count);
   }
   co_return FileStatus();

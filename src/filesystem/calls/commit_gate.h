@@ -16,11 +16,14 @@ class CommitGate {
   /// Fails with EAGAIN in an outage.
   Task<FileStatus> check_store(StoreCheck check, Caller caller);
   /// Commits the changes so far. They stay queued if the wait ends in an outage.
-  Task<FileStatus> commit_changes(Caller caller);
-
- private:
+  Task<FileStatus> commit_changes(Caller caller, Inode changed_node);
+  /// Whether the node's change was reported as complete, but a crash could still undo it.
+  [[nodiscard]] bool is_released(Inode node) const {
+    return log_.get_committed_count() < released_count_ && released_nodes_.contains(node);
+  }
   Task<FileStatus> wait_until_durable(const Caller& caller);
 
+ private:
   Runtime& runtime_;
   OutageMonitor& outages_;
   CommitLog& log_;
@@ -30,6 +33,7 @@ class CommitGate {
   std::set<ThreadId> admitted_threads_;
   /// The number of transactions up to the last whose call was released.
   std::uint64_t released_count_ = 0;
+  std::set<Inode> released_nodes_;
 };
 
 }  // namespace blobpool::filesystem

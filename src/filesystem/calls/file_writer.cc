@@ -189,7 +189,8 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
   staging->is_committed_early = true;
   tree_.mark_dirty(*staging);
   // No reader shows the directory before its rename, so this commit can be reverted.
-  const FileStatus status = co_await editor_.commit_changes(std::move(caller));
+  const FileStatus status =
+      co_await editor_.get_commit_gate().commit_changes(std::move(caller), /*changed_node=*/0);
   if (!status && std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
   co_return status;
 }

@@ -208,7 +208,7 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
   }
   const std::size_t rejection_count = log_.get_rejection_count(table);
   CO_RETURN_IF_ERROR(
-      co_await gate_.commit_changes(make_caller(std::move(node), engine_kind, thread)));
+      co_await gate_.commit_changes(make_caller(node, engine_kind, thread), node->inode));
   co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
 }
 

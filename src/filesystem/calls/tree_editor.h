@@ -45,7 +45,7 @@ class TreeEditor {
   Durability invalidate_version(Node& node);
   Durability record_entry_change(Node& directory);
   void convert_to_part(Node& directory);
-  Task<FileStatus> commit_changes(Caller caller) { return gate_.commit_changes(std::move(caller)); }
+  CommitGate& get_commit_gate() { return gate_; }
   /// An error other than EIO leaves the changes queued.
   Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread,
                                StallKind engine_kind = StallKind::commit);
