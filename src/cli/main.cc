@@ -1,8 +1,12 @@
 #include <malloc.h>
 
 #include "cli/commands/commands.h"
+#include "fuse/transport/supervisor.h"
 
 int main(int argument_count, char** arguments) {
+  if (argument_count == 3 && arguments[1] == blobpool::fuse::kSupervisorCommand)
+    return blobpool::fuse::run_supervisor(arguments[2]);
+
   // By default both thresholds grow with the largest freed block, until the arena of each thread
   // keeps up to 64 MiB that malloc_trim() cannot release (journal/ref-memory.md).
   mallopt(M_MMAP_THRESHOLD, 4 << 20);

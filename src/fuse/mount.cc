@@ -9,7 +9,6 @@
 #include "base/io_threads.h"
 #include "base/log.h"
 #include "base/stop_runtime.h"
-#include "fuse/mount_point.h"
 #include "fuse/session.h"
 #include "fuse/thread_status.h"
 
@@ -21,9 +20,10 @@ constexpr std::size_t kWorkerCount = 6;
 
 class ThreadedMount final : public Mount, public HandoverListener {
  public:
-  ThreadedMount(Member& member, MountOptions options)
+  ThreadedMount(Member& member, MountOptions options, SupervisedMount mount)
       : member_(member),
         options_(std::move(options)),
+        mount_(std::move(mount)),
         clock_(make_system_clock(thread_.get_next_executor())),
         runtime_(thread_.get_next_executor(), *clock_, random_, workers_.get_executor()),
         mounted_(runtime_) {
@@ -41,7 +41,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
     stop_runtime(runtime_, [this] {
       if (session_) {
         session_->stop_receiving();
-        session_->kill_readers();
+        session_->stop_replying();
       }
       disk_->close();
     });
@@ -50,6 +50,8 @@ class ThreadedMount final : public Mount, public HandoverListener {
     asio::co_spawn(Executor(asio::system_executor()), remove_listener, asio::use_future).get();
     workers_.join();
     thread_.stop();
+    session_.reset();
+    mount_.unmount_directory();
   }
 
   Task<MountStatus> get_status() override {
@@ -155,8 +157,14 @@ class ThreadedMount final : public Mount, public HandoverListener {
                                                disk_, find_running_process, options_.policies},
                                               file_system_));
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
-    session_ = std::make_unique<Session>(runtime_, *file_system_, options_);
-    CO_RETURN_IF_ERROR(session_->mount_directory());
+    std::string mount_options = "fsname=blobpool,subtype=blobpool,noatime";
+    std::optional<uid_t> other_user;
+    if (!options_.other_user.empty()) {
+      CO_ASSIGN_OR_RETURN(other_user, find_user_id(options_.other_user));
+      if (other_user != ::geteuid()) mount_options += ",allow_other";
+    }
+    CO_RETURN_IF_ERROR(mount_.mount_directory(mount_options));
+    session_ = std::make_unique<Session>(runtime_, *file_system_, options_, mount_, other_user);
     log_event(LogLevel::info, "directory_mounted", "mount={}", options_.directory.native());
     co_return Status();
   }
@@ -183,6 +191,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
 
   Member& member_;
   MountOptions options_;
+  SupervisedMount mount_;
   IoThreads thread_{1, "mount"};
   asio::thread_pool workers_{kWorkerCount};
   std::shared_ptr<DiskQueue> disk_ = std::make_shared<DiskQueue>(kWorkerCount);
@@ -207,10 +216,11 @@ Result<uid_t> find_user_id(const std::string& name) {
 }
 
 Result<std::unique_ptr<Mount>> Mount::start(Member& member, MountOptions options) {
-  std::vector blocked_names{filesystem::kViewDirectory};
+  std::vector blocked_names{std::string(filesystem::kViewDirectory)};
   for (const auto& policy : options.policies) blocked_names.emplace_back(policy.root_name);
-  RETURN_IF_ERROR(prepare_mount_point(options.directory, blocked_names));
-  return std::make_unique<ThreadedMount>(member, std::move(options));
+  SupervisedMount mount(options.directory, std::move(blocked_names));
+  RETURN_IF_ERROR(mount.prepare());
+  return std::make_unique<ThreadedMount>(member, std::move(options), std::move(mount));
 }
 
 }  // namespace blobpool::fuse

@@ -1,11 +1,8 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <sys/types.h>
 
-#include <string_view>
-
-#include "blobpool/time.h"
+#include "fuse/transport/request_slots.h"
 
 namespace blobpool::fuse {
 
@@ -17,10 +14,12 @@ class PendingCalls {
  public:
   using CallId = std::uint64_t;
 
-  /// `request` is as it was read from the device.
-  CallId add_call(std::string_view request, TimePoint now);
+  void add_call(const RequestPointer& request, TimePoint now) {
+    calls_[request->id] = {request, now};
+  }
   void remove_call(CallId id) { calls_.erase(id); }
-  [[nodiscard]] bool has_call(CallId id) const { return calls_.contains(id); }
+  /// Returns nullptr unless the call is pending.
+  [[nodiscard]] RequestPointer find_request(CallId id) const;
 
   /// Answers the calls that began before `time` and whose thread has a fatal signal pending. They
   /// continue, and the kernel refuses their real replies.
@@ -28,7 +27,7 @@ class PendingCalls {
 
  private:
   struct Call {
-    pid_t thread = 0;
+    RequestPointer request;
     TimePoint started_at;
   };
 

@@ -49,12 +49,7 @@ Task<> run_call(fuse_req_t request, PendingCalls::CallId id, std::string_view ca
 }  // namespace
 
 Bytes take_request_bytes(fuse_req_t request, std::string_view data) {
-  const MutableBuffer& received = get_context(request).receive_buffer;
-  if (data.size() >= kMinSharedSize) {
-    const std::size_t offset = data.data() - received.data();
-    get_context(request).is_receive_buffer_shared = true;
-    return received.share_range(offset, data.size());
-  }
+  if (data.size() >= kMinSharedSize) return {get_context(request).request, data};
   const MutableBuffer copy(data.size());
   std::ranges::copy(data, copy.data());
   return copy.share_range(0, data.size());
@@ -110,10 +105,8 @@ void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem:
     fuse_reply_err(request, EACCES);
     return;
   }
-  const MutableBuffer& buffer = context.receive_buffer;
-  const auto id =
-      context.pending_calls.add_call({buffer.data(), buffer.size()}, context.runtime.get_time());
-  context.runtime.spawn(run_call(request, id, call_name, std::move(task)));
+  context.pending_calls.add_call(context.request, context.runtime.get_time());
+  context.runtime.spawn(run_call(request, context.request->id, call_name, std::move(task)));
 }
 
 }  // namespace blobpool::fuse

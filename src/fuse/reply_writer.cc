@@ -32,10 +32,12 @@ ReplyWriter::~ReplyWriter() {
 }
 
 ssize_t ReplyWriter::write_message(std::span<const iovec> segments) {
-  if (!is_deferrable(segments) || (batch_.empty() && !has_queued_requests()))
+  if (is_stopped_) return 0;
+  RequestPointer request = find_deferrable_request(segments);
+  if (!request || (batch_.empty() && !has_queued_requests()))
     return ::writev(device_, segments.data(), static_cast<int>(segments.size()));
   if (batch_.empty()) schedule_flush(kMaxBatchTurnCount);
-  std::string& reply = batch_.emplace_back();
+  std::string& reply = batch_.emplace_back(std::move(request)).bytes;
   for (const iovec& segment : segments)
     reply.append(static_cast<const char*>(segment.iov_base), segment.iov_len);
   return std::ssize(reply);
@@ -43,11 +45,11 @@ ssize_t ReplyWriter::write_message(std::span<const iovec> segments) {
 
 // A notification belongs to no pending call. Nor does the reply to a killed caller, whose handler
 // needs the write's error to close what it has opened.
-bool ReplyWriter::is_deferrable(std::span<const iovec> segments) const {
-  if (std::this_thread::get_id() != executor_thread_) return false;
+RequestPointer ReplyWriter::find_deferrable_request(std::span<const iovec> segments) const {
+  if (std::this_thread::get_id() != executor_thread_) return nullptr;
   fuse_out_header header{};
   std::memcpy(&header, segments.front().iov_base, sizeof(header));
-  return header.len <= kMaxDeferredSize && pending_calls_.has_call(header.unique);
+  return header.len <= kMaxDeferredSize ? pending_calls_.find_request(header.unique) : nullptr;
 }
 
 bool ReplyWriter::has_queued_requests() const {
@@ -68,8 +70,9 @@ void ReplyWriter::schedule_flush(int turn_count) {
 }
 
 // The kernel refuses the reply to a pending call only once the connection has ended.
-void ReplyWriter::write_batch(const std::vector<std::string>& batch) const {
-  for (const std::string& reply : batch) std::ignore = ::write(device_, reply.data(), reply.size());
+void ReplyWriter::write_batch(const std::vector<Reply>& batch) const {
+  for (const auto& [request, reply] : batch)
+    std::ignore = ::write(device_, reply.data(), reply.size());
 }
 
 }  // namespace blobpool::fuse

@@ -27,19 +27,28 @@ class ReplyWriter {
 
   /// Returns as writev() does. Thread-safe.
   ssize_t write_message(std::span<const iovec> segments);
+  /// Discards all later messages, so that their calls stay unanswered.
+  void stop_writing() { is_stopped_ = true; }
 
  private:
-  [[nodiscard]] bool is_deferrable(std::span<const iovec> segments) const;
+  struct Reply {
+    RequestPointer request;
+    std::string bytes;
+  };
+
+  /// Returns nullptr unless the message is a reply that may be written later.
+  [[nodiscard]] RequestPointer find_deferrable_request(std::span<const iovec> segments) const;
   [[nodiscard]] bool has_queued_requests() const;
   /// The batch grows while requests are queued, for at most `turn_count` turns of the event loop.
   void schedule_flush(int turn_count);
-  void write_batch(const std::vector<std::string>& batch) const;
+  void write_batch(const std::vector<Reply>& batch) const;
 
   Executor executor_;
   std::thread::id executor_thread_ = std::this_thread::get_id();
   int device_;
   const PendingCalls& pending_calls_;
-  std::vector<std::string> batch_;
+  std::vector<Reply> batch_;
+  std::atomic<bool> is_stopped_ = false;
   asio::thread_pool workers_;
 };
 

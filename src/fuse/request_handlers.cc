@@ -81,10 +81,9 @@ void fill_page_cache(RequestContext& context, fuse_ino_t inode) {
 /// An engine that cannot be protected is refused at its start, and not at its first large part.
 filesystem::FileResult<pid_t> protect_reader(fuse_req_t request, const NodeStatus& status) {
   RequestContext& context = get_context(request);
-  const int device = fuse_session_fd(context.session);
   const pid_t thread = fuse_req_ctx(request)->pid;
-  if (status.retries_failed_reads) return context.reader_guard.add_reader(device, thread);
-  if (status.is_engine_file) RETURN_IF_ERROR(context.reader_guard.check_reader(device, thread));
+  if (status.retries_failed_reads) return context.reader_guard.add_reader(thread);
+  if (status.is_engine_file) RETURN_IF_ERROR(context.reader_guard.check_reader(thread));
   return 0;
 }
 

@@ -11,7 +11,6 @@
 
 namespace blobpool::fuse {
 
-inline constexpr std::size_t kMaxTransferSize = kMiB;
 /// How long the kernel may use a name and its attributes without asking. Only `stat` can be stale:
 /// an open or a listing of a node that has been replaced gets ESTALE, and is then repeated.
 inline constexpr Duration kKernelCacheTime = 1s;
@@ -21,16 +20,15 @@ struct RequestContext {
   Runtime& runtime;
   filesystem::FileSystem& file_system;
   const MountOptions& options;
+  KernelConnection& connection;
   fuse_session* session = nullptr;
   /// If it is set, the kernel admits every user, and start_call() checks them.
   std::optional<uid_t> other_user;
-  /// Holds the request that is being dispatched.
-  MutableBuffer receive_buffer;
-  /// The next request needs a new buffer.
-  bool is_receive_buffer_shared = true;
+  /// The one that is being dispatched.
+  RequestPointer request;
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
-  ReaderGuard reader_guard;
+  ReaderGuard reader_guard{connection};
   /// Set while the directory is mounted.
   std::unique_ptr<ReplyWriter> reply_writer;
   /// The listing of each open directory, by its handle.

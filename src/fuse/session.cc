@@ -1,17 +1,18 @@
 #include "fuse/session.h"
 
+#include <fcntl.h>
+#include <linux/fuse.h>
 #include <unistd.h>
 
-#include <array>
+#include <boost/asio/post.hpp>
 
 #include "fuse/mount_point.h"
 
 namespace blobpool::fuse {
 namespace {
 
-// For the headers before the data of a write.
-constexpr std::size_t kRequestHeaderSize = 4 * kKiB;
-constexpr Duration kKillCheckInterval = 1s;
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kFreeSlotInterval = 1ms;
 
 constexpr fuse_custom_io kDeviceOperations{
     .writev =
@@ -25,53 +26,38 @@ constexpr fuse_custom_io kDeviceOperations{
 
 }  // namespace
 
-Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options)
-    : context_{runtime, file_system, options}, device_(runtime.get_executor()) {}
-
-Session::~Session() {
-  stop_receiving();
-  context_.reply_writer.reset();
-  if (session_) fuse_session_unmount(session_.get());
-}
-
-Status Session::mount_directory() {
-  const std::filesystem::path& directory = context_.options.directory;
-  std::string program = "blobpool";
-  std::string mount_options = "-ofsname=blobpool,subtype=blobpool,noatime";
-  if (const std::string& name = context_.options.other_user; !name.empty()) {
-    ASSIGN_OR_RETURN(context_.other_user, find_user_id(name));
-    if (context_.other_user != ::geteuid()) mount_options += ",allow_other";
-  }
-  std::array words{program.data(), mount_options.data()};
-  fuse_args arguments{words.size(), words.data(), 0};
-  const fuse_lowlevel_ops handlers = make_request_handlers();
-  session_.reset(fuse_session_new(&arguments, &handlers, sizeof(handlers), &context_));
-  fuse_opt_free_args(&arguments);
-  const MountPointGuard guard(directory);
-  if (!session_ || fuse_session_mount(session_.get(), directory.c_str()) != 0) {
-    return make_error(ErrorCode::unsupported,
-                      "cannot mount FUSE at mount={}; that needs root with CAP_SYS_ADMIN, or "
-                      "fusermount3 and access to /dev/fuse",
-                      directory.native());
-  }
-  const int device = fuse_session_fd(session_.get());
-  context_.reply_writer = std::make_unique<ReplyWriter>(context_.runtime.get_executor(), device,
-                                                        context_.pending_calls);
-  const int result =
-      fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations), device);
-  BLOBPOOL_ASSERT(result == 0);
-  device_.assign(device);
+Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options,
+                 SupervisedMount& mount, std::optional<uid_t> other_user)
+    : mount_(mount),
+      context_{runtime, file_system, options, *mount.find_connection(), nullptr, other_user},
+      device_(runtime.get_executor(), context_.connection.get_device()) {
+  const int device = context_.connection.get_device();
   context_.session = session_.get();
+  context_.reply_writer =
+      std::make_unique<ReplyWriter>(runtime.get_executor(), device, context_.pending_calls);
+  const int result =
+      fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations),
+                             ::fcntl(device, F_DUPFD_CLOEXEC, 0));
+  BLOBPOOL_ASSERT(result == 0);
+  // libfuse accepts no request before FUSE_INIT. The kernel refuses the second reply to it.
+  if (ConnectionHeader& header = context_.connection.get_header(); header.init_request_size > 0) {
+    dispatch_request(std::make_shared<Request>(
+        Request{.bytes = std::span(header.init_request).first(header.init_request_size),
+                .is_repeated = true}));
+  }
+  for (RequestPointer& request : context_.connection.get_slots().recover_requests())
+    dispatch_request(std::move(request));
   receive_request();
-  context_.runtime.spawn(release_killed_callers());
-  return {};
+  runtime.spawn(run_periodic_checks());
 }
 
-Task<> Session::release_killed_callers() {
+Task<> Session::run_periodic_checks() {
   while (true) {
     const TimePoint time = context_.runtime.get_time();
-    co_await context_.runtime.sleep_for(kKillCheckInterval);
-    context_.pending_calls.release_killed_callers(fuse_session_fd(session_.get()), time);
+    co_await context_.runtime.sleep_for(kCheckInterval);
+    context_.pending_calls.release_killed_callers(context_.connection.get_device(), time);
+    context_.connection.get_slots().release_idle_memory();
+    if (device_.is_open()) mount_.ensure_supervisor();
   }
 }
 
@@ -81,29 +67,41 @@ void Session::stop_receiving() {
 
 void Session::receive_request() {
   if (!device_.is_open()) return;
-  MutableBuffer& buffer = context_.receive_buffer;
-  if (std::exchange(context_.is_receive_buffer_shared, false)) {
-    buffer = MutableBuffer(kMaxTransferSize + kRequestHeaderSize);
-  }
-  device_.async_read_some(asio::buffer(buffer.data(), buffer.size()),
-                          std::bind_front(&Session::dispatch_request, this));
-}
-
-void Session::dispatch_request(const boost::system::error_code& error, std::size_t size) {
-  if (!device_.is_open()) return;
-  if (!error) {
-    // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): no flag is set.
-    const fuse_buf request{.size = size, .mem = context_.receive_buffer.data()};
-    fuse_session_process_buf(session_.get(), &request);
-    // The first request is FUSE_INIT. Fetched blocks then leave the read cache sooner.
-    if (!std::exchange(is_initialized_, true))
-      set_kernel_read_ahead(context_.options.directory, kMaxTransferSize);
-  } else if (error.value() != ENOENT) {  // That is a request that was interrupted before its read.
+  const auto request = context_.connection.get_slots().receive_request();
+  if (request) dispatch_request(*request);
+  // ENOENT is a request that was interrupted before its read.
+  if (request || request.error() == ENOENT || request.error() == EINTR) {
+    asio::post(device_.get_executor(), std::bind_front(&Session::receive_request, this));
+  } else if (request.error() == EAGAIN) {
+    device_.async_wait(asio::posix::descriptor_base::wait_read,
+                       [this](const boost::system::error_code& /*error*/) { receive_request(); });
+  } else if (request.error() == ENOBUFS) {
+    context_.runtime.spawn([this]() -> Task<> {
+      co_await context_.runtime.sleep_for(kFreeSlotInterval);
+      receive_request();
+    });
+  } else {
     status_ = make_error(ErrorCode::internal, "mount={} was unmounted by another process",
                          context_.options.directory.native());
-    return;
   }
-  receive_request();
+}
+
+void Session::dispatch_request(RequestPointer request) {
+  const std::span<char> bytes = request->bytes;
+  const bool is_first = !request->is_repeated &&
+                        reinterpret_cast<const fuse_in_header*>(bytes.data())->opcode == FUSE_INIT;
+  if (is_first) {
+    ConnectionHeader& header = context_.connection.get_header();
+    header.init_request_size =
+        std::string_view(bytes).copy(header.init_request.data(), header.init_request.size());
+  }
+  context_.request = std::move(request);
+  // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): no flag is set.
+  const fuse_buf buffer{.size = bytes.size(), .mem = bytes.data()};
+  fuse_session_process_buf(session_.get(), &buffer);
+  context_.request.reset();
+  // Fetched blocks then leave the read cache sooner.
+  if (is_first) set_kernel_read_ahead(context_.options.directory, kMaxTransferSize);
 }
 
 }  // namespace blobpool::fuse

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "fuse/request_handlers.h"
+#include "fuse/transport/supervised_mount.h"
 
 namespace blobpool::fuse {
 
@@ -13,16 +14,16 @@ namespace blobpool::fuse {
 /// Destroy it only after the runtime's tasks have ended.
 class Session {
  public:
-  Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options);
+  Session(Runtime& runtime, filesystem::FileSystem& file_system, const MountOptions& options,
+          SupervisedMount& mount, std::optional<uid_t> other_user);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session();
+  ~Session() { stop_receiving(); }
 
-  Status mount_directory();
-  /// Later calls of the clients wait, and fail when the destructor unmounts the directory.
+  /// Later calls of the clients wait for the next process, or for the end of the connection.
   void stop_receiving();
-  /// Call it before the pending calls are cancelled. See ReaderGuard.
-  void kill_readers() { context_.reader_guard.kill_readers(); }
+  /// So do the pending ones.
+  void stop_replying() const { context_.reply_writer->stop_writing(); }
 
   /// Fails once something else has ended the connection.
   [[nodiscard]] const Status& get_status() const { return status_; }
@@ -30,14 +31,14 @@ class Session {
 
  private:
   void receive_request();
-  void dispatch_request(const boost::system::error_code& error, std::size_t size);
-  Task<> release_killed_callers();
+  void dispatch_request(RequestPointer request);
+  Task<> run_periodic_checks();
 
+  SupervisedMount& mount_;
   RequestContext context_;
-  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+  SessionPointer session_ = make_session("rw", make_request_handlers(), &context_);
   asio::posix::stream_descriptor device_;
   Status status_;
-  bool is_initialized_ = false;
 };
 
 }  // namespace blobpool::fuse

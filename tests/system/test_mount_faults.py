@@ -38,8 +38,9 @@ def test_restart_after_a_kill_replaces_the_stale_mount(cluster):
     publish_part(writer.mount / "events", "p", files)
     with (writer.mount / "events/p/c0.bin").open("rb", buffering=0):
         writer.kill()
-        with expect_errno(errno.ENOTCONN):
+        with pytest.raises(OSError, match="connect") as raised:
             (writer.mount / "events/tmp_q").mkdir()
+        assert raised.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)
         writer.restart()
     assert read_files(writer.mount / "events/p") == files
 

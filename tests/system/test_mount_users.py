@@ -126,6 +126,7 @@ def test_service_is_ready_only_once_it_has_mounted(cluster):
             manager.recv(100)
         holder.terminate()
         manager.settimeout(60)
+        assert manager.recv(100).startswith(b"FDSTORE=1")
         assert manager.recv(100) == b"READY=1"
         assert standby.mount.is_mount()
 

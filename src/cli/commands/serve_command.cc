@@ -3,10 +3,10 @@
 
 #include "base/log.h"
 #include "base/open_file_limit.h"
+#include "base/service_manager.h"
 #include "cli/commands/commands.h"
 #include "cli/output/output.h"
 #include "cli/serve_options.h"
-#include "cli/service_manager.h"
 #include "cli/stop_signals.h"
 #include "server/follow_rules.h"
 
@@ -73,7 +73,8 @@ Task<Status> run_daemon(const CommandContext& context, const ServeArguments& arg
       }
     }
     result = co_await daemon->check_member();
-    if (result && daemon->has_started() && !std::exchange(is_ready, true)) notify_service_ready();
+    if (result && daemon->has_started() && !std::exchange(is_ready, true))
+      notify_service_manager("READY=1");
   }
   log_event(LogLevel::info, "shutting_down", "member={}", options.member.name);
   if (const Status released = co_await daemon->shut_down(); !released && result) {
