@@ -265,3 +265,26 @@ def test_status_reports_a_promoted_table_that_clickhouse_cannot_load(fleet):
     new.restart()
     new.run_query("INSERT INTO d.t VALUES (1)")
     wait_for_result(has_problem, False)
+
+
+def test_merge_table_is_complete_during_restores(fleet):
+    [server] = fleet.start_servers({"writer": []})
+    create_tables(server, "t")
+    run_statements(
+        server,
+        "CREATE TABLE d.merged (id UInt64) ENGINE = Merge('d', '^t$')",
+        f"CREATE MATERIALIZED VIEW d.copy {MERGE_TREE} AS SELECT id FROM d.t",
+        "INSERT INTO d.t VALUES (1)",
+    )
+    server.member.client.create_snapshot("s")
+
+    def check_reads():
+        assert list_ids(server, "merged") in ([1], [1, 2])
+        assert list_ids(server, "copy")[0] == 1
+
+    with repeat_in_background(check_reads):
+        for table in (None, "d.t", "d.t"):
+            server.run_query("INSERT INTO d.t VALUES (2)")
+            server.member.client.restore_snapshot("s", table=table)
+            assert list_ids(server, "merged") == [1]
+    assert list_ids(server, "copy") == [1, 2, 2]

@@ -152,6 +152,15 @@ Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {
                   quote_string(name.database), quote_string(name.table)));
 }
 
+Task<Result<bool>> Catalog::has_dependent_view(TableName name) {
+  CO_ASSIGN_OR_RETURN(
+      const std::uint64_t view_count,
+      co_await fetch_number(fmt::format("SELECT sum(length(dependencies_table)) FROM system.tables "
+                                        "WHERE database = {} AND name = {}",
+                                        quote_string(name.database), quote_string(name.table))));
+  co_return view_count > 0;
+}
+
 Task<Status> Catalog::create_database(std::string database) {
   const auto lock = co_await database_mutex_.acquire(1);
   if (existing_databases_.contains(database)) co_return Status();

@@ -51,6 +51,7 @@ class Catalog {
   Task<Result<std::map<std::string, LocalTable>>> list_local_tables();
   /// Returns an empty string if there is no such table.
   Task<Result<std::string>> find_table_uuid(TableName name);
+  Task<Result<bool>> has_dependent_view(TableName name);
 
   /// Does nothing if the database exists.
   Task<Status> create_database(std::string database);

@@ -147,11 +147,6 @@ Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
     if (!target) continue;
     plan.tables.emplace(table.name, target.mapped().name);
     if (target.mapped().exists) plan.existing_tables.push_back(table.name);
-    for (const std::string& snapshot : {request.snapshot, std::string()}) {
-      CO_ASSIGN_OR_RETURN(const auto links,
-                          co_await read_view_links(member, snapshot, table.source));
-      if (links && links->source) plan.views.insert(table.name);
-    }
   }
   plan.request.options.excluded_tables.insert_range(targets | std::views::keys);
   co_return plan;

@@ -23,8 +23,6 @@ struct RestorePlan {
   std::map<std::string, TableName> tables;
   /// Those of `tables` that exist. ClickHouse must not use them during the restore.
   std::vector<std::string> existing_tables;
-  /// Those of `tables` that are materialized views with a source, now or in the snapshot.
-  std::set<std::string> views;
 };
 
 /// Excludes the tables that are not wholly in the pool, now or in the snapshot, and returns them.

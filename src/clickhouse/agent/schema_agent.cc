@@ -26,11 +26,13 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
       views_(runtime, view_host, catalog_),
-      handovers_({runtime, catalog_, views_, view_host, {runtime, connection}},
-                 [this](const TableName& name) {
-                   const auto replica = replicas_.find(name);
-                   return replica != replicas_.end() && replica->second.is_updating();
-                 }) {}
+      handovers_(
+          {runtime, catalog_, views_, view_host, {runtime, connection}},
+          [this](const TableName& name) {
+            const auto replica = replicas_.find(name);
+            return replica != replicas_.end() && replica->second.is_updating();
+          },
+          std::bind_front(&SchemaAgent::update_replicas, this)) {}
 
 void SchemaAgent::start(Member& member) {
   handovers_.start(member);
@@ -73,11 +75,15 @@ Task<> SchemaAgent::follow_feed(Member& member) {
 
 void SchemaAgent::apply_transaction(const VisibleTransaction& transaction) {
   handovers_.apply_transaction(transaction);
+  update_replicas(transaction);
+}
+
+void SchemaAgent::update_replicas(const VisibleTransaction& transaction) {
   std::map<TableName, std::vector<RefChange>> changes_by_table;
   for (const VisibleChange& change : transaction) {
     const PartInfo& info = change.part->get_info();
     const auto ref = parse_clickhouse_ref(change.part->get_table(), info);
-    if (!ref) continue;
+    if (!ref || (change.is_own && handovers_.is_suspending(change.part->get_table()))) continue;
     if (ref->table.empty()) {
       apply_database_change(ref->database, change);
       continue;

@@ -37,6 +37,7 @@ class SchemaAgent {
 
   Task<> follow_feed(Member& member);
   void apply_transaction(const VisibleTransaction& transaction);
+  void update_replicas(const VisibleTransaction& transaction);
   void apply_database_change(const std::string& name, const VisibleChange& change);
 
   [[nodiscard]] std::optional<HealthProblem> find_table_problem() const;

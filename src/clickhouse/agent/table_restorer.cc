@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "base/log.h"
 #include "clickhouse/agent/catalog.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/sql/view_links.h"
@@ -20,17 +19,6 @@ Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& re
   const Result<CommitResult> commit = co_await member.find_commit(request.idempotency_key);
   if (!has_error(commit, ErrorCode::not_found)) CO_RETURN_IF_ERROR(commit);
   co_return commit.has_value();
-}
-
-/// Returns the views first, because an INSERT would skip a view that is not attached.
-std::vector<TableName> list_in_attach_order(const RestorePlan& plan) {
-  std::vector<TableName> tables;
-  for (const bool is_view : {true, false}) {
-    for (const auto& [pool_table, table] : plan.tables) {
-      if (plan.views.contains(pool_table) == is_view) tables.push_back(table);
-    }
-  }
-  return tables;
 }
 
 /// Restores tables that ClickHouse does not use, and returns once the mount shows them.
@@ -100,18 +88,19 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
       co_await mutex_.acquire(1, runtime_.get_time() + kLockTimeout);
   if (!lock) co_return make_error(ErrorCode::overloaded, "another restore is in progress");
   CO_RETURN_IF_ERROR(co_await check_dropped_views(plan));
-  // A table that the plan found absent may have been created since.
-  const Status detached = co_await detach_tables(plan);
-  Result<RestoreResult> result = detached.transform([] { return RestoreResult(); });
+  CO_RETURN_IF_ERROR(co_await prepare_databases(plan));
+  auto pool_tables = plan.tables | std::views::keys | std::ranges::to<std::set>();
+  const Status suspended = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
+  Result<RestoreResult> result = suspended.transform([] { return RestoreResult(); });
   if (result) result = co_await restore_detached_tables(member_, synchronize_mount, plan.request);
-  if (!result) {
-    runtime_.spawn(recover_tables(plan, synchronize_mount, *std::move(lock)));
-    co_return result;
+  Status attached = result.transform([](const RestoreResult&) {});
+  if (attached) attached = co_await load_tables(pool_tables);
+  if (!result || (!attached && attached.error().is_transient())) {
+    runtime_.spawn(recover_tables(pool_tables, synchronize_mount, *std::move(lock)));
   }
-  const Status attached = co_await attach_tables(plan);
-  if (attached) co_return result;
+  if (attached || !result) co_return result;
   co_return make_error(ErrorCode::internal,
-                       "snapshot={} is restored, but {}; restart ClickHouse to load it",
+                       "snapshot={} is restored, but ClickHouse has not loaded it yet: {}",
                        plan.request.snapshot, attached.error().message);
 }
 
@@ -136,54 +125,30 @@ Task<Status> TableRestorer::check_dropped_views(const RestorePlan& plan) {
   co_return Status();
 }
 
-Task<Status> TableRestorer::detach_tables(const RestorePlan& plan) {
-  CO_RETURN_IF_ERROR(co_await statements_.run_command(
-      fmt::format("CREATE DATABASE IF NOT EXISTS {} UUID '{}' ENGINE = Atomic",
-                  quote_identifier(kScratchDatabase), kScratchDatabaseUuid)));
-  for (const TableName& table : list_in_attach_order(plan) | std::views::reverse) {
+Task<Status> TableRestorer::prepare_databases(const RestorePlan& plan) {
+  const auto databases = plan.tables | std::views::values |
+                         std::views::transform(&TableName::database) | std::ranges::to<std::set>();
+  for (const std::string& database : databases) {
     CO_RETURN_IF_ERROR(co_await statements_.run_command("CREATE DATABASE IF NOT EXISTS " +
-                                                        quote_identifier(table.database)));
-    CO_RETURN_IF_ERROR(co_await statements_.detach_table(table));
+                                                        quote_identifier(database)));
   }
   co_return Status();
 }
 
-Task<Status> TableRestorer::reserve_uuid(std::string pool_table) {
-  CO_ASSIGN_OR_RETURN(const auto definition, co_await find_definition(member_, pool_table, ""));
-  const auto ref = parse_clickhouse_ref(pool_table, definition.value_or(PartInfo()));
-  if (!ref) co_return Status();
-  co_return co_await statements_.reserve_uuid(ref->uuid);
+Task<Status> TableRestorer::load_tables(std::set<std::string> pool_tables) {
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await handovers_.resume_tables(std::move(pool_tables)));
+  const Result<bool> are_loaded = co_await handovers_.wait_for_promoted_tables(tables);
+  if (are_loaded.value_or(false)) co_return Status();
+  co_return make_error(ErrorCode::internal, "{}",
+                       are_loaded ? "it does not answer" : are_loaded.error().message);
 }
 
-Task<Status> TableRestorer::attach_tables(const RestorePlan& plan) {
-  Status first_error;
-  const auto record_status = [&](Status status) {
-    if (first_error) first_error = std::move(status);
-  };
-  record_status(co_await statements_.drop_part_caches());
-  for (const std::string& table : plan.tables | std::views::keys)
-    record_status(co_await reserve_uuid(table));
-  // A table can depend on a later one, so each pass repeats the failures of the previous pass.
-  std::vector<TableName> pending_tables = list_in_attach_order(plan);
-  Status status;
-  for (std::size_t count = 0;
-       std::exchange(count, pending_tables.size()) != pending_tables.size();) {
-    for (const TableName& table : std::exchange(pending_tables, {})) {
-      status = co_await statements_.attach_table(table);
-      if (!status) pending_tables.push_back(table);
-    }
-  }
-  record_status(std::move(status));
-  co_return first_error;
-}
-
-Task<> TableRestorer::recover_tables(RestorePlan plan, MountSynchronizer synchronize_mount,
+Task<> TableRestorer::recover_tables(std::set<std::string> pool_tables,
+                                     MountSynchronizer synchronize_mount,
                                      Semaphore::Permit /*lock*/) {
-  while (!co_await member_.wait_until_live(0s) || !co_await synchronize_mount()) {
+  while (!co_await member_.wait_until_live(0s) || !co_await synchronize_mount() ||
+         !co_await handovers_.resume_tables(pool_tables)) {
     co_await runtime_.sleep_for(kRecoveryInterval);
-  }
-  if (const Status attached = co_await attach_tables(plan); !attached) {
-    log_event(LogLevel::warning, "clickhouse_attach_failed", "error={}", attached.error());
   }
 }
 

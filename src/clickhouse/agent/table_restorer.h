@@ -1,27 +1,22 @@
 #pragma once
 
-#include <functional>
-
 #include "base/concurrency.h"
 #include "clickhouse/agent/restore_plan.h"
-#include "clickhouse/agent/table_statements.h"
+#include "clickhouse/promotion/table_handovers.h"
 
 namespace blobpool::clickhouse {
-
-/// Commits the mount's changes, and makes it show the member's transactions.
-using MountSynchronizer = std::function<Task<Status>()>;
 
 /// Restores the tables of a running ClickHouse, which must not have one attached while its files
 /// change. Both methods are thread-safe.
 class TableRestorer {
  public:
-  TableRestorer(Runtime& runtime, Connection& connection, Member& member)
-      : runtime_(runtime), connection_(connection), member_(member) {}
+  TableRestorer(Runtime& runtime, Connection& connection, Member& member, TableHandovers& handovers)
+      : runtime_(runtime), connection_(connection), member_(member), handovers_(handovers) {}
 
   /// Returns false if ClickHouse accepts no connection.
   Task<Result<bool>> probe_server() { return runtime_.call(send_probe()); }
 
-  /// Detaches, restores and attaches the tables. After an error they are attached again as soon as
+  /// Demotes, restores and promotes the tables. After an error they are promoted again as soon as
   /// the restore's outcome is settled.
   Task<Result<RestoreResult>> restore_tables(RestorePlan plan,
                                              MountSynchronizer synchronize_mount) {
@@ -33,18 +28,17 @@ class TableRestorer {
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
   Task<Status> check_dropped_views(const RestorePlan& plan);
-  Task<Status> detach_tables(const RestorePlan& plan);
-  Task<Status> reserve_uuid(std::string pool_table);
-  /// Tries every table, and returns the first error.
-  Task<Status> attach_tables(const RestorePlan& plan);
-  Task<> recover_tables(RestorePlan plan, MountSynchronizer synchronize_mount,
+  Task<Status> prepare_databases(const RestorePlan& plan);
+  Task<Status> load_tables(std::set<std::string> pool_tables);
+  Task<> recover_tables(std::set<std::string> pool_tables, MountSynchronizer synchronize_mount,
                         Semaphore::Permit lock);
 
   Runtime& runtime_;
   Connection& connection_;
   Member& member_;
+  TableHandovers& handovers_;
   TableStatements statements_{runtime_, connection_};
-  /// Held while any table is detached.
+  /// Held while any table is demoted.
   Semaphore mutex_{runtime_, 1};
 };
 

@@ -109,6 +109,7 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
                                              ThreadId thread) {
   if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);
+  RETURN_IF_ERROR(swaps_.check_not_frozen(directory));
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
 }
@@ -143,7 +144,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   Node* defined_directory =
       is_definition ? nullptr : layout_.find_uuid_directory(get_definition_uuid(*node));
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
-    if (directory != nullptr) CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
+    if (directory == nullptr) continue;
+    CO_RETURN_IF_ERROR(swaps_.check_not_frozen(*directory));
+    CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
   }
   CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));
   // The part may only have been unreadable for a moment, and followers would lose it too.

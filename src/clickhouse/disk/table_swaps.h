@@ -38,6 +38,12 @@ class TableSwaps {
   /// While it is set, the table's definition accepts only the removal of kPromotionConstraint.
   void set_constrained(const std::string& uuid, bool is_constrained);
 
+  /// These tables cannot publish or remove a part, so a follower's table can equal them.
+  void set_frozen_uuids(std::set<std::string> uuids) { frozen_uuids_ = std::move(uuids); }
+  [[nodiscard]] FileStatus check_not_frozen(const Node& directory) const {
+    return frozen_uuids_.contains(directory.name) ? make_errno(EROFS) : FileStatus();
+  }
+
   /// From then on, a demoted table keeps the parts that its new writer drops, for running queries.
   void enable_retention() { is_retention_enabled_ = true; }
   [[nodiscard]] bool is_retention_enabled() const { return is_retention_enabled_; }
@@ -64,6 +70,7 @@ class TableSwaps {
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
   std::set<std::string> constrained_uuids_;
+  std::set<std::string> frozen_uuids_;
   bool is_retention_enabled_ = false;
 };
 

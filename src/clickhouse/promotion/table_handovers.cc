@@ -1,6 +1,7 @@
 #include "clickhouse/promotion/table_handovers.h"
 
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -98,6 +99,107 @@ Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::str
     if (context_.runtime.get_time() >= deadline) co_return std::unexpected(status.error());
     co_await context_.runtime.sleep_for(kPollInterval);
   }
+}
+
+Task<Status> TableHandovers::add_view_tables(std::set<std::string>& pool_tables) {
+  for (const auto& [pool_table, table] : tables_) {
+    const TableName inner_table{table.name.database,
+                                fmt::format("{}{}", kInnerTablePrefix, table.uuid)};
+    if (pool_tables.contains(make_pool_table_name(inner_table))) pool_tables.insert(pool_table);
+  }
+  for (const std::string& pool_table : auto(pool_tables)) {
+    if (!tables_.contains(pool_table)) continue;
+    CO_ASSIGN_OR_RETURN(const Bytes text,
+                        co_await filesystem::read_file_ref(tables_.at(pool_table).definition));
+    const std::optional<ViewLinks> links = parse_view_links(text.get_view(), "");
+    const std::string source = links && links->source ? make_pool_table_name(*links->source) : "";
+    if (!tables_.contains(source)) continue;
+    CO_ASSIGN_OR_RETURN(const Bytes source_text,
+                        co_await filesystem::read_file_ref(tables_.at(source).definition));
+    if (classify_definition(source_text.get_view()).placement == Placement::pool)
+      pool_tables.insert(source);
+  }
+  co_return Status();
+}
+
+// The agent's own feed can lag behind the member.
+Task<Result<VisibleTransaction>> TableHandovers::list_own_refs(
+    const std::set<std::string>& pool_tables) {
+  CO_ASSIGN_OR_RETURN(const auto feed, co_await member_->open_part_feed());
+  CO_ASSIGN_OR_RETURN(auto transactions, co_await feed->read_transactions(0s));
+  std::erase_if(transactions.front(), [&](const VisibleChange& change) {
+    return !change.is_own || !pool_tables.contains(change.part->get_table());
+  });
+  co_return std::move(transactions.front());
+}
+
+Task<Status> TableHandovers::suspend_tables(std::set<std::string>& pool_tables,
+                                            MountSynchronizer synchronize_mount) {
+  CO_RETURN_IF_ERROR(co_await add_view_tables(pool_tables));
+  std::set<std::string> uuids;
+  for (const std::string& pool_table : pool_tables) {
+    if (tables_.contains(pool_table)) uuids.insert(tables_.at(pool_table).uuid);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await context_.update_disk([&](TableSwaps& swaps) { swaps.set_frozen_uuids(uuids); }));
+  Status status = co_await synchronize_mount();
+  if (status) status = co_await demote_frozen_tables(pool_tables);
+  CO_RETURN_IF_ERROR(
+      co_await context_.update_disk([](TableSwaps& swaps) { swaps.set_frozen_uuids({}); }));
+  co_return status;
+}
+
+Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& pool_tables) {
+  CO_ASSIGN_OR_RETURN(const VisibleTransaction own_refs, co_await list_own_refs(pool_tables));
+  VisibleTransaction followed_refs = own_refs;
+  std::map<TableName, std::string> uuids;
+  for (VisibleChange& change : followed_refs) {
+    change.is_own = false;
+    const auto ref = parse_clickhouse_ref(change.part->get_table(), change.part->get_info());
+    if (!ref || change.part->get_info().name != kDefinitionRef) continue;
+    const TableName name{ref->database, ref->table};
+    uuids[name] = ref->uuid;
+    promoter_.cancel_table(name);
+    demoter_.add_table(name, {change.part, ref->uuid});
+  }
+  suspending_tables_ = pool_tables;
+  update_replicas_(followed_refs);
+  Status status;
+  const auto is_loaded = [this](const auto& entry) {
+    return demoter_.has_table(entry.first) || demoter_.is_unloading(entry.second);
+  };
+  while (status && std::ranges::any_of(uuids, is_loaded)) {
+    co_await context_.runtime.sleep_for(kPollInterval);
+    status = co_await member_->wait_until_live(0s);
+    if (!context_.catalog.is_connected())
+      status = make_error(ErrorCode::storage_unavailable, "ClickHouse does not answer");
+  }
+  suspending_tables_.clear();
+  // A table that has been handed over meanwhile keeps its replica.
+  VisibleTransaction resumed_refs = own_refs;
+  std::erase_if(resumed_refs, [this](const VisibleChange& change) {
+    const auto table = tables_.find(change.part->get_table());
+    return table != tables_.end() && !table->second.is_own;
+  });
+  update_replicas_(resumed_refs);
+  co_return status;
+}
+
+Task<Result<std::vector<std::string>>> TableHandovers::resume_tables(
+    std::set<std::string> pool_tables) {
+  CO_ASSIGN_OR_RETURN(const VisibleTransaction own_refs, co_await list_own_refs(pool_tables));
+  std::vector<std::string> names;
+  for (const VisibleChange& change : own_refs) {
+    if (!parse_table_id(change.part->get_table(), change.part->get_info()).is_definition) continue;
+    tables_.erase(names.emplace_back(change.part->get_table()));
+  }
+  apply_transaction(own_refs);
+  for (const std::string& name : names) {
+    tables_.at(name).is_restored = true;
+    promoter_.cancel_table(tables_.at(name).name);
+  }
+  start_promotion(names);
+  co_return names;
 }
 
 }  // namespace blobpool::clickhouse

@@ -4,12 +4,20 @@
 
 namespace blobpool::clickhouse {
 
+/// Commits the mount's changes, and makes it show the member's transactions.
+using MountSynchronizer = std::function<Task<Status>()>;
+
 /// Detects in the member's feed which tables have changed their writer, and has them promoted or
 /// demoted in ClickHouse.
 class TableHandovers {
  public:
-  TableHandovers(const HandoverContext& context, TablePromoter::UpdateProbe is_replica_updating)
-      : context_(context), promoter_(context_, demoter_, std::move(is_replica_updating)) {}
+  using ReplicaUpdater = std::function<void(const VisibleTransaction&)>;
+
+  TableHandovers(const HandoverContext& context, TablePromoter::UpdateProbe is_replica_updating,
+                 ReplicaUpdater update_replicas)
+      : context_(context),
+        promoter_(context_, demoter_, std::move(is_replica_updating)),
+        update_replicas_(std::move(update_replicas)) {}
 
   void start(Member& member);
   /// Call it before the replicas get the transaction.
@@ -26,6 +34,18 @@ class TableHandovers {
   /// false if ClickHouse does not answer. After a timeout, fails with a transient error.
   Task<Result<bool>> wait_for_promoted_tables(std::vector<std::string> pool_tables);
 
+  /// Demotes the own tables among `pool_tables` for a restore, during which queries read their last
+  /// state. Adds the materialized views and sources that must be demoted with them. Call
+  /// resume_tables() afterwards, also after an error.
+  Task<Status> suspend_tables(std::set<std::string>& pool_tables,
+                              MountSynchronizer synchronize_mount);
+  /// The replicas must ignore the changes of such a table.
+  [[nodiscard]] bool is_suspending(const std::string& pool_table) const {
+    return suspending_tables_.contains(pool_table);
+  }
+  /// Promotes those of `pool_tables` that exist and are own, and returns them.
+  Task<Result<std::vector<std::string>>> resume_tables(std::set<std::string> pool_tables);
+
   [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }
 
  private:
@@ -36,11 +56,16 @@ class TableHandovers {
     bool is_promoted = false;
   };
 
+  Task<Status> add_view_tables(std::set<std::string>& pool_tables);
+  Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
+  Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);
   void start_promotion(const std::vector<std::string>& pool_tables);
 
   HandoverContext context_;
   TableDemoter demoter_{context_};
   TablePromoter promoter_;
+  ReplicaUpdater update_replicas_;
+  std::set<std::string> suspending_tables_;
   Member* member_ = nullptr;
   /// Those with a definition, by pool table.
   std::map<std::string, Table> tables_;

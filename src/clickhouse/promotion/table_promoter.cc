@@ -30,6 +30,7 @@ void TablePromoter::start_promotion(Member& member, std::vector<PromotedTable> t
   Tables new_tables;
   for (PromotedTable& table : tables) {
     const std::string pool_table = make_pool_table_name(table.name);
+    if (table.is_restored) unload_count_.reset();
     tables_[pool_table] = new_tables[pool_table] =
         std::make_shared<Table>(std::move(table), context_.runtime.get_time());
   }
@@ -95,7 +96,8 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
   std::vector<std::pair<Step, Table*>> source_steps;
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
-    const bool is_source = graph.has_dependent_view(name) && !table.is_detached;
+    const bool is_source =
+        (graph.has_dependent_view(name) || table.has_attached_view) && !table.is_detached;
     table.is_constrained =
         is_source && classify_definition(table.text).kind == TableKind::merge_tree;
     if (graph.get_views().contains(name)) {
@@ -151,6 +153,9 @@ Task<Status> TablePromoter::read_definition(Table& table) {
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(table.definition));
   table.text = text.get_view();
   table.swap_name = context_.make_swap_name(table.name, table.text);
+  if (table.is_restored) {
+    CO_ASSIGN_OR_RETURN(table.has_attached_view, co_await catalog_.has_dependent_view(table.name));
+  }
   co_return Status();
 }
 

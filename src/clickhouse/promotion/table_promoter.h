@@ -19,6 +19,8 @@ class TablePromoter {
     /// Of its newest ref.
     WallTime modified_at{};
     bool is_detached = false;
+    /// A materialized view that reads it may be attached already.
+    bool is_restored = false;
   };
   /// Tells whether the follower's table of a name is still being changed.
   using UpdateProbe = std::function<bool(const TableName&)>;
@@ -53,6 +55,7 @@ class TablePromoter {
     std::string view_uuid;
     /// It is loaded with kPromotionConstraint.
     bool is_constrained = false;
+    bool has_attached_view = false;
     bool is_cancelled = false;
     std::optional<Error> error;
   };
@@ -87,8 +90,8 @@ class TablePromoter {
   // More would delay the first tables, and finish the last ones no sooner.
   Semaphore step_slots_{context_.runtime, 16};
   Semaphore setup_mutex_{context_.runtime, 1};
-  /// The demoter's count when the part caches were last dropped.
-  std::uint64_t unload_count_ = 0;
+  /// The demoter's count when the part caches were last dropped. A restore resets it.
+  std::optional<std::uint64_t> unload_count_ = 0;
 };
 
 }  // namespace blobpool::clickhouse
