@@ -162,6 +162,8 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get()) {
     CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
+    // A promotion can have replaced the follower's definition meanwhile.
+    if (!node->is_linked()) co_return make_errno(EBUSY);
   }
   if (is_definition) {
     CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name));
