@@ -48,6 +48,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
 Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
     EntryName entry, Metadata metadata, ThreadId thread,
     std::function<Durability(Node&)> initialize) {
+  const auto lock = tree_.record_directory_lock(entry.directory);
   const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));
@@ -72,6 +73,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
 
 Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_directory,
                                                ThreadId thread) {
+  const auto lock = tree_.record_directory_lock(entry.directory);
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));
   if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);

@@ -51,6 +51,7 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
 
 Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target,
                                                RenameMode mode) {
+  const auto lock = tree_.record_directory_lock(target.directory);
   const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer old_parent,
                       co_await editor_.load_directory(source.directory, thread_));

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "filesystem/tree/node.h"
@@ -53,6 +55,15 @@ class Tree {
   /// Makes each entry of a loaded part a ref root.
   void split_part(Node& part);
 
+  /// The kernel locks a directory during a call that changes its entries.
+  [[nodiscard]] auto record_directory_lock(Inode directory) {
+    return absl::Cleanup([locks = locked_directories_,
+                          entry = locked_directories_->insert(directory)] { locks->erase(entry); });
+  }
+  [[nodiscard]] bool is_directory_locked(Inode directory) const {
+    return locked_directories_->contains(directory);
+  }
+
   /// By inode.
   using DirtyNodes = std::map<Inode, NodePointer>;
   [[nodiscard]] const DirtyNodes& get_dirty_nodes() const { return dirty_nodes_; }
@@ -71,6 +82,9 @@ class Tree {
   DirtyNodes dirty_nodes_;
   TimePoint dirty_since_;
   Condition became_dirty_;
+  /// Shared, because a suspended call can be destroyed after the tree.
+  std::shared_ptr<std::multiset<Inode>> locked_directories_ =
+      std::make_shared<std::multiset<Inode>>();
 };
 
 /// Splits a relative path. Returns an empty path if a component is empty, "." or "..", or too long.

@@ -323,8 +323,10 @@ TEST_F(StatementModelTest, MutationsAreNumberedOneAtATimeAndNeverOutOfOrder) {
   run(mount->sync_path(first));
   const auto second_sync = FileSystemFixture::start_call(*mount, mount->sync_path(second));
   run(mount->rename_path(first, make_table_path("mutation_2.txt")));
-  EXPECT_FALSE(second_sync.is_ready());
   fixture.time.run_for(100ms);
+  EXPECT_FALSE(second_sync.is_ready());
+  stage_part("tmp_mut_1_1_1_0_2");
+  fixture.time.run_for(1ms);
   EXPECT_TRUE(second_sync.is_ready());
   EXPECT_EQ(fixture.time.run(mount->rename_path(second, make_table_path("mutation_1.txt"))),
             make_errno(EAGAIN));

@@ -8,8 +8,10 @@ namespace {
 
 // For a holder that has failed without removing its file.
 constexpr Duration kLockTimeout = 3s;
-// The previous holder's thread needs to be scheduled once. ClickHouse makes no call after that.
-constexpr Duration kRegistrationDelay = 20ms;
+// A mutation that ClickHouse does not start is taken for registered after this much time in which
+// no call has locked the table's directory. Such a call can block the mutex of the registration.
+constexpr Duration kRegistrationTime = 300ms;
+constexpr Duration kSampleInterval = 10ms;
 
 }  // namespace
 
@@ -17,7 +19,12 @@ Task<> MutationOrder::acquire_lock(NodePointer file) {
   const Inode directory = file->parent->inode;
   while (file->is_linked()) {
     const TimePoint now = runtime_.get_time();
-    std::erase_if(locks_, [&](const auto& entry) { return entry.second.expires_at <= now; });
+    if (const auto held = locks_.find(directory);
+        held != locks_.end() && held->second.expires_at <= now) {
+      // The holder's rename may be waiting in the kernel.
+      held->second.expires_at = now + kLockTimeout;
+      if (!tree_.is_directory_locked(directory)) locks_.erase(held);
+    }
     const Lock lock = locks_.try_emplace(directory, file->inode, now + kLockTimeout).first->second;
     if (lock.holder == file->inode) break;
     co_await released_.wait(lock.expires_at);
@@ -31,8 +38,31 @@ void MutationOrder::extend_lock(const Node& directory, Inode holder) {
 
 void MutationOrder::release_lock(const Node& directory, Inode holder) {
   if (holder == 0 || find_holder(directory) != holder) return;
-  locks_[directory.inode] = {.expires_at = runtime_.get_time() + kRegistrationDelay};
+  locks_.erase(directory.inode);
   released_.notify_all();
+}
+
+void MutationOrder::observe_reply(const Node& file) {
+  if (find_holder(*file.parent) != file.inode) return;
+  runtime_.spawn(release_unapplied_mutation(file.parent->inode, file.inode));
+}
+
+void MutationOrder::observe_mutated_part(const Node& directory, std::uint64_t mutation_number) {
+  const Node* file =
+      directory.find_child(fmt::format("{}{}.txt", kMutationPrefix, mutation_number));
+  if (file != nullptr) release_lock(directory, file->inode);
+}
+
+Task<> MutationOrder::release_unapplied_mutation(Inode directory, Inode holder) {
+  const auto is_held = [&] {
+    return locks_.contains(directory) && locks_.at(directory).holder == holder;
+  };
+  for (Duration unlocked_time = 0s; is_held(); co_await runtime_.sleep_for(kSampleInterval)) {
+    if (!tree_.is_directory_locked(directory)) unlocked_time += kSampleInterval;
+    if (unlocked_time < kRegistrationTime) continue;
+    locks_.erase(directory);
+    released_.notify_all();
+  }
 }
 
 Inode MutationOrder::find_holder(const Node& directory) const {

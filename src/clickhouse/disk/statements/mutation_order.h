@@ -7,15 +7,20 @@ namespace blobpool::clickhouse {
 
 /// ClickHouse synchronizes a mutation's file, numbers it, renames it, and only then registers it,
 /// without a lock. It skips a mutation that it registers after it has applied a later one, and the
-/// rename's commit makes that likely. So one mutation per table passes from its fsync to its reply.
+/// rename's commit makes that likely. So one mutation per table passes from its fsync to its
+/// registration, which shows when ClickHouse starts to apply it.
 class MutationOrder {
  public:
-  explicit MutationOrder(Runtime& runtime) : runtime_(runtime), released_(runtime) {}
+  MutationOrder(Runtime& runtime, Tree& tree)
+      : runtime_(runtime), tree_(tree), released_(runtime) {}
 
   /// Call it before the fsync of `tmp_mutation_N.txt` returns.
   Task<> acquire_lock(NodePointer file);
   /// The holder of the table's lock waits for a commit, so the lock does not expire.
   void extend_lock(const Node& directory, Inode holder);
+  /// Call it when the last call of the mutation in `file` returns.
+  void observe_reply(const Node& file);
+  void observe_mutated_part(const Node& directory, std::uint64_t mutation_number);
   void release_lock(const Node& directory, Inode holder);
   /// Returns 0 if there is none.
   [[nodiscard]] Inode find_holder(const Node& directory) const;
@@ -26,7 +31,10 @@ class MutationOrder {
     TimePoint expires_at;
   };
 
+  Task<> release_unapplied_mutation(Inode directory, Inode holder);
+
   Runtime& runtime_;
+  Tree& tree_;
   Condition released_;
   std::map<Inode, Lock> locks_;
 };

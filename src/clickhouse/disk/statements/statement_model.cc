@@ -58,8 +58,12 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
       node.name.starts_with("tmp_mutation_")) {
     engine_.record_thread(thread);
   }
-  if (staging.is_derived())
-    partitions_.release_covered_parts(*node.parent, PartName::parse(staging.part_name).value());
+  if (staging.is_derived()) {
+    const PartName name = PartName::parse(staging.part_name).value();
+    partitions_.release_covered_parts(*node.parent, name);
+    if (staging.origin == PartOrigin::mutation)
+      mutations_.observe_mutated_part(*node.parent, name.mutation);
+  }
   if (layout_.is_pooled_table(*node.parent)) replacements_.observe_creation(node, thread);
   if (is_group_member) partitions_.add_staged_part(node, thread, filesystem::RemoveEntry());
   return node.name.ends_with(".sql.detached") ? get_default_durability(node) : Durability::deferred;
@@ -239,7 +243,7 @@ Task<> StatementModel::prepare_reply(NodePointer node) {
   } else if (node->name.starts_with("tmp_mutation_")) {
     co_await mutations_.acquire_lock(node);
   } else if (node->commit_group == kNoCommitGroup) {
-    mutations_.release_lock(*node->parent, node->inode);
+    mutations_.observe_reply(*node);
   }
 }
 
@@ -252,8 +256,7 @@ void StatementModel::begin_definition_commit(const Node& directory) {
 
 void StatementModel::end_definition_commit(const Node& directory) {
   for (const Node* file : list_entries(directory, kMutationPrefix)) {
-    if (file->has_state<filesystem::SchemaChangeState>())
-      mutations_.release_lock(directory, file->inode);
+    if (file->has_state<filesystem::SchemaChangeState>()) mutations_.observe_reply(*file);
   }
 }
 

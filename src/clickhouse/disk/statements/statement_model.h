@@ -73,7 +73,7 @@ class StatementModel {
   DeduplicationLogs deduplication_{tree_, groups_};
   FileTableRewrites rewrites_{groups_};
   InsertOrder inserts_{runtime_};
-  MutationOrder mutations_{runtime_};
+  MutationOrder mutations_{runtime_, tree_};
 };
 
 }  // namespace blobpool::clickhouse
