@@ -23,9 +23,10 @@ so that it can be journaled.
 | RENAME and DROP COLUMN | The exchange of the definition |
 | TRUNCATE of a Log, or of a Set or Join | The removal of `sizes.json`, or of the directory |
 
-Two timeouts remain, and neither decides what is durable. An insert waits up to 100 ms for its
+Three timeouts remain, and none decides what is durable. An insert waits up to 100 ms for its
 predecessor's rename; one that is overtaken commits its own rename. A mutation's lock expires after 3 s; a
-mutation that then arrives out of order is refused.
+mutation that then arrives out of order is refused. A mutation that ClickHouse does not start
+releases the lock after 300 ms in which no call has locked the table's directory.
 
 ## Options
 
@@ -49,13 +50,13 @@ mutation that then arrives out of order is refused.
 
 ## Figures
 
-Embedded ClickHouse 26.7.2, the `s3` latency profile, 32 cores with a load of 40 to 90.
+Embedded ClickHouse 26.7.2, the `s3` latency profile, 32 cores with a load of 40 to 125.
 
 | | 0.2.0 | This design |
 |---|---|---|
 | Unapplied of 480 `ALTER DELETE`, eight at once | 3 | 0 |
-| Mutation of 200 parts of one row, s | 23.7, 23.6, 25.1 | 1.5, 6.3, 1.9 |
-| Inserts/s of 16 clients into one table | 67, 62, 52 | 64, 59, 39 |
+| Mutation of 200 parts of one row that changes none, s | 23.7, 23.6, 25.1 | 1.5, 6.3, 1.9 |
+| Inserts/s of 16 clients into one table | 67, 62, 52, 47, 46, 47 | 64, 59, 39, 49, 48, 27 |
 
 `strace` killed ClickHouse at each `mkdir` and `rename` of ATTACH, DETACH, MOVE and REPLACE PARTITION, with
 two parts. 32 of 33 kills left all or none of the rows. The other was the `mkdir` of REPLACE's covering
@@ -64,8 +65,12 @@ part, without a URL.
 ## Wrong guesses
 
 - **A stall reproduces the skipped mutations.** With staggered clients and a 1 s stall, 0.2.0 lost none of
-  480. Simultaneous clients did. ClickHouse's own race remains possible if a thread is not scheduled for
-  20 ms and one commit.
+  480. Simultaneous clients did.
+- **A mutation is registered just after its rename returns.** A delay of 20 ms still lost some under load. A
+  call that waits in the table's directory blocks the parts lock, and so the registration's mutex, whose
+  waiters resume in any order. Now the next mutation waits until ClickHouse stages a part for the previous
+  one. ClickHouse's own race remains if a thread is not scheduled for 300 ms.
+- **A mutated part need not be durable, because ClickHouse repeats it.** Until it has, queries see the old rows again.
 - **Any name with five fields is a part with a mutation.** In the deprecated syntax each part then covers its
   predecessors, and would have dropped their refs.
 - **A table's calls all reach the mount.** With a second disk, the covering part of a DETACH, or a higher block

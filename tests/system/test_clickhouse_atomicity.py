@@ -106,6 +106,15 @@ def start_reader(fleet):
     return reader
 
 
+def wait_for_staged_part(writer, table):
+    wait_until(
+        lambda: any(
+            part.name.startswith("tmp_") for part in writer.member.client.list_parts(table)
+        ),
+        "the pool has the staging directory",
+    )
+
+
 def interrupt_statement(fleet, writer, executor, signal_number, statement=REPLACE_STATEMENT):
     """Signals ClickHouse while it waits for the commit of the new parts, and returns a future."""
     emulator = fleet.cluster.emulator
@@ -230,15 +239,29 @@ def test_insert_is_committed_before_its_rename_also_after_a_restart(fleet):
     with ThreadPoolExecutor() as executor:
         statement = "INSERT INTO d.t VALUES (1, 3, 3)"
         interrupt_statement(fleet, writer, executor, signal.SIGSTOP, statement)
-        wait_until(
-            lambda: any(
-                part.name.startswith("tmp_insert_")
-                for part in writer.member.client.list_parts("d.t")
-            ),
-            "the pool has the staging directory",
-        )
+        wait_for_staged_part(writer, "d.t")
         writer.restart_with_member()
     assert writer.run_query(ID_QUERY) == [[1], [2], [3]]
+
+
+@pytest.mark.parametrize("min_wide_part_size", [0, 1 << 20])
+def test_mutated_part_is_committed_whole_before_its_rename(fleet, min_wide_part_size):
+    writer = start_writer(fleet)
+    run_statements(
+        writer,
+        "CREATE TABLE d.u (id UInt8, value UInt8, PROJECTION by_value (SELECT * ORDER BY value))"
+        f" ENGINE = MergeTree ORDER BY id SETTINGS min_bytes_for_wide_part = {min_wide_part_size}",
+        "INSERT INTO d.u VALUES (1, 1)",
+        "SYSTEM STOP MERGES d.u",
+        "ALTER TABLE d.u UPDATE value = value + 1 WHERE 1 SETTINGS mutations_sync = 0",
+    )
+    with ThreadPoolExecutor() as executor:
+        interrupt_statement(fleet, writer, executor, signal.SIGSTOP, "SYSTEM START MERGES d.u")
+        wait_for_staged_part(writer, "d.u")
+        writer.restart_with_member()
+    assert "new_part=all_1_1_0_2" in writer.member.read_log()
+    assert writer.fetch_value("CHECK TABLE d.u SETTINGS check_query_single_value_result = 1") == 1
+    assert writer.run_query("SELECT * FROM d.u") == [[1, 2]]
 
 
 def test_last_of_concurrent_inserts_of_one_key_is_the_same_after_a_kill(start_fleet):

@@ -95,6 +95,10 @@ bool has_rows(const Node& part) {
   });
 }
 
+const Node* find_mutation(const Node& directory, std::uint64_t number) {
+  return directory.find_child(fmt::format("{}{}.txt", kMutationPrefix, number));
+}
+
 bool is_finished_mutation(const Node& file) {
   const std::optional<std::uint64_t> number = parse_mutation_number(file.name);
   return number && *number <= get_min_data_version(list_parts(*file.parent), [](const Node& part) {

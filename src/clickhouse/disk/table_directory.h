@@ -34,6 +34,8 @@ std::uint64_t get_max_block(const Node& directory);
 /// False if that is unknown, because the part is not loaded.
 bool has_rows(const Node& part);
 
+/// Returns nullptr if there is none.
+const Node* find_mutation(const Node& directory, std::uint64_t number);
 /// Whether `file` is a mutation that every part with rows has.
 bool is_finished_mutation(const Node& file);
 

@@ -296,6 +296,17 @@ TEST_F(StatementModelTest, MergeIsDurableBeforeItsRename) {
   EXPECT_THAT(list_refs(), Contains("1_1_2_1"));
 }
 
+TEST_F(StatementModelTest, RecoveryPublishesAMutatedPartUnlessItsSourceIsDropped) {
+  insert_parts({"1_1_1_0", "2_2_2_0"});
+  publish_file(make_table_path("mutation_3.txt"), "commands: DELETE WHERE a");
+  stage_part("tmp_mut_1_1_1_0_3");
+  stage_part("tmp_mut_2_2_2_0_3");
+  publish_part("tmp_empty_", "2_2_2_1", 0);
+  crash_and_restart();
+  EXPECT_TRUE(has_entry("1_1_1_0_3"));
+  EXPECT_FALSE(has_entry("2_2_2_0_3"));
+}
+
 TEST_F(StatementModelTest, RollbackOfAMergeRestoresItsSources) {
   insert_parts({"1_1_1_0", "1_2_2_0"});
   publish_part("tmp_merge_", "1_1_2_1", 2);

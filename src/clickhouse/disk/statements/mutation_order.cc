@@ -48,8 +48,7 @@ void MutationOrder::observe_reply(const Node& file) {
 }
 
 void MutationOrder::observe_mutated_part(const Node& directory, std::uint64_t mutation_number) {
-  const Node* file =
-      directory.find_child(fmt::format("{}{}.txt", kMutationPrefix, mutation_number));
+  const Node* file = find_mutation(directory, mutation_number);
   if (file != nullptr) release_lock(directory, file->inode);
 }
 

@@ -31,6 +31,7 @@ filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging
   const PartOrigin origin = StagingName::parse(staging.name).origin;
   // A merge holds no lock then, and only its rename follows.
   if (origin == PartOrigin::merge) return time_change;
+  if (origin == PartOrigin::mutation && layout_.is_pooled_table(*staging.parent)) return sync;
   // The block number of a patch part is in its data, and a deduplication log names the part.
   const bool can_be_renumbered = !staging.name.contains("_patch-") &&
                                  layout_.is_pooled_table(*staging.parent) &&
@@ -199,8 +200,11 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
       for (Node* file : list_entries(directory, kMutationPrefix)) {
         if (parse_mutation_number(file->name) <= name->mutation) groups_.release_member(*file);
       }
-      if (layout_.is_pooled_table(directory) && !completes_mutation(part))
+      // A clone has the rows of its source.
+      if ((is_committed || rename.old_name.starts_with("tmp_clone_")) &&
+          layout_.is_pooled_table(directory) && !completes_mutation(part)) {
         return Durability::deferred;
+      }
       break;
     case PartOrigin::covering:
       deduplication_.observe_covering_part(directory, *name);

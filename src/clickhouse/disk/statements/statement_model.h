@@ -13,9 +13,9 @@ namespace blobpool::clickhouse {
 /// Decides when ClickHouse's changes are committed. journal/statement-model.md has the reasons.
 ///
 /// A rename, link or removal is durable before its reply, unless it is recognized as one of these:
-/// - The publication of an insert or a merge that is committed under its staging name. Recovery
+/// - The publication of a part that is committed under its staging name. Recovery
 ///   repeats it. A commit in the rename would block the table's other statements.
-/// - Work that ClickHouse repeats if it is lost: a mutated part other than the last, or a cleanup.
+/// - Work that ClickHouse repeats if it is lost: the clone of an unchanged part, or a cleanup.
 /// - A step of a statement with a later call, which commits their commit group.
 ///
 /// The mount sees only some calls for a table that also uses another disk, so it expects no later
