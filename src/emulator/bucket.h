@@ -13,6 +13,7 @@
 
 namespace blobpool::emulator {
 
+class BodyPiece;
 class DataFile;
 
 struct StoredObject {
@@ -21,6 +22,8 @@ struct StoredObject {
   ByteChain body;
   /// The content on disk, instead of `body`.
   std::vector<std::shared_ptr<const DataFile>> files;
+  /// The content, instead of `body`, if other processes hold any of it.
+  std::vector<std::shared_ptr<const BodyPiece>> pieces;
 };
 
 struct BucketUsage {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/errors.h"
 #include "base/seeded_block.h"
 
 namespace blobpool::emulator {
@@ -62,6 +63,15 @@ ByteChain SeededContentBuilder::finish() {
 
 void SeededContentBuilder::end_payload() {
   content_.append(std::exchange(payload_, {}).get_slice(0, std::exchange(matched_size_, 0)));
+}
+
+Task<Result<ByteChain>> read_seeded_content(ByteSource& source) {
+  SeededContentBuilder builder;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
+    if (bytes.empty()) co_return builder.finish();
+    builder.append_bytes(std::move(bytes));
+  }
 }
 
 }  // namespace blobpool::emulator

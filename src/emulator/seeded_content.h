@@ -23,4 +23,7 @@ class SeededContentBuilder {
   bool has_header_ = false;
 };
 
+/// Reads `source` to its end through a SeededContentBuilder.
+Task<Result<ByteChain>> read_seeded_content(ByteSource& source);
+
 }  // namespace blobpool::emulator

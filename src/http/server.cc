@@ -27,8 +27,8 @@ constexpr Duration kMinAbandonedScanInterval = 50ms;
 // An accept fails at once for as long as the process has no free file descriptor.
 constexpr Duration kAcceptRetryDelay = 20ms;
 
-Result<Tcp::acceptor> open_acceptor(const Executor& executor, const std::string& listen_address) {
-  ASSIGN_OR_RETURN(const HostPort address, parse_host_port(listen_address));
+Result<Tcp::acceptor> open_acceptor(const Executor& executor, const ServerOptions& options) {
+  ASSIGN_OR_RETURN(const HostPort address, parse_host_port(options.listen_address));
   try {
     const auto entries = Tcp::resolver(executor).resolve(address.host, std::to_string(address.port),
                                                          Tcp::resolver::numeric_service);
@@ -36,10 +36,16 @@ Result<Tcp::acceptor> open_acceptor(const Executor& executor, const std::string&
       return entry.endpoint().address().is_v4();
     });
     const auto entry = ipv4_entry != entries.end() ? ipv4_entry : entries.begin();
-    return Tcp::acceptor(executor, entry->endpoint(), /*reuse_addr=*/true);
+    Tcp::acceptor acceptor(executor, entry->endpoint().protocol());
+    acceptor.set_option(Tcp::acceptor::reuse_address(true));
+    const int is_port_shared = options.is_port_shared ? 1 : 0;
+    ::setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &is_port_shared, sizeof(int));
+    acceptor.bind(entry->endpoint());
+    acceptor.listen();
+    return acceptor;
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::invalid_argument, "cannot listen on address={}: {}",
-                      listen_address, error.code().message());
+                      options.listen_address, error.code().message());
   }
 }
 
@@ -201,7 +207,7 @@ Result<std::unique_ptr<Server>> Server::start(IoThreads& threads, const ServerOp
   }
   auto accept_thread = std::make_unique<IoThreads>(1, "accept");
   ASSIGN_OR_RETURN(Tcp::acceptor acceptor,
-                   open_acceptor(accept_thread->get_next_executor(), options.listen_address));
+                   open_acceptor(accept_thread->get_next_executor(), options));
   return std::make_unique<AcceptingServer>(threads, std::move(context), std::move(tls_context),
                                            std::move(accept_thread), std::move(acceptor));
 }

@@ -46,6 +46,8 @@ using Handler = std::function<Task<ServerResponse>(ServerRequest&)>;
 struct ServerOptions {
   /// HOST:PORT. Port 0 selects a free port.
   std::string listen_address;
+  /// Sets SO_REUSEPORT: the kernel distributes connections among the processes that listen there.
+  bool is_port_shared = false;
   /// PEM files. TLS is enabled if they are set.
   std::string tls_certificate_file;
   std::string tls_key_file;

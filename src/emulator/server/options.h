@@ -30,6 +30,8 @@ struct EmulatorOptions {
   s3::EtagMode etag_mode = s3::EtagMode::md5;
   BucketOptions bucket;
   SamplingOptions sampling;
+  /// The internal addresses of an emulator of several processes, the coordinator's first.
+  std::vector<std::string> peers;
   std::size_t thread_count = 2;
   /// Prints one line per request to standard output.
   bool is_logging_requests = false;

@@ -1,7 +1,9 @@
 #include "emulator/server/s3_exchange.h"
 
 #include "base/hashing.h"
+#include "emulator/server/paced_body.h"
 #include "emulator/server/storage_backend.h"
+#include "http/body_source.h"
 
 namespace blobpool::emulator {
 namespace {
@@ -54,42 +56,14 @@ s3::ServiceError make_injected_error(int status) {
   return {status, code == kCodes.end() ? "InternalError" : code->second, "injected fault"};
 }
 
-/// Sends a body no faster than the connection's rate and the bandwidth rules allow.
-class PacedBody final : public ByteSource {
- public:
-  PacedBody(Timer& timer, RequestPlan plan, ByteChain body)
-      : timer_(timer), plan_(std::move(plan)), body_(std::move(body)) {}
-
-  Task<Result<Bytes>> read_next() override {
-    if (segment_index_ == body_.get_segments().size()) co_return Bytes();
-    // Under a bandwidth rule, small slices let a failed write reveal a closed connection early.
-    const std::size_t max_slice_size = plan_.links.empty() ? kMiB : 64 * kKiB;
-    const Bytes& segment = body_.get_segments()[segment_index_];
-    const Bytes slice = segment.get_slice(segment_offset_, max_slice_size);
-    segment_offset_ += slice.size();
-    if (segment_offset_ == segment.size()) {
-      ++segment_index_;
-      segment_offset_ = 0;
-    }
-    due_time_ += plan_.get_transfer_time(slice.size());
-    co_await plan_.share_bandwidth(timer_, slice.size(), [] { return false; });
-    co_await timer_.sleep_for(due_time_ - timer_.get_time());
-    co_return slice;
-  }
-
- private:
-  Timer& timer_;
-  RequestPlan plan_;
-  ByteChain body_;
-  std::size_t segment_index_ = 0;
-  std::size_t segment_offset_ = 0;
-  TimePoint due_time_ = timer_.get_time();
-};
-
 class Exchange {
  public:
-  Exchange(EmulatorState& state, const http::ServerRequest& http_request, s3::Request request)
-      : state_(state), http_request_(http_request), request_(std::move(request)) {}
+  Exchange(EmulatorState& state, const http::ServerRequest& http_request, s3::Request request,
+           RemoteBodies& remote_bodies)
+      : state_(state),
+        http_request_(http_request),
+        request_(std::move(request)),
+        remote_bodies_(remote_bodies) {}
 
   Task<http::ServerResponse> produce_response() {
     state_.statistics.record_request(info_, plan_.has_fault);
@@ -98,15 +72,19 @@ class Exchange {
     co_await state_.timer.sleep_for(plan_.reply_delay);
 
     if (plan_.error_status) reply = std::unexpected(make_injected_error(*plan_.error_status));
+    remote_bodies_.download.bytes_per_second = plan_.connection_bytes_per_second;
+    if (!reply) remote_bodies_.download = {};
     if (reply && request_.action == Action::get_object) damage_body(reply->body);
     http::ServerResponse response =
         reply ? *std::move(reply) : s3::make_error_response(reply.error());
     response.is_dropped = plan_.is_reply_lost;
     const bool has_body = !response.is_dropped && http_request_.method != "HEAD";
-    state_.statistics.record_bytes(info_, request_.payload->get_size(),
-                                   has_body ? response.body.bytes.size() : 0);
-    if (state_.options.is_logging_requests) log_request(response);
-    if (has_body) pace_body(response.body);
+    const bool has_download = !remote_bodies_.download.extents.empty();
+    const std::uint64_t body_size =
+        has_download ? response.body.length.value_or(0) : response.body.bytes.size();
+    state_.statistics.record_bytes(info_, request_.payload->get_size(), has_body ? body_size : 0);
+    if (state_.options.is_logging_requests) log_request(response, body_size);
+    if (has_body && !has_download) pace_body(response.body);
     co_return response;
   }
 
@@ -119,8 +97,22 @@ class Exchange {
     } else {
       CO_RETURN_IF_ERROR(co_await admit_request(request_.document.size()));
     }
-    StorageBackend backend(state_.storage, plan_, std::move(upload_options));
+    if (remote_bodies_.adopt_upload)
+      upload_options.receive_remote_upload = [this] { return receive_remote_upload(); };
+    remote_bodies_.is_download_allowed = request_.action == Action::get_object &&
+                                         plan_.links.empty() && !plan_.is_body_corrupted &&
+                                         !plan_.is_body_truncated;
+    StorageBackend backend(state_.storage, plan_, std::move(upload_options), remote_bodies_);
     co_return co_await state_.service.execute_request(request_, backend);
+  }
+
+  Task<Result<StoredObject>> receive_remote_upload() const {
+    CO_ASSIGN_OR_RETURN(const auto summary, co_await read_summary(*http_request_.body));
+    request_.payload->set_summary(summary);
+    // Reports the failure of the summary, if any.
+    CO_RETURN_IF_ERROR(co_await request_.payload->read_next());
+    co_return StoredObject{.info = {.size = summary.size},
+                           .pieces = {remote_bodies_.adopt_upload(summary.size)}};
   }
 
   // The body is received at full speed and its transfer time is waited for afterwards, because a
@@ -150,14 +142,13 @@ class Exchange {
     return is_in_sample ? std::nullopt : std::optional(sampling.tail_size);
   }
 
-  void log_request(const http::ServerResponse& response) const {
+  void log_request(const http::ServerResponse& response, std::uint64_t body_size) const {
     fmt::println(
         "arrival={:.4f} seconds={:.4f} access_key={:?} {} key={:?} received={} sent={} status={}",
         to_seconds(arrival_time_.time_since_epoch()),
         to_seconds(state_.timer.get_time() - arrival_time_), info_.access_key,
         kRequestKindNames.at(std::to_underlying(info_.kind)), info_.keys.front(),
-        request_.payload->get_size(), response.body.bytes.size(),
-        response.is_dropped ? 0 : response.status);
+        request_.payload->get_size(), body_size, response.is_dropped ? 0 : response.status);
     std::ignore = std::fflush(stdout);
   }
 
@@ -171,12 +162,15 @@ class Exchange {
     constexpr Duration kMinPacedTime = 100us;
     if (plan_.links.empty() && plan_.get_transfer_time(body.bytes.size()) < kMinPacedTime) return;
     body.length = body.length.value_or(body.bytes.size());
-    body.stream = std::make_shared<PacedBody>(state_.timer, plan_, std::exchange(body.bytes, {}));
+    body.stream = make_paced_body(
+        state_.timer, plan_,
+        std::make_shared<http::BodySource>(http::Body{std::exchange(body.bytes, {})}));
   }
 
   EmulatorState& state_;
   const http::ServerRequest& http_request_;
   s3::Request request_;
+  RemoteBodies& remote_bodies_;
   const RequestInfo info_ = describe_request(request_, http_request_.content_length.value_or(0));
   const TimePoint arrival_time_ = state_.timer.get_time();
   const RequestPlan plan_ = state_.faults.plan_request(info_, arrival_time_);
@@ -185,11 +179,12 @@ class Exchange {
 }  // namespace
 
 Task<http::ServerResponse> serve_s3_request(EmulatorState& state,
-                                            const http::ServerRequest& request) {
+                                            const http::ServerRequest& request,
+                                            RemoteBodies& remote_bodies) {
   const s3::SecretLookup find_secret = [&](const std::string&) { return state.options.secret_key; };
   Reply<s3::Request> parsed = co_await s3::parse_request(request, find_secret);
   if (!parsed) co_return s3::make_error_response(parsed.error());
-  Exchange exchange(state, request, *std::move(parsed));
+  Exchange exchange(state, request, *std::move(parsed), remote_bodies);
   co_return co_await exchange.produce_response();
 }
 

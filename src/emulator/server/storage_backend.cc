@@ -19,13 +19,7 @@ const StoredObject& get_stored_object(const s3::ContentPointer& content) {
 }
 
 Task<Result<StoredObject>> read_upload(ByteSource& source) {
-  SeededContentBuilder builder;
-  while (true) {
-    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await source.read_next());
-    if (bytes.empty()) break;
-    builder.append_bytes(std::move(bytes));
-  }
-  ByteChain body = builder.finish();
+  CO_ASSIGN_OR_RETURN(ByteChain body, co_await read_seeded_content(source));
   co_return StoredObject{{.size = body.size()}, std::move(body)};
 }
 
@@ -99,6 +93,7 @@ Task<Reply<s3::OpenObject>> StorageBackend::open_object(const s3::ObjectName& na
 
 Task<Reply<http::Body>> StorageBackend::read_object(const s3::OpenObject& object, ByteRange range) {
   const StoredObject& stored = get_stored_object(object.content);
+  if (!stored.pieces.empty()) co_return co_await read_pieces(stored.pieces, range);
   ByteChain mapped;
   for (const auto& file : stored.files) {
     CO_ASSIGN_OR_RETURN(Bytes content, file->map_content());
@@ -114,11 +109,35 @@ Task<Reply<http::Body>> StorageBackend::read_object(const s3::OpenObject& object
   co_return http::Body{body.get_slice(range.offset - discarded_size, range.length)};
 }
 
-Task<Reply<s3::ContentPointer>> StorageBackend::stage_content(ByteSource& source) {
+Task<Reply<http::Body>> StorageBackend::read_pieces(const BodyPieces& pieces, ByteRange range) {
+  const bool is_delegated =
+      remote_bodies_.is_download_allowed && std::ranges::all_of(pieces, &BodyPiece::is_remote);
+  http::Body body;
+  for (std::uint64_t piece_end = 0; const auto& piece : pieces) {
+    const std::uint64_t piece_offset = std::exchange(piece_end, piece_end + piece->get_size());
+    const std::uint64_t begin = std::max(range.offset, piece_offset);
+    const std::uint64_t end = std::min(range.get_end(), piece_end);
+    if (begin >= end) continue;
+    const ByteRange piece_range{begin - piece_offset, end - begin};
+    if (is_delegated) {
+      remote_bodies_.download.extents.push_back(piece->get_extent(piece_range));
+      remote_bodies_.download_pieces.push_back(piece);
+    } else {
+      CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await piece->read_range(piece_range));
+      body.bytes.append(bytes);
+    }
+  }
+  co_return body;
+}
+
+Task<Result<StoredObject>> StorageBackend::receive_upload(ByteSource& source) const {
+  if (upload_options_.receive_remote_upload) return upload_options_.receive_remote_upload();
   const std::optional<std::uint64_t> kept_size = upload_options_.kept_size;
-  CO_ASSIGN_OR_RETURN(
-      StoredObject upload,
-      co_await (kept_size ? read_upload_tail(source, *kept_size) : read_upload(source)));
+  return kept_size ? read_upload_tail(source, *kept_size) : read_upload(source);
+}
+
+Task<Reply<s3::ContentPointer>> StorageBackend::stage_content(ByteSource& source) {
+  CO_ASSIGN_OR_RETURN(StoredObject upload, co_await receive_upload(source));
   if (upload_options_.admit_upload)
     CO_RETURN_IF_ERROR(co_await upload_options_.admit_upload(upload.info.size));
   if (storage_.get_directory() != nullptr && !upload.body.empty()) {
@@ -133,9 +152,16 @@ Task<Reply<WallTime>> StorageBackend::commit_object(const s3::ObjectWrite& write
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Bucket> objects,
                       storage_.find_bucket(write.name.bucket));
   StoredObject object{write.info};
+  const bool has_remote_piece = std::ranges::any_of(
+      write.pieces, [](const auto& content) { return !get_stored_object(content).pieces.empty(); });
   for (const s3::ContentPointer& content : write.pieces) {
     const StoredObject& piece = get_stored_object(content);
-    object.body.append(piece.body);
+    if (has_remote_piece && !piece.body.empty()) {
+      object.pieces.push_back(std::make_shared<BodyPiece>(piece.body));
+    } else {
+      object.body.append(piece.body);
+    }
+    object.pieces.append_range(piece.pieces);
     std::ranges::copy(piece.files, std::back_inserter(object.files));
   }
   CO_ASSIGN_OR_RETURN(const auto stored,

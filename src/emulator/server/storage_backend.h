@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/clock.h"
+#include "emulator/peers/body_piece.h"
 #include "emulator/request_plan.h"
 #include "emulator/server/storage.h"
 
@@ -16,10 +17,16 @@ class StorageBackend final : public s3::Backend {
     std::optional<std::uint64_t> kept_size;
     /// Awaited once the upload has arrived, with its size. An error discards the upload.
     std::function<Task<s3::Reply<>>(std::uint64_t)> admit_upload;
+    /// If it is set, it replaces the reading of the upload.
+    std::function<Task<Result<StoredObject>>()> receive_remote_upload;
   };
 
-  StorageBackend(Storage& storage, const RequestPlan& plan, UploadOptions upload_options)
-      : storage_(storage), plan_(plan), upload_options_(std::move(upload_options)) {}
+  StorageBackend(Storage& storage, const RequestPlan& plan, UploadOptions upload_options,
+                 RemoteBodies& remote_bodies)
+      : storage_(storage),
+        plan_(plan),
+        upload_options_(std::move(upload_options)),
+        remote_bodies_(remote_bodies) {}
 
   Task<s3::Reply<std::vector<s3::BucketInfo>>> list_buckets() override;
   Task<s3::Reply<>> check_bucket(const std::string& bucket) override;
@@ -39,9 +46,13 @@ class StorageBackend final : public s3::Backend {
       const std::string& bucket, const std::vector<s3::KeyDelete>& keys) override;
 
  private:
+  Task<Result<StoredObject>> receive_upload(ByteSource& source) const;
+  Task<s3::Reply<http::Body>> read_pieces(const BodyPieces& pieces, ByteRange range);
+
   Storage& storage_;
   const RequestPlan& plan_;
   UploadOptions upload_options_;
+  RemoteBodies& remote_bodies_;
   TimePoint arrival_time_ = get_boot_time();
 };
 

@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 
 #include "base/clock.h"
+#include "http/body_source.h"
 #include "http/fields.h"
 #include "s3/server/handlers.h"
 #include "s3/server/multipart_checksums.h"
@@ -13,24 +14,6 @@ namespace {
 
 // Amazon S3's limit.
 constexpr std::uint64_t kMinPartSize = 5 * kMiB;
-
-/// Reads an http::Body as one stream.
-class BodySource final : public ByteSource {
- public:
-  explicit BodySource(http::Body body) : body_(std::move(body)) {}
-
-  Task<Result<Bytes>> read_next() override {
-    if (segment_index_ < body_.bytes.get_segments().size()) {
-      co_return body_.bytes.get_segments()[segment_index_++];
-    }
-    if (!body_.stream) co_return Bytes();
-    co_return co_await body_.stream->read_next();
-  }
-
- private:
-  http::Body body_;
-  std::size_t segment_index_ = 0;
-};
 
 std::string get_upload_id(const Request& request) { return request.get_parameter("uploadId"); }
 
@@ -166,7 +149,7 @@ Task<Response> copy_part(RequestContext context) {
   CO_ASSIGN_OR_RETURN(const ByteRange range,
                       parse_copy_range(context.request.headers, source.info.size));
   CO_ASSIGN_OR_RETURN(http::Body body, co_await context.backend.read_object(source, range));
-  BodySource bytes(std::move(body));
+  http::BodySource bytes(std::move(body));
   Payload payload(bytes);
   CO_ASSIGN_OR_RETURN(const ObjectInfo part, co_await store_part(context, payload));
   co_return make_copy_response("CopyPartResult", part.etag, get_system_wall_time(), part.metadata);

@@ -72,6 +72,19 @@ Metadata Payload::get_checksum_headers() const {
   return headers;
 }
 
+PayloadSummary Payload::get_summary() const {
+  PayloadSummary summary{.size = size_, .failure = failure_};
+  for (const auto& [algorithm, state] : digests_) summary.digests[algorithm] = state.value;
+  return summary;
+}
+
+void Payload::set_summary(const PayloadSummary& summary) {
+  size_ = summary.size;
+  failure_ = summary.failure;
+  for (const auto& [algorithm, value] : summary.digests) digests_[algorithm].value = value;
+  is_finished_ = true;
+}
+
 void Payload::enable_checksum(std::string_view algorithm) {
   add_digest(*checksum_algorithms_.emplace(algorithm).first);
 }

@@ -15,6 +15,14 @@ namespace blobpool::s3 {
 /// The limit of one PUT or one part on Amazon S3.
 inline constexpr std::uint64_t kMaxPayloadSize = 5 * kGiB;
 
+/// The outcome of reading a payload to its end.
+struct PayloadSummary {
+  std::uint64_t size = 0;
+  /// Binary, by algorithm.
+  std::map<std::string, std::string> digests;
+  std::optional<ServiceError> failure;
+};
+
 /// A request body without its aws-chunked framing. The read that would report its end fails
 /// instead if the size, the signed hash, Content-MD5 or a checksum does not match.
 class Payload final : public ByteSource {
@@ -40,6 +48,10 @@ class Payload final : public ByteSource {
   /// These two are valid at the end of the body. The MD5 is binary, and empty unless enabled.
   [[nodiscard]] std::string get_md5() const;
   [[nodiscard]] Metadata get_checksum_headers() const;
+
+  [[nodiscard]] PayloadSummary get_summary() const;
+  /// Replaces the reads, for a body that another process has read and verified.
+  void set_summary(const PayloadSummary& summary);
 
  private:
   struct Expectation {
