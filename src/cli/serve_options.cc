@@ -72,7 +72,7 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
                   "Holds the cache and a lock file; losing it loses no data")
       ->type_name("DIR");
   command.add_option("--follow", arguments.follows, "Replicate another member (repeatable)")
-      ->type_name("MEMBER[:TABLE_GLOB]")
+      ->type_name("MEMBER_GLOB[:TABLE_GLOB]")
       ->allow_extra_args(false);
   command
       .add_option("--mount", arguments.daemon.mount_directory,

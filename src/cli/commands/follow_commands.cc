@@ -87,7 +87,7 @@ void add_follow_commands(CommandLine& command_line) {
         });
   };
   const auto add_rules = [&](CLI::App& command) {
-    return command.add_option("rule", rules->follows, "MEMBER[:TABLE_GLOB]");
+    return command.add_option("rule", rules->follows, "MEMBER_GLOB[:TABLE_GLOB]");
   };
   add_action("ls", "GET", "List the rules").alias("list");
   add_rules(add_action("add", "POST", "Add rules"))->required();

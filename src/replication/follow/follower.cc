@@ -53,6 +53,11 @@ const SourceFollower* Follower::find_source(NamespaceId source) const {
   return entry == sources_.end() ? nullptr : entry->second.get();
 }
 
+bool Follower::may_gain_sources() const {
+  return !unknown_sources_.empty() ||
+         std::ranges::any_of(rule_store_.get_stored_rules().current, is_member_pattern);
+}
+
 Status Follower::get_table_availability(const std::string& table, TableUse use) const {
   const NamespaceSummary& summary = get_summary();
   for (const Registration& member : diverged_members_) {
@@ -330,14 +335,8 @@ void Follower::update_sources(const std::shared_ptr<CommitQueue>& commit_queue) 
   context_.memory.get_cursors().set_followed_sources(std::move(followed_sources));
   commit_queue->notify_work();
 
-  const auto previous_unknown_sources = std::exchange(unknown_sources_, {});
-  for (const std::string& member : filters | std::views::keys) {
-    const Registration* registration = state->find_registration(member);
-    if ((registration == nullptr || registration->is_dropped) &&
-        !std::ranges::contains(handovers.get_handovers(), member, &Handover::old_writer)) {
-      unknown_sources_.push_back(member);
-    }
-  }
+  const auto previous_unknown_sources =
+      std::exchange(unknown_sources_, selection.list_unknown_sources(filters));
   if (is_changed || !previous_sources.empty() || unknown_sources_ != previous_unknown_sources) {
     observer_();
   }

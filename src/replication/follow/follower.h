@@ -40,7 +40,8 @@ class Follower {
   [[nodiscard]] const auto& get_sources() const { return sources_; }
   /// Returns nullptr unless the member follows `source`.
   [[nodiscard]] const SourceFollower* find_source(NamespaceId source) const;
-  [[nodiscard]] bool has_unknown_sources() const { return !unknown_sources_.empty(); }
+  /// Whether a member that joins the pool can become a source.
+  [[nodiscard]] bool may_gain_sources() const;
   /// True if the sources reflect the pool's cached state and every known handover.
   [[nodiscard]] bool are_sources_current() const;
   /// True while the log of an earlier member with this name is neither finished nor damaged.
@@ -86,7 +87,8 @@ class Follower {
   [[nodiscard]] Status check_rule_removal(const std::vector<FollowRule>& next_rules) const;
   Task<Status> change_rules(std::shared_ptr<CommitQueue> commit_queue, StoredFollowRules rules);
   [[nodiscard]] SourceSelection select_sources() const {
-    return {get_summary(), own_name_, rule_store_.get_active_rules(), copied_handovers_};
+    return {get_summary(), pool_.get_cached_state(), own_name_, rule_store_.get_active_rules(),
+            copied_handovers_};
   }
   void observe_retirement(NamespaceId source);
   /// Starts and stops source followers.

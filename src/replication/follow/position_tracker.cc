@@ -83,7 +83,7 @@ Task<Result<bool>> PositionTracker::run_query(std::shared_ptr<Query> query) {
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   const Version& position = query->position;
   const SourceFollower* origin = follower_.find_source(position.origin);
-  if (follower_.has_unknown_sources() && position.origin != own_namespace_.get_id() &&
+  if (follower_.may_gain_sources() && position.origin != own_namespace_.get_id() &&
       (origin == nullptr || !origin->get_filter().matches_table(query->table)) &&
       !memory_.get_state().summary.has_seen(query->table, position)) {
     // The origin or a relay may just have registered.

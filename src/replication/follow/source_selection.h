@@ -11,15 +11,18 @@
 
 namespace blobpool {
 
+bool is_member_pattern(const FollowRule& rule);
+
 /// What `rules` of member `own_name` select, and what the handovers imply: an old writer, and
 /// whoever follows it, follow the new writer for those tables.
 SourceFilters make_rule_filters(std::span<const FollowRule> rules, const HandoverSet& handovers,
-                                const std::string& own_name);
+                                const PoolState& pool_state, const std::string& own_name);
 
 /// Decides which tables a member takes from which source. A view: do not keep it across a
 /// suspension.
 struct SourceSelection {
   const NamespaceSummary& summary;
+  std::shared_ptr<const PoolState> pool_state;
   const std::string& own_name;
   /// Some of the summary's current rules.
   std::vector<FollowRule> rules;
@@ -28,6 +31,8 @@ struct SourceSelection {
 
   /// Adds to make_rule_filters() the old writers' tables that the member has yet to accept.
   [[nodiscard]] SourceFilters make_filters() const;
+  /// The sources that a rule or a handover names, and that have yet to join the pool.
+  [[nodiscard]] std::vector<std::string> list_unknown_sources(const SourceFilters& filters) const;
   /// The filter for a source whose head is retired. Only the rules that the member's head records
   /// for it count, so the member finishes what it had begun, and imports nothing else.
   [[nodiscard]] TableFilter make_retired_filter(const Registration& source,

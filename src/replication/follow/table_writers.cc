@@ -79,7 +79,7 @@ std::vector<std::string> TableWriters::list_own_tables(const Handover& handover)
 
 SourceFilters TableWriters::make_stored_filters() const {
   return make_rule_filters(summary_.get_follow_rules().current, summary_.get_handover_set(),
-                           own_name_);
+                           *pool_state_, own_name_);
 }
 
 }  // namespace blobpool
