@@ -1,5 +1,6 @@
 // Measures the emulator's throughput without latency, in a closed loop over loopback. The client is
-// the pool's own, in the same process. Prints one line per workload.
+// the pool's own, in the same process. Prints one line per workload. With the arguments
+// URL CONNECTIONS SECONDS, it uploads to the bucket "bucket" of a running emulator instead.
 
 #include <absl/crc/crc32c.h>
 #include <unistd.h>
@@ -27,6 +28,24 @@ constexpr std::uint64_t kLargeSize = 16 * kMiB;
 /// Makes one request on behalf of a connection, and returns the number of units that it moved.
 using Step = std::function<Task<std::uint64_t>(std::size_t connection)>;
 
+void measure_rate(IoThreads& threads, std::string_view name, std::size_t connection_count,
+                  const Step& step, Duration run_time = kRunTime) {
+  const TimePoint start = get_boot_time();
+  std::atomic<std::uint64_t> total = 0;
+  const auto repeat_step = [&](std::size_t connection) -> Task<> {
+    while (get_boot_time() < start + run_time) total += co_await step(connection);
+  };
+  std::vector<std::future<void>> loops;
+  loops.reserve(connection_count);
+  for (std::size_t connection = 0; connection < connection_count; ++connection) {
+    loops.push_back(
+        asio::co_spawn(threads.get_next_executor(), repeat_step(connection), asio::use_future));
+  }
+  for (std::future<void>& loop : loops) loop.get();
+  fmt::println("{}_per_second={:.3g}", name,
+               static_cast<double>(total) / to_seconds(get_boot_time() - start));
+}
+
 class Benchmark {
  public:
   explicit Benchmark(s3::EtagMode etag_mode)
@@ -47,22 +66,24 @@ class Benchmark {
   /// `prototype` has the body and its checksum. Each connection overwrites one key under its key.
   void measure_puts(std::string_view name, std::size_t connection_count,
                     const PutRequest& prototype, std::uint64_t unit_count) {
-    measure_rate(name, connection_count, [&](std::size_t connection) -> Task<std::uint64_t> {
-      PutRequest request = prototype;
-      request.key += std::to_string(connection);
-      BLOBPOOL_ASSERT((co_await store_->put_object(std::move(request), {})).has_value());
-      co_return unit_count;
-    });
+    measure_rate(
+        threads_, name, connection_count, [&](std::size_t connection) -> Task<std::uint64_t> {
+          PutRequest request = prototype;
+          request.key += std::to_string(connection);
+          BLOBPOOL_ASSERT((co_await store_->put_object(std::move(request), {})).has_value());
+          co_return unit_count;
+        });
   }
 
   void measure_gets(std::string_view name, std::size_t connection_count, const PutRequest& written,
                     std::uint64_t unit_count) {
-    measure_rate(name, connection_count, [&](std::size_t connection) -> Task<std::uint64_t> {
-      const auto reply =
-          co_await store_->get_object({written.key + std::to_string(connection)}, {});
-      BLOBPOOL_ASSERT(reply.value().body == written.body.get_segments().front());
-      co_return unit_count;
-    });
+    measure_rate(threads_, name, connection_count,
+                 [&](std::size_t connection) -> Task<std::uint64_t> {
+                   const auto reply =
+                       co_await store_->get_object({written.key + std::to_string(connection)}, {});
+                   BLOBPOOL_ASSERT(reply.value().body == written.body.get_segments().front());
+                   co_return unit_count;
+                 });
   }
 
   void measure_placeholders() {
@@ -83,13 +104,15 @@ class Benchmark {
                  (get_resident_size() - initial_size) / kPlaceholderCount);
 
     std::vector<std::string> tokens(kDirectoryCount);
-    measure_rate("listed_keys", kDirectoryCount, [&](std::size_t index) -> Task<std::uint64_t> {
-      const ListReply page =
-          (co_await store_->list_objects({get_directory(index), "", tokens[index]}, {})).value();
-      tokens[index] = page.continuation_token;
-      co_return page.objects.size();
-    });
-    measure_rate("listed_and_deleted_keys", kDirectoryCount,
+    measure_rate(
+        threads_, "listed_keys", kDirectoryCount, [&](std::size_t index) -> Task<std::uint64_t> {
+          const ListReply page =
+              (co_await store_->list_objects({get_directory(index), "", tokens[index]}, {}))
+                  .value();
+          tokens[index] = page.continuation_token;
+          co_return page.objects.size();
+        });
+    measure_rate(threads_, "listed_and_deleted_keys", kDirectoryCount,
                  std::bind_front(&Benchmark::delete_first_page, this));
   }
 
@@ -110,23 +133,6 @@ class Benchmark {
     BLOBPOOL_ASSERT(
         (co_await store_->delete_objects(std::move(keys), {})).value().failed_keys.empty());
     co_return page.objects.size();
-  }
-
-  void measure_rate(std::string_view name, std::size_t connection_count, const Step& step) {
-    const TimePoint start = get_boot_time();
-    std::atomic<std::uint64_t> total = 0;
-    const auto repeat_step = [&](std::size_t connection) -> Task<> {
-      while (get_boot_time() < start + kRunTime) total += co_await step(connection);
-    };
-    std::vector<std::future<void>> loops;
-    loops.reserve(connection_count);
-    for (std::size_t connection = 0; connection < connection_count; ++connection) {
-      loops.push_back(
-          asio::co_spawn(threads_.get_next_executor(), repeat_step(connection), asio::use_future));
-    }
-    for (std::future<void>& loop : loops) loop.get();
-    fmt::println("{}_per_second={:.3g}", name,
-                 static_cast<double>(total) / to_seconds(get_boot_time() - start));
   }
 
   IoThreads threads_{kThreadCount, "client"};
@@ -152,16 +158,56 @@ void run_workloads() {
   random.measure_placeholders();
 }
 
+/// Each connection overwrites four keys with incompressible bodies of 4 to 128 MiB.
+void measure_remote_puts(const std::string& endpoint, std::size_t connection_count,
+                         Duration run_time) {
+  constexpr std::size_t kKeyCount = 4;
+  std::string content(128 * kMiB, 0);
+  SeededRandomGenerator random(1);
+  std::ranges::generate(content, [&] { return static_cast<char>(random()); });
+  const Bytes largest(std::move(content));
+  std::vector<PutRequest> requests;
+  for (std::uint64_t size = 4 * kMiB; size <= largest.size(); size *= 2) {
+    const Bytes body = largest.get_slice(0, size);
+    requests.push_back(
+        {.body = body,
+         .body_crc32c = static_cast<std::uint32_t>(absl::ComputeCrc32c(body.get_view()))});
+  }
+  IoThreads threads(kThreadCount, "client");
+  const auto store =
+      S3Store::create(threads, {.pool_url = "s3://bucket/load", .endpoint = endpoint}).value();
+  const std::uint64_t run_id = SystemRandomGenerator().generate_bits();
+  std::vector<std::size_t> put_counts(connection_count);
+  const Step put_object = [&](std::size_t connection) -> Task<std::uint64_t> {
+    const std::size_t index = connection + put_counts[connection]++;
+    PutRequest request = requests[index % requests.size()];
+    request.key = fmt::format("{:x}/{}-{}", run_id, connection, index % kKeyCount);
+    const auto reply = co_await store->put_object(request, {});
+    if (!reply) fmt::println(stderr, "PUT failed: {}", reply.error().message);
+    co_return reply ? request.body.size() : 0;
+  };
+  measure_rate(threads, "put_bytes", connection_count, put_object, run_time);
+  store->close();
+}
+
 }  // namespace
 }  // namespace blobpool::emulator
 
-int main() try {
+int main(int argument_count, char** argument_values) try {
+  const std::vector<std::string> arguments(argument_values + 1, argument_values + argument_count);
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
   setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
   setenv("AWS_ACCESS_KEY_ID", "load", 1);
-  setenv("AWS_SECRET_ACCESS_KEY", "secret", 1);
+  setenv("AWS_SECRET_ACCESS_KEY", "secret", arguments.empty() ? 1 : 0);
   // NOLINTEND(concurrency-mt-unsafe)
-  blobpool::emulator::run_workloads();
+  if (arguments.empty()) {
+    blobpool::emulator::run_workloads();
+  } else if (arguments.size() == 3) {
+    blobpool::emulator::measure_remote_puts(arguments[0], std::stoul(arguments[1]),
+                                            std::chrono::seconds(std::stoi(arguments[2])));
+  } else {
+    throw std::invalid_argument("usage: emulator-load [URL CONNECTIONS SECONDS]");
+  }
 } catch (const std::exception& exception) {
   std::cerr << "emulator-load: " << exception.what() << '\n';
   return EXIT_FAILURE;

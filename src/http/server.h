@@ -46,8 +46,6 @@ using Handler = std::function<Task<ServerResponse>(ServerRequest&)>;
 struct ServerOptions {
   /// HOST:PORT. Port 0 selects a free port.
   std::string listen_address;
-  /// Sets SO_REUSEPORT: the kernel distributes connections among the processes that listen there.
-  bool is_port_shared = false;
   /// PEM files. TLS is enabled if they are set.
   std::string tls_certificate_file;
   std::string tls_key_file;
@@ -65,6 +63,8 @@ struct ServerOptions {
   /// Gives the headers and body of the server's own error replies: `overloaded` (503),
   /// `invalid_argument` (400), `too_large` (431) and `internal` (500). Plain text by default.
   std::function<ServerResponse(const Error&)> format_error;
+  /// Sets SO_REUSEPORT: the kernel distributes connections among the processes that listen there.
+  bool is_port_shared = false;
 };
 
 /// An HTTP/1.1 server. Thread-safe.

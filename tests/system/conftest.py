@@ -143,11 +143,14 @@ def require_tool():
     return find
 
 
-@pytest.fixture(params=["emulator", "gateway"])
+@pytest.fixture(params=["emulator", "emulator_processes", "gateway"])
 def s3_endpoint(request, start_cluster):
     """Each S3 server of the project in turn, with the empty bucket BUCKET."""
-    if request.param == "emulator":
-        return S3Endpoint.from_store(start_cluster(initialize=False).emulator)
+    if request.param != "gateway":
+        options = (
+            {} if request.param == "emulator" else {"emulator_arguments": ["--processes", "3"]}
+        )
+        return S3Endpoint.from_store(start_cluster(initialize=False, **options).emulator)
     return S3Endpoint.from_gateway(start_cluster().start_member("writer", gateway=True))
 
 

@@ -26,6 +26,11 @@ from s3_support import (
 )
 
 
+@pytest.fixture(autouse=True, params=["", "3"], ids=["one_process", "several_processes"])
+def set_process_count(request, monkeypatch):
+    monkeypatch.setenv("BLOBPOOL_STORE_PROCESSES", request.param)
+
+
 @pytest.fixture
 def client(emulator):
     return emulator.make_s3_client()
@@ -87,9 +92,10 @@ def test_write_is_applied_before_its_reply_fails(emulator, client):
     wait_until(lambda: "stalled" in list_keys(client), "the write is applied")
 
 
-def test_body_faults(emulator):
+@pytest.mark.parametrize("size", [1000, MIB])
+def test_body_faults(emulator, size):
     client = emulator.make_s3_client(response_checksum_validation="when_required")
-    put_body(client, "key", bytes(1000))
+    put_body(client, "key", bytes(size))
     with emulator.inject_fault("corrupt_body"):
         assert int.from_bytes(get_body(client, "key"), "big").bit_count() == 1
     with emulator.inject_fault("truncate_body"), pytest.raises(ResponseStreamingError):

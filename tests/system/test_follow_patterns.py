@@ -11,7 +11,7 @@ def insert_part(member, table):
 
 
 def wait_for_tables(member, *tables):
-    wait_for_parts([member], {(table, "p") for table in tables})
+    wait_for_parts(member, {(table, "p") for table in tables})
     assert_members_hold([member], {(table, "p"): FILES for table in tables})
 
 

@@ -1,6 +1,7 @@
 """The S3 servers that a cluster can run on."""
 
 import json
+import os
 import signal
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -16,6 +17,13 @@ from harness.waiting import wait_until
 BUCKET = "bucket"
 SECRET_KEY = "test-secret-key"
 ADMIN_ACCESS_KEY = "admin"
+_PROCESS_SPECIFIC_OPTIONS = {
+    "--data-directory",
+    "--sample-prefix",
+    "--max-connections",
+    "--peers",
+    "--processes",
+}
 
 
 def make_s3_client(
@@ -107,7 +115,10 @@ class EmulatorControl:
 
 
 class Emulator(Store, EmulatorControl):
-    """s3-emulator. Without `data_directory`, a restart loses every object."""
+    """s3-emulator. Without `data_directory`, a restart loses every object.
+
+    $BLOBPOOL_STORE_PROCESSES sets --processes, unless an option needs a single process.
+    """
 
     def __init__(
         self,
@@ -133,6 +144,9 @@ class Emulator(Store, EmulatorControl):
             *(("--data-directory", str(data_directory)) if data_directory else ()),
             *arguments,
         ]
+        process_count = os.environ.get("BLOBPOOL_STORE_PROCESSES")
+        if process_count and _PROCESS_SPECIFIC_OPTIONS.isdisjoint(self.command):
+            self.command = [*self.command, "--processes", process_count]
 
     def start(self) -> None:
         """Returns when the emulator accepts requests."""

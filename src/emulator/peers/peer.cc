@@ -1,8 +1,11 @@
 #include "emulator/peers/peer.h"
 
+#include "base/buffer_pool.h"
+
 namespace blobpool::emulator {
 
 Status Peer::start_listening() {
+  set_max_idle_buffer_bytes(64 * kMiB);
   Error last_error;
   for (const std::string& address : state_.options.peers) {
     ASSIGN_OR_RETURN(const http::HostPort parsed, http::parse_host_port(address));

@@ -19,7 +19,7 @@ constexpr int kMaxReleaseAttemptCount = 120;
 
 PeerClients::PeerClients(IoThreads& threads, std::string_view secret_key)
     : threads_(threads),
-      authorization_(fmt::format("Bearer {}", compute_hash(fmt::format("peer {}", secret_key)))) {}
+      authorization_("Bearer " + compute_hash(fmt::format("peer {}", secret_key)).to_hex()) {}
 
 bool PeerClients::is_authorized(const http::Headers& headers) const {
   return are_secrets_equal(headers.find("Authorization").value_or(""), authorization_);
