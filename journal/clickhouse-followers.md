@@ -36,8 +36,8 @@ and `system.parts.refcount` tells that of a part. The oldest query's age remains
 
 ## Work per change
 
-A mutation costs one reload, for its entry, and then refreshes: two loads of each part, where each of its
-transactions used to reload the table. `DROP PARTITION` and `ALTER` still reload. A refresh could apply the first as one
+A mutation costs one reload, for its entry, and then refreshes: at most two loads of each part. With a reload
+per transaction, a mutation of 100 parts loaded each 8 times. `DROP PARTITION` and `ALTER` still reload. A refresh could apply the first as one
 empty part that covers the partition. ClickHouse refuses the second on a read-only disk.
 
 A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
@@ -65,5 +65,5 @@ A refresh leaves each covered part in ClickHouse's memory, in the state `Deletin
   answers with defaults for a wide part's column. See [failed reads](failed-reads.md).
 - **A `Distributed` table has no data.** It queues inserts in a directory named by its UUID, which each reload changes.
   A stable UUID cannot be attached twice for an EXCHANGE, and the queue would still be lost with the disk. So nothing is queued.
-- **A definition that needed a session setting needs it at ATTACH.** Of 20 tried, only a projection with positional keys and a
+- **A definition that needed a session setting needs it at ATTACH.** Of 14 tried, only a projection with positional keys and a
   text above `max_query_size` did. Not even its writer can attach the first again, so it is refused.

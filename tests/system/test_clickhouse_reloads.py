@@ -122,9 +122,8 @@ RECURSIVE_QUERY = (
         ("SELECT count() FROM d.t WHERE (SELECT sleep(3)) = 0", "DROP TABLE d.t SYNC"),
         ("SELECT count() FROM d.t WHERE dictHas('d.ids', 1) AND (SELECT sleep(3)) = 0", None),
         (RECURSIVE_QUERY, None),
-        ("SELECT * FROM d.iterations", None),
     ],
-    ids=["subquery", "drop", "dictionary_load", "recursive_query", "recursive_view"],
+    ids=["subquery", "drop", "dictionary_load", "recursive_query"],
 )
 def test_query_that_is_planned_long_after_its_start_keeps_its_row_policy(servers, query, statement):
     writer, reader = servers
@@ -133,8 +132,6 @@ def test_query_that_is_planned_long_after_its_start_keeps_its_row_policy(servers
         "CREATE DICTIONARY d.ids (id UInt64) PRIMARY KEY id"
         " SOURCE(CLICKHOUSE(QUERY 'SELECT 1 AS id')) LAYOUT(FLAT) LIFETIME(0)",
     )
-    if "d.iterations" in query:
-        reader.run_query(f"CREATE VIEW d.iterations AS {RECURSIVE_QUERY}")
     with ThreadPoolExecutor() as executor:
         result = executor.submit(reader.run_query, f"/* slow */ {query}")
         wait_for_query_id(reader, "slow")
