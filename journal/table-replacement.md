@@ -54,6 +54,8 @@ queries on 30 rows in a closed loop. These are single runs of 15 s, on 32 cores 
 | | Barrier | 0 of 6,832 | 263 / 2,050 | 24 / 337 |
 | 6 with a scalar subquery of 300 ms | Barrier | 0 of 262 | 330 / 2,090 | 342 / 556 |
 
+A later run of 60 s was slower: lags of up to 738 / 5,160 ms and a query p99 of 490 ms for the short queries, with no wrong answer in 19,157.
+
 ## Wrong guesses
 
 - **A query without a table lock holds no table.** ClickHouse looks a table up by name, and again by UUID. The second
