@@ -1,0 +1,57 @@
+# Generated SQL
+
+## Problem
+
+The ClickHouse history test passed at 321071d, which ignores row policies, loses acknowledged deletes and hangs in an
+outage. It had one engine, one disk, no view and one client for each table. It never paused a writer, kept kills away from
+`ATTACH PARTITION`, and accepted any subset of rows after a failed statement.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| Reference | A local disk in lockstep; a model | A model, since concurrent statements and faults order differently on two servers. `--local-disk` checks the model against ClickHouse. |
+| Concurrency | A search for a linearization; clients on disjoint keys | Disjoint keys, through shared and exclusive claims on partitions. Each key then has one sequence of versions, and an answer is checked by a fixed point, with no search. Two operations race on one key on purpose; their result is read once, and must then stay. |
+| Failed statements | Retry each one; read the outcome | Read it after the recovery, and compare it with a local disk's guarantee. A retry hides a partial effect. Only DDL and deduplicated inserts are retried. |
+| Doubtful definitions | A list of expected refusals; "refused or wholly pooled" | The second. It holds whatever the classifier decides. |
+| Mix | Every operation in every script; a random subset | Both: a third of the tables have every operation. |
+| Long faults | Constant rate; slow down | Clients slow down twelvefold 2.5 s after the latest event, and new clients keep arriving. |
+
+## What it finds at 321071d
+
+| Fault | Check | Scripts |
+|---|---|---|
+| A follower ignores a row policy | `row_policy` | 2 of 24 |
+| A table vanishes after a restart of only the member | `not_current` | 2 of 24 |
+| The old writer lacks its tables during a promotion | `went_back` | 2 of 24 |
+| A paused member exits after a promotion | `process_exit` | 3 of 24 |
+| A query without a table stops reclamation | `not_reclaimed` | 4 of 24 |
+| A follower shows half of a `MOVE PARTITION`, which nobody had reported | `partial_statement` | 8 of 24 |
+| Followers lack tiered, encrypted and `Log` tables, and parameterized views | `not_current` | 8 of 12 |
+| Concurrent mutations are lost | `lost_statement` | 1 of 8, narrowed |
+| A `ReplacingMergeTree` changes its value in a restart | `went_back` | 1 of 8, narrowed |
+| Frozen parts are lost | `lost_frozen_part` | 4 of 8, narrowed |
+| Old and new rows during a paused `REPLACE PARTITION` | `partial_statement` | 1 of 8, narrowed |
+
+The 24 scripts left out the definitions that fail at once. "Narrowed" means with `--fault` and `--operation`.
+
+It does not generate `Distributed` tables, system logs, power loss, a restored head, column grants or another Unix user.
+
+## ClickHouse 26.7.2 on a local disk
+
+| Behaviour | Evidence | Consequence |
+|---|---|---|
+| A lightweight `UPDATE` beside a `DELETE` is acknowledged and lost. | 6 of 10 scripts; 0 of 16 once it ran alone | It claims the whole table. |
+| With `MOVE PARTITION` between tables, a lightweight `UPDATE` is lost or changes other rows. | 4 of 10 scripts | Such tables exchange no parts. |
+| A partition statement cancels a merge or mutation, whose statement then fails. | 2 of 24 scripts, for mutations | The error is allowed, and the outcome is still checked. |
+| A partition with unapplied patches cannot be moved. `FREEZE` can find `increment.txt` empty. | 2 and 1 of 24 scripts | Likewise. |
+| `CHECK TABLE` calls a projection's `columns_substreams.txt` unexpected. | 1 of 60 scripts | That message is ignored. |
+| An `Alias` ignores its target's row policy. | Always | The alias gets the policy too. |
+| A column that is renamed during a merge reads as zeros. | The earlier test; not measured again | Such tables have no background merges. |
+
+## Wrong guesses
+
+- "A reader sends no PUT for a blob" is false. A follower or the collector completes the PUT of a blob that a stalled
+  writer's head carries. The check now counts the blobs that the reader creates.
+- Garbled answers came from the embedded library, which prepends a failed query's partial output to the next result.
+- A paused ClickHouse ended without a log: the kernel sends SIGHUP to an orphaned process group with a stopped process.
