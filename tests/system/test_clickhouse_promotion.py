@@ -96,6 +96,10 @@ def test_promoted_tables_accept_every_statement_without_a_restart(fleet, follow_
         "DETACH TABLE d.detached PERMANENTLY",
     )
     assert len(new.member.client.promote("old").tables) == 8
+    for previous, writer in [(new, old), (old, new)]:
+        # As after a crash, an interrupted refresh leaves its temporary table.
+        previous.run_query("SYSTEM WAIT VIEW d.refresher")
+        writer.member.client.promote(previous.name, table="d.*")
     run_statements(
         new,
         "ATTACH TABLE d.detached",
@@ -226,6 +230,34 @@ def test_local_tables_stay_with_their_server(fleet):
     assert list_ids(old, "local") == [1, 2]
     new.restart()
     assert new.run_query("SHOW TABLES FROM d") == [["pooled"]]
+
+
+def test_tiered_table_stays_whole_with_its_server(fleet, tmp_path):
+    old = fleet.create_server("old")
+    old.write_configuration(
+        "tiered",
+        f"""<clickhouse><storage_configuration>
+          <disks><hot><path>{tmp_path}/hot/</path></hot></disks>
+          <policies><tiered><volumes>
+            <hot><disk>hot</disk></hot><main><disk>blobpool</disk></main>
+          </volumes></tiered></policies>
+        </storage_configuration></clickhouse>""",
+    )
+    old.restart_with_member()
+    [new] = fleet.start_servers({"new": ["old"]})
+    create_tables(old, "t")
+    run_statements(
+        old,
+        "INSERT INTO d.t VALUES (1)",
+        "ALTER TABLE d.t MODIFY SETTING storage_policy = 'tiered'",
+        "INSERT INTO d.t VALUES (2)",
+    )
+    promotion = new.member.client.promote("old")
+    assert (promotion.tables, list(promotion.local_tables)) == ([], ["d.t"])
+    new.restart()
+    old.restart_with_member()
+    old.run_query("INSERT INTO d.t VALUES (3)")
+    assert list_ids(old, "t") == [1, 2, 3]
 
 
 def test_snapshots_report_local_tables_and_never_restore_them(fleet):

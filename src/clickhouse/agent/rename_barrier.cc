@@ -25,7 +25,7 @@ constexpr Duration kRetryDelay = 10ms;
 }  // namespace
 
 Task<Status> RenameBarrier::run_statement(std::string statement, TableName table) {
-  Request request{std::move(statement), std::move(table)};
+  Request request{std::move(statement), std::move(table), runtime_.get_time()};
   while (true) {
     auto lock = co_await mutex_.acquire(1);
     const Result<bool> is_done = co_await try_request(request);
@@ -51,9 +51,13 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
   }
   // On an idle server, the conservative default costs less than a listing of the views.
   if (!queries_.empty() && runtime_.get_time() >= request.usage_time + kUsageInterval) {
-    request.usage_time = runtime_.get_time();
-    CO_ASSIGN_OR_RETURN(request.usage,
-                        co_await TableUsage::fetch_usage(connection_, request.table.table));
+    if (named_query_time_ < std::max(request.start_time, runtime_.get_time() - kUsageInterval)) {
+      const TimePoint start_time = runtime_.get_time();
+      CO_ASSIGN_OR_RETURN(named_queries_, co_await list_named_queries(connection_));
+      named_query_time_ = start_time;
+    }
+    request.usage_time = named_query_time_;
+    request.usage = TableUsage(request.table.table, named_queries_);
   }
   const auto long_query = std::ranges::find_if(queries_, [&](const RunningQuery& query) {
     return query.age > kMaxHoldDuration && request.usage.can_read_name(query);

@@ -33,6 +33,7 @@ class RenameBarrier {
   struct Request {
     std::string statement;
     TableName table;
+    TimePoint start_time;
     TableUsage usage;
     TimePoint usage_time = TimePoint::min();
   };
@@ -55,6 +56,9 @@ class RenameBarrier {
   Condition probe_ended_{runtime_};
   /// They match no query once ClickHouse has restarted at other addresses.
   std::vector<CallStack> probe_stacks_;
+  /// Shared by the requests that started before this listing.
+  std::vector<NamedQuery> named_queries_;
+  TimePoint named_query_time_ = TimePoint::min();
   /// The last listing.
   std::vector<RunningQuery> queries_;
   TimePoint listing_time_ = TimePoint::min();

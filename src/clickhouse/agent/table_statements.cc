@@ -9,6 +9,8 @@
 namespace blobpool::clickhouse {
 namespace {
 
+// TABLE_ALREADY_EXISTS
+constexpr std::string_view kKnownUuidError = "Code: 57.";
 constexpr auto kPartCaches = std::to_array<std::string_view>(
     {"MARK CACHE", "INDEX MARK CACHE", "PRIMARY INDEX CACHE", "UNCOMPRESSED CACHE",
      "INDEX UNCOMPRESSED CACHE", "QUERY CONDITION CACHE", "VECTOR SIMILARITY INDEX CACHE",
@@ -28,7 +30,9 @@ Task<Status> TableStatements::run_table_command(std::string_view verb, std::stri
   if (!has_error(status, ErrorCode::internal)) co_return status;
   const Status dictionary_status =
       co_await run_command(fmt::format("{} DICTIONARY {}", verb, clauses));
-  co_return dictionary_status ? dictionary_status : status;
+  if (dictionary_status) co_return Status();
+  co_return make_error(dictionary_status.error().code, "{}; {}", status.error().message,
+                       dictionary_status.error().message);
 }
 
 Task<Status> TableStatements::attach_table(TableName name) {
@@ -46,11 +50,9 @@ Task<Status> TableStatements::reserve_uuid(std::string uuid) {
   const TableName name{
       std::string(kScratchDatabase),
       fmt::format("{}{}", kUuidReservationPrefix, runtime_.get_random().generate_bits())};
-  // This fails if ClickHouse knows the UUID. After any other error, so does the table's ATTACH.
-  if (!co_await run_command(fmt::format("ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null",
-                                        name, quote_string(uuid)))) {
-    co_return Status();
-  }
+  const Status status = co_await run_command(fmt::format(
+      "ATTACH TABLE {} UUID {} (unused UInt8) ENGINE = Null", name, quote_string(uuid)));
+  if (!status) co_return status.error().message.contains(kKnownUuidError) ? Status() : status;
   co_return co_await run_command(fmt::format("DETACH TABLE {} SYNC", name));
 }
 

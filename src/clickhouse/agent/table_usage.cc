@@ -82,7 +82,7 @@ TableUsage::TableUsage(std::string table, std::vector<NamedQuery> named_queries)
   }
 }
 
-Task<Result<TableUsage>> TableUsage::fetch_usage(Connection& connection, std::string table) {
+Task<Result<std::vector<NamedQuery>>> list_named_queries(Connection& connection) {
   CO_ASSIGN_OR_RETURN(std::string output,
                       co_await connection.run_statement(std::string(kViewListing)));
   // The agent's user may lack SHOW ROW POLICIES.
@@ -99,9 +99,9 @@ Task<Result<TableUsage>> TableUsage::fetch_usage(Connection& connection, std::st
     }
     query.is_materialized_view = fields[2] == "1";
   }
-  TableUsage usage(std::move(table), std::move(queries));
-  if (!policies) usage.names_ = {""};
-  co_return usage;
+  // Any query could then reach any table.
+  if (!policies) queries.emplace_back();
+  co_return queries;
 }
 
 bool TableUsage::can_read_name(const RunningQuery& query) const {

@@ -16,6 +16,8 @@ struct NamedQuery {
   bool is_materialized_view = false;
 };
 
+Task<Result<std::vector<NamedQuery>>> list_named_queries(Connection& connection);
+
 /// The ways in which queries can reach one table. It errs towards more.
 class TableUsage {
  public:
@@ -23,8 +25,6 @@ class TableUsage {
   TableUsage() = default;
   /// `table` is the name without its database.
   TableUsage(std::string table, std::vector<NamedQuery> named_queries);
-
-  static Task<Result<TableUsage>> fetch_usage(Connection& connection, std::string table);
 
   /// Whether `query` may hold the table, and read its name later.
   [[nodiscard]] bool can_read_name(const RunningQuery& query) const;

@@ -219,7 +219,9 @@ std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,
                        fmt::format("{}{}", kSystemTagPrefix, uuid),
                        true};
   }
-  if (is_local_uuid(uuid) || is_system_database(database_name)) return std::nullopt;
+  if (is_local_uuid(uuid) || directory.name == kScratchDatabaseUuid ||
+      is_system_database(database_name))
+    return std::nullopt;
   RefName ref_name;
   if (database != nullptr) {
     ref_name = {make_pool_table_name(database_name, get_stem(name)),

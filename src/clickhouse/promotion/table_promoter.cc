@@ -12,6 +12,7 @@ namespace blobpool::clickhouse {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kReplicaTimeout = 1s;
 
 /// EXCHANGE removes a table's view dependencies, and adds them again only after the new table is
 /// visible. An INSERT reads the constraints before the views, so it cannot miss both.
@@ -187,7 +188,10 @@ Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
     CO_ASSIGN_OR_RETURN(const TableAccess access,
                         co_await member_->get_table_access(table.definition->get_table()));
     if (table.is_cancelled) co_return false;
-    if (access.is_writable) break;
+    // A busy table would lose its turn for the last step of its replica.
+    const bool awaits_replica = is_replica_updating_(table.name) &&
+                                context_.runtime.get_time() < table.start_time + kReplicaTimeout;
+    if (access.is_writable && !awaits_replica) break;
     co_await context_.runtime.sleep_for(kPollInterval);
   }
   CO_RETURN_IF_ERROR(co_await context_.update_disk(
