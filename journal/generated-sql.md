@@ -46,6 +46,7 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 | A partition statement cancels a merge or mutation, whose statement then fails. | 2 of 24 scripts, for mutations | The error is allowed, and the outcome is still checked. |
 | A partition with unapplied patches cannot be moved. `FREEZE` can find `increment.txt` empty. | 2 and 1 of 24 scripts | Likewise. |
 | `CHECK TABLE` calls a projection's `columns_substreams.txt` unexpected. | 1 of 60 scripts | That message is ignored. |
+| A `Set` or `Join` table shows the rows of a failed `INSERT` until its next load. | Always | Its statements are retried, and only the reader is checked for the keys of unfinished ones. |
 | An `Alias` ignores its target's row policy. | Always | The alias gets the policy too. |
 | A column that is renamed during a merge reads as zeros. | The earlier test; not measured again | Such tables have no background merges. |
 

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 
 from generated_sql.availability import check_errors, check_outage_waits
-from generated_sql.consistency import check_answers, check_insert_order
+from generated_sql.consistency import check_answers, check_insert_order, find_staleness
 from generated_sql.definitions import (
     FEATURES,
     FILE_ENGINES,
@@ -143,6 +143,12 @@ def test_servers_must_agree_on_the_order_of_concurrent_inserts(values, expected_
     answers = [make_answer({1: ROWS}, 4), make_answer(values, 4)]
     with expect_violation(expected_check):
         check_insert_order(History(operations=OPERATION_SEQUENCE, answers=answers))
+
+
+def test_follower_is_stale_until_it_has_the_operations_before_a_given_time():
+    history, answer = History(operations=OPERATION_SEQUENCE), make_answer({2: ROWS}, 5.9)
+    assert not find_staleness(history, answer, 4.5)
+    assert find_staleness(history, answer, 5.5)
 
 
 def test_summary_detects_a_column_that_reads_as_zeros():

@@ -6,7 +6,7 @@ import threading
 from generated_sql.claims import Claim
 from generated_sql.definitions import choose_option
 from generated_sql.deployment import READER, Deployment
-from generated_sql.history import Answer, Key
+from generated_sql.history import Answer, History, Key
 from generated_sql.operations import OPERATIONS, OperationKind, Scope
 from generated_sql.operations.context import Context
 from generated_sql.rows import PARTITIONS
@@ -56,6 +56,14 @@ def fetch_answer(group: TableGroup, server: str, table: str, source: str) -> Ans
         has_row_policy=group.definition.has_row_policy and server == READER,
         has_definition=has_definition,
     )
+
+
+def ignore_pending_changes(answer: Answer, history: History) -> None:
+    """Removes the batches that unfinished operations change from `answer`."""
+    pending = [operation for operation in history.operations if operation.overlaps(answer)]
+    keys = {key for operation in pending for key in operation.changes if not key.is_definition}
+    answer.ignored_keys = frozenset(keys)
+    answer.state = {key: value for key, value in answer.state.items() if key not in keys}
 
 
 class Clients:
@@ -111,7 +119,11 @@ class Clients:
                 answer = fetch_answer(group, server, *generator.choice(sources))
             except ClickHouseError:
                 continue
-            is_unknown = answer.has_definition and not answer.state
+            if group.definition.is_in_memory and server != READER:
+                ignore_pending_changes(answer, self._history)
             disruptions = self._history.find_disruptions(server, answer.start_time)
-            if not (is_unknown and any(disruption.may_lack_tables for disruption in disruptions)):
+            if not (
+                answer.is_table_unknown
+                and any(disruption.may_lack_tables for disruption in disruptions)
+            ):
                 self._history.answers.append(answer)

@@ -12,6 +12,7 @@ All but the first are lower bounds, so advancing the keys to a fixed point finds
 
 import math
 from collections import defaultdict
+from dataclasses import replace
 from typing import NamedTuple
 
 from generated_sql.history import Answer, History, Key, Operation, Value, ViolationError
@@ -109,6 +110,18 @@ class TableChecker:
                 cut[key] = LowerBound(indexes[key], *reason)
                 has_changed = True
         return has_changed
+
+
+def find_staleness(history: History, answer: Answer, time: float) -> str | None:
+    """Describes why `answer` lacks an operation that ended before `time`."""
+    operations = [replace(operation, is_atomic=False) for operation in history.operations]
+    try:
+        TableChecker(answer.table, operations).advance_cut(
+            defaultdict(LowerBound), replace(answer, start_time=time, is_from_writer=True)
+        )
+    except ViolationError as violation:
+        return f"{answer.server} is stale: {violation}"
+    return None
 
 
 def check_insert_order(history: History) -> None:

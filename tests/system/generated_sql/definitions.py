@@ -63,7 +63,7 @@ MERGE_TREE_ENGINES = {
     "CollapsingMergeTree(sign)": 1,
     "VersionedCollapsingMergeTree(sign, n)": 1,
 }
-FILE_ENGINES = {"Log": 1, "TinyLog": 1, "StripeLog": 1, "Set": 1, "Join(ALL, LEFT, id)": 1}
+FILE_ENGINES = {"Log": 1, "TinyLog": 1, "StripeLog": 1, "Set": 1, "Join(ANY, LEFT, id)": 1}
 
 # The probability of each feature of a MergeTree table.
 FEATURES = {
@@ -121,6 +121,11 @@ class GroupDefinition:
     @property
     def is_replacing(self) -> bool:
         return self.engine == "ReplacingMergeTree"
+
+    @property
+    def is_in_memory(self) -> bool:
+        """Such a table shows a change before it is written, and even if it fails."""
+        return self.engine.startswith(("Set", "Join"))
 
     @property
     def is_local(self) -> bool:

@@ -97,11 +97,16 @@ class Answer(Interval):
     is_from_writer: bool = False
     has_row_policy: bool = False
     has_definition: bool = True
+    ignored_keys: frozenset[Key] = frozenset()
+
+    @property
+    def is_table_unknown(self) -> bool:
+        return self.has_definition and not self.state
 
     def covers_key(self, key: Key) -> bool:
         if key.is_definition:
             return self.has_definition
-        return not self.has_row_policy or key.batch_id % 2 == 1
+        return key not in self.ignored_keys and (not self.has_row_policy or key.batch_id % 2 == 1)
 
     def __str__(self) -> str:
         role = "writer" if self.is_from_writer else "follower"

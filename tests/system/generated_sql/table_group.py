@@ -134,6 +134,9 @@ class TableGroup:
 
         `alternatives` are the results of the other orders of `statements`.
         """
+        if self.definition.is_in_memory and not statements[0].startswith("EXCHANGE"):
+            self.apply_with_retries(statements[0], changes, guarantee)
+            return True
         writer, before = self.writer, self.get_state(*{key.table for key in changes})
         operation = self.begin_operation(" || ".join(statements), changes)
         operation.is_atomic = guarantee.is_atomic_for_queries

@@ -4,8 +4,10 @@ import random
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 
-from generated_sql.clients import list_servers, list_sources
+from generated_sql.clients import fetch_answer, list_servers, list_sources
+from generated_sql.consistency import find_staleness
 from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, Deployment
 from generated_sql.history import ViolationError
 from generated_sql.metrics import fetch_counter
@@ -56,9 +58,10 @@ class FaultContext:
         with self.deployment.record_disruption(*servers, **properties):
             yield
             self.record_event("the fault has ended")
+            check = partial(self._find_unmet_condition, self.deployment.history.get_time())
             self.deployment.wait_until(
                 "recovery",
-                lambda: next(filter(None, map(self._find_unmet_condition, servers)), None),
+                lambda: next(filter(None, map(check, servers)), None),
                 MAX_RECOVERY_SECONDS,
             )
         self.record_event(f"recovered: {', '.join(servers)}")
@@ -76,8 +79,8 @@ class FaultContext:
         if blob_count := fetch_counter(self.get_server(READER).member, "uploaded_blobs"):
             raise ViolationError("reader_upload", f"the reader has uploaded {blob_count:.0f} blobs")
 
-    def _find_unmet_condition(self, server: str) -> str | None:
-        """A server has recovered when its member is live, and it can read and write."""
+    def _find_unmet_condition(self, fault_end_time: float, server: str) -> str | None:
+        """A server has recovered when its member is live, it is current, and it can write."""
         self.check_processes()
         if self.optional_cluster:
             status = self.get_server(server).member.poll_status()
@@ -85,8 +88,11 @@ class FaultContext:
                 return f"the member of {server} is not live"
         for group in self.groups:
             for table, source in list_sources(group) if server in list_servers(group) else []:
-                if not group.fetch_state(server, table, source):
+                answer = fetch_answer(group, server, table, source)
+                if answer.is_table_unknown:
                     return f"{server} lacks {source}"
+                if staleness := find_staleness(self.deployment.history, answer, fault_end_time):
+                    return staleness
         for group in self.groups:
             if group.writer == server and not group.definition.is_local:
                 self.write_probe_table(group)

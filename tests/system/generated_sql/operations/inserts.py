@@ -25,9 +25,7 @@ def format_insert(context: Context, keys: list[Key], row_count: int, value: str 
 def make_insert(context: Context, row_count: int | None = None) -> tuple[str, State]:
     """Returns a statement that adds a batch to each claimed partition, and its changes."""
     group, definition = context.group, context.group.definition
-    row_count = (
-        1 if definition.engine == "Set" else row_count or context.generator.choice(ROW_COUNTS)
-    )
+    row_count = 1 if definition.is_in_memory else row_count or context.generator.choice(ROW_COUNTS)
     keys = [Key(context.table, partition, next(group.ids)) for partition in context.partitions]
     changes: State = {key: Batch(row_count, key.batch_id * row_count) for key in keys}
     if context.table == group.main and definition.has_copy:
