@@ -89,6 +89,8 @@ Task<Status> fence_head(Pool& pool, EffectiveHead current, HeadState state, Gene
                                                      head.generation, options));
     }
   }
+  // Only `make_transaction` can need unlimited time.
+  if (options.deadline == kNoDeadline) options.deadline = pool.make_request_options().deadline;
   co_return co_await put_head(pool, std::move(head), current.etag, options);
 }
 
