@@ -22,6 +22,8 @@ Only the chosen ones were built.
 | | **Under the same key, with zeros for dead ranges** | No ref changes. Readers verify chunks, never whole blobs. |
 | How does a repair reach a process whose head is garbage? | Ask it | Its address was in that head. |
 | | **It saves its last head beside its log** | Also works after the process has ended. |
+| Which replicas complete a lost head? | The union of all members' | Three rules, for direct, former and indirect followers, and eight commits to get them right. The result was a state that no member had. |
+| | **For each table, the member that is furthest along** | One ranking. If every follower has dropped a part by itself, the chosen one's drop wins. |
 
 ## Wrong guesses
 

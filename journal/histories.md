@@ -42,8 +42,35 @@ merge. That rule was wrong in both directions:
 | A version recovered from a second follower counted as newer, so the reissue undid the first one's own drop (seed 5313406). | Recovered versions count only if the comparison omits a lost ref. Without that condition, two restores of one head lose a merge's inputs and output. |
 | A lost move's output was hidden in one table, and its input was dropped in another. | A drop is also ignored if a hidden ref in the same step has its content. |
 
-A source that does not follow back still undoes a follower's own drop. A version vector does not say who
-dropped a ref, so the follower would need tombstones, and the reissued ref its previous version.
+A source that did not follow back still undid a follower's own drop, and brought back the inputs of its
+merges. A version vector does not say who dropped a ref.
+
+## Refusing instead of recovering
+
+The automatic reissue was then removed. It could not tell whose drop it undid, an indirect follower listed an
+incomplete table meanwhile, and a source without a peer address noticed a follower only after 10 minutes.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Which state wins? | The furthest follower's | Loses no acknowledged write. But the member may have merged the same inputs again, and then needs the rollback as well. `member drop` and `promote` give this outcome. |
+| | **The restored head's** | One authority, as before. |
+| Whose drop was it? | Tombstones in the summary | A permanent cost for rare damage, and unbounded in a follower that keeps dropping. |
+| | **The follower's log, which is not trimmed during a divergence** | Exact if the restored head is within the grace window, as it must be for its blobs to exist. Otherwise `repair` reissues all that the follower lacks, and says so: 3 of 7,967 simulated restores. |
+| Who is told? | The source, by requests and by the cursors in heads | A head has no cursor while rules change (seed 6303341). |
+| | **Everyone, by `pool/state`** | Two counters that only grow, so a delayed report cannot undo a repair. |
+| How does a stopped follower notice? | Its cursor's checksum | Needs the source's log, which is trimmed. |
+| | **The source records the gaps of its last 32 mounts** | About 20 bytes each. |
+
+A first run of 9,500 restores failed 24 times, and later ones less and less often:
+
+| Fault | Fix |
+|---|---|
+| A follower restarted from its lost cursor after it had trimmed its log, and reported a second divergence. | The cursor that leaves a lost history is always logged. |
+| A relay's own drop counted as lost, because it arrived in a comparison that also brought lost puts. | Only the relay's log decides. |
+| An own write preceded the pending relink of a regained version, which followers then skip. The old design had this too. | Own writes wait for that relink. |
+| A lost request or a stalled fence kept a repair waiting for one or two minutes. | Both have short timeouts. |
+
+A follower that merges a lost part before the divergence is noticed still gets that part's inputs back.
 
 ## Telling copies apart
 

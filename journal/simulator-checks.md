@@ -172,3 +172,17 @@ Three of the seeds 5,400,000 to 5,499,999 failed at 4240ec7. Each also fails at 
 | 5402420 | A dead writer's head was copied in place, and the follower that had committed its last batch had removed its rule. The verdict read only the cursors in heads, and voided the batch. Fixed: it also reads the logs. |
 | 5443748 | A paused leader resumed after its round had been published, and advanced a retired head to that generation. The next incremental index differed from a full one. The head then gave evidence one generation newer than the last use of its blobs in the index. Fixed: the round that releases a retired head's refs first moves that head to its own generation, which frees them one round later. |
 | 5482339 | Up to 24 injected stalls overlap, and delay a request by up to 350 s. The simulator waits 180 s for it. Not fixed. |
+
+## Restoring the checks, and asserting the protocol
+
+| Seed or check | Finding |
+|---|---|
+| 5524342 | A fence by a process whose clock had jumped shortened the lease, and a third process relied on that. The checker now allows the first one's error. |
+| 5538955 | A replaced process whose clock had stood still refused a retry from its stale state. The promises now say so. |
+| 5482339 | The timeout now starts after the sum of the injected stalls. |
+| 7560497 | The checker started a grace window for a drop in a void batch. |
+| `stale_evidence` | It assumed the quarantine. `deleted_with_evidence` now verifies it: without the quarantine, 8 of 23 seeds with a lost head fail. |
+| A new assertion, in 6 of 20,500 seeds | A follower could show a relink while a head write that removed its cursor was in flight. It now waits for the next write. |
+| 8042132 | A holder was suspended for 12 s while a parallel commit waited for its blob. A fence voided the batch, and the holder then acknowledged it. The wait is now also limited by the `Date` of the blob's reply. |
+
+The first three and the last were confirmed on their original traces.
