@@ -12,6 +12,8 @@ def test_repeated_relink_of_one_part_reaches_a_follower_with_many_rules(start_cl
     rules = [f"w:database_{index}.*" for index in range(MAX_RULE_COUNT)]
     follower.client.request_json("PUT", "/v1/follows", {"follows": rules})
     source.client.insert_part("t", "p", {"data": b"content"})
+    # After its first proof, from the bucket, the writer asks the source itself.
+    writer.client.commit_transaction([Relink("s", "t", "p")])
     table, part_count = "database_999.t", MAX_OPERATION_COUNT // 2
     operations = []
     for index in range(part_count):
