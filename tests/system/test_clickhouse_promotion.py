@@ -212,7 +212,10 @@ def test_local_tables_stay_with_their_server(fleet):
         "CREATE MATERIALIZED VIEW d.to_local TO d.local AS SELECT id FROM d.pooled",
     )
     with pytest.raises(ConflictError, match=r"d\.pooled cannot move without .*d\.to_local"):
-        new.member.client.promote("old")
+        new.member.client.promote("old", table="d.*")
+    preview = new.member.client.promote("old", dry_run=True)
+    assert preview.tables == []
+    assert "d.to_local" in preview.local_tables["d.pooled"]
     with pytest.raises(ConflictError, match=r"d\.local stays with member=old"):
         new.member.client.promote("old", table="d.local")
     run_statements(
@@ -226,8 +229,9 @@ def test_local_tables_stay_with_their_server(fleet):
     assert promotion.tables == ["d.pooled"]
     assert set(promotion.local_tables) == {"d.local", "d.from_local", "scratch.*"}
     run_statements(old, "DROP TABLE d.from_local", "INSERT INTO d.local VALUES (2)")
+    old.run_query("RENAME TABLE d.local TO d.renamed")
     old.restart_with_member()
-    assert list_ids(old, "local") == [1, 2]
+    assert list_ids(old, "renamed") == [1, 2]
     new.restart()
     assert new.run_query("SHOW TABLES FROM d") == [["pooled"]]
 

@@ -43,7 +43,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return layout_.is_in_table_directory(directory);
   }
   [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
-    return ref_root.is_directory() && swaps_.is_retention_enabled();
+    return swaps_.is_retention_enabled() && layout_.is_in_table_directory(ref_root);
   }
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,

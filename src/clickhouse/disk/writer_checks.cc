@@ -61,10 +61,8 @@ Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string t
 Task<FileStatus> WriterChecks::claim_name(std::string table, std::string new_name) {
   if (table == new_name || is_temporary_table(table) || is_temporary_table(new_name))
     co_return FileStatus();
-  for (const std::string& name : {table, new_name}) {
-    const Result<TableAccess> access = co_await member_.get_table_access(name);
-    if (access && !access->is_writable) co_return make_errno(EROFS);
-  }
+  const Result<TableAccess> access = co_await member_.get_table_access(table);
+  if (access && !access->is_writable) co_return make_errno(EROFS);
   const Status status = co_await member_.claim_table_name(table, new_name);
   if (status) co_return FileStatus();
   co_return refuse_write(status.error().is_transient() ? EAGAIN : EPERM,

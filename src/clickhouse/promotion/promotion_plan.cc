@@ -24,11 +24,30 @@ Task<Status> add_local_views(Member& member, const StoredDefinitions& definition
       if (!is_pooled)
         local_tables.emplace(
             view,
-            fmt::format("it is a materialized view that uses table={}, which is not in the pool",
-                        table));
+            fmt::format("it is a materialized view that uses table={}, which cannot move", table));
     }
   }
   co_return Status();
+}
+
+/// Adds the sources of local views. Fails if `pattern` selects one, unless it selects all tables: a
+/// dead writer must be replaceable.
+Status add_local_sources(const StoredDefinitions& definitions, const ViewGraph& graph,
+                         const std::string& pattern, LocalTables& local_tables) {
+  for (const auto& [view, links] : graph.get_views()) {
+    if (!local_tables.contains(view) || !definitions.contains(links.source) ||
+        local_tables.contains(links.source))
+      continue;
+    if (pattern != "*" && matches_table_pattern(pattern, links.source)) {
+      return make_error(ErrorCode::conflict,
+                        "table={} cannot move without its materialized view={}, which is local "
+                        "because {}; drop that view first",
+                        links.source, view, local_tables.at(view));
+    }
+    local_tables[links.source] =
+        fmt::format("it cannot move without its materialized view={}, which is local", view);
+  }
+  return {};
 }
 
 /// Sets the included and excluded tables of `options`, and returns the matching local tables.
@@ -39,7 +58,11 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   ViewGraph graph;
   for (const auto& [table, text] : definitions) graph.add_definition(table, text);
   LocalTables local_tables = select_local_tables(definitions);
-  CO_RETURN_IF_ERROR(co_await add_local_views(member, definitions, graph, local_tables));
+  for (std::size_t count = SIZE_MAX;
+       std::exchange(count, local_tables.size()) != local_tables.size();) {
+    CO_RETURN_IF_ERROR(co_await add_local_views(member, definitions, graph, local_tables));
+    CO_RETURN_IF_ERROR(add_local_sources(definitions, graph, options.table_pattern, local_tables));
+  }
   options.excluded_tables.insert_range(local_tables | std::views::keys);
 
   if (!graph.get_views().empty()) {
@@ -53,11 +76,6 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
     for (const auto& [view, links] : graph.get_views()) {
       if (tables.contains(view) && !links.refresh_table.empty())
         options.included_tables.insert(links.refresh_table);
-      if (!local_tables.contains(view) || !tables.contains(links.source)) continue;
-      co_return make_error(ErrorCode::conflict,
-                           "table={} cannot move without its materialized view={}, which stays "
-                           "with member={} because {}; drop that view first",
-                           links.source, view, old_writer, local_tables.at(view));
     }
     for (const std::string& table : tables) {
       if (definitions.contains(table) && !std::ranges::binary_search(preview.tables, table))

@@ -13,8 +13,8 @@ struct PromotionReport {
 };
 
 /// Member::promote(), but local tables stay with `old_writer`, and each materialized view moves
-/// together with its source and its target. Fails with `conflict`, and has no effect, if a table
-/// would move without one of its views.
+/// together with its source and its target. Fails with `conflict`, and has no effect, if a pattern
+/// other than "*" selects a table whose view is local.
 Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
                                              PromotionOptions options);
 

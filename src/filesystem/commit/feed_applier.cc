@@ -48,7 +48,9 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
   for (const RefName& name : names) {
     Node* node = state_.refs.find_node(name);
     if (node == nullptr) continue;
-    node->is_followed = true;
+    // A followed node can be retained, but no query may read a part that was never committed.
+    node->is_followed =
+        !node->is_directory() || node->ref->get_version()->get_stored_part() != nullptr;
     node->visit_subtree([](Node& inner) {
       if (inner.get_ref_root().is_plain_directory()) return false;
       inner.write_error = EROFS;

@@ -135,7 +135,14 @@ Task<Status> Promoter::claim_table_name(std::string table, std::string new_name)
     const std::string* successor = get_handover_set().find_successor(new_name, handover.old_writer);
     holders.insert(successor == nullptr ? handover.old_writer : *successor);
   }
+  if (const std::string* successor = get_handover_set().find_successor(new_name, own_name_))
+    holders.insert(*successor);
   holders.erase(own_name_);
+  if (const auto writer = follower_.get_table_writers().find_other_writer(new_name);
+      writer && !holders.empty()) {
+    co_return make_error(ErrorCode::conflict, "the writer of table={} is member={}", new_name,
+                         *writer);
+  }
   for (const std::string& holder : holders) {
     CO_RETURN_IF_ERROR(
         co_await promote({.old_writer = holder, .options = {new_name}, .is_name_claim = true}));
