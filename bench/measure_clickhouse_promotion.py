@@ -63,8 +63,8 @@ def main() -> None:
     ):
         old, new = fleet.start_servers({"first": [], "second": ["first"]})
         old.run_query("CREATE DATABASE d")
-        for index in range(arguments.tables):
-            old.run_query(f"CREATE TABLE d.t{index} (id UInt8) ENGINE = MergeTree ORDER BY id")
+        statement = "CREATE TABLE d.t{} (id UInt8) ENGINE = MergeTree ORDER BY id"
+        map_in_parallel(old.run_query, map(statement.format, range(arguments.tables)))
         map_in_parallel(lambda index: insert_row(old, index), range(arguments.tables))
         for _ in range(arguments.promotions):
             print(json.dumps(measure_promotion(old, new, arguments.tables)), flush=True)

@@ -116,7 +116,20 @@ before the rename, and adds them again after it has released the database, so a 
 | Also wait for every earlier `INSERT` | An unrelated long one delays the promotion. |
 | Load the source with `CHECK 0`, and drop that after the views are attached (chosen) | An `INSERT` reads the constraints before the views. The `ALTER` rewrites an identical definition, which the mount does not commit. |
 
-A `Null` table cannot drop a constraint, so it is attached after its views, and detached before them.
+A `Null` table cannot drop a constraint, so it is attached after its views, and detached before them. A `RENAME` of the follower's
+table took the attached views along, and lost every insert. A view is demoted before its inner table, which it otherwise fails to find
+(`TABLE_UUID_MISMATCH`). A restore takes the same two steps, after the mount has frozen the table's parts.
+
+`bench/measure_clickhouse_promotion.py`, on the `s3` profile and 32 cores with a load average of 100 to 190:
+
+| Tables | Longest interval between inserts into the busiest table | The command |
+|---|---|---|
+| 40, one listing of views per exchange | 2.5 s | 7.2 s |
+| 40, one listing for all waiting exchanges | 1.1 s | 3.3 s |
+| 250 | 2.3 to 2.7 s | 27 to 30 s |
+
+These miss the targets of 1 s and 5 s. The exchanges are serial, at 11 to 40 ms each, because each holds the database's
+mutex while the agent lists the queries. Several tables per hold would be the next step. No quiet run was made.
 
 ## A fenced writer's pending changes
 

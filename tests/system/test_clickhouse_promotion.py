@@ -166,6 +166,20 @@ def test_table_moves_with_its_views_and_their_targets(fleet):
     assert "member=old writes its source table=d.other" in new.member.read_log()
 
 
+def test_alias_moves_with_its_target(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "source", "target")
+    run_statements(
+        old,
+        "CREATE TABLE d.alias ENGINE = Alias(d.target)"
+        " SETTINGS allow_experimental_alias_table_engine = 1",
+        "CREATE MATERIALIZED VIEW d.copy TO d.alias AS SELECT id FROM d.source",
+    )
+    new.member.client.promote("old", table="d.source")
+    new.run_query("INSERT INTO d.source VALUES (1)")
+    assert list_ids(new, "target") == [1]
+
+
 def test_followers_keep_a_table_that_is_renamed_outside_the_pattern(fleet):
     old, new, reader = fleet.start_servers({"old": [], "new": [], "reader": ["old"]})
     create_tables(old, "orders", "other")
@@ -324,3 +338,7 @@ def test_merge_table_is_complete_during_restores(fleet):
             server.member.client.restore_snapshot("s", table=table)
             assert list_ids(server, "merged") == [1]
     assert list_ids(server, "copy") == [1, 2, 2]
+
+    server.run_query("RENAME TABLE d.copy TO d.renamed")
+    with pytest.raises(ConflictError, match="rename it back"):
+        server.member.client.restore_snapshot("s")

@@ -34,6 +34,27 @@ Task<Status> check_copy(Member& member, std::string snapshot, std::string table)
   co_return Status();
 }
 
+// A materialized view and its inner table name each other by UUID, so neither can get a new one.
+Task<Status> check_view_uuids(Member& member, const StoredDefinitions& saved) {
+  std::map<std::string, std::string> tables_by_uuid;
+  for (const auto& [table, text] : saved) {
+    const std::optional<ViewLinks> links = parse_view_links(text, "");
+    if ((links && links->has_inner_table) || table.contains(kInnerTablePrefix))
+      tables_by_uuid[classify_definition(text).uuid] = table;
+  }
+  if (tables_by_uuid.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto current, co_await read_definitions(member, "", ""));
+  for (const auto& [table, text] : current) {
+    const auto original = tables_by_uuid.find(classify_definition(text).uuid);
+    if (original == tables_by_uuid.end() || original->second == table) continue;
+    co_return make_error(ErrorCode::conflict,
+                         "table={} has been renamed to table={}, and a materialized view with an "
+                         "inner table cannot exist twice; rename it back first",
+                         original->second, table);
+  }
+  co_return Status();
+}
+
 Status check_copy_name(std::string_view pool_table, const ClickHouseRef& ref) {
   // ClickHouse renames a dropped table's definition to DATABASE.TABLE.UUID.sql.
   constexpr std::size_t kMaxEscapedNameSize = 213;
@@ -119,6 +140,7 @@ Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& r
   RestoreOptions& options = request.options;
   CO_ASSIGN_OR_RETURN(const auto saved,
                       co_await read_definitions(member, options.table, request.snapshot));
+  if (options.to_table.empty()) CO_RETURN_IF_ERROR(co_await check_view_uuids(member, saved));
   LocalTables local_tables = select_local_tables(saved);
   for (const std::string& table : saved | std::views::keys) {
     if (!options.to_table.empty()) break;

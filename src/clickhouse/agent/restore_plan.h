@@ -26,7 +26,7 @@ struct RestorePlan {
 };
 
 /// Excludes the tables that are not wholly in the pool, now or in the snapshot, and returns them.
-/// Fails with `conflict` if `request` names one.
+/// Fails with `conflict` if `request` names one, or would restore a renamed materialized view.
 Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& request);
 
 /// Fails as the restore would.

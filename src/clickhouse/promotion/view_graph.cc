@@ -6,19 +6,23 @@
 namespace blobpool::clickhouse {
 
 void ViewGraph::add_definition(const std::string& table, std::string_view statement) {
-  const auto parsed =
-      parse_view_links(statement, unescape_file_name(table.substr(0, table.find('.'))));
+  const std::string database = unescape_file_name(table.substr(0, table.find('.')));
+  if (const auto target = parse_alias_target(statement, database))
+    connect_tables(table, make_pool_table_name(*target));
+  const auto parsed = parse_view_links(statement, database);
   if (!parsed) return;
   const Links links{parsed->source ? make_pool_table_name(*parsed->source) : "",
                     make_pool_table_name(parsed->target),
                     parsed->refresh_table ? make_pool_table_name(*parsed->refresh_table) : ""};
   views_[table] = links;
   if (parsed->source) views_by_source_[links.source].push_back(table);
-  for (const std::string& neighbor : {links.source, links.target}) {
-    if (neighbor.empty()) continue;
-    neighbors_[table].push_back(neighbor);
-    neighbors_[neighbor].push_back(table);
-  }
+  if (parsed->source) connect_tables(table, links.source);
+  connect_tables(table, links.target);
+}
+
+void ViewGraph::connect_tables(const std::string& table, const std::string& neighbor) {
+  neighbors_[table].push_back(neighbor);
+  neighbors_[neighbor].push_back(table);
 }
 
 std::set<std::string> ViewGraph::list_connected_tables(

@@ -18,7 +18,7 @@ class ViewGraph {
     std::string refresh_table;
   };
 
-  /// Does nothing unless `statement` defines a materialized view.
+  /// Does nothing unless `statement` defines a materialized view or an Alias table.
   void add_definition(const std::string& table, std::string_view statement);
 
   [[nodiscard]] const std::map<std::string, Links>& get_views() const { return views_; }
@@ -33,6 +33,7 @@ class ViewGraph {
       const std::set<std::string>& tables) const;
 
  private:
+  void connect_tables(const std::string& table, const std::string& neighbor);
   void append_table(const std::string& table, std::set<std::string>& unvisited_tables,
                     std::vector<std::string>& sorted_tables) const;
 

@@ -14,6 +14,7 @@ namespace {
 std::string parse_identifier(std::string_view token) {
   return absl::StrReplaceAll(strip_delimiters(token), {{"\\\\", "\\"},
                                                        {"\\`", "`"},
+                                                       {"\\'", "'"},
                                                        {"\\b", "\b"},
                                                        {"\\f", "\f"},
                                                        {"\\n", "\n"},
@@ -75,6 +76,17 @@ std::optional<ViewLinks> parse_view_links(std::string_view statement, std::strin
     links.refresh_table = {links.target.database, absl::StrCat(kRefreshTablePrefix, syntax->uuid)};
   }
   return links;
+}
+
+std::optional<TableName> parse_alias_target(std::string_view statement, std::string_view database) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
+  if (!syntax || syntax->engine != "Alias" || syntax->engine_arguments.empty()) return std::nullopt;
+  const std::string name = parse_identifier(syntax->engine_arguments.front());
+  if (syntax->engine_arguments.size() > 1)
+    return TableName{name, parse_identifier(syntax->engine_arguments[1])};
+  const std::size_t dot = name.find('.');
+  if (dot == std::string::npos) return TableName{std::string(database), name};
+  return TableName{name.substr(0, dot), name.substr(dot + 1)};
 }
 
 }  // namespace blobpool::clickhouse

@@ -23,4 +23,7 @@ struct ViewLinks {
 /// Returns nullopt unless `statement`, a `.sql` file of `database`, defines a materialized view.
 std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database);
 
+/// The same for the table to which an Alias table forwards.
+std::optional<TableName> parse_alias_target(std::string_view statement, std::string_view database);
+
 }  // namespace blobpool::clickhouse
