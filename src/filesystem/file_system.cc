@@ -84,6 +84,7 @@ Task<Status> FileSystem::recover_tables() {
 }
 
 Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> tables) {
+  if (tables) CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
   state_.access.invalidate_tables();
   for (const auto& [inode, node] : state_.open_nodes) files_.flush_writes(*node);
   const auto table_set =

@@ -166,6 +166,20 @@ def test_table_moves_with_its_views_and_their_targets(fleet):
     assert "member=old writes its source table=d.other" in new.member.read_log()
 
 
+def test_live_writer_keeps_the_source_of_a_view_in_a_local_database(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "t")
+    run_statements(
+        old,
+        "CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE MATERIALIZED VIEW local.copy ENGINE = Memory AS SELECT id FROM d.t",
+    )
+    with pytest.raises(ConflictError, match=r"materialized view=local\.copy"):
+        new.member.client.promote("old")
+    old.run_query("INSERT INTO d.t VALUES (1)")
+    assert old.run_query("SELECT id FROM local.copy") == [[1]]
+
+
 def test_alias_moves_with_its_target(fleet):
     old, new = fleet.start_servers({"old": [], "new": ["old"]})
     create_tables(old, "source", "target")

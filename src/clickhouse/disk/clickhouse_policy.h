@@ -19,9 +19,9 @@ class ClickHousePolicy final : public filesystem::Policy {
         rename_gate_(context.rename_gate),
         loads_(context.find_process),
         layout_(runtime_, tree_, context.refs, loads_, context.private_table),
-        statements_(context, layout_, std::move(run_query)),
+        statements_(context, layout_, run_query),
         swaps_(context, layout_),
-        writer_checks_(context, layout_) {}
+        writer_checks_(context, layout_, std::move(run_query)) {}
 
   TableSwaps& get_table_swaps() { return swaps_; }
 
@@ -37,6 +37,9 @@ class ClickHousePolicy final : public filesystem::Policy {
     return layout_.find_ref_path(change);
   }
   Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
+  Task<Status> check_handover(std::vector<std::string> tables) override {
+    return writer_checks_.check_handover(std::move(tables));
+  }
 
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool is_implied_directory(const Node& directory) const override {

@@ -1,9 +1,11 @@
 #include "clickhouse/disk/writer_checks.h"
 
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/refusal.h"
+#include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
@@ -40,6 +42,33 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
   for (const auto& [table, new_name] : new_names)
     CO_RETURN_IF_ERROR(co_await claim_name(table, new_name));
   co_return FileStatus();
+}
+
+Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
+  if (!run_query_) co_return Status();
+  // A writer whose ClickHouse is down must be replaceable.
+  const std::string output =
+      (co_await run_query_("SELECT encodeURLComponent(database), encodeURLComponent(name), "
+                           "encodeURLComponent(dependencies_database), "
+                           "encodeURLComponent(dependencies_table) FROM system.tables ARRAY JOIN "
+                           "dependencies_database, dependencies_table "
+                           "WHERE database IN (SELECT name FROM system.databases WHERE engine = "
+                           "'Atomic') FORMAT TSV"))
+          .value_or("");
+  for (const std::string_view line : absl::StrSplit(output, '\n')) {
+    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+    if (fields.size() != 4) continue;
+    const std::string source = make_pool_table_name(fields[0], fields[1]);
+    const std::string view = make_pool_table_name(fields[2], fields[3]);
+    if (!std::ranges::contains(tables, source) || std::ranges::contains(tables, view) ||
+        fields[3].starts_with(kSwapPrefix))
+      continue;
+    co_return make_error(ErrorCode::conflict,
+                         "table={} cannot move without its materialized view={}, which is local; "
+                         "drop that view first",
+                         source, view);
+  }
+  co_return Status();
 }
 
 Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string table) {

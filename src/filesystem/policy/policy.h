@@ -111,6 +111,9 @@ class Policy {
   /// a promotion or a restore.
   virtual Task<> recover_ref_roots(std::vector<NodePointer> /*ref_roots*/) { co_return; }
 
+  /// Fails if the engine would give wrong results once another member writes `tables`.
+  virtual Task<Status> check_handover(std::vector<std::string> /*tables*/) { co_return Status(); }
+
   /// The role of a directory that is created at `path`, outside any other ref root.
   [[nodiscard]] virtual DirectoryRole get_directory_role(const Path& path) const = 0;
   /// Whether a directory without a marker disappears with the last ref under it.

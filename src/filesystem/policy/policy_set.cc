@@ -67,6 +67,12 @@ std::vector<UnloadedTable> PolicySet::list_unloaded_tables() const {
   return tables;
 }
 
+Task<Status> PolicySet::check_handover(std::vector<std::string> tables) {
+  for (const auto& [name, policy] : registered_)
+    CO_RETURN_IF_ERROR(co_await policy->check_handover(tables));
+  co_return Status();
+}
+
 bool PolicySet::is_reserved_name(std::string_view name) const {
   return registered_.contains(name) || name == kViewDirectory || name == kSnapshotDirectory;
 }
