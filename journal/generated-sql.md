@@ -30,6 +30,7 @@ outage. It had one engine, one disk, no view and one client for each table. It n
 | Followers lack tiered, encrypted and `Log` tables, and parameterized views | `not_current` | 8 of 12 |
 | Concurrent mutations are lost | `lost_statement` | 1 of 8, narrowed |
 | A `ReplacingMergeTree` changes its value in a restart | `went_back` | 1 of 8, narrowed |
+| Statements hang in an outage | `outage_wait` | 3 of 3, narrowed |
 | Frozen parts are lost | `lost_frozen_part` | 4 of 8, narrowed |
 | Old and new rows during a paused `REPLACE PARTITION` | `partial_statement` | 1 of 8, narrowed |
 
@@ -43,6 +44,7 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 |---|---|---|
 | A lightweight `UPDATE` beside a `DELETE` is acknowledged and lost. | 6 of 10 scripts; 0 of 16 once it ran alone | It claims the whole table. |
 | With `MOVE PARTITION` between tables, a lightweight `UPDATE` is lost or changes other rows. | 4 of 10 scripts | Such tables exchange no parts. |
+| A killed lightweight `UPDATE` remains in some partitions. | 1 of 99 partitions | It counts as an insert into each. |
 | A partition statement cancels a merge or mutation, whose statement then fails. | 2 of 24 scripts, for mutations | The error is allowed, and the outcome is still checked. |
 | A partition with unapplied patches cannot be moved. `FREEZE` can find `increment.txt` empty. | 2 and 1 of 24 scripts | Likewise. |
 | `CHECK TABLE` calls a projection's `columns_substreams.txt` unexpected. | 1 of 60 scripts | That message is ignored. |

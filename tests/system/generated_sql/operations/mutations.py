@@ -32,5 +32,7 @@ def mutate_batches(template: str, context: Context) -> None:
         for key, batch in batches.items()
     }
     statement += " SETTINGS mutations_sync = 1"
-    group.apply_once([statement], changes, Guarantee.EVENTUALLY_WHOLE)
+    # A lightweight UPDATE inserts one patch part into each partition.
+    guarantee = Guarantee.PER_PART if template.startswith("UPDATE") else Guarantee.EVENTUALLY_WHOLE
+    group.apply_once([statement], changes, guarantee)
     group.unlock_keys(batches)
