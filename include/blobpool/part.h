@@ -63,6 +63,9 @@ class PartReader {
   /// inside the file. The stream may outlive the reader.
   [[nodiscard]] virtual Result<std::shared_ptr<ByteSource>> read_file(std::string_view path,
                                                                       ByteRange range) const = 0;
+  /// For a caller that does not know how far it will read. Consecutive ranges, also those of
+  /// different readers of the part, start a read-ahead.
+  virtual Task<Result<ByteChain>> read_range(std::string path, ByteRange range) const = 0;
 };
 
 /// Files that no ref names yet. Their last PUTs may be in flight: a commit runs beside them, and
@@ -77,6 +80,16 @@ class StagedPart {
 };
 
 class PartHandle;
+
+/// A file on a local disk, whose written bytes never change. Thread-safe.
+class LocalFile {
+ public:
+  virtual ~LocalFile() = default;
+
+  [[nodiscard]] virtual const std::string& get_path() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_size() const = 0;
+  virtual Task<Result<Bytes>> read_range(ByteRange range) const = 0;
+};
 
 /// Streams the files of a new part to the pool. Usable from any executor, one call at a time.
 /// Small writes are buffered, so an error can come from a later call. After an error, or to abandon
@@ -106,6 +119,14 @@ class PartWriter : public ByteConsumer {
 
   /// As append_stored_file(), but the part is no base: it may be dropped or replaced.
   virtual Task<Status> append_part_file(std::shared_ptr<PartHandle> part, std::string path) = 0;
+
+  /// Appends `range` of `file`, at most 4 MiB, to the current file as one chunk. The writer reads
+  /// it when it hashes and sends it, so it takes no upload memory.
+  virtual Task<Status> append_local_chunk(std::shared_ptr<const LocalFile> file,
+                                          ByteRange range) = 0;
+  /// Makes finish() add the part to the member's cache. A LocalFile all of which is in the part
+  /// gets a hard link there, and must not change afterwards.
+  virtual void enable_caching() {}
 
   /// A *scratch file* has a number instead of a path, and is not in the part. It lets a caller
   /// upload many files at once, before it knows their paths. This ends the current file, and

@@ -45,8 +45,12 @@ Task<Result<GetReply>> SimulatedStore::get_object(GetRequest request, RequestOpt
 }
 
 Task<Result<PutReply>> SimulatedStore::put_object(PutRequest request, RequestOptions options) {
-  return send_request(&SimulatedBucket::serve_put, std::move(request), /*is_write=*/true,
-                      options.deadline);
+  if (const auto body = std::exchange(request.streamed_body, std::nullopt)) {
+    const std::shared_ptr<ByteSource> stream = body->open_stream();
+    CO_ASSIGN_OR_RETURN(request.body, co_await read_all(*stream, body->size));
+  }
+  co_return co_await send_request(&SimulatedBucket::serve_put, std::move(request),
+                                  /*is_write=*/true, options.deadline);
 }
 
 Task<Result<ListReply>> SimulatedStore::list_objects(ListRequest request, RequestOptions options) {

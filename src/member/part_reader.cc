@@ -120,6 +120,11 @@ class ManifestPartReader final : public PartReader {
     return make_shared_on<FileStream>(part_->services.runtime, part_, index, range);
   }
 
+  Task<Result<ByteChain>> read_range(std::string path, ByteRange range) const override {
+    CO_ASSIGN_OR_RETURN(const auto source, read_file(path, range));
+    co_return co_await read_all(*source, range.length);
+  }
+
  private:
   std::shared_ptr<OpenedPart> part_;
   /// As of the opening. A relocation changes no path, size or file index.

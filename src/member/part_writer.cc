@@ -106,6 +106,11 @@ class BufferedPartWriter final : public PartWriter {
     return flush_if_full();
   }
 
+  Task<Status> append_local_chunk(std::shared_ptr<const LocalFile> file, ByteRange range) override {
+    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file->read_range(range));
+    co_return co_await append_bytes(std::move(bytes));
+  }
+
   Task<Status> write_scratch_file(std::uint64_t id, ByteChain bytes) override {
     buffered_calls_.emplace_back(Step([=, this]() -> Task<Status> {
       uploader_->select_scratch_file(id);

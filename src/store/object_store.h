@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,13 @@ struct CopySource {
   std::uint64_t size = 0;
 };
 
+/// A body that is not in memory.
+struct StreamedBody {
+  std::uint64_t size = 0;
+  /// Called for each attempt, on any thread.
+  std::function<std::shared_ptr<ByteSource>()> open_stream;
+};
+
 struct PutRequest {
   std::string key;
   ByteChain body;
@@ -74,7 +82,12 @@ struct PutRequest {
   bool reports_conflict = false;
   /// An object that the store copies, instead of `body`. Only an S3Store supports it.
   std::optional<CopySource> copy_source;
+  /// Replaces `body`, and requires `body_crc32c`.
+  std::optional<StreamedBody> streamed_body;
 
+  [[nodiscard]] std::uint64_t get_body_size() const {
+    return streamed_body ? streamed_body->size : body.size();
+  }
   [[nodiscard]] bool is_conditional() const { return if_absent || if_match.has_value(); }
 };
 

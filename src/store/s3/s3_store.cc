@@ -185,6 +185,8 @@ class HttpS3Store final : public S3Store {
     s3::SignedRequest request = make_request("PUT", address_.get_object_target(put.key), options);
     request.reports_conflict = put.reports_conflict;
     request.request.body.bytes = std::move(put.body);
+    if (const auto& body = put.streamed_body)
+      request.request.body = {{}, body->open_stream(), body->size};
     http::Headers& headers = request.request.headers = encryption_headers_;
     if (put.if_match) headers.add("If-Match", *put.if_match);
     if (put.if_absent) headers.add("If-None-Match", "*");

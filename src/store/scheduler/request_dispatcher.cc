@@ -239,7 +239,9 @@ Task<> RequestDispatcher::run_attempt(std::shared_ptr<Call> call, RequestLimiter
   const Duration timeout =
       permit.is_bandwidth_assumed
           ? tuning_.attempts.parallel_transfer_timeout_factor * call->get_overdue_age()
-          : tuning_.attempts.max_timeout;
+          : std::max(tuning_.attempts.max_timeout,
+                     from_seconds(static_cast<double>(call->request.transfer_size) /
+                                  tuning_.attempts.min_byte_rate));
   const TimePoint deadline = std::min(call->options.deadline, sent_at + timeout);
   Status status = co_await call->request.send_attempt({call->options.request_class, deadline});
   --call->pending_count;

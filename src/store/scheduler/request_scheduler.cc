@@ -30,7 +30,7 @@ class DispatchingScheduler final : public RequestScheduler {
   Task<Result<PutReply>> put_object(PutRequest request, RequestOptions options) override {
     DispatchedRequest dispatched{
         .description = "PUT " + request.key,
-        .transfer_size = request.copy_source ? request.copy_source->size : request.body.size(),
+        .transfer_size = request.copy_source ? request.copy_source->size : request.get_body_size(),
         .operation =
             request.is_conditional() ? StoreOperation::conditional_put : StoreOperation::put,
         .hedge_policy = options.is_hedged ? &put_hedge_policy_ : nullptr};
@@ -97,7 +97,7 @@ class DispatchingScheduler final : public RequestScheduler {
   }
 
   Task<Result<PutReply>> send_put(PutRequest request, RequestOptions options) {
-    bytes_sent_ += request.body.size();
+    bytes_sent_ += request.get_body_size();
     const bool reports_conflict = std::exchange(request.reports_conflict, request.is_conditional());
     Result<PutReply> reply = co_await store_.put_object(std::move(request), options);
     if (has_error(reply, ErrorCode::conflict)) {

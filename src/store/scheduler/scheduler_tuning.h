@@ -67,6 +67,8 @@ struct SchedulerTuning {
     double max_in_flight_count = kGiB;
     /// Bounds what is sent between a loss of bandwidth and its detection.
     double max_count = 256 * kMiB;
+    /// A larger transfer lasts longer, but its one connection takes no more bandwidth.
+    double max_count_per_transfer = 40 * kMiB;
     double count_after_stall = 64 * kMiB;
     /// Per second, while no transfer is in flight.
     double idle_refill_rate = 64 * kMiB;
@@ -99,6 +101,8 @@ struct SchedulerTuning {
     std::size_t max_queued_count = 4096;
     /// For a call without a deadline, and for one attempt: 16 MiB take this long at 280 KB/s.
     Duration max_timeout = 60s;
+    /// Extends the timeout of an attempt above 40 MiB.
+    double min_byte_rate = 700e3;
     /// If the bandwidth collapses, the transfers that were started together all end after this
     /// multiple of their overdue age, and are then repeated a few at a time, with the full timeout.
     int parallel_transfer_timeout_factor = 3;
