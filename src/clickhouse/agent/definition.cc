@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -78,7 +79,8 @@ void add_constraint(std::string& clauses, const DefinitionSyntax& syntax,
 }  // namespace
 
 Result<Definition> Definition::parse(std::string_view statement, std::string_view database) {
-  ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(statement));
+  const std::string text = qualify_alias_target(std::string(statement), database);
+  ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(text));
   const Classification classification = classify_definition(syntax);
   if (classification.placement != Placement::pool) {
     return make_error(ErrorCode::unsupported, "the table is local to its writer: {}",

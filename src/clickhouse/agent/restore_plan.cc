@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "clickhouse/agent/catalog.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
 #include "format/private_table.h"
 
@@ -30,27 +31,6 @@ Task<Status> check_copy(Member& member, std::string snapshot, std::string table)
                          "table={} is a materialized view, whose copy would duplicate its inserts; "
                          "restore its target table under another name instead",
                          table);
-  }
-  co_return Status();
-}
-
-// A materialized view and its inner table name each other by UUID, so neither can get a new one.
-Task<Status> check_view_uuids(Member& member, const StoredDefinitions& saved) {
-  std::map<std::string, std::string> tables_by_uuid;
-  for (const auto& [table, text] : saved) {
-    const std::optional<ViewLinks> links = parse_view_links(text, "");
-    if ((links && links->has_inner_table) || table.contains(kInnerTablePrefix))
-      tables_by_uuid[classify_definition(text).uuid] = table;
-  }
-  if (tables_by_uuid.empty()) co_return Status();
-  CO_ASSIGN_OR_RETURN(const auto current, co_await read_definitions(member, "", ""));
-  for (const auto& [table, text] : current) {
-    const auto original = tables_by_uuid.find(classify_definition(text).uuid);
-    if (original == tables_by_uuid.end() || original->second == table) continue;
-    co_return make_error(ErrorCode::conflict,
-                         "table={} has been renamed to table={}, and a materialized view with an "
-                         "inner table cannot exist twice; rename it back first",
-                         original->second, table);
   }
   co_return Status();
 }
@@ -134,13 +114,46 @@ Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
   co_return targets;
 }
 
+/// A materialized view and its inner table name each other by UUID. If either got a new one, or the
+/// inner table were absent, every INSERT into the view's source would fail.
+Task<Status> check_inner_tables(Member& member, const RestorePlan& plan) {
+  std::map<std::string, std::string> tables_by_uuid;
+  for (const auto& [table, name] : plan.tables) {
+    CO_ASSIGN_OR_RETURN(auto saved,
+                        co_await read_definitions(member, table, plan.request.snapshot));
+    const ViewLinks links = parse_view_links(saved[table], name.database).value_or(ViewLinks());
+    if (links.has_inner_table || name.table.starts_with(kInnerTablePrefix))
+      tables_by_uuid[classify_definition(saved[table]).uuid] = table;
+    const std::string inner_table = make_pool_table_name(links.target);
+    if (!links.has_inner_table || plan.tables.contains(inner_table)) continue;
+    CO_ASSIGN_OR_RETURN(const auto current, co_await find_definition(member, inner_table, ""));
+    if (!current) {
+      co_return make_error(ErrorCode::conflict,
+                           "the materialized view={} has its rows in table={}; restore that first",
+                           table, inner_table);
+    }
+  }
+  // The snapshot has no definition under the name of a copy.
+  tables_by_uuid.erase("");
+  if (tables_by_uuid.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto definitions, co_await read_definitions(member, "", ""));
+  for (const auto& [table, text] : definitions) {
+    const auto restored = tables_by_uuid.find(classify_definition(text).uuid);
+    if (restored == tables_by_uuid.end() || restored->second == table) continue;
+    co_return make_error(ErrorCode::conflict,
+                         "table={} has been renamed to table={}, and a materialized view cannot "
+                         "exist twice; rename it back, or drop it",
+                         restored->second, table);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& request) {
   RestoreOptions& options = request.options;
   CO_ASSIGN_OR_RETURN(const auto saved,
                       co_await read_definitions(member, options.table, request.snapshot));
-  if (options.to_table.empty()) CO_RETURN_IF_ERROR(co_await check_view_uuids(member, saved));
   LocalTables local_tables = select_local_tables(saved);
   for (const std::string& table : saved | std::views::keys) {
     if (!options.to_table.empty()) break;
@@ -171,6 +184,7 @@ Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
     if (target.mapped().exists) plan.existing_tables.push_back(table.name);
   }
   plan.request.options.excluded_tables.insert_range(targets | std::views::keys);
+  CO_RETURN_IF_ERROR(co_await check_inner_tables(member, plan));
   co_return plan;
 }
 

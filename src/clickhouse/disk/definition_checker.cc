@@ -33,14 +33,22 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   const Classification next = classify_definition(text);
   file->policy_state = DefinitionState{next.uuid, next.placement == Placement::pool};
+  const Node* replaced = directory->find_child(name);
+  const bool is_alter =
+      replaced != nullptr && replaced->content && get_definition_uuid(*replaced) == next.uuid;
+  // An engine without a disk has no read-only mode, so its definition would differ from the
+  // writer's.
+  if (is_alter && next.kind != TableKind::database && next.uuid.starts_with(kLocalUuidPrefix)) {
+    co_return refuse_write(EROFS, "the ALTER of {} is refused: another member writes it",
+                           layout_.describe_definition(*directory, name));
+  }
   if (directory->name == kScratchDatabaseUuid || layout_.is_system_directory(*directory) ||
       !layout_.locate_definition(*directory, name, next.uuid)) {
     co_return FileStatus();
   }
 
   const std::string subject = layout_.describe_definition(*directory, name);
-  if (const Node* replaced = directory->find_child(name);
-      replaced != nullptr && replaced->content && get_definition_uuid(*replaced) == next.uuid) {
+  if (is_alter) {
     CO_ASSIGN_OR_RETURN(const std::string previous_text,
                         co_await contents_.read_text(*replaced->content, kMaxStatementSize));
     co_return check_change(subject, classify_definition(previous_text), next);

@@ -9,6 +9,8 @@ namespace {
 // The promotion continues afterwards, and the client repeats its request.
 constexpr Duration kPromotionTimeout = 15s;
 constexpr Duration kDemotionTimeout = 10s;
+// After ClickHouse's start, the agent needs a moment to connect.
+constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 
 }  // namespace
@@ -80,6 +82,7 @@ Task<Status> TableHandovers::wait_for_demotions() {
 
 Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::string> pool_tables) {
   const TimePoint deadline = context_.runtime.get_time() + kPromotionTimeout;
+  const TimePoint connection_deadline = context_.runtime.get_time() + kConnectionTimeout;
   while (true) {
     Status status;
     // If the member has reloaded its state, the feed may never have shown a table as followed.
@@ -95,7 +98,9 @@ Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::str
       status = make_error(ErrorCode::outcome_unknown, "the agent lacks table={}", pool_table);
     }
     start_promotion(undetected_tables);
-    if (status || !context_.catalog.is_connected()) co_return status.has_value();
+    if (status) co_return true;
+    if (!context_.catalog.is_connected() && context_.runtime.get_time() >= connection_deadline)
+      co_return false;
     if (context_.runtime.get_time() >= deadline) co_return std::unexpected(status.error());
     co_await context_.runtime.sleep_for(kPollInterval);
   }

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -152,7 +153,7 @@ Task<> TablePromoter::finish_table(TablePointer table) {
 
 Task<Status> TablePromoter::read_definition(Table& table) {
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(table.definition));
-  table.text = text.get_view();
+  table.text = qualify_alias_target(std::string(text.get_view()), table.name.database);
   table.swap_name = context_.make_swap_name(table.name, table.text);
   if (table.is_restored) {
     CO_ASSIGN_OR_RETURN(table.has_attached_view, co_await catalog_.has_dependent_view(table.name));

@@ -81,12 +81,21 @@ std::optional<ViewLinks> parse_view_links(std::string_view statement, std::strin
 std::optional<TableName> parse_alias_target(std::string_view statement, std::string_view database) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
   if (!syntax || syntax->engine != "Alias" || syntax->engine_arguments.empty()) return std::nullopt;
-  const std::string name = parse_identifier(syntax->engine_arguments.front());
-  if (syntax->engine_arguments.size() > 1)
-    return TableName{name, parse_identifier(syntax->engine_arguments[1])};
+  const std::vector<std::string_view>& arguments = syntax->engine_arguments;
+  const std::string name = parse_identifier(arguments[0]);
+  if (arguments.size() > 1) return TableName{name, parse_identifier(arguments[1])};
   const std::size_t dot = name.find('.');
   if (dot == std::string::npos) return TableName{std::string(database), name};
   return TableName{name.substr(0, dot), name.substr(dot + 1)};
+}
+
+std::string qualify_alias_target(std::string statement, std::string_view database) {
+  const std::optional<TableName> target = parse_alias_target(statement, database);
+  if (!target) return statement;
+  const std::string_view arguments = get_text(DefinitionSyntax::parse(statement)->engine_arguments);
+  return statement.replace(
+      arguments.data() - statement.data(), arguments.size(),
+      absl::StrCat(quote_string(target->database), ", ", quote_string(target->table)));
 }
 
 }  // namespace blobpool::clickhouse

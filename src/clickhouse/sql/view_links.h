@@ -22,8 +22,10 @@ struct ViewLinks {
 
 /// Returns nullopt unless `statement`, a `.sql` file of `database`, defines a materialized view.
 std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database);
-
-/// The same for the table to which an Alias table forwards.
+/// Returns nullopt unless `statement`, as above, defines an `Alias` table.
 std::optional<TableName> parse_alias_target(std::string_view statement, std::string_view database);
+/// Adds `database` to an `Alias` table's target if that has none, so that the table can be loaded
+/// in another database. Returns any other definition unchanged.
+std::string qualify_alias_target(std::string statement, std::string_view database);
 
 }  // namespace blobpool::clickhouse
