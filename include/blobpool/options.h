@@ -70,6 +70,8 @@ struct MemberOptions {
   std::filesystem::path state_directory;
   std::vector<FollowRule> follow_rules;
   std::uint64_t cache_size = 10 * kGiB;
+  /// Members of one group read from each other's caches. `none` disables that.
+  std::string cache_group = "default";
   std::uint64_t memory_limit = 2 * kGiB;
   /// Whether the member competes for the collector's lease.
   bool is_gc_enabled = true;

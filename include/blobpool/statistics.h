@@ -80,6 +80,18 @@ struct FollowStatistics {
   bool is_peer_connected = false;
 };
 
+struct PeerCacheStatistics {
+  /// The other members of the cache group that this one may ask.
+  std::uint64_t peer_count = 0;
+  std::uint64_t received_bytes = 0;
+  std::uint64_t sent_bytes = 0;
+  /// Reads that went to the store as well, because a peer was slow or over its budget.
+  std::uint64_t hedge_count = 0;
+  /// Requests that a peer did not answer.
+  std::uint64_t failure_count = 0;
+  std::uint64_t corrupt_reply_count = 0;
+};
+
 struct ReplicationStatistics {
   std::vector<FollowStatistics> sources;
   std::uint64_t proof_count = 0;
@@ -89,6 +101,7 @@ struct ReplicationStatistics {
   std::uint64_t resynchronization_count = 0;
   /// Of the oldest relink that is visible, but not yet in this member's own log.
   Duration uncommitted_relink_age{};
+  PeerCacheStatistics peer_cache;
 };
 
 struct MemberStatistics {

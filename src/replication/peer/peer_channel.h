@@ -17,6 +17,8 @@ enum class PeerMethod : std::uint8_t {
   hand_over = 4,
   await_position = 5,
   get_status = 6,
+  join_cache_group = 7,
+  read_cache_item = 8,
   get_batch_status = 16,
   offer_succession = 17,
   request_promise = 18,
@@ -31,7 +33,9 @@ enum class PeerMethod : std::uint8_t {
 };
 
 /// The other methods also serve processes without a mount, and name the holder that they concern.
-constexpr bool is_between_holders(PeerMethod method) { return method < PeerMethod::get_status; }
+constexpr bool is_between_holders(PeerMethod method) {
+  return method < PeerMethod::get_status || method == PeerMethod::join_cache_group;
+}
 
 /// Remote procedure calls between members. Each request and reply is authenticated with the pool's
 /// peer secret, and a reply is bound to its request. Holders also verify each other with a
