@@ -48,6 +48,8 @@ class PartHandle {
   }
   /// Returns the content for an InsertOperation, without uploading anything.
   virtual Task<Result<std::shared_ptr<const StagedPart>>> stage_part() = 0;
+  /// Returns an argument for PartFeed::restore_parts().
+  [[nodiscard]] virtual std::string save_state() const { return {}; }
 };
 
 struct VisibleChange {
@@ -60,6 +62,12 @@ struct VisibleChange {
 
 /// An atomic change, sorted by table and part. No name occurs twice.
 using VisibleTransaction = std::vector<VisibleChange>;
+
+struct FeedCheckpoint {
+  std::string state;
+  /// The handles whose save_state() has changed since the previous checkpoint.
+  std::vector<std::shared_ptr<PartHandle>> changed_parts;
+};
 
 /// A member's changes as they become visible, which on a follower is before they are durable. The
 /// first transaction has every part. Use it from one executor: concurrent reads then return
@@ -75,6 +83,15 @@ class PartFeed {
   /// As Member::commit(), but refused once the feed has failed, because the request may then rest
   /// on an outdated state. Its transaction is in the feed before the call returns.
   virtual Task<Result<CommitResult>> commit(CommitRequest request) = 0;
+
+  /// For the one consumer whose state the member's next process on this machine continues with.
+  virtual Task<Result<FeedCheckpoint>> take_checkpoint() = 0;
+  /// Returns a handle for each of `states`, which are at least as new as `checkpoint`. The feed
+  /// then restarts with the drops of those that are gone, followed by every part. Fails with
+  /// `conflict` if a process with another state directory has held the lease since, or a table has
+  /// a new writer.
+  virtual Task<Result<std::vector<std::shared_ptr<PartHandle>>>> restore_parts(
+      std::string checkpoint, std::vector<std::string_view> states) = 0;
 
   /// For a consumer that caches file content. Reports that it has emptied its cache for the first
   /// `completed_count` eviction requests, waits up to `timeout` for another, and returns their

@@ -29,7 +29,11 @@ IoResult<void> transfer_all(auto transfer, int descriptor, auto* data, std::size
 
 IoResult<int> BlockingScratchFile::open_file() {
   const std::scoped_lock lock(mutex_);
-  if (!file_) {
+  if (!file_ && !name_.empty()) {
+    file_.reset(
+        ::open((directory_ / name_).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!file_) return make_io_error(errno);
+  } else if (!file_) {
     std::error_code error;
     if (directory_.empty()) directory_ = std::filesystem::temp_directory_path(error);
     if (error) return std::unexpected(error);
@@ -57,8 +61,9 @@ IoResult<Bytes> BlockingScratchFile::read_bytes(ByteRange range) {
   return buffer.share_range(0, range.length);
 }
 
-ScratchFile::ScratchFile(DiskQueue& disk, std::filesystem::path directory)
-    : disk_(disk), file_(std::make_shared<BlockingScratchFile>(std::move(directory))) {}
+ScratchFile::ScratchFile(DiskQueue& disk, std::filesystem::path directory, std::string name)
+    : disk_(disk),
+      file_(std::make_shared<BlockingScratchFile>(std::move(directory), std::move(name))) {}
 
 // Closing a file of gigabytes frees its pages, which takes seconds.
 ScratchFile::~ScratchFile() {

@@ -14,12 +14,13 @@ namespace blobpool {
 template <typename T>
 using IoResult = std::expected<T, std::error_code>;
 
-/// An unlinked temporary file, which the first write creates. Thread-safe.
+/// A temporary file, which the first write creates. Thread-safe.
 class BlockingScratchFile {
  public:
-  /// An empty `directory` selects the system's temporary directory.
-  explicit BlockingScratchFile(std::filesystem::path directory = {})
-      : directory_(std::move(directory)) {}
+  /// An empty `directory` selects the system's temporary directory. Without a `name`, the file is
+  /// unlinked.
+  explicit BlockingScratchFile(std::filesystem::path directory = {}, std::string name = {})
+      : directory_(std::move(directory)), name_(std::move(name)) {}
 
   IoResult<void> write_bytes(std::uint64_t offset, const ByteChain& content);
   IoResult<Bytes> read_bytes(ByteRange range);
@@ -29,6 +30,7 @@ class BlockingScratchFile {
 
   std::mutex mutex_;
   std::filesystem::path directory_;
+  std::string name_;
   boost::scope::unique_fd file_;
 };
 
@@ -36,7 +38,7 @@ class BlockingScratchFile {
 class ScratchFile {
  public:
   /// `disk` must outlive the file.
-  ScratchFile(DiskQueue& disk, std::filesystem::path directory);
+  ScratchFile(DiskQueue& disk, std::filesystem::path directory, std::string name = {});
   ScratchFile(const ScratchFile&) = delete;
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();

@@ -9,7 +9,7 @@ namespace blobpool {
 
 Result<FileDescriptor> create_memory_file(const char* name, std::uint64_t size) {
   FileDescriptor file(::memfd_create(name, MFD_CLOEXEC));
-  if (file.is_open() && ::ftruncate(file.get(), static_cast<off_t>(size)) == 0) return file;
+  if (file && ::ftruncate(file.get(), static_cast<off_t>(size)) == 0) return file;
   return make_error(ErrorCode::internal, "cannot create the memory file={}: {}", name,
                     std::generic_category().message(errno));
 }

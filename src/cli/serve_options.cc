@@ -86,6 +86,8 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
   command
       .add_option("--mount-user", arguments.daemon.mount_user, "Another user who may use the mount")
       ->type_name("NAME");
+  add_duration_option(command, "--mount-resume-timeout", arguments.daemon.mount_resume_timeout,
+                      "How long the mount's calls wait for the member's next process");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
   add_duration_option(command, "--takeover-timeout", member.takeover_timeout,

@@ -1,11 +1,14 @@
 #include "filesystem/file_system.h"
 
+#include <absl/strings/str_join.h>
+
 #include <climits>
 #include <set>
 
 #include "base/retry.h"
 #include "filesystem/calls/file_reader.h"
 #include "filesystem/calls/rename_operation.h"
+#include "filesystem/journal/previous_journal.h"
 #include "filesystem/tree/part_layout.h"
 #include "format/object_part.h"
 
@@ -30,28 +33,42 @@ std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
 
 }  // namespace
 
+Task<Result<std::shared_ptr<PartFeed>>> FileSystem::open_feed(Runtime& runtime, Member& member) {
+  co_return co_await retry_operation(runtime, {"mount_waits_for_member"},
+                                     [&] { return member.open_part_feed(); });
+}
+
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,
+                              std::shared_ptr<PartFeed> feed, std::unique_ptr<Journal> journal,
                               std::unique_ptr<FileSystem>& result) {
-  CO_ASSIGN_OR_RETURN(const std::shared_ptr<PartFeed> feed,
-                      co_await retry_operation(runtime, {"mount_waits_for_member"},
-                                               [&] { return member.open_part_feed(); }));
+  if (!journal) {
+    CO_ASSIGN_OR_RETURN(journal, Journal::create(runtime));
+  }
   const MemberStatus status = co_await member.get_status();
-  result = std::make_unique<FileSystem>(runtime, member, status.name, feed, options);
+  result =
+      std::make_unique<FileSystem>(runtime, member, status.name, feed, std::move(journal), options);
   runtime.spawn(result->contents_.cache.serve_eviction_requests(feed));
-  CO_RETURN_IF_ERROR(co_await result->recover_tables());
+  // The calls of a resumed mount wait only for the commits that they need.
+  CO_RETURN_IF_ERROR(co_await (result->journal_->is_resumed() ? result->feed_.apply_transactions(0s)
+                                                              : result->recover_tables()));
   runtime.spawn(result->follow_feed());
   co_return Status();
 }
 
 FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member_name,
-                       const std::shared_ptr<PartFeed>& feed, const FileSystemOptions& options)
+                       const std::shared_ptr<PartFeed>& feed, std::unique_ptr<Journal> journal,
+                       const FileSystemOptions& options)
     : runtime_(runtime),
-      contents_{{runtime, options.disk, options.spool_directory,
+      journal_(std::move(journal)),
+      part_feed_(feed),
+      checkpoint_(*journal_, kCheckpointSection),
+      contents_{{runtime, *journal_, options.disk, options.spool_directory,
                  get_memory_share(options, kSpoolMemoryShare)},
                 {runtime, get_memory_share(options, kReadMemoryShare)}},
       outages_(runtime, member, contents_.spool),
       uploads_{runtime,
                member,
+               *journal_,
                contents_,
                outages_,
                Semaphore(runtime, options.memory_limit / kMemoryPerIdleStream),
@@ -60,18 +77,47 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
       state_(uploads_, member_name, get_memory_share(options, kNodeMemoryShare),
              options.find_process, options.policies),
       feed_(uploads_, state_, feed),
-      log_(runtime, member, *feed,
+      log_(uploads_, *feed,
            [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); }),
       committer_(uploads_, state_, feed_, log_) {
   for (std::size_t shard = 0; shard < kViewShardCount; ++shard) {
     tree_.add_directories(tree_.get_root(), Path{kViewDirectory, std::to_string(shard)},
                           tree_.get_time());
   }
+  finish_restore();
+}
+
+void FileSystem::finish_restore() {
+  journal_->release_saved_objects();
+  for (const auto& [sequence, updates] : log_.get_unconfirmed_transactions())
+    feed_.expect_updates(updates);
+  std::erase_if(state_.open_nodes, [](const auto& entry) {
+    return entry.second->open_count == 1 && entry.second->template has_state<HeldRemovalState>();
+  });
+  std::vector<Node*> loaded_parts;
+  tree_.get_root().visit_subtree([&](Node& node) {
+    if (node.needs_recovery) feed_.request_recovery(node);
+    if (node.role == DirectoryRole::part && node.is_loaded) loaded_parts.push_back(&node);
+    return node.is_plain_directory();
+  });
+  for (Node* part : loaded_parts) state_.loader.record_part(*part);
+}
+
+Task<Status> FileSystem::save_checkpoint() {
+  CO_ASSIGN_OR_RETURN(FeedCheckpoint checkpoint, co_await part_feed_->take_checkpoint());
+  if (checkpoint.state != *checkpoint_) checkpoint_.get_mutable() = std::move(checkpoint.state);
+  for (const auto& part : checkpoint.changed_parts) journal_->mark_changed(part.get());
+  journal_->flush();
+  contents_.spool.remove_released_files();
+  co_return Status();
 }
 
 Task<> FileSystem::follow_feed() {
   Status status;
-  while (status && !runtime_.is_stopped()) status = co_await feed_.apply_transactions(kFeedTimeout);
+  while (status && !runtime_.is_stopped()) {
+    status = co_await feed_.apply_transactions(kFeedTimeout);
+    if (status) status = co_await save_checkpoint();
+  }
   // The error is transient only if the member is stopping.
   if (!status && !status.error().is_transient()) log_.set_failure(status.error());
 }
@@ -79,8 +125,23 @@ Task<> FileSystem::follow_feed() {
 Task<Status> FileSystem::recover_tables() {
   CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
   co_await feed_.wait_for_recoveries();
+  CO_RETURN_IF_ERROR(co_await save_checkpoint());
   std::ignore = co_await committer_.commit_changes();
   co_return get_status();
+}
+
+Task<Status> FileSystem::commit_writes() {
+  for (const auto& [inode, node] : state_.open_nodes) {
+    if (!state_.policies.is_engine_node(*node)) files_.flush_writes(*node);
+  }
+  std::ignore = co_await committer_.commit_changes();
+  co_return get_status();
+}
+
+void FileSystem::suspend() {
+  journal_->freeze();
+  contents_.spool.keep_files();
+  log_.set_failure({ErrorCode::not_mounted, "the mount is suspended"});
 }
 
 Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> tables) {
@@ -117,7 +178,7 @@ std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
   const NodePointer file = tree_.find_node(inode).value_or(nullptr);
   const Policy* policy = file && file->is_linked() ? state_.policies.find_policy(*file) : nullptr;
   if (policy == nullptr || file->name != policy->get_traits().last_file_name ||
-      file->parent->is_committed_early || file->parent->role != DirectoryRole::staging) {
+      file->parent->role != DirectoryRole::staging) {
     return std::nullopt;
   }
   return file->parent->inode;
@@ -126,6 +187,7 @@ std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
 Task<Status> FileSystem::call_policy(std::string root_name, std::function<void(Policy&)> function) {
   CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
   function(editor_.get_policy(*tree_.get_root().find_child(root_name)));
+  journal_->flush();
   co_return Status();
 }
 
@@ -141,21 +203,46 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
     Node* node = parent->find_child(path.back());
     if (node != nullptr && entry.is_removable) {
       node->policy_state = RemovableViewState();
+      node->mark_changed();
       continue;
     }
     if (node != nullptr &&
         (!node->version || node->version->get_stored_part()->handle != entry.part)) {
       tree_.remove_node(*std::exchange(node, nullptr));
     }
-    if (!entry.part) continue;
+    if (!entry.text.empty()) {
+      node = &tree_.add_node(*parent, path.back(), {.modified_at = tree_.get_time()});
+      *node->content = FileContent(entry.text);
+    } else if (!entry.part) {
+      continue;
+    }
     if (node == nullptr) {
       node = &add_stored_node(tree_, *parent, path.back(),
                               {decode_attributes(entry.part->get_info()),
                                std::make_shared<PartVersion>(uploads_, entry.part)});
     }
     node->is_listed = entry.is_listed;
+    node->mark_changed();
   }
+  journal_->flush();
   return {};
+}
+
+std::vector<ViewEntry> FileSystem::list_view_entries() const {
+  std::vector<ViewEntry> entries;
+  tree_.get_root().find_child(kViewDirectory)->visit_subtree([&](const Node& node) {
+    if (node.is_plain_directory()) return true;
+    ViewEntry& entry =
+        entries.emplace_back(absl::StrJoin(node.get_path(), "/").substr(kViewDirectory.size() + 1),
+                             nullptr, node.is_listed);
+    if (node.version) {
+      entry.part = node.version->get_stored_part()->handle;
+    } else {
+      entry.text = node.content->find_in_memory().value().flatten().get_view();
+    }
+    return false;
+  });
+  return entries;
 }
 
 Task<Result<Bytes>> read_file_ref(std::shared_ptr<PartHandle> part) {
@@ -172,6 +259,8 @@ FileSystemStatistics FileSystem::get_statistics() const {
           .hidden_ref_count = feed_.get_hidden_ref_count(),
           .staged_memory_bytes = contents_.spool.get_memory_size(),
           .staged_disk_bytes = contents_.spool.get_disk_size(),
+          .journal_bytes = journal_->get_file().get_size(),
+          .journal_time = journal_->get_busy_time(),
           .committed_transaction_count = log_.get_committed_count(),
           .pending_transaction_count = log_.get_pending_count(),
           .commit_lag = log_.get_lag(),
@@ -223,6 +312,7 @@ Task<FileStatus> FileSystem::load_inlined_file(NodePointer node, ThreadId thread
                       co_await read_node(uploads_, node, {0, content->get_size()},
                                          editor_.make_caller(node, StallKind::lookup, thread)));
   content->make_resident(bytes);
+  journal_->mark_changed(content.get());
   co_return FileStatus();
 }
 
@@ -249,6 +339,7 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   if (!node->is_linked()) co_return make_errno(ESTALE);
   state_.policies.observe_open(*node, thread);
   ++node->open_count;
+  node->mark_changed();
   state_.open_nodes.emplace(inode, node);
   co_return describe_node(*node);
 }
@@ -268,9 +359,9 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, 
 }
 
 Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
-                                          ThreadId thread) {
+                                          ThreadId thread, CallId call) {
   RenameOperation operation(uploads_, state_, editor_, thread);
-  co_return co_await operation.rename_entry(std::move(source), std::move(target), mode);
+  co_return co_await operation.rename_entry(std::move(source), std::move(target), mode, call);
 }
 
 }  // namespace blobpool::filesystem

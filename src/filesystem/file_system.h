@@ -13,7 +13,7 @@
 namespace blobpool::filesystem {
 
 struct FileSystemOptions {
-  /// Gets unlinked files with the bytes that are not committed yet and do not fit in memory.
+  /// Gets the files with the bytes that are not committed yet.
   std::filesystem::path spool_directory;
   /// For those bytes, read-ahead, and the nodes inside parts.
   std::uint64_t memory_limit = 512 * kMiB;
@@ -29,12 +29,21 @@ struct FileSystemOptions {
 /// let its tasks end. A call changes the tree without a suspension, and then may wait for a commit.
 class FileSystem {
  public:
-  /// Waits until the member is live, builds the tree, and commits what recovery changes. `result`
-  /// is set first, because the object must outlive the runtime's tasks even if this fails.
+  /// Waits until the member is live.
+  static Task<Result<std::shared_ptr<PartFeed>>> open_feed(Runtime& runtime, Member& member);
+  /// Builds the tree, and commits what recovery changes. With the result of
+  /// read_previous_journal(), continues from that instead. `result` is set first, because the
+  /// object must outlive the runtime's tasks even if this fails.
   static Task<Status> open(Runtime& runtime, Member& member, FileSystemOptions options,
+                           std::shared_ptr<PartFeed> feed, std::unique_ptr<Journal> journal,
                            std::unique_ptr<FileSystem>& result);
   FileSystem(Runtime& runtime, Member& member, std::string_view member_name,
-             const std::shared_ptr<PartFeed>& feed, const FileSystemOptions& options);
+             const std::shared_ptr<PartFeed>& feed, std::unique_ptr<Journal> journal,
+             const FileSystemOptions& options);
+
+  /// Flush it before each reply.
+  Journal& get_journal() { return *journal_; }
+  Spool& get_spool() { return contents_.spool; }
 
   Task<FileResult<NodeStatus>> find_entry(EntryName entry, ThreadId thread = 0);
   [[nodiscard]] bool has_entry(const EntryName& entry, Inode inode) const;
@@ -42,18 +51,21 @@ class FileSystem {
   Task<FileResult<std::vector<DirectoryEntry>>> list_directory(Inode inode, ThreadId thread = 0);
   /// `target` is that of a symlink. A new file is open for writing.
   Task<FileResult<NodeStatus>> create_entry(EntryName entry, NodeType type, std::uint16_t mode,
-                                            ThreadId thread, std::string target = {}) {
-    return directories_.create_entry(std::move(entry), type, mode, thread, std::move(target));
+                                            ThreadId thread, std::string target = {},
+                                            CallId call = {}) {
+    return directories_.create_entry(std::move(entry), type, mode, thread, std::move(target), call);
   }
   /// The link is a copy that shares the bytes.
-  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry, ThreadId thread = 0) {
-    return directories_.link_entry(source, std::move(entry), thread);
+  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry, ThreadId thread = 0,
+                                          CallId call = {}) {
+    return directories_.link_entry(source, std::move(entry), thread, call);
   }
-  Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread = 0) {
-    return directories_.remove_entry(std::move(entry), is_directory, thread);
+  Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread = 0,
+                                CallId call = {}) {
+    return directories_.remove_entry(std::move(entry), is_directory, thread, call);
   }
   Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode,
-                                ThreadId thread);
+                                ThreadId thread, CallId call = {});
 
   FileResult<NodeStatus> get_node_status(Inode inode);
   Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change,
@@ -68,8 +80,9 @@ class FileSystem {
   Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range, ThreadId thread = 0);
   /// Returns all of a small committed file that is open once, if that needs no wait.
   std::optional<ByteChain> take_prefetched_file(Inode inode);
-  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0) {
-    return files_.write_file(inode, offset, std::move(bytes), thread);
+  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0,
+                              CallId call = {}) {
+    return files_.write_file(inode, offset, std::move(bytes), thread, call);
   }
   Task<FileStatus> sync_node(Inode inode, ThreadId thread = 0) {
     return files_.sync_node(inode, thread);
@@ -80,10 +93,15 @@ class FileSystem {
 
   Status set_view_entries(const std::vector<ViewEntry>& entries);
   Task<Status> call_policy(std::string root_name, std::function<void(Policy&)> function);
+  [[nodiscard]] std::vector<ViewEntry> list_view_entries() const;
   RenameGate& get_rename_gate() { return state_.rename_gate; }
   /// Commits all that can be committed of `tables`, or of every table if that is nullopt. The
   /// caller has made them read-only, or has stopped making calls.
   Task<Status> drain_tables(std::optional<std::vector<std::string>> tables);
+  /// Commits what has been written, and leaves the open statements to the next process.
+  Task<Status> commit_writes();
+  /// Leaves the current state to the next process, and commits nothing further.
+  void suspend();
   /// Applies what the member has committed so far. Then commits every deferred change, and the
   /// recovery of the tables that were promoted or restored.
   Task<Status> recover_tables();
@@ -95,14 +113,23 @@ class FileSystem {
   /// The error for which the file system has stopped. All changes then fail with EIO.
   [[nodiscard]] const Status& get_status() const { return log_.get_status(); }
   [[nodiscard]] FileSystemStatistics get_statistics() const;
+  void set_refused_paths(std::set<std::string> paths) {
+    state_.refused_paths.get_mutable() = std::move(paths);
+  }
   OutageMonitor& get_outage_monitor() { return outages_; }
 
  private:
+  /// Derives from the restored nodes and transactions what the journal does not have.
+  void finish_restore();
+  Task<Status> save_checkpoint();
   Task<> follow_feed();
   /// Reads a file into memory if its RefLocation is inlined.
   Task<FileStatus> load_inlined_file(NodePointer node, ThreadId thread);
 
   Runtime& runtime_;
+  std::unique_ptr<Journal> journal_;
+  std::shared_ptr<PartFeed> part_feed_;
+  Journaled<std::string> checkpoint_;
   ContentStore contents_;
   OutageMonitor outages_;
   UploadContext uploads_;

@@ -15,6 +15,14 @@ constexpr Duration kMinListingLifetime = 1s;
 // A large table spends at most a tenth of the time in listings.
 constexpr int kListingLifetimeFactor = 10;
 
+struct SavedSnapshotPart {
+  /// The state of a feed's handle begins with the name of its table, which is never empty.
+  std::string empty_name;
+  std::string snapshot;
+  std::string table;
+  PartInfo info;
+};
+
 /// The snapshot keeps the part, so the handle pins nothing. A hard link copies its bytes.
 class SnapshotPart final : public PartHandle {
  public:
@@ -51,6 +59,10 @@ class SnapshotPart final : public PartHandle {
                          snapshot_);
   }
 
+  [[nodiscard]] std::string save_state() const override {
+    return encode_state(SavedSnapshotPart{"", snapshot_, table_, info_});
+  }
+
  private:
   Member& member_;
   std::string snapshot_;
@@ -71,6 +83,12 @@ void set_subdirectories(Tree& tree, Node& directory, const auto& entries) {
 }
 
 }  // namespace
+
+std::shared_ptr<PartHandle> restore_snapshot_part(Member& member, std::string_view state) {
+  if (!state.starts_with(encode_state(std::string()))) return nullptr;
+  const auto saved = decode_state<SavedSnapshotPart>(state);
+  return std::make_shared<SnapshotPart>(member, saved.snapshot, saved.table, saved.info);
+}
 
 SnapshotDirectory::SnapshotDirectory(UploadContext& context, Tree& tree)
     : context_(context),
@@ -129,8 +147,7 @@ Task<Status> SnapshotDirectory::load_parts(Node& table) {
   if (!table.is_linked() || std::exchange(listing_checksums_[table.inode], checksum) == checksum) {
     co_return Status();
   }
-  std::erase_if(listing_checksums_,
-                [&](const auto& entry) { return !tree_.find_node(entry.first); });
+  listing_checksums_.erase_if([&](const auto& entry) { return !tree_.find_node(entry.first); });
   tree_.remove_children(table);
   for (const PartInfo& part : parts) {
     const auto handle =

@@ -24,7 +24,10 @@ class SnapshotDirectory {
   Node& root_;
   /// Until when each table's listing is used without a check.
   std::map<Inode, TimePoint> expiry_times_;
-  std::map<Inode, std::uint64_t> listing_checksums_;
+  JournaledMap<Inode, std::uint64_t> listing_checksums_{context_.journal, "snapshot_listings"};
 };
+
+/// Returns nullptr unless `state` is the save_state() of a part in that directory.
+std::shared_ptr<PartHandle> restore_snapshot_part(Member& member, std::string_view state);
 
 }  // namespace blobpool::filesystem

@@ -23,6 +23,8 @@ struct FileSystemStatistics {
   /// Written bytes that are not committed yet.
   std::uint64_t staged_memory_bytes = 0;
   std::uint64_t staged_disk_bytes = 0;
+  std::uint64_t journal_bytes = 0;
+  Duration journal_time{};
   std::uint64_t committed_transaction_count = 0;
   std::uint64_t pending_transaction_count = 0;
   /// The age of the oldest pending transaction.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "filesystem/journal/tree_journal.h"
 #include "filesystem/policy/policy_set.h"
 #include "filesystem/table_access_cache.h"
 #include "filesystem/tree/part_loader.h"
@@ -14,23 +15,29 @@ struct TreeState {
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
         find_process(process_finder),
         tree(context.runtime),
+        tree_journal(context, tree, refs, open_nodes),
+        groups(context.journal, tree),
         loader(context.runtime, tree, context.contents.cache, node_memory_limit),
         access(context.runtime, context.member),
         rename_gate(context.runtime),
         policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,
-                  find_process, context.member},
-                 registrations) {}
+                  find_process, context.member, context.journal},
+                 registrations),
+        refused_paths(context.journal, "refused_paths") {}
 
   std::string private_table;
   ProcessFinder find_process;
   Tree tree;
-  CommitGroups groups{tree};
   RefIndex refs;
+  std::map<Inode, NodePointer> open_nodes;
+  TreeJournal tree_journal;
+  CommitGroups groups;
   PartLoader loader;
   TableAccessCache access;
   RenameGate rename_gate;
   PolicySet policies;
-  std::map<Inode, NodePointer> open_nodes;
+  /// See StallHost::release_calls().
+  Journaled<std::set<std::string>> refused_paths;
 };
 
 }  // namespace blobpool::filesystem

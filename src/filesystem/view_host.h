@@ -27,6 +27,8 @@ struct ViewEntry {
   bool is_listed = true;
   /// Keeps the directory at `path`, and lets the engine remove it and its entries.
   bool is_removable = false;
+  /// Without a part, the content of a file.
+  std::string text;
 };
 
 /// Lets an agent decide which versions of parts an engine sees. Thread-safe. Calls fail once the
@@ -37,6 +39,8 @@ class ViewHost {
 
   /// Applies the entries atomically.
   virtual Task<Status> set_view_entries(std::vector<ViewEntry> entries) = 0;
+  /// At the start of a process, they are those of the mount that it has resumed.
+  virtual Task<Result<std::vector<ViewEntry>>> list_view_entries() = 0;
 
   /// Waits until the engine is inside a rename that its policy leaves to the agent. Returns false
   /// if finish_rename() is called first.

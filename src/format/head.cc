@@ -183,6 +183,7 @@ Bytes encode_head(const Head& head) {
   message.set_holder_instance_id(head.holder.instance_id);
   message.set_holder_address(head.holder.address);
   message.set_holder_lock_identity(head.holder.lock_identity);
+  message.set_holder_lineage_id(head.holder.lineage_id);
   message.set_generation(head.generation);
   message.set_lease_expires_at_ms(head.lease_expires_at.time_since_epoch().count());
   if (head.commit_deadline) {
@@ -221,7 +222,7 @@ Result<Head> decode_head(const Bytes& object) {
             .epoch = message.epoch(),
             .state = static_cast<HeadState>(message.state()),
             .holder = {message.holder_instance_id(), message.holder_address(),
-                       message.holder_lock_identity()},
+                       message.holder_lock_identity(), message.holder_lineage_id()},
             .generation = message.generation(),
             .lease_expires_at = WallTime(WallTime::duration(message.lease_expires_at_ms())),
             .confirmed_sequence = message.confirmed_sequence(),

@@ -79,6 +79,8 @@ struct Holder {
   std::string address;
   /// Identifies a lock that the process holds until it dies. Empty if there is none.
   std::string lock_identity;
+  /// Shared by consecutive holders with one `lock_identity`, and by no other. Zero if unknown.
+  std::uint64_t lineage_id = 0;
 };
 
 /// Whether an unconfirmed batch was kept, or else the evidence on which it is void.

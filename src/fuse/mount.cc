@@ -9,6 +9,7 @@
 #include "base/io_threads.h"
 #include "base/log.h"
 #include "base/stop_runtime.h"
+#include "filesystem/journal/previous_journal.h"
 #include "fuse/session.h"
 #include "fuse/thread_status.h"
 
@@ -43,6 +44,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
         session_->stop_receiving();
         session_->stop_replying();
       }
+      if (is_suspended_ && file_system_) file_system_->suspend();
       disk_->close();
     });
     // The member's thread uses its caller's executor until just after a call has completed. This
@@ -51,7 +53,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
     workers_.join();
     thread_.stop();
     session_.reset();
-    mount_.unmount_directory();
+    if (!is_suspended_) mount_.unmount_directory();
   }
 
   Task<MountStatus> get_status() override {
@@ -76,16 +78,39 @@ class ThreadedMount final : public Mount, public HandoverListener {
   }
 
   Task<Status> drain(Duration timeout) override {
-    return runtime_.call(commit_in_time(timeout, [this]() -> Task<Status> {
+    const auto commit_and_stop = [&]() -> Task<Status> {
+      is_draining_ = true;
       if (!session_) co_return Status();
+      // The kernel reports a close after it has returned.
+      co_await session_->wait_until_idle();
+      is_suspended_ = should_suspend();
+      if (!is_suspended_) {
+        session_->stop_receiving();
+        co_return co_await commit_in_time(
+            timeout, [this] { return file_system_->drain_tables(std::nullopt); });
+      }
+      const Status status =
+          co_await commit_in_time(timeout, [this] { return file_system_->commit_writes(); });
       session_->stop_receiving();
-      co_return co_await file_system_->drain_tables(std::nullopt);
-    }));
+      session_->stop_replying();
+      file_system_->suspend();
+      log_event(LogLevel::info, "mount_suspended",
+                "mount={} is in use, so its calls wait for the next process",
+                options_.directory.native());
+      co_return status;
+    };
+    co_return co_await runtime_.call(commit_and_stop());
   }
 
   Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
     co_return co_await call_when_mounted(
         [&]() -> Task<Status> { co_return file_system_->set_view_entries(entries); });
+  }
+
+  Task<Result<std::vector<filesystem::ViewEntry>>> list_view_entries() override {
+    co_return co_await call_when_mounted([&]() -> Task<Result<std::vector<filesystem::ViewEntry>>> {
+      co_return file_system_->list_view_entries();
+    });
   }
 
   Task<Result<bool>> hold_rename() override {
@@ -119,7 +144,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
   Task<Status> release_calls(std::vector<filesystem::CallRelease> releases,
                              std::set<std::string> refused_paths) override {
     co_return co_await call_when_mounted([&]() -> Task<Status> {
-      file_system_->get_outage_monitor().refused_paths = std::move(refused_paths);
+      file_system_->set_refused_paths(std::move(refused_paths));
       file_system_->get_outage_monitor().release_calls(releases);
       co_return Status();
     });
@@ -151,22 +176,57 @@ class ThreadedMount final : public Mount, public HandoverListener {
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
+    CO_ASSIGN_OR_RETURN(const auto feed,
+                        co_await filesystem::FileSystem::open_feed(runtime_, member_));
+    CO_ASSIGN_OR_RETURN(auto previous_journal, co_await attach_previous_mount(*feed));
     CO_RETURN_IF_ERROR(
         co_await filesystem::FileSystem::open(runtime_, member_,
                                               {options_.spool_directory, options_.memory_limit,
                                                disk_, find_running_process, options_.policies},
-                                              file_system_));
+                                              feed, std::move(previous_journal), file_system_));
+    file_system_->get_spool().release_unknown_files();
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
+    if (is_draining_) co_return make_error(ErrorCode::not_mounted, "the member is stopping");
     std::string mount_options = "fsname=blobpool,subtype=blobpool,noatime";
     std::optional<uid_t> other_user;
     if (!options_.other_user.empty()) {
       CO_ASSIGN_OR_RETURN(other_user, find_user_id(options_.other_user));
       if (other_user != ::geteuid()) mount_options += ",allow_other";
     }
-    CO_RETURN_IF_ERROR(mount_.mount_directory(mount_options));
+    filesystem::Journal& journal = file_system_->get_journal();
+    if (!journal.is_resumed())
+      CO_RETURN_IF_ERROR(
+          mount_.mount_directory(mount_options, journal.get_file().get_descriptor()));
     session_ = std::make_unique<Session>(runtime_, *file_system_, options_, mount_, other_user);
-    log_event(LogLevel::info, "directory_mounted", "mount={}", options_.directory.native());
+    journal.release_saved_records();
+    journal.flush();
+    mount_.find_connection()->get_header().resume_timeout = options_.resume_timeout;
+    is_suspended_ = false;
+    log_event(LogLevel::info, journal.is_resumed() ? "mount_resumed" : "directory_mounted",
+              "mount={}", options_.directory.native());
     co_return Status();
+  }
+
+  /// Returns nullptr if the directory has to be mounted.
+  Task<Result<std::unique_ptr<filesystem::Journal>>> attach_previous_mount(PartFeed& feed) {
+    CO_ASSIGN_OR_RETURN(is_suspended_, mount_.attach());
+    if (!is_suspended_) co_return nullptr;
+    auto journal = co_await filesystem::read_previous_journal(
+        runtime_, member_, feed, mount_.find_connection()->get_journal_file(),
+        options_.spool_directory);
+    if (journal || journal.error().is_transient()) co_return journal;
+    log_event(LogLevel::error, "mount_journal_refused",
+              "mount={} cannot be resumed, so restart the programs that use it: {}",
+              options_.directory.native(), journal.error());
+    is_suspended_ = false;
+    mount_.unmount_directory();
+    co_return nullptr;
+  }
+
+  /// Whether the next process should resume the mount.
+  [[nodiscard]] bool should_suspend() const {
+    return session_ && options_.resume_timeout > 0s && session_->is_in_use() &&
+           session_->get_status() && file_system_->get_status();
   }
 
   /// `function` continues after the timeout.
@@ -201,6 +261,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
   Future<Status> mounted_;
   std::unique_ptr<filesystem::FileSystem> file_system_;
   std::unique_ptr<Session> session_;
+  /// This process has a connection that it does not serve, and that must outlast it.
+  bool is_suspended_ = false;
+  bool is_draining_ = false;
 };
 
 }  // namespace

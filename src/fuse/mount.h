@@ -25,6 +25,8 @@ struct MountOptions {
   /// The cached bytes that yield to the spool. Called on the mount's thread.
   std::function<std::uint64_t()> get_evictable_bytes = [] { return 0; };
   std::vector<filesystem::PolicyRegistration> policies;
+  /// How long calls wait for the next process. Zero ends the mount with this one.
+  Duration resume_timeout{};
 };
 
 /// Fails with `invalid_argument` if the user does not exist.
@@ -56,7 +58,8 @@ class Mount : public filesystem::ViewHost, public filesystem::StallHost {
   virtual Task<MountStatus> get_status() = 0;
   /// Commits the deferred changes, and returns once clients see all that the member has committed.
   virtual Task<Status> synchronize(Duration timeout) = 0;
-  /// Accepts no further call, and commits what has been written.
+  /// Commits what has been written, and answers no further call. A mount that is in use is left to
+  /// the next process.
   virtual Task<Status> drain(Duration timeout) = 0;
 };
 

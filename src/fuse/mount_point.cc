@@ -103,7 +103,7 @@ Result<FileDescriptor> mount_device(const std::filesystem::path& directory,
   FileDescriptor device(::fcntl(fuse_session_fd(session.get()), F_DUPFD_CLOEXEC, 0));
   // libfuse frees its state, and does not unmount, if its descriptor reports POLLERR.
   std::array<int, 2> pipe{};
-  BLOBPOOL_ASSERT(device.is_open() && ::pipe2(pipe.data(), O_CLOEXEC) == 0);
+  BLOBPOOL_ASSERT(device && ::pipe2(pipe.data(), O_CLOEXEC) == 0);
   ::dup3(pipe[1], fuse_session_fd(session.get()), O_CLOEXEC);
   std::ranges::for_each(pipe, ::close);
   fuse_session_unmount(session.get());

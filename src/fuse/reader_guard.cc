@@ -19,6 +19,14 @@ bool has_hangup_signal(std::span<const FileDescriptor> sockets) {
   return (::fcntl(sockets.front().get(), F_GETFL) & O_ASYNC) != 0;
 }
 
+void clear_hangup_signal(std::span<const FileDescriptor> sockets) {
+  for (const FileDescriptor& socket : sockets) ::fcntl(socket.get(), F_SETFL, 0);
+}
+
+bool is_running(pid_t process) {
+  return find_running_process(process) != filesystem::kExitedProcess;
+}
+
 /// Unlike setresuid(), it affects only the calling thread.
 bool set_real_user(uid_t user) { return ::syscall(SYS_setresuid, user, -1, -1) == 0; }
 
@@ -36,6 +44,22 @@ bool set_hangup_signal(std::span<const FileDescriptor> sockets, pid_t process) {
 }
 
 }  // namespace
+
+ReaderGuard::ReaderGuard(KernelConnection& connection, filesystem::Journal& journal)
+    : connection_(connection),
+      readers_(journal, "readers"),
+      checked_processes_(journal, "engines") {
+  // The previous process may have changed a guard after its last flush.
+  for (std::size_t index = 0; index < connection.get_guard_count(); ++index) {
+    const auto reader =
+        std::ranges::find(readers_, index, [](auto& entry) { return entry.second.guard_index; });
+    if (reader == readers_.end()) {
+      clear_hangup_signal(connection.get_guard(index));
+    } else if (!has_hangup_signal(connection.get_guard(index))) {
+      set_hangup_signal(connection.get_guard(index), reader->first);
+    }
+  }
+}
 
 filesystem::FileResult<pid_t> ReaderGuard::add_reader(pid_t thread) {
   const pid_t process = find_process(thread);
@@ -60,16 +84,21 @@ filesystem::FileResult<pid_t> ReaderGuard::add_reader(pid_t thread) {
 void ReaderGuard::remove_reader(pid_t process) {
   const auto reader = readers_.find(process);
   if (reader == readers_.end() || --reader->second.open_count > 0) return;
-  for (const FileDescriptor& socket : connection_.get_guard(reader->second.guard_index))
-    ::fcntl(socket.get(), F_SETFL, 0);
+  clear_hangup_signal(connection_.get_guard(reader->second.guard_index));
   readers_.erase(reader);
 }
 
 filesystem::FileStatus ReaderGuard::check_reader(pid_t thread) {
-  if (find_process(thread) == checked_process_) return {};
-  ASSIGN_OR_RETURN(checked_process_, add_reader(thread));
-  remove_reader(checked_process_);
+  if (checked_processes_.contains(find_process(thread))) return {};
+  ASSIGN_OR_RETURN(const pid_t process, add_reader(thread));
+  remove_reader(process);
+  checked_processes_.erase_if([](const auto& entry) { return !is_running(entry.first); });
+  checked_processes_.try_emplace(process);
   return {};
+}
+
+bool ReaderGuard::has_running_engine() const {
+  return std::ranges::any_of(checked_processes_ | std::views::keys, is_running);
 }
 
 void log_killed_readers(const KernelConnection& connection) {

@@ -2,8 +2,7 @@
 
 #include <sys/types.h>
 
-#include <map>
-
+#include "filesystem/journal/journaled_map.h"
 #include "fuse/transport/kernel_connection.h"
 
 namespace blobpool::fuse {
@@ -17,7 +16,7 @@ namespace blobpool::fuse {
 /// sends the signal before it discards the message.
 class ReaderGuard {
  public:
-  explicit ReaderGuard(KernelConnection& connection) : connection_(connection) {}
+  ReaderGuard(KernelConnection& connection, filesystem::Journal& journal);
 
   /// Call it before the reply to `thread`'s open. Returns the argument for remove_reader(). Fails
   /// with EPERM if the signal would not reach the thread's process.
@@ -25,6 +24,8 @@ class ReaderGuard {
   void remove_reader(pid_t process);
   /// Fails if add_reader() would.
   filesystem::FileStatus check_reader(pid_t thread);
+  /// Whether a process that has passed that check is still running.
+  [[nodiscard]] bool has_running_engine() const;
 
  private:
   struct Reader {
@@ -33,8 +34,8 @@ class ReaderGuard {
   };
 
   KernelConnection& connection_;
-  std::map<pid_t, Reader> readers_;
-  pid_t checked_process_ = -1;
+  filesystem::JournaledMap<pid_t, Reader> readers_;
+  filesystem::JournaledMap<pid_t, std::monostate> checked_processes_;
 };
 
 /// Call it before `connection` is closed.

@@ -20,10 +20,12 @@ constexpr std::size_t kMaxDeferredSize = 8192;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(Executor executor, int device, const PendingCalls& pending_calls)
+ReplyWriter::ReplyWriter(Executor executor, int device, const PendingCalls& pending_calls,
+                         filesystem::Journal& journal)
     : executor_(std::move(executor)),
       device_(device),
       pending_calls_(pending_calls),
+      journal_(journal),
       workers_(kWorkerCount) {}
 
 ReplyWriter::~ReplyWriter() {
@@ -33,6 +35,7 @@ ReplyWriter::~ReplyWriter() {
 
 ssize_t ReplyWriter::write_message(std::span<const iovec> segments) {
   if (is_stopped_) return 0;
+  if (std::this_thread::get_id() == executor_thread_) journal_.flush();
   RequestPointer request = find_deferrable_request(segments);
   if (!request || (batch_.empty() && !has_queued_requests()))
     return ::writev(device_, segments.data(), static_cast<int>(segments.size()));

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "blobpool/task.h"
+#include "filesystem/journal/journal.h"
 #include "fuse/pending_calls.h"
 
 namespace blobpool::fuse {
@@ -19,14 +20,16 @@ namespace blobpool::fuse {
 /// Construct it on the thread of `executor`, and destroy it after that has stopped.
 class ReplyWriter {
  public:
-  ReplyWriter(Executor executor, int device, const PendingCalls& pending_calls);
+  ReplyWriter(Executor executor, int device, const PendingCalls& pending_calls,
+              filesystem::Journal& journal);
   ReplyWriter(const ReplyWriter&) = delete;
   ReplyWriter& operator=(const ReplyWriter&) = delete;
   /// Writes the remaining replies.
   ~ReplyWriter();
 
-  /// Returns as writev() does. Thread-safe.
+  /// Returns as writev() does. Thread-safe, but only the executor's thread flushes the journal.
   ssize_t write_message(std::span<const iovec> segments);
+  [[nodiscard]] bool has_queued_requests() const;
   /// Discards all later messages, so that their calls stay unanswered.
   void stop_writing() { is_stopped_ = true; }
 
@@ -38,7 +41,6 @@ class ReplyWriter {
 
   /// Returns nullptr unless the message is a reply that may be written later.
   [[nodiscard]] RequestPointer find_deferrable_request(std::span<const iovec> segments) const;
-  [[nodiscard]] bool has_queued_requests() const;
   /// The batch grows while requests are queued, for at most `turn_count` turns of the event loop.
   void schedule_flush(int turn_count);
   void write_batch(const std::vector<Reply>& batch) const;
@@ -47,6 +49,7 @@ class ReplyWriter {
   std::thread::id executor_thread_ = std::this_thread::get_id();
   int device_;
   const PendingCalls& pending_calls_;
+  filesystem::Journal& journal_;
   std::vector<Reply> batch_;
   std::atomic<bool> is_stopped_ = false;
   asio::thread_pool workers_;

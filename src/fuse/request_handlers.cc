@@ -34,30 +34,40 @@ void configure_connection(void* /*context*/, fuse_conn_info* connection) {
   fuse_set_feature_flag(connection, FUSE_CAP_CACHE_SYMLINKS);
 }
 
-/// What the kernel keeps for an open file, and returns when it is closed.
-struct FileHandle {
-  OpenMode mode = OpenMode::read;
-  /// The result of ReaderGuard::add_reader(), or 0.
-  pid_t reader = 0;
-};
-
-std::uint64_t encode_handle(FileHandle handle) {
-  return (static_cast<std::uint64_t>(handle.reader) * 2) + static_cast<std::uint64_t>(handle.mode);
+/// Of the request that is being dispatched.
+filesystem::CallId get_call_id(fuse_req_t request) {
+  const Request& received = *get_context(request).request;
+  return {received.slot, received.id};
 }
 
-FileHandle decode_handle(std::uint64_t value) {
-  return {static_cast<OpenMode>(value % 2), static_cast<pid_t>(value / 2)};
+fuse_file_info assign_handle(fuse_req_t request, fuse_file_info file) {
+  file.fh = get_call_id(request).number;
+  return file;
 }
 
-void close_handle(RequestContext& context, fuse_ino_t inode, FileHandle handle) {
-  context.reader_guard.remove_reader(handle.reader);
-  context.file_system.close_node(inode, handle.mode);
+// A previous process may have opened or closed the handle, without a reply.
+Task<filesystem::FileResult<NodeStatus>> open_handle(fuse_req_t request, std::uint64_t id,
+                                                     FileHandle handle) {
+  RequestContext& context = get_context(request);
+  if (context.handles.contains(id)) co_return context.file_system.get_node_status(handle.inode);
+  const auto status =
+      co_await context.file_system.open_node(handle.inode, handle.mode, get_thread(request));
+  if (status) context.handles[id] = handle;
+  co_return status;
+}
+
+void close_handle(RequestContext& context, std::uint64_t id) {
+  const auto handle = context.handles.extract(id);
+  if (!handle) return;
+  context.listings.erase(id);
+  context.reader_guard.remove_reader(handle.mapped().reader);
+  context.file_system.close_node(handle.mapped().inode, handle.mapped().mode);
 }
 
 void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info file,
-                FileHandle handle, bool is_created) {
+                bool is_created) {
   RequestContext& context = get_context(request);
-  file.fh = encode_handle(handle);
+  if (is_created) context.handles[file.fh] = {status.inode, OpenMode::write};
   file.keep_cache = 1;
   file.noflush = is_created && context.file_system.find_completed_directory(status.inode) ? 0 : 1;
   // A new file then costs no copy in the page cache.
@@ -65,7 +75,7 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
   const fuse_entry_param entry = make_entry(status);
   const int result =
       is_created ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
-  if (result != 0) close_handle(context, status.inode, handle);
+  if (result != 0) close_handle(context, file.fh);
 }
 
 /// Saves the read call. The kernel locks the pages, so no read of the file may be pending.
@@ -91,24 +101,26 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
   FileSystem& file_system = get_file_system(request);
   const bool is_truncated = (file.flags & O_TRUNC) != 0;
   const OpenMode mode = is_truncated ? OpenMode::write : get_open_mode(file);
-  auto status = co_await file_system.open_node(inode, mode, get_thread(request));
+  RequestContext& context = get_context(request);
+  auto status = co_await open_handle(request, file.fh, {inode, mode});
   if (status && is_truncated) {
     status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true},
                                                  get_thread(request));
-    if (!status) file_system.close_node(inode, mode);
   }
+  if (status && context.handles.at(file.fh).reader == 0) {
+    const filesystem::FileResult<pid_t> reader = protect_reader(request, *status);
+    context.handles.at(file.fh).reader = reader.value_or(0);
+    if (!reader) status = filesystem::make_errno(reader.error());
+  }
+  if (!status) close_handle(context, file.fh);
   CO_RETURN_IF_ERROR(status);
-  RequestContext& context = get_context(request);
-  const filesystem::FileResult<pid_t> reader = protect_reader(request, *status);
-  if (!reader) file_system.close_node(inode, mode);
-  CO_RETURN_IF_ERROR(reader);
   if (mode == OpenMode::read) fill_page_cache(context, inode);
-  reply_open(request, *status, file, {mode, *reader}, /*is_created=*/false);
+  reply_open(request, *status, file, /*is_created=*/false);
   co_return FileStatus();
 }
 
-Task<FileStatus> close_node(fuse_req_t request, fuse_ino_t inode, FileHandle handle) {
-  close_handle(get_context(request), inode, handle);
+Task<FileStatus> close_node(fuse_req_t request, std::uint64_t handle) {
+  close_handle(get_context(request), handle);
   reply_success(request);
   co_return FileStatus();
 }
@@ -153,10 +165,8 @@ Task<FileStatus> read_file(fuse_req_t request, fuse_ino_t inode, ByteRange range
 
 Task<FileStatus> open_directory(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
   RequestContext& context = get_context(request);
-  CO_RETURN_IF_ERROR(
-      co_await context.file_system.open_node(inode, OpenMode::read, get_thread(request)));
-  file.fh = ++context.directory_handle_count;
-  if (fuse_reply_open(request, &file) != 0) context.file_system.close_node(inode, OpenMode::read);
+  CO_RETURN_IF_ERROR(co_await open_handle(request, file.fh, {inode}));
+  if (fuse_reply_open(request, &file) != 0) close_handle(context, file.fh);
   co_return FileStatus();
 }
 
@@ -189,10 +199,11 @@ Task<FileStatus> read_directory(fuse_req_t request, fuse_ino_t inode, std::uint6
 }
 
 Task<FileStatus> move_entry(fuse_req_t request, filesystem::EntryName source,
-                            filesystem::EntryName target, filesystem::RenameMode mode) {
+                            filesystem::EntryName target, filesystem::RenameMode mode,
+                            filesystem::CallId call) {
   RequestContext& context = get_context(request);
   const FileStatus status =
-      co_await context.file_system.rename_entry(source, target, mode, get_thread(request));
+      co_await context.file_system.rename_entry(source, target, mode, get_thread(request), call);
   if (status != filesystem::make_errno(EAGAIN)) co_return status;
   // It may have taken effect. The notifications wait for the directories' locks, so for the reply.
   context.runtime.spawn([&context, entries = std::array{source, target}]() -> Task<> {
@@ -215,7 +226,7 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
   const auto flagged_mode = flags == RENAME_EXCHANGE ? exchange : no_replace;
   start_call(request, "rename",
              move_entry(request, {directory, name}, {new_directory, new_name},
-                        flags == 0 ? replace : flagged_mode),
+                        flags == 0 ? replace : flagged_mode, get_call_id(request)),
              reply_success);
 }
 
@@ -238,7 +249,8 @@ Task<FileStatus> get_space(fuse_req_t request) {
 auto create_entry(fuse_req_t request, filesystem::EntryName entry, NodeType type, mode_t mode,
                   std::string target = {}) {
   return get_file_system(request).create_entry(std::move(entry), type, mode & ALLPERMS,
-                                               get_thread(request), std::move(target));
+                                               get_thread(request), std::move(target),
+                                               get_call_id(request));
 }
 
 void add_directory_handlers(fuse_lowlevel_ops& handlers) {
@@ -259,28 +271,33 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.create = [](fuse_req_t request, fuse_ino_t directory, const char* name, mode_t mode,
                        fuse_file_info* file) {
-    start_call(request, "create", create_entry(request, {directory, name}, NodeType::file, mode),
-               [info = *file](fuse_req_t pending, const NodeStatus& status) {
-                 reply_open(pending, status, info, {OpenMode::write}, /*is_created=*/true);
-               });
+    start_call(
+        request, "create", create_entry(request, {directory, name}, NodeType::file, mode),
+        [info = assign_handle(request, *file)](fuse_req_t pending, const NodeStatus& status) {
+          reply_open(pending, status, info, /*is_created=*/true);
+        });
   };
   handlers.link = [](fuse_req_t request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
     start_call(request, "link",
-               get_file_system(request).link_entry(inode, {directory, name}, get_thread(request)),
+               get_file_system(request).link_entry(inode, {directory, name}, get_thread(request),
+                                                   get_call_id(request)),
                reply_entry);
   };
   handlers.unlink = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
     start_call(request, "unlink",
-               get_file_system(request).remove_entry({directory, name}, false, get_thread(request)),
+               get_file_system(request).remove_entry({directory, name}, false, get_thread(request),
+                                                     get_call_id(request)),
                reply_success);
   };
   handlers.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
-    start_call(request, "rmdir", get_file_system(request).remove_entry({directory, name}, true),
+    start_call(request, "rmdir",
+               get_file_system(request).remove_entry({directory, name}, true, /*thread=*/0,
+                                                     get_call_id(request)),
                reply_success);
   };
   handlers.rename = rename_entry;
   handlers.opendir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_call(request, "opendir", open_directory(request, inode, *file));
+    start_call(request, "opendir", open_directory(request, inode, assign_handle(request, *file)));
   };
   handlers.readdirplus = [](fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
                             fuse_file_info* file) {
@@ -288,9 +305,8 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
         request, "readdir",
         read_directory(request, inode, file->fh, {static_cast<std::uint64_t>(offset), size}));
   };
-  handlers.releasedir = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    get_context(request).listings.erase(file->fh);
-    start_call(request, "releasedir", close_node(request, inode, {OpenMode::read}));
+  handlers.releasedir = [](fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+    start_call(request, "releasedir", close_node(request, file->fh));
   };
 }
 
@@ -311,7 +327,7 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
                reply_bytes);
   };
   handlers.open = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_call(request, "open", open_file(request, inode, *file));
+    start_call(request, "open", open_file(request, inode, assign_handle(request, *file)));
   };
   handlers.flush = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*file*/) {
     FileSystem& file_system = get_file_system(request);
@@ -322,8 +338,8 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
       reply_success(request);
     }
   };
-  handlers.release = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
-    start_call(request, "release", close_node(request, inode, decode_handle(file->fh)));
+  handlers.release = [](fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* file) {
+    start_call(request, "release", close_node(request, file->fh));
   };
   handlers.read = [](fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
                      fuse_file_info* /*file*/) {
@@ -333,8 +349,9 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
   handlers.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, std::size_t size,
                       off_t offset, fuse_file_info* /*file*/) {
     start_call(request, "write",
-               get_file_system(request).write_file(
-                   inode, offset, take_request_bytes(request, {data, size}), get_thread(request)),
+               get_file_system(request).write_file(inode, offset,
+                                                   take_request_bytes(request, {data, size}),
+                                                   get_thread(request), get_call_id(request)),
                [size](fuse_req_t pending) { fuse_reply_write(pending, size); });
   };
   handlers.fsync = handlers.fsyncdir = [](fuse_req_t request, fuse_ino_t inode,

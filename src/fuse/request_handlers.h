@@ -15,6 +15,14 @@ namespace blobpool::fuse {
 /// an open or a listing of a node that has been replaced gets ESTALE, and is then repeated.
 inline constexpr Duration kKernelCacheTime = 1s;
 
+/// An open file or directory.
+struct FileHandle {
+  filesystem::Inode inode = 0;
+  filesystem::OpenMode mode = filesystem::OpenMode::read;
+  /// The result of ReaderGuard::add_reader(), or 0.
+  pid_t reader = 0;
+};
+
 /// The user data of a session. Everything runs on the runtime's thread.
 struct RequestContext {
   Runtime& runtime;
@@ -28,12 +36,13 @@ struct RequestContext {
   RequestPointer request;
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
-  ReaderGuard reader_guard{connection};
+  ReaderGuard reader_guard{connection, file_system.get_journal()};
   /// Set while the directory is mounted.
   std::unique_ptr<ReplyWriter> reply_writer;
-  /// The listing of each open directory, by its handle.
-  absl::flat_hash_map<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings;
-  std::uint64_t directory_handle_count = 0;
+  /// Both are by the ID of the request that has opened the node, which is its handle in the kernel.
+  filesystem::JournaledMap<std::uint64_t, FileHandle> handles{file_system.get_journal(), "handles"};
+  filesystem::JournaledMap<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings{
+      file_system.get_journal(), "listings"};
 };
 
 /// Each handler starts the corresponding call of FileSystem, and replies when that returns.

@@ -12,7 +12,8 @@ namespace blobpool::fuse {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
-constexpr Duration kFreeSlotInterval = 1ms;
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kIdleTimeout = 20ms;
 
 constexpr fuse_custom_io kDeviceOperations{
     .writev =
@@ -33,8 +34,8 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
       device_(runtime.get_executor(), context_.connection.get_device()) {
   const int device = context_.connection.get_device();
   context_.session = session_.get();
-  context_.reply_writer =
-      std::make_unique<ReplyWriter>(runtime.get_executor(), device, context_.pending_calls);
+  context_.reply_writer = std::make_unique<ReplyWriter>(
+      runtime.get_executor(), device, context_.pending_calls, file_system.get_journal());
   const int result =
       fuse_session_custom_io(session_.get(), &kDeviceOperations, sizeof(kDeviceOperations),
                              ::fcntl(device, F_DUPFD_CLOEXEC, 0));
@@ -45,10 +46,24 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
         Request{.bytes = std::span(header.init_request).first(header.init_request_size),
                 .is_repeated = true}));
   }
-  for (RequestPointer& request : context_.connection.get_slots().recover_requests())
+  std::vector<std::weak_ptr<const Request>> repeated_requests;
+  for (RequestPointer& request : context_.connection.get_slots().recover_requests()) {
+    repeated_requests.push_back(request);
     dispatch_request(std::move(request));
+  }
+  runtime.spawn(confirm_resume(std::move(repeated_requests)));
   receive_request();
   runtime.spawn(run_periodic_checks());
+}
+
+// If a request crashes every process, the mount must still time out.
+Task<> Session::confirm_resume(std::vector<std::weak_ptr<const Request>> repeated_requests) {
+  const TimePoint deadline = context_.runtime.get_time() + kCheckInterval;
+  while (context_.runtime.get_time() < deadline &&
+         !std::ranges::all_of(repeated_requests, &std::weak_ptr<const Request>::expired)) {
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
+  context_.connection.get_header().paused_at = {};
 }
 
 Task<> Session::run_periodic_checks() {
@@ -58,6 +73,14 @@ Task<> Session::run_periodic_checks() {
     context_.pending_calls.release_killed_callers(context_.connection.get_device(), time);
     context_.connection.get_slots().release_idle_memory();
     if (device_.is_open()) mount_.ensure_supervisor();
+  }
+}
+
+Task<> Session::wait_until_idle() {
+  const TimePoint deadline = context_.runtime.get_time() + kIdleTimeout;
+  for (bool is_idle = false; !is_idle && context_.runtime.get_time() < deadline;) {
+    is_idle = !context_.reply_writer->has_queued_requests();
+    co_await context_.runtime.sleep_for(kPollInterval);
   }
 }
 
@@ -77,7 +100,7 @@ void Session::receive_request() {
                        [this](const boost::system::error_code& /*error*/) { receive_request(); });
   } else if (request.error() == ENOBUFS) {
     context_.runtime.spawn([this]() -> Task<> {
-      co_await context_.runtime.sleep_for(kFreeSlotInterval);
+      co_await context_.runtime.sleep_for(kPollInterval);
       receive_request();
     });
   } else {

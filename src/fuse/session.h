@@ -25,6 +25,13 @@ class Session {
   /// So do the pending ones.
   void stop_replying() const { context_.reply_writer->stop_writing(); }
 
+  /// Returns once the requests that are queued in the kernel have been executed, or after a short
+  /// time.
+  Task<> wait_until_idle();
+  /// Whether a node is open, or an engine that has used the mount is running.
+  [[nodiscard]] bool is_in_use() const {
+    return !context_.handles.empty() || context_.reader_guard.has_running_engine();
+  }
   /// Fails once something else has ended the connection.
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] const auto& get_call_statistics() const { return context_.calls; }
@@ -32,6 +39,7 @@ class Session {
  private:
   void receive_request();
   void dispatch_request(RequestPointer request);
+  Task<> confirm_resume(std::vector<std::weak_ptr<const Request>> repeated_requests);
   Task<> run_periodic_checks();
 
   SupervisedMount& mount_;

@@ -207,6 +207,10 @@ Task<Result<std::shared_ptr<Lease>>> Namespace::try_mount() {
     memory_.reserve_sequences(runtime_.is_enforced(SafetyRule::mount_skips_sequences) ? sequence
                                                                                       : Sequence());
   }
+  holder_.lineage_id = has_holder_stopped(head) && head.holder.lineage_id != 0
+                           ? head.holder.lineage_id
+                           : holder_.instance_id + head.epoch;
+  acquired_sequence_ = head.get_sequence();
   auto lease = std::make_shared<Lease>(
       pool_, std::move(head), current.etag, clock,
       newest_lease_ ? newest_lease_->get_stamp_agreement() : StampAgreement::inconclusive);

@@ -48,6 +48,10 @@ class Namespace {
   /// Grows whenever this process finds that another holds the lease, or was the last to hold it.
   [[nodiscard]] std::uint64_t get_other_holder_count() const { return other_holder_count_; }
 
+  [[nodiscard]] std::uint64_t get_lineage_id() const { return holder_.lineage_id; }
+  /// The sequence of the head whose lease this process has last acquired.
+  [[nodiscard]] Sequence get_acquired_sequence() const { return acquired_sequence_; }
+
   /// Records that the member has caught up with its sources in the current epoch.
   void mark_caught_up() { has_caught_up_ = true; }
   /// A member is live, and serves clients, while it has a valid lease and has caught up.
@@ -93,6 +97,7 @@ class Namespace {
   Generation generation_ = 0;
   std::uint64_t lapse_count_ = 0;
   std::uint64_t other_holder_count_ = 0;
+  Sequence acquired_sequence_ = 0;
   /// The holder in the head of the last attempt to mount.
   std::uint64_t previous_instance_id_ = 0;
   bool has_caught_up_ = false;

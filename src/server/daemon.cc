@@ -177,7 +177,8 @@ Status Daemon::start_member() {
                                     get_memory_shares(options_).mount,
                                     options_.mount_user,
                                     get_evictable_bytes,
-                                    {clickhouse::make_policy_registration(std::move(run_query))}}));
+                                    {clickhouse::make_policy_registration(std::move(run_query))},
+                                    options_.mount_resume_timeout}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,

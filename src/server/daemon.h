@@ -45,6 +45,7 @@ struct DaemonOptions {
   std::filesystem::path mount_directory;
   /// Empty if only the member's own user may use the mount.
   std::string mount_user;
+  Duration mount_resume_timeout = 60s;
   /// Its URL is empty if there is no schema agent.
   clickhouse::ConnectionOptions clickhouse;
   /// Zero selects a count from the number of cores.

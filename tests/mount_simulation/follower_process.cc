@@ -11,7 +11,11 @@ namespace blobpool::simulation {
 FollowerProcess::FollowerProcess(Recorder& recorder, MountedMember& mount,
                                  std::map<std::string, DatabaseHistory>& histories)
     : recorder_(recorder), mount_(mount), histories_(histories) {
-  agent_.start(*mount.process.member);
+  start_agent(mount);
+}
+
+void FollowerProcess::start_agent(MountedMember& mount) {
+  agents_.emplace_back(mount, std::bind_front(&FollowerProcess::run_statement, this));
 }
 
 DatabaseState FollowerProcess::get_tables(const std::string& database) const {
@@ -129,7 +133,8 @@ Task<FileStatus> FollowerProcess::attach_table(TableName name, Table table) {
 // `other_name` is absent in a RENAME.
 Task<FileStatus> FollowerProcess::exchange_tables(TableName name, TableName other_name) {
   if (!tables_.contains(name)) co_return filesystem::make_errno(ENOENT);
-  CO_RETURN_IF_ERROR(co_await mount_.file_system->get_rename_gate().request_rename());
+  CO_RETURN_IF_ERROR(co_await mount_.kernel.run_call(
+      [](FileSystem& served, CallId /*id*/) { return served.get_rename_gate().request_rename(); }));
   std::swap(tables_[name], tables_[other_name]);
   std::erase_if(tables_, [](const auto& entry) { return !entry.second; });
   check_table(name);

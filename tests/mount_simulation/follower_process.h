@@ -1,18 +1,21 @@
 #pragma once
 
-#include "clickhouse/agent/schema_agent.h"
+#include "mount_simulation/agent_process.h"
 #include "mount_simulation/database_history.h"
 #include "mount_simulation/table_files.h"
 
 namespace blobpool::simulation {
 
-/// The real schema agent, with a model of the ClickHouse that it sends its statements to. Every
+/// A model of the ClickHouse that a schema agent sends its statements to. Every
 /// state that a query could see is checked. It must outlive the mount's tasks.
-class FollowerProcess final : private clickhouse::Connection, private filesystem::ViewHost {
+class FollowerProcess {
  public:
   /// `histories` are by database.
   FollowerProcess(Recorder& recorder, MountedMember& mount,
                   std::map<std::string, DatabaseHistory>& histories);
+
+  /// `mount` has begun to serve the calls.
+  void start_agent(MountedMember& mount);
 
   [[nodiscard]] DatabaseState get_tables(const std::string& database) const;
   /// Selects the parts of a random table, and reads them after `duration`.
@@ -31,22 +34,7 @@ class FollowerProcess final : private clickhouse::Connection, private filesystem
   };
   using TableName = clickhouse::TableName;
 
-  Task<Result<std::string>> run_statement(std::string statement) override;
-  void close() override {}
-  Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
-    co_return mount_.file_system->set_view_entries(entries);
-  }
-  Task<Status> call_policy(std::string root_name,
-                           std::function<void(filesystem::Policy&)> function) override {
-    return mount_.file_system->call_policy(std::move(root_name), std::move(function));
-  }
-  Task<Result<bool>> hold_rename() override {
-    co_return co_await mount_.file_system->get_rename_gate().hold_rename();
-  }
-  Task<Result<bool>> finish_rename(bool is_allowed) override {
-    co_return mount_.file_system->get_rename_gate().finish_rename(is_allowed);
-  }
-
+  Task<Result<std::string>> run_statement(std::string statement);
   [[nodiscard]] std::string run_select(const std::string& query) const;
   Task<FileStatus> run_command(std::string statement);
   Task<FileStatus> attach_table(TableName name, Table table);
@@ -56,12 +44,12 @@ class FollowerProcess final : private clickhouse::Connection, private filesystem
 
   Recorder& recorder_;
   MountedMember& mount_;
-  Runtime& runtime_ = mount_.process.runtime;
+  Runtime& runtime_ = mount_.kernel.get_runtime();
   std::map<std::string, DatabaseHistory>& histories_;
   /// A query shares its table.
   std::map<TableName, std::shared_ptr<Table>> tables_;
   std::multiset<TimePoint> query_start_times_;
-  clickhouse::SchemaAgent agent_{runtime_, *this, *this, "/mount"};
+  std::list<AgentProcess> agents_;
 };
 
 }  // namespace blobpool::simulation

@@ -46,9 +46,55 @@ class MountSimulation {
 
   MountedMember* start_mount(const std::string& name, std::vector<FollowRule> follow_rules) {
     MountedMember& mount = fixture_.start_mount(name, std::move(follow_rules));
-    mount.process.runtime.set_probe_observer(
-        [this, name](std::string_view probe) { recorder_.record_probe(name, probe); });
+    mount.kernel.observe_reply = [this, name](FileSystem& served) {
+      if (draw_boolean(random_, resume_probability_)) check_journal(served);
+      if (draw_boolean(random_, resume_probability_))
+        resume_mount(name == "writer" ? writer_ : follower_);
+    };
+    return observe_probes(mount);
+  }
+
+  MountedMember* observe_probes(MountedMember& mount) {
+    mount.process.runtime.set_probe_observer([this, &mount](std::string_view probe) {
+      recorder_.record_probe(mount.member_options.name, probe);
+    });
     return &mount;
+  }
+
+  void check_journal(FileSystem& file_system) {
+    if (const auto section = file_system.get_journal().find_unreported_change())
+      recorder_.report_violation("journal_incomplete", "section={}", *section);
+  }
+
+  /// Kills only the member, whose next process continues the mount.
+  void resume_mount(MountedMember*& mount) {
+    if (mount->kernel.get_runtime().is_stopped()) return;
+    recorder_.record_probe(mount->member_options.name, mount->file_system
+                                                           ? "member_restarted"
+                                                           : "member_restarted_during_resume");
+    mount = observe_probes(fixture_.resume_mount(*mount, [this, &mount](const Status& status) {
+      if (!status) {
+        recorder_.report_violation("resume_failed", "{}", status.error());
+      } else if (mount == follower_) {
+        followers_.back().start_agent(*mount);
+      }
+    }));
+  }
+
+  /// The kill can interrupt a call, a commit, or the previous resume.
+  void schedule_resume(MountedMember*& mount) {
+    mount->kernel.get_runtime().spawn([this, &mount]() -> Task<> {
+      do {
+        co_await mount->kernel.get_runtime().sleep_for(draw_duration(random_, 100us, 500ms));
+        if (resume_probability_ > 0) resume_mount(mount);
+      } while (draw_boolean(random_, 0.3));
+    });
+  }
+
+  /// Kills the member together with its clients.
+  static void end_mount(MountedMember& mount) {
+    mount.process.kill();
+    mount.kernel.get_runtime().stop();
   }
 
   /// Starts the members that are not running, and a new ClickHouse on the writer.
@@ -59,7 +105,8 @@ class MountSimulation {
     if (follower_ == nullptr || follower_->process.runtime.is_stopped()) {
       follower_ = start_mount("follower", {{"writer"}});
       followers_.emplace_back(recorder_, *follower_, histories_);
-      follower_->process.runtime.spawn(run_queries(follower_->process.runtime, followers_.back()));
+      Runtime& runtime = follower_->kernel.get_runtime();
+      runtime.spawn(run_queries(runtime, followers_.back()));
     }
     WriterProcess& process = writers_.emplace_back(recorder_, *writer_, std::ssize(writers_) + 1);
     PoolState state;
@@ -89,7 +136,8 @@ class MountSimulation {
   /// Replays recordings until they end or the writer's ClickHouse is killed.
   void run_round() {
     const double fault_probability = draw_magnitude(random_, 0.005, 0.2);
-    Runtime& runtime = writer_->process.runtime;
+    resume_probability_ = draw_boolean(random_) ? 0 : draw_magnitude(random_, 0.0001, 0.005);
+    Runtime& runtime = writer_->kernel.get_runtime();
     WriterProcess& process = writers_.back();
     std::vector<Future<FileStatus>> replays;
     for (auto count = draw_integer(random_, 1, 3); count > 0; --count) {
@@ -97,8 +145,9 @@ class MountSimulation {
       const std::string database = recording.database;
       DatabaseHistory& history =
           histories_.try_emplace(database, recorder_, std::move(recording)).first->second;
-      replays.push_back(filesystem::FileSystemFixture::start_call(
-          *writer_, replay_recording(runtime, process, history, fault_probability)));
+      runtime.spawn([&, fault_probability, result = replays.emplace_back(runtime)]() -> Task<> {
+        result.set_value(co_await replay_recording(runtime, process, history, fault_probability));
+      });
     }
     const TimePoint deadline = time_.get_time() + kReplayTimeout;
     while (process.is_alive() && !std::ranges::all_of(replays, &Future<FileStatus>::is_ready) &&
@@ -107,6 +156,7 @@ class MountSimulation {
       if (time_.get_time() > deadline)
         recorder_.report_violation("call_stuck", "a replay has not ended");
     }
+    resume_probability_ = 0;
     if (draw_boolean(random_)) kill_writer();
     time_.run_for(draw_duration(random_, 1ms, 5s));
   }
@@ -117,6 +167,8 @@ class MountSimulation {
       // The other calls are most of a recording, and mostly change only a staging directory.
       const bool is_decisive = event.operation == "rename" || event.operation == "make_directory" ||
                                event.operation.ends_with("_statement");
+      if (draw_boolean(random_, resume_probability_ * (is_decisive ? 30 : 1)))
+        schedule_resume(draw_boolean(random_, 0.7) ? writer_ : follower_);
       if (process.is_alive() && draw_boolean(random_, fault_probability / (is_decisive ? 1 : 30))) {
         co_await runtime.sleep_for(inject_fault());
       } else if (is_decisive) {
@@ -145,7 +197,7 @@ class MountSimulation {
       writers_.back().kill();
     } else if (choice < 0.22) {
       recorder_.record_probe("follower", "follower_killed");
-      follower_->process.kill();
+      end_mount(*follower_);
     } else if (choice < 0.32) {
       kill_during_call();
     } else if (choice < 0.5) {
@@ -159,7 +211,7 @@ class MountSimulation {
 
   void kill_writer() {
     recorder_.record_probe("writer", "writer_killed");
-    writer_->process.kill();
+    end_mount(*writer_);
     writers_.back().kill();
   }
 
@@ -219,6 +271,8 @@ class MountSimulation {
   std::list<WriterProcess> writers_;
   std::list<FollowerProcess> followers_;
   TimePoint fault_end_time_;
+  /// That a member alone is killed, at each call.
+  double resume_probability_ = 0;
 };
 
 }  // namespace

@@ -29,7 +29,9 @@ Task<FileResult<std::vector<std::string>>> list_names(MountedMember& mount, std:
   if (node == filesystem::make_errno(ENOENT)) co_return names;
   CO_RETURN_IF_ERROR(node);
   CO_ASSIGN_OR_RETURN(const auto entries,
-                      co_await mount.file_system->list_directory(node->inode, mount.thread));
+                      co_await mount.kernel.run_call([&](FileSystem& served, CallId /*id*/) {
+                        return served.list_directory(node->inode, mount.thread);
+                      }));
   for (const filesystem::DirectoryEntry& entry : entries) {
     if (!entry.name.starts_with('.')) names.push_back(entry.name);
   }
@@ -39,9 +41,11 @@ Task<FileResult<std::vector<std::string>>> list_names(MountedMember& mount, std:
 Task<FileResult<std::string>> read_path(MountedMember& mount, std::string path) {
   using enum filesystem::OpenMode;
   CO_ASSIGN_OR_RETURN(const auto file, co_await mount.find_path(std::move(path)));
-  CO_RETURN_IF_ERROR(co_await mount.file_system->open_node(file.inode, read, mount.thread));
+  CO_RETURN_IF_ERROR(co_await mount.kernel.run_open([&](FileSystem& served, CallId /*id*/) {
+    return served.open_node(file.inode, read, mount.thread);
+  }));
   FileResult<std::string> content = co_await mount.read_node(file.inode);
-  mount.file_system->close_node(file.inode, read);
+  co_await mount.kernel.close_node(file.inode, read);
   co_return content;
 }
 

@@ -8,8 +8,10 @@
 
 namespace blobpool::simulation {
 
+using filesystem::CallId;
 using filesystem::FileResult;
 using filesystem::FileStatus;
+using filesystem::FileSystem;
 using filesystem::MountedMember;
 
 struct LoadedPart {

@@ -33,10 +33,6 @@ filesystem::RenameMode get_rename_mode(const RecordedEvent& event) {
   return event.flags.contains("RENAME_NOREPLACE") ? no_replace : replace;
 }
 
-FileStatus to_status(const FileResult<NodeStatus>& result) {
-  return result.transform([](const NodeStatus& /*status*/) {});
-}
-
 }  // namespace
 
 WriterProcess::WriterProcess(Recorder& recorder, MountedMember& mount, ProcessId id)
@@ -56,10 +52,9 @@ bool WriterProcess::is_alive() const { return get_live_process() == id_; }
 void WriterProcess::kill() {
   if (!is_alive()) return;
   get_live_process() = 0;
-  if (mount_.process.runtime.is_stopped()) return;
   for (const Replay& replay : replays_) {
     for (const auto& [descriptor, file] : replay.open_files)
-      file_system_.close_node(file.inode, file.mode);
+      kernel_.get_runtime().spawn(kernel_.close_node(file.inode, file.mode));
   }
 }
 
@@ -100,19 +95,25 @@ Task<FileStatus> WriterProcess::run_call(Replay& replay, const RecordedEvent& ev
   if (operation == "write") {
     OpenFile& file = replay.open_files.at(event.descriptor);
     const std::uint64_t offset = std::exchange(file.offset, file.offset + event.data.size());
-    co_return co_await file_system_.write_file(file.inode, offset, Bytes(event.data), thread);
+    co_return co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+      return served.write_file(file.inode, offset, Bytes(event.data), thread, id);
+    });
   }
   if (operation == "sync") {
-    co_return co_await file_system_.sync_node(replay.open_files.at(event.descriptor).inode, thread);
+    co_return co_await kernel_.run_call([&](FileSystem& served, CallId /*id*/) {
+      return served.sync_node(replay.open_files.at(event.descriptor).inode, thread);
+    });
   }
   if (operation == "close") {
     const OpenFile file = replay.open_files.at(event.descriptor);
-    const auto directory = file_system_.find_completed_directory(file.inode);
-    if (directory && file.mode == OpenMode::write) {
-      CO_RETURN_IF_ERROR(co_await file_system_.sync_node(*directory, thread));
-    }
+    CO_RETURN_IF_ERROR(
+        co_await kernel_.run_call([&](FileSystem& served, CallId /*id*/) -> Task<FileStatus> {
+          const auto directory = served.find_completed_directory(file.inode);
+          if (!directory || file.mode != OpenMode::write) co_return FileStatus();
+          co_return co_await served.sync_node(*directory, thread);
+        }));
     replay.open_files.erase(event.descriptor);
-    if (is_alive()) file_system_.close_node(file.inode, file.mode);
+    if (is_alive()) co_await kernel_.close_node(file.inode, file.mode);
     co_return FileStatus();
   }
 
@@ -120,7 +121,7 @@ Task<FileStatus> WriterProcess::run_call(Replay& replay, const RecordedEvent& ev
   if (operation == "open") {
     CO_ASSIGN_OR_RETURN(const OpenFile file, co_await open_file(entry, event, thread));
     replay.open_files[event.descriptor] = file;
-    if (!is_alive()) file_system_.close_node(file.inode, file.mode);
+    if (!is_alive()) co_await kernel_.close_node(file.inode, file.mode);
     co_return FileStatus();
   }
   if (operation == "make_directory" &&
@@ -129,39 +130,55 @@ Task<FileStatus> WriterProcess::run_call(Replay& replay, const RecordedEvent& ev
   }
   if (operation == "make_directory" || operation == "make_symlink") {
     const NodeType type = event.data.empty() ? NodeType::directory : NodeType::symlink;
-    co_return to_status(co_await file_system_.create_entry(
-        entry, type, filesystem::kDefaultDirectoryMode, thread, event.data));
+    co_return to_status(co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+      return served.create_entry(entry, type, filesystem::kDefaultDirectoryMode, thread, event.data,
+                                 id);
+    }));
   }
   if (operation == "rename") {
     CO_ASSIGN_OR_RETURN(const EntryName source, co_await mount_.find_parent(event.paths.front()));
-    co_return co_await file_system_.rename_entry(source, entry, get_rename_mode(event), thread);
+    co_return co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+      return served.rename_entry(source, entry, get_rename_mode(event), thread, id);
+    });
   }
 
   CO_ASSIGN_OR_RETURN(const NodeStatus node, co_await mount_.find_path(event.paths.front()));
   if (operation == "link")
-    co_return to_status(co_await file_system_.link_entry(node.inode, entry, thread));
+    co_return to_status(co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+      return served.link_entry(node.inode, entry, thread, id);
+    }));
   if (operation == "remove") {
-    co_return co_await file_system_.remove_entry(entry, node.metadata.is_directory(), thread);
+    co_return co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+      return served.remove_entry(entry, node.metadata.is_directory(), thread, id);
+    });
   }
   BLOBPOOL_ASSERT(operation == "set_time");
-  co_return to_status(co_await file_system_.set_attributes(
-      node.inode, {.modified_at = mount_.process.runtime.get_wall_time()}, thread));
+  co_return to_status(co_await kernel_.run_call([&](FileSystem& served, CallId /*id*/) {
+    return served.set_attributes(node.inode,
+                                 {.modified_at = mount_.process.runtime.get_wall_time()}, thread);
+  }));
 }
 
 Task<FileResult<WriterProcess::OpenFile>> WriterProcess::open_file(EntryName entry,
                                                                    const RecordedEvent& event,
                                                                    ThreadId thread) {
   const OpenMode mode = event.flags.empty() ? OpenMode::read : OpenMode::write;
-  FileResult<NodeStatus> node = co_await file_system_.find_entry(entry, thread);
+  FileResult<NodeStatus> node = co_await kernel_.run_call(
+      [&](FileSystem& served, CallId /*id*/) { return served.find_entry(entry, thread); });
   if (node) {
-    node = co_await file_system_.open_node(node->inode, mode, thread);
+    node = co_await kernel_.run_open([&](FileSystem& served, CallId /*id*/) {
+      return served.open_node(node->inode, mode, thread);
+    });
     if (node && event.flags.contains("O_TRUNC")) {
-      node = co_await file_system_.set_attributes(node->inode,
-                                                  {.size = 0, .is_open_for_writing = true}, thread);
+      node = co_await kernel_.run_call([&](FileSystem& served, CallId /*id*/) {
+        return served.set_attributes(node->inode, {.size = 0, .is_open_for_writing = true}, thread);
+      });
     }
   } else if (node.error() == ENOENT && event.flags.contains("O_CREAT")) {
-    node = co_await file_system_.create_entry(entry, NodeType::file, filesystem::kDefaultFileMode,
-                                              thread);
+    node = co_await kernel_.run_open([&](FileSystem& served, CallId id) {
+      return served.create_entry(entry, NodeType::file, filesystem::kDefaultFileMode, thread, {},
+                                 id);
+    });
   }
   CO_RETURN_IF_ERROR(node);
   co_return OpenFile{node->inode, mode, event.flags.contains("O_APPEND") ? node->size : 0};
@@ -213,7 +230,9 @@ Task<FileStatus> WriterProcess::remove_tree(std::string path) {
       CO_RETURN_IF_ERROR(co_await remove_tree(fmt::format("{}/{}", path, name)));
   }
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await mount_.find_parent(path));
-  co_return co_await file_system_.remove_entry(entry, node.metadata.is_directory(), mount_.thread);
+  co_return co_await kernel_.run_call([&](FileSystem& served, CallId id) {
+    return served.remove_entry(entry, node.metadata.is_directory(), mount_.thread, id);
+  });
 }
 
 }  // namespace blobpool::simulation

@@ -48,7 +48,7 @@ class WriterProcess {
 
   Recorder& recorder_;
   MountedMember& mount_;
-  filesystem::FileSystem& file_system_ = *mount_.file_system;
+  filesystem::KernelCalls& kernel_ = mount_.kernel;
   filesystem::ProcessId id_;
   std::deque<Replay> replays_;
 };

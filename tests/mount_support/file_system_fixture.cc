@@ -1,11 +1,14 @@
 #include "mount_support/file_system_fixture.h"
 
+#include "filesystem/journal/previous_journal.h"
+
 namespace blobpool::filesystem {
 
 Task<FileResult<NodeStatus>> MountedMember::find_path(std::string path) {
-  if (path.empty()) co_return file_system->get_node_status(kRootInode);
+  if (path.empty()) co_return NodeStatus{kRootInode, {NodeType::directory}};
   CO_ASSIGN_OR_RETURN(EntryName entry, co_await find_parent(std::move(path)));
-  co_return co_await file_system->find_entry(std::move(entry));
+  co_return co_await kernel.run_call(
+      [&](FileSystem& served, CallId /*id*/) { return served.find_entry(entry); });
 }
 
 Task<FileResult<EntryName>> MountedMember::find_parent(std::string path) {
@@ -18,9 +21,10 @@ Task<FileStatus> MountedMember::make_directories(std::string path) {
   if (co_await find_path(path)) co_return FileStatus();
   CO_RETURN_IF_ERROR(co_await make_directories(std::filesystem::path(path).parent_path()));
   CO_ASSIGN_OR_RETURN(const EntryName entry, co_await find_parent(path));
-  CO_RETURN_IF_ERROR(co_await file_system->create_entry(entry, NodeType::directory,
-                                                        kDefaultDirectoryMode, thread));
-  co_return FileStatus();
+  const auto created = co_await kernel.run_call([&](FileSystem& served, CallId id) {
+    return served.create_entry(entry, NodeType::directory, kDefaultDirectoryMode, thread, {}, id);
+  });
+  co_return created.error_or(0) == EEXIST ? FileStatus() : to_status(created);
 }
 
 Task<FileResult<NodeStatus>> MountedMember::create_file(std::string path) {
@@ -57,7 +61,9 @@ Task<FileResult<std::string>> MountedMember::read_node(Inode inode) {
   std::string content;
   while (true) {
     CO_ASSIGN_OR_RETURN(const ByteChain bytes,
-                        co_await file_system->read_file(inode, {content.size(), 128 * kKiB}));
+                        co_await kernel.run_call([&](FileSystem& served, CallId /*id*/) {
+                          return served.read_file(inode, {content.size(), 128 * kKiB});
+                        }));
     if (bytes.empty()) co_return content;
     content += bytes.flatten().get_view();
   }
@@ -109,16 +115,50 @@ Task<FileResult<Files>> MountedMember::read_tree(std::string path) {
 
 FileSystemFixture::~FileSystemFixture() {
   time.stop();
+  kernels_.clear();
   mounts_.clear();
   time.stop();  // Destroys the handles that the file systems have released.
 }
 
 MountedMember& FileSystemFixture::start_mount(const std::string& name,
                                               std::vector<FollowRule> follow_rules) {
-  Process& process = start_live_member(name, std::move(follow_rules), name);
-  MountedMember& mount = mounts_.emplace_back(process);
-  time.run(FileSystem::open(process.runtime, *process.member, options, mount.file_system)).value();
+  Process& process = start_live_member(name, follow_rules, name);
+  MountedMember& mount = mounts_.emplace_back(process, kernels_.emplace_back(time.add_runtime()));
+  mount.member_options = {
+      .name = name, .follow_rules = std::move(follow_rules), .is_gc_enabled = false};
+  const auto feed = time.run(FileSystem::open_feed(process.runtime, *process.member)).value();
+  time.run(FileSystem::open(process.runtime, *process.member, options, feed, nullptr,
+                            mount.file_system))
+      .value();
+  mount.journal_file = mount.file_system->get_journal().get_file().get_descriptor();
+  mount.kernel.start_serving(process.runtime, *mount.file_system);
   return mount;
+}
+
+MountedMember& FileSystemFixture::resume_mount(MountedMember& mount,
+                                               std::function<void(Status)> observer) {
+  mount.process.kill();
+  Process& process = start_process(mount.member_options, mount.member_options.name);
+  MountedMember& next = mounts_.emplace_back(process, mount.kernel);
+  next.member_options = mount.member_options;
+  next.journal_file = mount.journal_file;
+  const auto resume = [this, &next, &runtime = process.runtime,
+                       &member = *process.member]() -> Task<Status> {
+    while (!co_await member.wait_until_live(1s)) co_await runtime.sleep_for(10ms);
+    CO_ASSIGN_OR_RETURN(const auto feed, co_await FileSystem::open_feed(runtime, member));
+    CO_ASSIGN_OR_RETURN(auto journal,
+                        co_await read_previous_journal(runtime, member, *feed, next.journal_file,
+                                                       options.spool_directory));
+    CO_RETURN_IF_ERROR(co_await FileSystem::open(runtime, member, options, feed, std::move(journal),
+                                                 next.file_system));
+    if (!runtime.is_stopped()) next.kernel.start_serving(runtime, *next.file_system);
+    co_return Status();
+  };
+  process.runtime.spawn([&process, resume, observer = std::move(observer)]() -> Task<> {
+    const Status status = co_await resume();
+    if (!process.runtime.is_stopped()) observer(status);
+  });
+  return next;
 }
 
 Future<FileStatus> FileSystemFixture::start_call(MountedMember& mount, Task<FileStatus> call) {

@@ -4,7 +4,7 @@
 
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/disk/registration.h"
-#include "filesystem/file_system.h"
+#include "mount_support/kernel_calls.h"
 #include "support/member_fixture.h"
 
 namespace blobpool::filesystem {
@@ -15,8 +15,8 @@ using testing::Files;
 /// Calls a FileSystem by paths, as a kernel without caches would.
 class MountedMember {
  public:
-  explicit MountedMember(testing::MemberFixture::Process& member_process)
-      : process(member_process) {}
+  MountedMember(testing::MemberFixture::Process& member_process, KernelCalls& kernel_calls)
+      : process(member_process), kernel(kernel_calls) {}
 
   Task<FileResult<NodeStatus>> find_path(std::string path);
   Task<FileResult<EntryName>> find_parent(std::string path);
@@ -37,6 +37,10 @@ class MountedMember {
 
   testing::MemberFixture::Process& process;
   std::unique_ptr<FileSystem> file_system;
+  /// Shared with the processes that resume the mount. Lookups, reads and mkdir go through it.
+  KernelCalls& kernel;
+  MemberOptions member_options;
+  int journal_file = -1;
   /// Makes the calls.
   ThreadId thread = 1;
 };
@@ -49,6 +53,9 @@ struct FileSystemFixture : testing::MemberFixture {
 
   /// Starts a member with a file system. A restart of a killed one need not wait for the lease.
   MountedMember& start_mount(const std::string& name, std::vector<FollowRule> follow_rules = {});
+  /// Kills the process of `mount`, and starts one that resumes it in the background. That passes
+  /// the outcome to `observer`.
+  MountedMember& resume_mount(MountedMember& mount, std::function<void(Status)> observer);
 
   /// Runs `call` as a task of the mount's process, so that a kill ends it.
   static Future<FileStatus> start_call(MountedMember& mount, Task<FileStatus> call);
@@ -62,6 +69,7 @@ struct FileSystemFixture : testing::MemberFixture {
 
  private:
   std::list<MountedMember> mounts_;
+  std::list<KernelCalls> kernels_;
 };
 
 std::string make_random_text(std::uint64_t seed, std::size_t size);

@@ -33,6 +33,7 @@ def start_with_uncached_column(fleet, role):
     expected = writer.run_query(WIDE_QUERY)
     writer.stop_with_member()
     server = writer if role == "writer" else fleet.create_server("reader", follow=["writer"])
+    server.member.command += ["--mount-resume-timeout", "1s"]
     server.restart_with_member(empty_disk=True)
     wait_for_rows(server, "SELECT sum(id) FROM d.wide", [[900000]])
     server.run_query("SYSTEM PREWARM MARK CACHE d.wide")

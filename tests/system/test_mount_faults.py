@@ -10,7 +10,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from harness import make_part_files, wait_until
+from harness import wait_until
 from harness.mounts import is_mounted
 from mount_support import (
     expect_errno,
@@ -32,21 +32,8 @@ def assert_is_unwritable(directory):
         (directory / ".clickhouse/store/abc").mkdir(parents=True)
 
 
-def test_restart_after_a_kill_replaces_the_stale_mount(cluster):
-    writer = cluster.start_member("writer", mount=True)
-    files = make_part_files("seed")
-    publish_part(writer.mount / "events", "p", files)
-    with (writer.mount / "events/p/c0.bin").open("rb", buffering=0):
-        writer.kill()
-        with pytest.raises(OSError, match="connect") as raised:
-            (writer.mount / "events/tmp_q").mkdir()
-        assert raised.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)
-        writer.restart()
-    assert read_files(writer.mount / "events/p") == files
-
-
 def test_sigterm_commits_writes_and_protects_the_mount_point(cluster):
-    writer = cluster.start_member("writer", mount=True)
+    writer = cluster.start_member("writer", mount=True, arguments=["--mount-resume-timeout", "0s"])
     (writer.mount / "closed").write_bytes(b"1")
     with (writer.mount / "open").open("wb", buffering=0) as stream:
         stream.write(b"2")

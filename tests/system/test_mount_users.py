@@ -50,6 +50,7 @@ class Host:
 
     def start_member(self, prefix, mount_user):
         arguments = ["--mount", self.directory / "mount", "--mount-user", mount_user]
+        arguments += ["--mount-resume-timeout", "5s"]
         member = self.cluster.create_member("writer", arguments=arguments)
         member.command[member.command.index("--state-directory") + 1] = self.directory / "state"
         member.command = [*self._prefix, *prefix, *member.command]
@@ -92,6 +93,10 @@ def test_member_serves_and_protects_an_unprivileged_user(host, member_user):
     command = host.format_command("nobody", script)
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
         assert reader.stdout.readline() == b"\n"
+        for stop_member in (member.kill, member.terminate):
+            stop_member()
+            member.restart(keep_mount=True)
+        assert member.read_log().count("mount_resumed") == 2 and reader.poll() is None
         member.kill()
         assert reader.wait(timeout=60) == -signal.SIGKILL
     for _ in range(2):

@@ -42,13 +42,13 @@ class Server(ClickHouse):
     def __repr__(self) -> str:
         return f"Server({self.name})"
 
-    def restart_with_member(self, *, empty_disk: bool = False) -> None:
+    def restart_with_member(self, *, empty_disk: bool = False, keep_mount: bool = False) -> None:
         """Kills both processes if they are running, and starts them."""
         self.member.kill()
         self.kill()
         if empty_disk:
             self.erase_disk()
-        self.member.restart(empty_disk=empty_disk)
+        self.member.restart(empty_disk=empty_disk, keep_mount=keep_mount)
         result = self._cluster.run_cli(
             *("clickhouse-config", "--server", self.member.url),
             *("--clickhouse-config", str(self.directory / "config.xml")),

@@ -92,9 +92,16 @@ class Member(ServerProcess):
     def erase_disk(self) -> None:
         shutil.rmtree(self.state_directory, ignore_errors=True)
 
-    def restart(self, *, empty_disk: bool = False, wait: bool = True) -> None:
-        """Kills the process if it is running, and starts it on the same port."""
+    def restart(
+        self, *, empty_disk: bool = False, wait: bool = True, keep_mount: bool = False
+    ) -> None:
+        """Kills the process if it is running, and starts it on the same port.
+
+        Without `keep_mount` the mount ends, as in a reboot, so only what is durable remains.
+        """
         self.kill()
+        if self._runs and "--mount" in self.command and not keep_mount:
+            detach_mount(Path(self.command[self.command.index("--mount") + 1]))
         if empty_disk:
             self.erase_disk()
         self.start()

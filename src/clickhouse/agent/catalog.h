@@ -55,6 +55,8 @@ class Catalog {
 
   /// Does nothing if the database exists.
   Task<Status> create_database(std::string database);
+  /// A previous process may have created the database.
+  void inherit_database(const std::string& database) { created_databases_.insert(database); }
   /// Does nothing unless the agent has created the database, and it has no table.
   Task<Status> drop_unused_database(std::string database);
   /// The arguments of create_database() that have not been passed to drop_unused_database().

@@ -9,6 +9,22 @@ Replica::Replica(Context& context, TableName name, std::string source_uuid)
   ++context_.new_replica_count;
 }
 
+void Replica::inherit_view(InheritedView view) {
+  context_.views.retain_view(view.uuid);
+  view_uuid_ = view.uuid;
+  inherited_view_ = std::move(view);
+  is_name_unused_ = false;
+  start_update();
+}
+
+bool Replica::is_view_current(const InheritedView& view, const TableSnapshot& snapshot) const {
+  std::map<std::string, Hash> entries;
+  for (const auto& entry : snapshot.entries)
+    entries[entry->get_info().name] = entry->get_info().content_hash;
+  return view.definition_hash == snapshot.definition->get_info().content_hash &&
+         view.entries == entries && view.part_count == source_.get_active_part_count();
+}
+
 void Replica::start_update() {
   if (!source_.has_changes() || std::exchange(is_updating_, true)) return;
   lag_start_time_ = context_.runtime.get_time();
@@ -70,6 +86,8 @@ Task<Status> Replica::reload_table() {
   is_incomplete_ = false;
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
+  const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);
+  if (inherited && snapshot && is_view_current(*inherited, *snapshot)) co_return Status();
   if (!snapshot) {
     CO_RETURN_IF_ERROR(co_await remove_table());
     if (is_conflicted) report_error({ErrorCode::conflict, "several writers have this table"});
@@ -89,8 +107,10 @@ Task<Status> Replica::reload_table() {
   }
 
   Views& views = context_.views;
-  CO_ASSIGN_OR_RETURN(const std::string uuid,
-                      co_await views.create_view(definition->get_kind(), snapshot->entries));
+  CO_ASSIGN_OR_RETURN(
+      const std::string uuid,
+      co_await views.create_view(definition->get_kind(),
+                                 snapshot->definition->get_info().content_hash, snapshot->entries));
   const std::string previous_uuid = std::exchange(view_uuid_, "");
   const Status status = co_await install_view(*definition, uuid);
   views.retire_view(previous_uuid);

@@ -35,6 +35,9 @@ class Replica {
   /// it.
   void set_promoted(bool is_promoted) { is_promoted_ = is_promoted; }
 
+  /// ClickHouse has `view` under the name. Call it before the catalog is connected.
+  void inherit_view(InheritedView view);
+
   /// Has ClickHouse load the source's changes, in the background. Retries until that succeeds.
   void start_update();
   /// Reloads the table if `tables`, which were listed after `listing_time`, lack it or some of its
@@ -49,6 +52,9 @@ class Replica {
  private:
   Task<> run_update();
   Task<Status> reload_table();
+  /// Whether ClickHouse has loaded exactly `snapshot` from `view`.
+  [[nodiscard]] bool is_view_current(const InheritedView& view,
+                                     const TableSnapshot& snapshot) const;
   Task<Status> install_view(Definition definition, std::string uuid);
   Task<Status> remove_table();
   /// Does nothing unless ClickHouse has a view under `name`.
@@ -64,6 +70,8 @@ class Replica {
   std::string view_uuid_;
   /// Where a user's RENAME has moved that view. It would never change again under this name.
   std::optional<TableName> renamed_view_name_;
+  /// Set until the first reload.
+  std::optional<InheritedView> inherited_view_;
   TimePoint lag_start_time_;
   TimePoint update_end_time_;
   std::optional<Error> error_;

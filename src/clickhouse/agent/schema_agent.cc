@@ -64,6 +64,7 @@ Task<> SchemaAgent::follow_feed(Member& member) {
     const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);
     if (transactions) {
       for (const VisibleTransaction& transaction : *transactions) apply_transaction(transaction);
+      has_listing_.set_value(true);
     } else if (transactions.error().is_transient()) {
       co_await runtime_.sleep_for(kReconnectInterval);
     } else {
@@ -170,7 +171,32 @@ Task<> SchemaAgent::maintain_server() {
   }
 }
 
+Task<Status> SchemaAgent::inherit_views() {
+  CO_ASSIGN_OR_RETURN(std::vector<InheritedView> views, co_await views_.inherit_views());
+  if (views.empty()) co_return Status();
+  co_await has_listing_.wait();
+  CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
+  std::vector<std::string> promoted_tables;
+  for (InheritedView& view : views) {
+    const auto table = tables.find(view.uuid);
+    if (table == tables.end() || table->second.name.database == kScratchDatabase) continue;
+    const TableName& name = table->second.name;
+    catalog_.inherit_database(name.database);
+    view.part_count = table->second.part_count;
+    if (handovers_.is_own_table(make_pool_table_name(name))) {
+      promoted_tables.push_back(make_pool_table_name(name));
+    } else {
+      replicas_.try_emplace(name, replica_context_, name, "none")
+          .first->second.inherit_view(std::move(view));
+    }
+  }
+  handovers_.start_promotion(promoted_tables);
+  co_return Status();
+}
+
 Task<Status> SchemaAgent::run_maintenance() {
+  if (!has_inherited_views_) CO_RETURN_IF_ERROR(co_await inherit_views());
+  has_inherited_views_ = true;
   if (!catalog_.is_connected()) {
     CO_RETURN_IF_ERROR(co_await catalog_.connect(view_directory_));
     log_event(LogLevel::info, "clickhouse_connected", "table_count={}", replicas_.size());

@@ -42,6 +42,8 @@ class SchemaAgent {
 
   [[nodiscard]] std::optional<HealthProblem> find_table_problem() const;
 
+  /// Continues with the views of the mount that the member has resumed.
+  Task<Status> inherit_views();
   Task<> maintain_server();
   Task<Status> run_maintenance();
   /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has
@@ -58,6 +60,8 @@ class SchemaAgent {
   Replica::Context replica_context_{runtime_, catalog_, views_, handovers_};
   std::map<TableName, Replica> replicas_;
   std::map<std::string, Database> databases_;
+  Future<bool> has_listing_{runtime_};
+  bool has_inherited_views_ = false;
   TimePoint last_audit_time_ = TimePoint::min();
   std::optional<HealthProblem> retention_problem_;
   /// The end of the last successful maintenance.

@@ -1,9 +1,11 @@
 #include "clickhouse/agent/views.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <ranges>
 
 #include "base/log.h"
+#include "base/state_codec.h"
 #include "clickhouse/disk/file_engines.h"
 
 namespace blobpool::clickhouse {
@@ -18,6 +20,14 @@ constexpr std::size_t kMaxConcurrentDropCount = 8;
 constexpr Duration kDropWaitTime = 100ms;
 // collect_old_parts() releases a part sooner, unless a long query is running.
 constexpr Duration kMinListedPartAge = 3s;
+
+/// An unlisted file in each view, for the member's next process.
+constexpr std::string_view kDescriptionFile = ".view";
+struct ViewDescription {
+  TableKind kind = TableKind::other;
+  std::size_t shard = 0;
+  Hash definition_hash;
+};
 
 /// True for the files that ClickHouse reads when it loads a part.
 bool is_metadata_file(const FileInfo& file) {
@@ -76,12 +86,41 @@ Task<Status> Views::set_entries(const View& view,
   co_return co_await host_.set_view_entries(std::move(view_entries));
 }
 
-Task<Result<std::string>> Views::create_view(TableKind kind,
+Task<Result<std::vector<InheritedView>>> Views::inherit_views() {
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await host_.list_view_entries());
+  std::vector<InheritedView> inherited;
+  for (const filesystem::ViewEntry& entry : entries) {
+    const std::filesystem::path path(entry.path);
+    const std::string uuid = path.parent_path().filename();
+    // Only the DROP of a file table removes the description before the other entries.
+    const auto [view, is_new] =
+        views_.try_emplace(uuid, TableKind::file_table, 0, path.parent_path());
+    if (inherited.empty() || inherited.back().uuid != uuid) inherited.push_back({uuid});
+    if (is_new) retire_view(uuid);
+    if (!entry.part) {
+      const auto description = decode_state<ViewDescription>(entry.text);
+      view->second.kind = description.kind;
+      view->second.shard = description.shard;
+      inherited.back().definition_hash = description.definition_hash;
+    } else if (entry.is_listed) {
+      inherited.back().entries[path.filename()] = entry.part->get_info().content_hash;
+    } else {
+      view->second.covered_parts[path.filename()] = runtime_.get_time();
+    }
+  }
+  co_return inherited;
+}
+
+Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_hash,
                                              std::vector<std::shared_ptr<PartHandle>> entries) {
   CO_RETURN_IF_ERROR(co_await prefetch_entries(entries));
   const std::string uuid = generate_local_uuid(runtime_.get_random());
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
   const View view{kind, shard, fmt::format("{0}/store/{1:.3}/{1}", shard, uuid)};
+  CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
+      {{.path = fmt::format("{}/{}", view.path, kDescriptionFile),
+        .is_listed = false,
+        .text = encode_state(ViewDescription{kind, shard, definition_hash})}}));
   CO_RETURN_IF_ERROR(co_await set_entries(view, entries, /*is_listed=*/true));
   if (kind == TableKind::file_table) {
     // These engines create their directories unless those exist.

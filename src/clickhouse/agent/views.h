@@ -11,6 +11,16 @@
 
 namespace blobpool::clickhouse {
 
+/// A view that the member's previous process has created.
+struct InheritedView {
+  std::string uuid;
+  Hash definition_hash;
+  /// The content hashes of its listed entries.
+  std::map<std::string, Hash> entries;
+  /// How many active parts ClickHouse has.
+  std::size_t part_count = 0;
+};
+
 /// The read-only directories of the tables that the agent attaches, by the tables' local UUIDs.
 ///
 /// Whatever ClickHouse has loaded from a view stays there, and so stays pinned, while a query holds
@@ -19,8 +29,10 @@ class Views {
  public:
   Views(Runtime& runtime, filesystem::ViewHost& host, Catalog& catalog);
 
+  /// Adds the views that the mount already has, as retired ones.
+  Task<Result<std::vector<InheritedView>>> inherit_views();
   /// Returns the UUID of a new view with `entries`.
-  Task<Result<std::string>> create_view(TableKind kind,
+  Task<Result<std::string>> create_view(TableKind kind, Hash definition_hash,
                                         std::vector<std::shared_ptr<PartHandle>> entries);
   [[nodiscard]] std::size_t get_shard(const std::string& uuid) const {
     return views_.at(uuid).shard;

@@ -173,6 +173,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));
   if (is_schema_mutation(text)) node->policy_state = filesystem::SchemaChangeState();
+  node->mark_changed();
   co_return FileStatus();
 }
 

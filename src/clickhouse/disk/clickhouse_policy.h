@@ -17,8 +17,8 @@ class ClickHousePolicy final : public filesystem::Policy {
         tree_(context.tree),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
-        loads_(context.find_process),
-        layout_(runtime_, tree_, context.refs, loads_, context.private_table),
+        loads_(context.journal, context.find_process),
+        layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
         statements_(context, layout_, run_query),
         swaps_(context, layout_),
         writer_checks_(context, layout_, std::move(run_query)) {}

@@ -33,6 +33,7 @@ Task<FileStatus> DefinitionChecker::admit_definition(NodePointer file, NodePoint
                       co_await contents_.read_text(*file->content, kMaxStatementSize));
   const Classification next = classify_definition(text);
   file->policy_state = DefinitionState{next.uuid, next.placement == Placement::pool};
+  file->mark_changed();
   const Node* replaced = directory->find_child(name);
   const bool is_alter =
       replaced != nullptr && replaced->content && get_definition_uuid(*replaced) == next.uuid;
@@ -62,6 +63,7 @@ Task<> DefinitionChecker::classify_stored_definition(NodePointer file) {
   const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
   if (auto* state = std::get_if<DefinitionState>(&file->policy_state); text && state != nullptr) {
     state->is_pooled = classify_definition(*text).placement == Placement::pool;
+    file->mark_changed();
   }
 }
 

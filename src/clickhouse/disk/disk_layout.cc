@@ -53,14 +53,15 @@ std::optional<Classification> classify_inline_definition(const PartInfo& part) {
 
 }  // namespace
 
-DiskLayout::DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
-                       const std::string& private_table)
+DiskLayout::DiskLayout(Runtime& runtime, Journal& journal, Tree& tree, RefIndex& refs,
+                       TableLoads& loads, const std::string& private_table)
     : runtime_(runtime),
       tree_(tree),
       refs_(refs),
       loads_(loads),
       private_table_(private_table),
-      disk_(*tree.add_directories(tree.get_root(), {&kClickHouseDisk, 1}, tree.get_time())) {}
+      disk_(*tree.add_directories(tree.get_root(), {&kClickHouseDisk, 1}, tree.get_time())),
+      bindings_(journal, "uuid_bindings") {}
 
 const Node* DiskLayout::find_database(std::string_view uuid) const {
   const Node* directory = disk_.find_child(kMetadataDirectory);
@@ -290,7 +291,7 @@ void DiskLayout::drop_detached_tables(const Node& node) {
       !node.name.ends_with(kDefinitionSuffix))
     return;
   const std::string prefix = make_pool_table_name(get_stem(node.name), "");
-  for (const auto& [uuid, table] : auto(bindings_)) {
+  for (const auto& [uuid, table] : auto(bindings_.get_map())) {
     if (!table || !table->starts_with(prefix) || has_definition(*table, uuid)) continue;
     Node* directory = find_uuid_directory(uuid);
     if (directory == nullptr ||

@@ -23,7 +23,7 @@ namespace blobpool::clickhouse {
 /// directory to its pool table, so that one transaction renames or drops both.
 class DiskLayout {
  public:
-  DiskLayout(Runtime& runtime, Tree& tree, RefIndex& refs, TableLoads& loads,
+  DiskLayout(Runtime& runtime, Journal& journal, Tree& tree, RefIndex& refs, TableLoads& loads,
              const std::string& private_table);
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const;
@@ -87,7 +87,7 @@ class DiskLayout {
   const std::string& private_table_;
   Node& disk_;
   /// The pool table of each UUID. nullopt keeps the directory in memory.
-  std::map<std::string, std::optional<std::string>, std::less<>> bindings_;
+  JournaledMap<std::string, std::optional<std::string>> bindings_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "clickhouse/disk/file_system_types.h"
@@ -11,7 +10,8 @@ namespace blobpool::clickhouse {
 /// table since would reuse its block numbers, or replace its definition with an older one.
 class TableLoads {
  public:
-  explicit TableLoads(ProcessFinder find_process) : find_process_(find_process) {}
+  TableLoads(Journal& journal, ProcessFinder find_process)
+      : find_process_(find_process), readers_(journal, "table_readers") {}
 
   void require_load(const std::string& uuid) { readers_[uuid] = {}; }
   void remove_table(const std::string& uuid) { readers_.erase(uuid); }
@@ -40,7 +40,7 @@ class TableLoads {
 
   ProcessFinder find_process_;
   /// By UUID, until one of them changes the table. Programs such as tar read the same files.
-  std::map<std::string, Readers> readers_;
+  JournaledMap<std::string, Readers> readers_;
 };
 
 /// Whether ClickHouse reads this entry of a table's directory only when it loads the table.

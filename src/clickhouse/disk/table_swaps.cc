@@ -48,6 +48,7 @@ std::string TableSwaps::set_definitions_listed(std::string_view database, bool a
   if (directory == nullptr) return {};
   for (const auto& [name, definition] : directory->children) {
     if (definition->ref) definition->is_listed = are_listed;
+    definition->mark_changed();
   }
   return directory->name;
 }
@@ -80,7 +81,7 @@ void TableSwaps::remove_stub(const TableName& name) {
 
 void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
   constrained_uuids_.erase(uuid);
-  if (is_constrained) constrained_uuids_.insert(uuid);
+  if (is_constrained) constrained_uuids_.try_emplace(uuid);
 }
 
 void TableSwaps::release_table(std::string_view uuid) {

@@ -24,7 +24,8 @@ class TableSwaps {
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
-        layout_(layout) {}
+        layout_(layout),
+        constrained_uuids_(context.journal, "constrained_tables") {}
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
@@ -69,7 +70,7 @@ class TableSwaps {
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
-  std::set<std::string> constrained_uuids_;
+  JournaledMap<std::string, std::monostate> constrained_uuids_;
   std::set<std::string> frozen_uuids_;
   bool is_retention_enabled_ = false;
 };

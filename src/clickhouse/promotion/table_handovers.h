@@ -48,6 +48,12 @@ class TableHandovers {
 
   [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }
 
+  [[nodiscard]] bool is_own_table(const std::string& pool_table) const {
+    return tables_.contains(pool_table) && tables_.at(pool_table).is_own;
+  }
+  /// Makes own tables writable in ClickHouse, in the background.
+  void start_promotion(const std::vector<std::string>& pool_tables);
+
  private:
   struct Table : TablePromoter::PromotedTable {
     std::string uuid;
@@ -59,7 +65,6 @@ class TableHandovers {
   Task<Status> add_view_tables(std::set<std::string>& pool_tables);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);
-  void start_promotion(const std::vector<std::string>& pool_tables);
 
   HandoverContext context_;
   TableDemoter demoter_{context_};

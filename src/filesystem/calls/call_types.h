@@ -19,6 +19,18 @@ struct NodeStatus {
   bool is_engine_file = false;
 };
 
+inline FileStatus to_status(const FileResult<NodeStatus>& result) {
+  return result.transform([](const NodeStatus& /*status*/) {});
+}
+
+/// Identifies a call that the next process may repeat. It then has no second effect.
+struct CallId {
+  /// No two unanswered calls share one.
+  std::uint32_t slot = 0;
+  /// Never reused. Zero for a call that is never repeated.
+  std::uint64_t number = 0;
+};
+
 struct DirectoryEntry {
   std::string name;
   NodeStatus status;

@@ -6,7 +6,7 @@ Task<FileStatus> CommitGate::check_store(StoreCheck check, Caller caller) {
   if (check.is_refused_in_outage) {
     CO_RETURN_IF_ERROR(co_await outages_.check_store(runtime_.get_time() - log_.get_lag()));
     // The engine would acknowledge the retry of a released insert as a duplicate.
-    if (log_.get_committed_count() < released_count_) co_return outages_.refuse_call();
+    if (log_.get_committed_count() < released_->transaction_count) co_return outages_.refuse_call();
   }
   if (!check.needs_probe || admitted_threads_.contains(caller.thread)) co_return FileStatus();
   committer_.append_probe();
@@ -23,9 +23,10 @@ Task<FileStatus> CommitGate::commit_changes(Caller caller, Inode changed_node) {
     admitted_threads_.erase(caller.thread);
   } else {
     admitted_threads_.insert(caller.thread);
-    if (log_.get_committed_count() >= released_count_) released_nodes_.clear();
-    released_nodes_.insert(changed_node);
-    released_count_ = std::max(released_count_, count);
+    if (log_.get_committed_count() >= released_->transaction_count)
+      released_.get_mutable().nodes.clear();
+    released_.get_mutable().nodes.insert(changed_node);
+    released_.get_mutable().transaction_count = std::max(released_->transaction_count, count);
   }
   co_return FileStatus();
 }

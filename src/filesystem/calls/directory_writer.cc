@@ -4,9 +4,13 @@ namespace blobpool::filesystem {
 
 Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, NodeType type,
                                                            std::uint16_t mode, ThreadId thread,
-                                                           std::string target) {
+                                                           std::string target, CallId call) {
+  if (editor_.is_applied(call)) {
+    const Inode file = type == NodeType::file ? editor_.get_applied_result(call).inode : 0;
+    co_return co_await finish_creation(file, call, editor_.finish_applied_call(call, thread));
+  }
   co_return co_await add_entry(
-      std::move(entry), {type, mode, tree_.get_time()}, thread, [&](Node& node) {
+      std::move(entry), {type, mode, tree_.get_time()}, thread, call, [&](Node& node) {
         Policy& policy = editor_.get_policy(node);
         const std::uint16_t default_mode =
             node.is_directory() ? kDefaultDirectoryMode : kDefaultFileMode;
@@ -31,10 +35,11 @@ Task<FileResult<NodeStatus>> DirectoryWriter::create_entry(EntryName entry, Node
 }
 
 Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName entry,
-                                                         ThreadId thread) {
+                                                         ThreadId thread, CallId call) {
+  if (editor_.is_applied(call)) co_return co_await editor_.finish_applied_call(call, thread);
   CO_ASSIGN_OR_RETURN(const NodePointer original, tree_.find_node(source));
   if (original->is_directory()) co_return make_errno(EPERM);
-  co_return co_await add_entry(std::move(entry), original->metadata, thread, [&](Node& node) {
+  co_return co_await add_entry(std::move(entry), original->metadata, thread, call, [&](Node& node) {
     *node.content = *original->content;
     node.has_explicit_metadata = original->has_explicit_metadata &&
                                  editor_.get_policy(node).get_traits().stores_entry_metadata;
@@ -46,7 +51,7 @@ Task<FileResult<NodeStatus>> DirectoryWriter::link_entry(Inode source, EntryName
 }
 
 Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
-    EntryName entry, Metadata metadata, ThreadId thread,
+    EntryName entry, Metadata metadata, ThreadId thread, CallId call,
     std::function<Durability(Node&)> initialize) {
   const auto lock = tree_.record_directory_lock(entry.directory);
   const TimePoint start_time = editor_.get_time();
@@ -65,15 +70,27 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   durability = std::max(durability, initialize(node));
   const bool is_open = node.open_count > 0;
   if (!is_open || durability == Durability::immediate) tree_.mark_dirty(node);
-  const NodeStatus status = describe_node(node);
-  const FileStatus committed = co_await editor_.finish_call(durability, directory, thread);
-  if (!committed && is_open) files_.close_node(status.inode, OpenMode::write);
-  co_return committed.transform([&] { return status; });
+  co_return co_await finish_creation(
+      is_open ? node.inode : 0, call,
+      editor_.finish_change({.id = call, .durability = durability, .result = describe_node(node)},
+                            directory, thread));
 }
 
-Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_directory,
-                                               ThreadId thread) {
+Task<FileResult<NodeStatus>> DirectoryWriter::finish_creation(Inode open_file, CallId call,
+                                                              Task<FileResult<NodeStatus>> result) {
+  const FileResult<NodeStatus> status = co_await std::move(result);
+  if (!status && open_file != 0) {
+    files_.close_node(open_file, OpenMode::write);
+    editor_.forget_call(call);
+  }
+  co_return status;
+}
+
+Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_directory, ThreadId thread,
+                                               CallId call) {
   const auto lock = tree_.record_directory_lock(entry.directory);
+  if (editor_.is_applied(call))
+    co_return to_status(co_await editor_.finish_applied_call(call, thread));
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));
   if (directory->find_child(entry.name) == nullptr) co_return make_errno(ENOENT);
@@ -85,7 +102,7 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   for (const Node* ancestor = node.get(); ancestor != nullptr; ancestor = ancestor->parent) {
     if (!ancestor->has_state<RemovableViewState>()) continue;
     tree_.remove_node(*node);
-    co_return FileStatus();
+    co_return to_status(co_await editor_.finish_change({call}, directory, thread));
   }
   CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread));
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
@@ -95,9 +112,11 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
 
   const Durability durability = editor_.get_policy(*node).observe_removal(*node, thread);
   tree_.remove_node(*node);
-  co_return co_await editor_.finish_call(
-      std::max(durability, editor_.record_entry_change(*directory)), directory, thread,
-      StallKind::removal);
+  const AppliedCall change{
+      .id = call,
+      .durability = std::max(durability, editor_.record_entry_change(*directory)),
+      .engine_kind = StallKind::removal};
+  co_return to_status(co_await editor_.finish_change(change, directory, thread));
 }
 
 }  // namespace blobpool::filesystem

@@ -11,13 +11,17 @@ class DirectoryWriter {
       : state_(state), editor_(editor), files_(files) {}
 
   Task<FileResult<NodeStatus>> create_entry(EntryName entry, NodeType type, std::uint16_t mode,
-                                            ThreadId thread, std::string target);
-  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry, ThreadId thread);
-  Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread);
+                                            ThreadId thread, std::string target, CallId call);
+  Task<FileResult<NodeStatus>> link_entry(Inode source, EntryName entry, ThreadId thread,
+                                          CallId call);
+  Task<FileStatus> remove_entry(EntryName entry, bool is_directory, ThreadId thread, CallId call);
 
  private:
   Task<FileResult<NodeStatus>> add_entry(EntryName entry, Metadata metadata, ThreadId thread,
-                                         std::function<Durability(Node&)> initialize);
+                                         CallId call, std::function<Durability(Node&)> initialize);
+  /// Closes the new file if `result` is an error.
+  Task<FileResult<NodeStatus>> finish_creation(Inode open_file, CallId call,
+                                               Task<FileResult<NodeStatus>> result);
 
   TreeState& state_;
   Tree& tree_ = state_.tree;

@@ -38,6 +38,7 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   node->metadata.mode = change.mode.value_or(node->metadata.mode);
   node->metadata.modified_at = change.modified_at.value_or(node->metadata.modified_at);
   node->has_explicit_metadata = node->has_explicit_metadata || is_stored;
+  node->mark_changed();
   const Durability durability = is_resized || (is_stored && !is_ref_root)
                                     ? editor_.invalidate_version(*node)
                                     : Durability::deferred;
@@ -66,7 +67,9 @@ void FileWriter::close_node(Inode inode, OpenMode mode) {
 }
 
 void FileWriter::flush_writes(Node& file) {
-  if (!std::exchange(file.has_unflushed_writes, false) || !file.is_linked()) return;
+  if (!std::exchange(file.has_unflushed_writes, false)) return;
+  file.mark_changed();
+  if (!file.is_linked()) return;
   Node& ref_root = file.get_ref_root();
   if (ref_root.upload && &ref_root != &file) {
     ref_root.upload->stream_file(file.get_mutable_content(), /*is_complete=*/true);
@@ -75,20 +78,23 @@ void FileWriter::flush_writes(Node& file) {
 }
 
 Task<FileStatus> FileWriter::write_file(Inode inode, std::uint64_t offset, Bytes bytes,
-                                        ThreadId thread) {
+                                        ThreadId thread, CallId call) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   BLOBPOOL_ASSERT(node->content && node->open_count > 0);
-  const FileStatus status = co_await try_write(node, offset, std::move(bytes), thread);
+  const FileStatus status = co_await try_write(node, offset, std::move(bytes), thread, call);
   // A write that an outage has failed can be repeated.
   Node& ref_root = node->get_ref_root();
   if (!status && ref_root.write_error == 0 && status.error() != EAGAIN) {
     ref_root.write_error = status.error();
+    ref_root.mark_changed();
   }
   co_return status;
 }
 
 Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, Bytes bytes,
-                                       ThreadId thread) {
+                                       ThreadId thread, CallId call) {
+  if (editor_.is_applied(call))
+    co_return to_status(co_await editor_.finish_applied_call(call, thread));
   if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
   CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize, thread));
   std::shared_ptr<PartUpload> upload = get_upload(file->get_ref_root());
@@ -112,6 +118,7 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
                       !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
                           content.get_size() % policy.get_traits().write_size_multiple != 0);
 
+  editor_.record_call({.id = call, .durability = durability}, *file);
   co_await upload->wait_for_backlog(editor_.make_caller(file, StallKind::failable, thread));
 
   co_return co_await editor_.finish_call(durability, file, thread);
@@ -131,6 +138,7 @@ Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offse
         editor_.make_caller(file.shared_from_this(), StallKind::lookup, thread)));
   }
   file.is_verified = true;
+  file.mark_changed();
   co_return FileStatus();
 }
 
@@ -163,6 +171,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
     const FileStatus status = co_await commit_staging(node, thread, StallKind::failable);
     // The engine may ignore the error of a directory's fsync.
     if (!status) node->write_error = status.error();
+    node->mark_changed();
     CO_RETURN_IF_ERROR(status);
   }
   if (node->is_linked()) co_await policy->prepare_reply(node);
@@ -184,8 +193,9 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
   if (staging->version != version || staging->role != DirectoryRole::staging) {
     co_return FileStatus();
   }
-  last_early_commit_time_ = std::max(last_early_commit_time_ + 1ns, tree_.get_time());
-  staging->metadata.modified_at = last_early_commit_time_;
+  last_early_commit_time_.get_mutable() =
+      std::max(*last_early_commit_time_ + 1ns, tree_.get_time());
+  staging->metadata.modified_at = *last_early_commit_time_;
   staging->is_committed_early = true;
   tree_.mark_dirty(*staging);
   // No reader shows the directory before its rename, so this commit can be reverted.

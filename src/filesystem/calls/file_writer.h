@@ -11,7 +11,8 @@ class FileWriter {
       : uploads_(uploads), state_(state), editor_(editor) {}
 
   Task<FileResult<NodeStatus>> set_attributes(Inode inode, AttributeChange change, ThreadId thread);
-  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread);
+  Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread,
+                              CallId call);
   Task<FileStatus> sync_node(Inode inode, ThreadId thread);
   void close_node(Inode inode, OpenMode mode);
   /// Makes the next transaction include the writes so far.
@@ -23,7 +24,8 @@ class FileWriter {
                                        ThreadId thread);
 
  private:
-  Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread);
+  Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,
+                             CallId call);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
   /// Commits the directory under its staging name, with a later time than the previous one.
   Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread, StallKind engine_kind);
@@ -32,7 +34,7 @@ class FileWriter {
   TreeState& state_;
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
-  FileTime last_early_commit_time_;
+  Journaled<FileTime> last_early_commit_time_{uploads_.journal, "last_early_commit"};
 };
 
 }  // namespace blobpool::filesystem

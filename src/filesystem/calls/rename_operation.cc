@@ -49,9 +49,11 @@ FileStatus check_replacement(const Node& node, const Node* replaced, RenameMode 
 
 }  // namespace
 
-Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target,
-                                               RenameMode mode) {
+Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName target, RenameMode mode,
+                                               CallId call) {
   const auto lock = tree_.record_directory_lock(target.directory);
+  if (editor_.is_applied(call))
+    co_return to_status(co_await editor_.finish_applied_call(call, thread_));
   const TimePoint start_time = editor_.get_time();
   CO_ASSIGN_OR_RETURN(const NodePointer old_parent,
                       co_await editor_.load_directory(source.directory, thread_));
@@ -69,7 +71,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   if (replaced) entries.emplace_back(new_parent, target.name, replaced);
   for (const ChangedEntry& move : moves) {
     const FileStatus status = co_await prepare_move(move, entries);
-    if (!status) co_return status.error() == kRenameIsComplete ? FileStatus() : status;
+    if (status == make_errno(kRenameIsComplete))
+      co_return to_status(co_await editor_.finish_change({call}, node, thread_));
+    CO_RETURN_IF_ERROR(status);
   }
   for (const ChangedEntry& move : moves)
     CO_RETURN_IF_ERROR(co_await editor_.check_store(move, thread_));
@@ -114,11 +118,11 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, editor_.record_entry_change(*parent));
   }
-  const FileStatus status = co_await editor_.finish_call(
-      durability, node, thread_,
-      node->role == DirectoryRole::discarded ? StallKind::removal : StallKind::commit);
-  if (node->is_linked()) co_await editor_.get_policy(*node).prepare_reply(node);
-  co_return status;
+  const StallKind kind =
+      node->role == DirectoryRole::discarded ? StallKind::removal : StallKind::commit;
+  co_return to_status(co_await editor_.finish_change(
+      {.id = call, .durability = durability, .engine_kind = kind, .is_rename = true}, node,
+      thread_));
 }
 
 Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,

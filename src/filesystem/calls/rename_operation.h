@@ -10,7 +10,7 @@ class RenameOperation {
   RenameOperation(UploadContext& uploads, TreeState& state, TreeEditor& editor, ThreadId thread)
       : uploads_(uploads), state_(state), editor_(editor), thread_(thread) {}
 
-  Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode);
+  Task<FileStatus> rename_entry(EntryName source, EntryName target, RenameMode mode, CallId call);
 
  private:
   /// `move` is where its node goes. Adds the entries that this changes to `entries`.

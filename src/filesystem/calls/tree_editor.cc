@@ -133,8 +133,7 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
   const Policy* policy = state_.policies.find_policy(*directory);
   const Node& ref_root = directory->get_ref_root();
   if (ref_root.upload && ref_root.upload->is_overdue()) co_return uploads_.outages.refuse_call();
-  if (const std::set<std::string>& refused_paths = uploads_.outages.refused_paths;
-      !refused_paths.empty()) {
+  if (const std::set<std::string>& refused_paths = *state_.refused_paths; !refused_paths.empty()) {
     Path path = ref_root.get_path();
     if (ref_root.is_plain_directory()) path.emplace_back(name);
     if (refused_paths.contains(absl::StrJoin(path, "/"))) {
@@ -167,6 +166,8 @@ FileStatus TreeEditor::check_caller(ThreadId thread, TimePoint call_start_time) 
 Durability TreeEditor::invalidate_version(Node& node) {
   Node& ref_root = node.get_ref_root();
   BLOBPOOL_ASSERT(ref_root.is_loaded);
+  node.mark_changed();
+  if (ref_root.version || ref_root.role == DirectoryRole::staging) ref_root.mark_changed();
   if (!ref_root.is_plain_directory()) ref_root.version.reset();
   if (ref_root.role == DirectoryRole::staging &&
       get_policy(ref_root).get_traits().keeps_abandoned_staging) {
@@ -188,6 +189,7 @@ void TreeEditor::convert_to_part(Node& directory) {
       directory.children.empty() || !get_policy(directory).can_become_part(directory)) {
     return;
   }
+  directory.mark_changed();
   directory.visit_subtree([&](const Node& inner) {
     if (inner.role != DirectoryRole::plain || inner.is_followed) directory.is_new = false;
     return directory.is_new;
@@ -210,6 +212,36 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
   CO_RETURN_IF_ERROR(
       co_await gate_.commit_changes(make_caller(node, engine_kind, thread), node->inode));
   co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
+}
+
+void TreeEditor::record_call(AppliedCall call, const Node& node) {
+  if (call.id.number == 0 || is_applied(call.id)) return;
+  call.inode = node.inode;
+  call.rejection_count = log_.get_rejection_count(std::nullopt);
+  applied_calls_[call.id.slot] = call;
+}
+
+Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePointer node,
+                                                       ThreadId thread) {
+  record_call(call, *node);
+  const FileStatus status = co_await finish_call(call.durability, node, thread, call.engine_kind);
+  if (call.is_rename && node->parent != nullptr) co_await get_policy(*node).prepare_reply(node);
+  co_return status.transform([&] { return call.result; });
+}
+
+bool TreeEditor::is_applied(CallId id) const {
+  const auto call = applied_calls_.find(id.slot);
+  return call != applied_calls_.end() && call->second.id.number == id.number;
+}
+
+Task<FileResult<NodeStatus>> TreeEditor::finish_applied_call(CallId id, ThreadId thread) {
+  runtime_.record_probe("mount_applied_call_repeated");
+  const AppliedCall call = applied_calls_.at(id.slot);
+  const auto result = co_await finish_change(
+      call, tree_.find_node(call.inode).value_or(tree_.get_root().shared_from_this()), thread);
+  const bool may_be_rejected = call.durability == Durability::immediate &&
+                               log_.get_rejection_count(std::nullopt) != call.rejection_count;
+  co_return may_be_rejected ? make_errno(EROFS) : result;
 }
 
 }  // namespace blobpool::filesystem

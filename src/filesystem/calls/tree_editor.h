@@ -1,6 +1,6 @@
 #pragma once
 
-#include "filesystem/calls/call_types.h"
+#include "filesystem/calls/applied_calls.h"
 #include "filesystem/calls/commit_gate.h"
 #include "filesystem/snapshot_directory.h"
 
@@ -49,6 +49,20 @@ class TreeEditor {
   /// An error other than EIO leaves the changes queued.
   Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread,
                                StallKind engine_kind = StallKind::commit);
+  /// Records that `call` has had its effect.
+  void record_call(AppliedCall call, const Node& node);
+  /// Records the call, and does the rest of it.
+  Task<FileResult<NodeStatus>> finish_change(AppliedCall call, NodePointer node, ThreadId thread);
+  /// Whether a previous process has made that record.
+  [[nodiscard]] bool is_applied(CallId id) const;
+  [[nodiscard]] const NodeStatus& get_applied_result(CallId id) const {
+    return applied_calls_.at(id.slot).result;
+  }
+  Task<FileResult<NodeStatus>> finish_applied_call(CallId id, ThreadId thread);
+  /// The call's effect has been undone.
+  void forget_call(CallId id) {
+    if (is_applied(id)) applied_calls_.erase(id.slot);
+  }
 
  private:
   Task<FileStatus> fetch_writability(std::string table, ChangedEntry entry);
@@ -59,6 +73,7 @@ class TreeEditor {
   Tree& tree_ = state_.tree;
   CommitLog& log_;
   CommitGate gate_;
+  AppliedCalls applied_calls_{uploads_.journal, "applied_calls"};
   SnapshotDirectory snapshots_{uploads_, tree_};
 };
 

@@ -22,15 +22,19 @@ bool is_prepared(PartVersion* version) { return version->prepare_commit().is_rea
 
 }  // namespace
 
-CommitLog::CommitLog(Runtime& runtime, Member& member, PartFeed& feed, Observer observer)
-    : runtime_(runtime),
-      member_(member),
+CommitLog::CommitLog(UploadContext& context, PartFeed& feed, Observer observer)
+    : runtime_(context.runtime),
+      member_(context.member),
       feed_(feed),
       observer_(std::move(observer)),
-      appended_(runtime),
-      committed_(runtime),
-      key_prefix_(fmt::format("mount-{:x}", runtime.get_random().generate_bits())) {
-  runtime.spawn(run_commits());
+      appended_(runtime_),
+      committed_(runtime_),
+      key_prefix_(fmt::format("mount-{:x}", runtime_.get_random().generate_bits())),
+      journal_(context.journal) {
+  committed_count_ = unconfirmed_.empty() ? attempt_->end_sequence : unconfirmed_.begin()->first;
+  for (const auto& [sequence, updates] : unconfirmed_)
+    transactions_.emplace_back(updates, runtime_.get_time());
+  runtime_.spawn(run_commits());
 }
 
 // A transaction above the member's limit is committed in pieces. Its drops come last, so that a
@@ -38,6 +42,7 @@ CommitLog::CommitLog(Runtime& runtime, Member& member, PartFeed& feed, Observer 
 void CommitLog::append_transaction(RefUpdates updates) {
   if (updates.empty()) return;
   for (PartVersion* version : get_versions(updates)) version->prepare_commit();
+  const std::size_t first_index = transactions_.size();
   for (const bool is_put : {true, false}) {
     for (auto entry = updates.begin();
          entry != updates.end() && updates.size() > kMaxOperationsPerCommit;) {
@@ -49,7 +54,13 @@ void CommitLog::append_transaction(RefUpdates updates) {
     }
   }
   transactions_.emplace_back(std::move(updates), runtime_.get_time());
+  save_transactions(first_index);
   appended_.notify_all();
+}
+
+void CommitLog::save_transactions(std::size_t first_index) {
+  for (std::size_t index = first_index; index < transactions_.size(); ++index)
+    unconfirmed_[committed_count_ + index] = transactions_[index].updates;
 }
 
 Task<Status> CommitLog::wait_until_durable() {
@@ -78,22 +89,30 @@ Duration CommitLog::get_lag() const {
   return transactions_.empty() ? 0s : runtime_.get_time() - transactions_.front().appended_at;
 }
 
+Task<std::size_t> CommitLog::select_transactions() {
+  // The previous process does not know the outcome of this commit.
+  if (attempt_->end_sequence > committed_count_)
+    co_return attempt_->end_sequence - committed_count_;
+  for (PartVersion* version : get_versions(transactions_.front().updates)) {
+    co_await version->prepare_commit().wait();
+  }
+  std::size_t count = 1;
+  for (std::size_t update_count = transactions_.front().updates.size();
+       count < transactions_.size(); ++count) {
+    const RefUpdates& updates = transactions_[count].updates;
+    update_count += updates.size();
+    if (update_count > kMaxMergedUpdateCount) break;
+    if (!std::ranges::all_of(get_versions(updates), is_prepared)) break;
+  }
+  co_return count;
+}
+
 Task<> CommitLog::run_commits() {
   while (status_) {
     co_await appended_.wait_until([this] { return !transactions_.empty(); });
     while (runtime_.get_time() < window_.get_end()) co_await appended_.wait(window_.get_end());
     const TimePoint start_time = runtime_.get_time();
-    for (PartVersion* version : get_versions(transactions_.front().updates)) {
-      co_await version->prepare_commit().wait();
-    }
-    std::size_t count = 1;
-    for (std::size_t update_count = transactions_.front().updates.size();
-         count < transactions_.size(); ++count) {
-      const RefUpdates& updates = transactions_[count].updates;
-      update_count += updates.size();
-      if (update_count > kMaxMergedUpdateCount) break;
-      if (!std::ranges::all_of(get_versions(updates), is_prepared)) break;
-    }
+    std::size_t count = co_await select_transactions();
     Result<Commit> commit = co_await commit_transactions(count);
     if (!commit) co_return set_failure(commit.error());
     std::size_t waiter_count = 0;
@@ -104,14 +123,18 @@ Task<> CommitLog::run_commits() {
     window_.record_commit(start_time, runtime_.get_time(), waiter_count);
     committed_.notify_all();
     if (const Status status = co_await observer_(*std::move(commit)); !status)
-      set_failure(status.error());
+      co_return set_failure(status.error());
+    while (!unconfirmed_.empty() && unconfirmed_.begin()->first < committed_count_)
+      unconfirmed_.erase(unconfirmed_.begin());
+    attempt_.get_mutable() = {.end_sequence = committed_count_};
   }
 }
 
 Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count) {
-  Commit commit;
-  const std::string key = fmt::format("{}-{}", key_prefix_, committed_count_);
-  bool needs_restaging = false;
+  Commit commit{.parts = attempt_->parts};
+  bool needs_restaging = attempt_->end_sequence > committed_count_;
+  const std::string key = needs_restaging ? attempt_->idempotency_key
+                                          : fmt::format("{}-{}", key_prefix_, committed_count_);
   CO_RETURN_IF_ERROR(
       co_await retry_operation(runtime_, {"mount_commit_failed"}, [&]() -> Task<Status> {
         if (needs_restaging) {
@@ -159,6 +182,8 @@ Task<Status> CommitLog::try_commit(std::size_t count, std::string idempotency_ke
         /*is_overwrite=*/true});
   }
   CO_RETURN_IF_ERROR(status_);
+  attempt_.get_mutable() = {request.idempotency_key, committed_count_ + count, commit.parts};
+  journal_.flush();
   CO_RETURN_IF_ERROR(co_await feed_.commit(std::move(request)));
   co_return Status();
 }
@@ -204,7 +229,7 @@ Task<Result<bool>> CommitLog::reject_lost_tables() {
   if (tables.empty()) co_return false;
   log_event(LogLevel::warning, "mount_changes_rejected", "another member has taken over tables={}",
             tables);
-  rejected_tables_.insert_range(tables);
+  rejected_tables_.get_mutable().insert_range(tables);
   Commit rejection{.is_rejected = true};
   for (PendingTransaction& transaction : transactions_) {
     std::erase_if(transaction.updates, [&](const auto& update) {
@@ -215,6 +240,7 @@ Task<Result<bool>> CommitLog::reject_lost_tables() {
   }
   if (const Status status = co_await observer_(std::move(rejection)); !status)
     set_failure(status.error());
+  if (status_) save_transactions(0);
   co_return status_.has_value();
 }
 

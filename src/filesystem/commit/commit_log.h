@@ -46,7 +46,10 @@ class CommitLog {
   /// Awaited after each commit, before the next.
   using Observer = std::function<Task<Status>(Commit)>;
 
-  CommitLog(Runtime& runtime, Member& member, PartFeed& feed, Observer observer);
+  CommitLog(UploadContext& context, PartFeed& feed, Observer observer);
+
+  /// By sequence. At the start, they are those that the previous process has left.
+  [[nodiscard]] const auto& get_unconfirmed_transactions() const { return unconfirmed_; }
 
   void append_transaction(RefUpdates updates);
   /// Returns once every appended transaction is durable, or the log has failed.
@@ -63,7 +66,7 @@ class CommitLog {
   [[nodiscard]] std::uint64_t get_committed_count() const { return committed_count_; }
   /// Grows whenever updates of `table` are rejected, or of any table for nullopt.
   [[nodiscard]] std::size_t get_rejection_count(const std::optional<std::string>& table) const {
-    return table ? rejected_tables_.count(*table) : rejected_tables_.size();
+    return table ? rejected_tables_->count(*table) : rejected_tables_->size();
   }
   /// The age of the oldest transaction that is not durable.
   [[nodiscard]] Duration get_lag() const;
@@ -75,6 +78,17 @@ class CommitLog {
     std::size_t waiter_count = 0;
   };
 
+  /// The last request that was sent.
+  struct Attempt {
+    std::string idempotency_key;
+    /// The sequence after its last transaction.
+    std::uint64_t end_sequence = 0;
+    std::map<RefName, CommittedPart> parts;
+  };
+
+  void save_transactions(std::size_t first_index);
+  /// Returns how many transactions the next commit takes.
+  Task<std::size_t> select_transactions();
   Task<> run_commits();
   Task<Result<Commit>> commit_transactions(std::size_t count);
   Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);
@@ -95,7 +109,11 @@ class CommitLog {
   std::uint64_t committed_count_ = 0;
   CommitWindow window_;
   std::string key_prefix_;
-  std::multiset<std::string> rejected_tables_;
+  Journal& journal_;
+  Journaled<std::multiset<std::string>> rejected_tables_{journal_, "rejected_tables"};
+  /// Those of `transactions_`, and those whose commit the observer has yet to confirm.
+  JournaledMap<std::uint64_t, RefUpdates> unconfirmed_{journal_, "transactions"};
+  Journaled<Attempt> attempt_{journal_, "commit_attempt"};
   Status status_;
 };
 

@@ -54,6 +54,7 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
     node->visit_subtree([](Node& inner) {
       if (inner.get_ref_root().is_plain_directory()) return false;
       inner.write_error = EROFS;
+      inner.mark_changed();
       return true;
     });
     remove_node(*node);
@@ -109,6 +110,9 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
 bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) {
   Node* node = state_.refs.find_node(name);
   if (node == nullptr) return false;
+  if (node->ref->get_handle() == change.part && !change.is_dropped &&
+      node->is_followed != change.is_own)
+    return true;
   const PartInfo& info = change.part->get_info();
   const std::shared_ptr<PartVersion> version = node->ref->get_version();
   const std::shared_ptr<StoredPart>& stored = version->get_stored_part();
@@ -121,7 +125,8 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
     const std::optional<RefPath> path = state_.policies.find_ref_path(change);
     is_current = path && state_.tree.find_path(split_path(path->path)) == node;
     node->is_followed = !change.is_own;
-    if (change.is_own) unrecovered_ref_roots_.push_back(node->shared_from_this());
+    node->mark_changed();
+    if (change.is_own) request_recovery(*node);
   }
   if (is_current && has_same_attributes) state_.refs.bind_ref(*node, {change.part, version});
   is_current ? version->adopt_handle(change.part) : remove_node(*node);
@@ -144,6 +149,7 @@ void FeedApplier::remove_node(Node& node) {
     }
     directory = node.parent;
     if (!directory->ref) directory->metadata.modified_at = tree.get_time();
+    directory->mark_changed();
     tree.remove_node(node);
   }
   while (directory->parent != nullptr && directory->children.empty() && !directory->ref &&
@@ -183,8 +189,15 @@ bool FeedApplier::add_node(const VisibleChange& change) {
   state_.refs.bind_ref(*node, {change.part, value.version});
   FileTime& parent_time = parent->metadata.modified_at;
   if (!parent->ref) parent_time = std::max<FileTime>(parent_time, info.modified_at);
-  if (change.is_own) unrecovered_ref_roots_.push_back(node->shared_from_this());
+  parent->mark_changed();
+  if (change.is_own) request_recovery(*node);
   return true;
+}
+
+void FeedApplier::request_recovery(Node& ref_root) {
+  ref_root.needs_recovery = true;
+  ref_root.mark_changed();
+  unrecovered_ref_roots_.push_back(ref_root.shared_from_this());
 }
 
 // A second caller waits, because it must not return before the recovery has ended.
@@ -207,7 +220,11 @@ Task<> FeedApplier::recover_ref_roots() {
           ref_roots | std::views::transform(&Node::inode) | std::ranges::to<std::vector>()));
     }
     ++recovery_count_;
-    co_await policy->recover_ref_roots(std::move(ref_roots));
+    co_await policy->recover_ref_roots(ref_roots);
+    for (const NodePointer& ref_root : ref_roots) {
+      ref_root->needs_recovery = false;
+      ref_root->mark_changed();
+    }
     if (--recovery_count_ == 0) recovered_.notify_all();
   }
 }

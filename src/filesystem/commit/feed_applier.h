@@ -22,6 +22,9 @@ class FeedApplier {
   void expect_updates(const RefUpdates& updates);
   Task<Status> confirm_commit(CommitLog::Commit commit);
 
+  /// The next apply_transactions() passes `ref_root` to Policy::recover_ref_roots().
+  void request_recovery(Node& ref_root);
+
   [[nodiscard]] std::size_t get_hidden_ref_count() const { return hidden_refs_.size(); }
   [[nodiscard]] TimePoint get_own_removal_time() const { return own_removal_time_; }
   /// Waits for the recoveries that concurrent calls of apply_transactions() have started.

@@ -17,6 +17,7 @@ inline constexpr std::uint64_t kPieceSize = 4 * kMiB;
 struct UploadContext {
   Runtime& runtime;
   Member& member;
+  Journal& journal;
   ContentStore& contents;
   OutageMonitor& outages;
   /// Bounds the streams that hold the member's upload memory while they wait for their writers.

@@ -55,14 +55,17 @@ Task<> PartVersion::run_staging(std::shared_ptr<PartVersion> version, Staging st
 void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {
   if (!stored_) stored_ = std::make_shared<StoredPart>();
   stored_->handle = std::move(handle);
+  context_.journal.mark_changed(stored_.get());
   const std::unique_ptr<NewContent> new_content = std::exchange(new_content_, nullptr);
   if (!new_content) return;
+  context_.journal.mark_changed(this);
   for (auto& [path, content] : new_content->files) {
     if (content->is_resident()) continue;
     StoredFile file{stored_, std::move(path), content->get_size()};
     if (const auto bytes = content->find_in_memory())
       context_.contents.cache.add_file(file, *bytes);
     *content = FileContent(std::move(file));
+    context_.journal.mark_changed(content.get());
   }
 }
 

@@ -15,7 +15,13 @@ class PartVersion : public std::enable_shared_from_this<PartVersion> {
   PartVersion(UploadContext& context, std::vector<PartFile> files,
               std::shared_ptr<PartUpload> upload);
   PartVersion(UploadContext& context, std::shared_ptr<PartHandle> handle);
+  PartVersion(UploadContext& context, std::shared_ptr<StoredPart> stored)
+      : context_(context), stored_(std::move(stored)) {}
 
+  /// Empty once the part is committed.
+  [[nodiscard]] std::vector<PartFile> list_new_files() const {
+    return new_content_ ? new_content_->files : std::vector<PartFile>();
+  }
   /// Null until the part is committed.
   [[nodiscard]] const std::shared_ptr<StoredPart>& get_stored_part() const { return stored_; }
   /// The last committed ref with this content, or null.

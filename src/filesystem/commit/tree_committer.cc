@@ -123,8 +123,10 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
     node.role = DirectoryRole::part;
   RefValue value{{node.metadata, node.is_plain_directory(), std::move(location->tag)}};
   if (location->is_inlined) {
-    if (const auto bytes = node.content ? node.content->find_in_memory() : std::nullopt)
+    if (const auto bytes = node.content ? node.content->find_in_memory() : std::nullopt) {
       node.content->make_resident(*bytes);
+      context_.journal.mark_changed(node.content.get());
+    }
     value.attributes.inline_content = get_inline_content(node);
   }
   value.version = get_current_version(context_, node);

@@ -70,6 +70,7 @@ class FileContent {
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   /// Returns the extents, holes included, of the part of `range` that is inside the file.
   [[nodiscard]] std::vector<Extent> get_extents(ByteRange range) const;
+  [[nodiscard]] const auto& get_extent_map() const { return extents_; }
   /// Returns the stored file with all of which this one begins, or nullptr.
   [[nodiscard]] const StoredFile* find_stored_prefix() const;
   /// Returns nullopt unless every byte is in memory.
@@ -81,6 +82,7 @@ class FileContent {
   void set_size(std::uint64_t size);
   /// Replaces the extents by a copy of `bytes`, their content, which a commit leaves in memory.
   void make_resident(const ByteChain& bytes);
+  void mark_resident() { is_resident_ = true; }
   [[nodiscard]] bool is_resident() const { return is_resident_; }
 
   /// A change resets what it invalidates.

@@ -61,9 +61,6 @@ class OutageMonitor {
   [[nodiscard]] std::vector<StalledCall> list_stalled_calls() const;
   [[nodiscard]] std::uint64_t get_refused_call_count() const { return refused_call_count_; }
 
-  /// See StallHost::release_calls().
-  std::set<std::string> refused_paths;
-
  private:
   struct Stall {
     StalledCall call;

@@ -67,6 +67,7 @@ struct PolicyContext {
   const std::string& private_table;
   ProcessFinder find_process;
   Member& member;
+  Journal& journal;
 };
 
 struct PolicyTraits {

@@ -8,6 +8,21 @@ namespace blobpool::filesystem {
 /// committed one takes its name and attributes from its handle, and stores no copy.
 class BoundRef {
  public:
+  struct Update {
+    RefName name;
+    RefAttributes attributes;
+  };
+  /// For the journal.
+  struct State {
+    std::shared_ptr<PartVersion> version;
+    std::shared_ptr<PartHandle> handle;
+    std::optional<Update> update;
+  };
+
+  explicit BoundRef(State state)
+      : version_(std::move(state.version)),
+        handle_(std::move(state.handle)),
+        update_(state.update ? std::make_unique<Update>(*std::move(state.update)) : nullptr) {}
   BoundRef(RefName name, RefValue value)
       : version_(std::move(value.version)),
         update_(std::make_unique<Update>(std::move(name), std::move(value.attributes))) {}
@@ -25,13 +40,13 @@ class BoundRef {
     return handle_ ? decode_attributes(handle_->get_info()) : update_->attributes;
   }
   [[nodiscard]] const std::shared_ptr<PartVersion>& get_version() const { return version_; }
+  /// Null until the ref is committed.
+  [[nodiscard]] const std::shared_ptr<PartHandle>& get_handle() const { return handle_; }
+  [[nodiscard]] State get_state() const {
+    return {version_, handle_, update_ ? std::optional(*update_) : std::nullopt};
+  }
 
  private:
-  struct Update {
-    RefName name;
-    RefAttributes attributes;
-  };
-
   std::shared_ptr<PartVersion> version_;
   // Exactly one of these is set.
   std::shared_ptr<PartHandle> handle_;

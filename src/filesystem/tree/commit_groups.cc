@@ -6,13 +6,22 @@
 
 namespace blobpool::filesystem {
 
+CommitGroups::CommitGroups(Journal& journal, Tree& tree)
+    : tree_(tree), members_(journal, "group_members"), last_id_(journal, "last_group") {
+  for (const auto& [key, undo] : members_) {
+    const NodePointer node = tree.find_node(key.second).value_or(nullptr);
+    if (node && node->has_state<HeldRemovalState>()) removed_nodes_.insert(node);
+  }
+}
+
 void CommitGroups::add_member(CommitGroupId id, Node& ref_root, UndoRecord undo) {
-  BLOBPOOL_ASSERT(id != kNoCommitGroup && id <= last_id_);
+  BLOBPOOL_ASSERT(id != kNoCommitGroup && id <= *last_id_);
   BLOBPOOL_ASSERT(ref_root.is_linked() && &ref_root.get_ref_root() == &ref_root);
   if (ref_root.commit_group == id) return;
   release_member(ref_root);
   ref_root.commit_group = id;
-  BLOBPOOL_ASSERT(groups_[id].emplace(ref_root.inode, std::move(undo)).second);
+  ref_root.mark_changed();
+  BLOBPOOL_ASSERT(members_.try_emplace({id, ref_root.inode}, std::move(undo)).second);
 }
 
 void CommitGroups::add_removal(CommitGroupId id, Node& file) {
@@ -25,15 +34,14 @@ void CommitGroups::add_removal(CommitGroupId id, Node& file) {
 
 void CommitGroups::release_member(Node& node) {
   if (node.commit_group == kNoCommitGroup) return;
-  const auto group = groups_.find(std::exchange(node.commit_group, kNoCommitGroup));
-  BLOBPOOL_ASSERT(group != groups_.end() && group->second.erase(node.inode) == 1);
-  if (group->second.empty()) groups_.erase(group);
+  BLOBPOOL_ASSERT(members_.erase({std::exchange(node.commit_group, kNoCommitGroup), node.inode}) ==
+                  1);
   tree_.mark_dirty(node);
 }
 
 void CommitGroups::end_group(CommitGroupId id, GroupOutcome outcome) {
   for (const NodePointer& member : list_members(id)) {
-    const UndoRecord undo = groups_.at(id).at(member->inode);
+    const UndoRecord undo = members_.at({id, member->inode});
     release_member(*member);
     if (outcome == GroupOutcome::aborted) undo_change(*member, undo);
     if (removed_nodes_.erase(member) > 0) {
@@ -41,11 +49,11 @@ void CommitGroups::end_group(CommitGroupId id, GroupOutcome outcome) {
       tree_.close_node(*member);
     }
   }
-  groups_.erase(id);
+  while (is_open(id)) members_.erase(find_members(id).begin());
 }
 
 void CommitGroups::end_groups(Node& node, GroupOutcome outcome) {
-  if (groups_.empty()) return;
+  if (members_.empty()) return;
   std::set<CommitGroupId> ids;
   node.visit_subtree([&](const Node& inner) {
     ids.insert(inner.commit_group);
@@ -55,15 +63,13 @@ void CommitGroups::end_groups(Node& node, GroupOutcome outcome) {
 }
 
 void CommitGroups::abort_all_groups() {
-  while (!groups_.empty()) end_group(groups_.begin()->first, GroupOutcome::aborted);
+  while (!members_.empty()) end_group(members_.begin()->first.first, GroupOutcome::aborted);
 }
 
 std::vector<NodePointer> CommitGroups::list_members(CommitGroupId id) const {
   std::vector<NodePointer> members;
-  const auto group = groups_.find(id);
-  if (group == groups_.end()) return members;
-  for (const Inode inode : std::views::keys(group->second)) {
-    const NodePointer node = tree_.find_node(inode).value_or(nullptr);
+  for (const auto& [key, undo] : find_members(id)) {
+    const NodePointer node = tree_.find_node(key.second).value_or(nullptr);
     if (!node || (!node->is_linked() && !node->has_state<HeldRemovalState>())) continue;
     BLOBPOOL_ASSERT(node->commit_group == id);
     members.push_back(node);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <variant>
+#include "filesystem/journal/journaled_map.h"
 #include "filesystem/tree/tree.h"
 
 namespace blobpool::filesystem {
@@ -18,10 +19,6 @@ struct RestoreSize {
 /// Reverts what a group has changed in one ref root.
 using UndoRecord = std::variant<RemoveEntry, RestoreEntry, RestoreSize>;
 
-/// The ref roots that several calls change, and that must reach the pool together or not at all.
-/// While the group is open, their refs stay as they are. No timer ends it.
-using CommitGroup = std::map<Inode, UndoRecord>;
-
 enum class GroupOutcome : bool {
   /// The next transaction has the changes.
   complete,
@@ -29,14 +26,17 @@ enum class GroupOutcome : bool {
   aborted,
 };
 
-/// The open groups. Invariant: a node is a member of exactly the group that its
+/// A commit group has the ref roots that several calls change, and that must reach the pool
+/// together or not at all. While it is open, their refs stay as they are. No timer ends it.
+///
+/// Invariant: a node is a member of exactly the group that its
 /// `commit_group` names.
 class CommitGroups {
  public:
-  explicit CommitGroups(Tree& tree) : tree_(tree) {}
+  CommitGroups(Journal& journal, Tree& tree);
 
   /// The group opens with its first member.
-  CommitGroupId allocate_id() { return ++last_id_; }
+  CommitGroupId allocate_id() { return ++last_id_.get_mutable(); }
   /// A node that already is a member keeps its first record. It leaves any other group.
   void add_member(CommitGroupId id, Node& ref_root, UndoRecord undo);
   /// Call it before `file` is removed.
@@ -48,18 +48,25 @@ class CommitGroups {
   /// Ends every group that has a member in the subtree of `node`.
   void end_groups(Node& node, GroupOutcome outcome);
   void abort_all_groups();
-  [[nodiscard]] bool is_open(CommitGroupId id) const { return groups_.contains(id); }
+  [[nodiscard]] bool is_open(CommitGroupId id) const { return !find_members(id).empty(); }
   /// In the order of their creation.
   [[nodiscard]] std::vector<NodePointer> list_members(CommitGroupId id) const;
 
  private:
+  using Members = JournaledMap<std::pair<CommitGroupId, Inode>, UndoRecord>;
+
+  [[nodiscard]] std::ranges::subrange<Members::const_iterator> find_members(
+      CommitGroupId id) const {
+    return {members_.get_map().lower_bound(std::pair(id, Inode())),
+            members_.get_map().lower_bound(std::pair(id + 1, Inode()))};
+  }
   void undo_change(Node& node, const UndoRecord& undo);
 
   Tree& tree_;
-  std::map<CommitGroupId, CommitGroup> groups_;
+  Members members_;
   /// The removed members, which also count as open.
   std::set<NodePointer> removed_nodes_;
-  CommitGroupId last_id_ = kNoCommitGroup;
+  Journaled<CommitGroupId> last_id_;
 };
 
 }  // namespace blobpool::filesystem

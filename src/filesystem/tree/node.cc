@@ -25,7 +25,16 @@ Path Node::get_path() const {
 
 FileContent& Node::get_mutable_content() {
   if (content.use_count() > 1) content = std::make_shared<FileContent>(*content);
+  has_changed_content = true;
+  mark_changed();
   return *content;
+}
+
+void Node::mark_changed() {
+  if (ChangedNodes* list = std::exchange(changed_nodes, nullptr)) {
+    list->nodes.push_back(shared_from_this());
+    list->notify_change();
+  }
 }
 
 }  // namespace blobpool::filesystem

@@ -27,43 +27,19 @@ using NodePointer = std::shared_ptr<Node>;
 /// From the root, which is not included. Valid until the tree changes.
 using Path = std::vector<std::string_view>;
 
-/// A file, directory or symlink.
-///
-/// A *ref root* is a node that can be a ref: one that has only plain directories above it.
-struct Node : std::enable_shared_from_this<Node> {
-  [[nodiscard]] bool is_directory() const { return metadata.is_directory(); }
-  [[nodiscard]] bool is_plain_directory() const {
-    return is_directory() && role == DirectoryRole::plain;
-  }
-  [[nodiscard]] bool is_linked() const { return parent != nullptr || inode == kRootInode; }
-  template <typename State>
-  [[nodiscard]] bool has_state() const {
-    return std::holds_alternative<State>(policy_state);
-  }
-  /// Returns nullptr if there is no such entry, or if the node is a part that is not loaded.
-  [[nodiscard]] Node* find_child(std::string_view child_name) const;
-  /// The ref root that this node is, or is inside.
-  Node& get_ref_root();
-  [[nodiscard]] Path get_path() const;
-  /// Copies the content first if a PartVersion shares it.
-  FileContent& get_mutable_content();
+/// Those that differ from their records in the journal.
+struct ChangedNodes {
+  std::vector<NodePointer> nodes;
+  std::function<void()> notify_change = [] {};
+};
 
-  /// Calls `visit` for this node, and then for the subtree of each node for which it returns true.
-  void visit_subtree(const auto& visit) {
-    if (!visit(*this)) return;
-    for (const auto& [child_name, child] : children) child->visit_subtree(visit);
-  }
-
-  Inode inode = 0;
+/// The fields of a node that the journal has. Call Node::mark_changed() with each change of one.
+struct NodeState {
   Metadata metadata;
-  Node* parent = nullptr;
   std::string name;
-  /// A key is a view of the child's name.
-  absl::btree_map<std::string_view, NodePointer> children;
   /// Of a file, and the target of a symlink.
   std::shared_ptr<FileContent> content;
   std::uint32_t open_count = 0;
-  std::uint32_t subdirectory_count = 0;
   bool is_listed = true;
   /// Its mode or time was set by a call, so it must be stored.
   bool has_explicit_metadata = false;
@@ -84,6 +60,8 @@ struct Node : std::enable_shared_from_this<Node> {
   bool is_new = false;
   /// Another member writes its ref.
   bool is_followed = false;
+  /// Its ref has come from the pool, and its policy has yet to recover it.
+  bool needs_recovery = false;
   /// A staging directory that is committed under its staging name.
   bool is_committed_early = false;
   /// The errno of the first failed write, with which its rename and fsync fail.
@@ -95,6 +73,45 @@ struct Node : std::enable_shared_from_this<Node> {
   PolicyState policy_state;
   /// Its current content, or null if that has changed since the last version.
   std::shared_ptr<PartVersion> version;
+};
+
+/// A file, directory or symlink.
+///
+/// A *ref root* is a node that can be a ref: one that has only plain directories above it.
+struct Node : NodeState, std::enable_shared_from_this<Node> {
+  [[nodiscard]] bool is_directory() const { return metadata.is_directory(); }
+  [[nodiscard]] bool is_plain_directory() const {
+    return is_directory() && role == DirectoryRole::plain;
+  }
+  [[nodiscard]] bool is_linked() const { return parent != nullptr || inode == kRootInode; }
+  template <typename State>
+  [[nodiscard]] bool has_state() const {
+    return std::holds_alternative<State>(policy_state);
+  }
+  /// Returns nullptr if there is no such entry, or if the node is a part that is not loaded.
+  [[nodiscard]] Node* find_child(std::string_view child_name) const;
+  /// The ref root that this node is, or is inside.
+  Node& get_ref_root();
+  [[nodiscard]] Path get_path() const;
+  /// Copies the content first if a PartVersion shares it.
+  FileContent& get_mutable_content();
+  /// The functions of Tree and RefIndex call it for the nodes that they change or mark dirty.
+  void mark_changed();
+
+  /// Calls `visit` for this node, and then for the subtree of each node for which it returns true.
+  void visit_subtree(const auto& visit) {
+    if (!visit(*this)) return;
+    for (const auto& [child_name, child] : children) child->visit_subtree(visit);
+  }
+
+  Inode inode = 0;
+  Node* parent = nullptr;
+  /// A key is a view of the child's name.
+  absl::btree_map<std::string_view, NodePointer> children;
+  std::uint32_t subdirectory_count = 0;
+  bool has_changed_content = false;
+  /// Null while the node is in that list.
+  ChangedNodes* changed_nodes = nullptr;
   /// Streams the changes for the next version.
   std::shared_ptr<PartUpload> upload;
   std::unique_ptr<BoundRef> ref;

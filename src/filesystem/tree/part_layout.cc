@@ -54,6 +54,7 @@ std::shared_ptr<PartVersion> get_current_version(UploadContext& context, Node& r
   }
   ref_root.version = std::make_shared<PartVersion>(context, std::move(files),
                                                    std::exchange(ref_root.upload, nullptr));
+  ref_root.mark_changed();
   return ref_root.version;
 }
 
@@ -75,6 +76,7 @@ void add_part_entries(Tree& tree, Node& part, const std::vector<FileInfo>& files
     node->has_explicit_metadata = true;
   }
   part.is_loaded = true;
+  part.mark_changed();
 }
 
 Node& add_stored_node(Tree& tree, Node& parent, std::string_view name, const RefValue& value) {

@@ -124,6 +124,7 @@ void PartLoader::unload_part(Inode inode) {
   tree_.remove_children(*part);
   part->version->get_stored_part()->columns.reset();
   part->is_loaded = false;
+  part->mark_changed();
 }
 
 }  // namespace blobpool::filesystem

@@ -13,6 +13,7 @@ void RefIndex::bind_ref(Node& node, BoundRef ref) {
   unbind_ref(node);
   if (Node* previous = find_node(ref.get_name())) unbind_ref(*previous);
   node.ref = std::make_unique<BoundRef>(std::move(ref));
+  node.mark_changed();
   tables_[node.ref->get_table()].emplace(node.ref->get_part_name(), &node);
 }
 
@@ -22,6 +23,7 @@ void RefIndex::unbind_ref(Node& node) {
   BLOBPOOL_ASSERT(table != tables_.end() && table->second.erase(node.ref->get_part_name()) == 1);
   if (table->second.empty()) tables_.erase(table);
   node.ref.reset();
+  node.mark_changed();
 }
 
 }  // namespace blobpool::filesystem

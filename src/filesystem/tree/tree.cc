@@ -31,6 +31,7 @@ Node& Tree::add_node(Node& parent, std::string_view name, Metadata metadata) {
   const auto node = std::make_shared<Node>();
   node->inode = ++last_inode_;
   node->metadata = metadata;
+  node->changed_nodes = &changed_nodes_;
   if (!node->is_directory()) node->content = std::make_shared<FileContent>();
   nodes_.emplace(node->inode, node.get());
   link_node(parent, name, node);
@@ -63,11 +64,13 @@ void Tree::remove_children(Node& node) {
 
 void Tree::close_node(Node& node) {
   BLOBPOOL_ASSERT(node.open_count > 0);
+  node.mark_changed();
   if (--node.open_count == 0 && !node.is_linked()) nodes_.erase(node.inode);
 }
 
 NodePointer Tree::unlink_node(Node& node) {
   NodePointer unlinked = node.shared_from_this();
+  node.mark_changed();
   if (node.is_directory()) --node.parent->subdirectory_count;
   std::exchange(node.parent, nullptr)->children.erase(node.name);
   return unlinked;
@@ -76,9 +79,15 @@ NodePointer Tree::unlink_node(Node& node) {
 void Tree::link_node(Node& parent, std::string_view name, NodePointer node) {
   node->parent = &parent;
   node->name = name;
+  node->mark_changed();
   if (node->is_directory()) ++parent.subdirectory_count;
   const std::string_view key = node->name;
   BLOBPOOL_ASSERT(parent.is_directory() && parent.children.emplace(key, std::move(node)).second);
+}
+
+Tree::DirtyNodes Tree::take_dirty_nodes() {
+  for (const auto& [inode, node] : dirty_nodes_) node->mark_changed();
+  return std::exchange(dirty_nodes_, {});
 }
 
 void Tree::mark_dirty(Node& node) { add_dirty_node(node.get_ref_root()); }
@@ -106,6 +115,7 @@ void Tree::merge_subtree(Node& node, DirectoryRole role) {
     inner.is_committed_early = false;
     inner.version.reset();
     inner.upload.reset();
+    inner.mark_changed();
     return true;
   });
   node.role = role;
@@ -113,6 +123,7 @@ void Tree::merge_subtree(Node& node, DirectoryRole role) {
 }
 
 void Tree::add_dirty_node(Node& node) {
+  node.mark_changed();
   if (dirty_nodes_.empty()) {
     dirty_since_ = runtime_.get_time();
     became_dirty_.notify_all();

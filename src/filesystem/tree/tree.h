@@ -67,12 +67,14 @@ class Tree {
   /// By inode.
   using DirtyNodes = std::map<Inode, NodePointer>;
   [[nodiscard]] const DirtyNodes& get_dirty_nodes() const { return dirty_nodes_; }
-  DirtyNodes take_dirty_nodes() { return std::exchange(dirty_nodes_, {}); }
+  DirtyNodes take_dirty_nodes();
   /// When the oldest of them became dirty.
   [[nodiscard]] TimePoint get_dirty_time() const { return dirty_since_; }
   Condition& get_dirty_condition() { return became_dirty_; }
 
  private:
+  friend class TreeJournal;
+
   void add_dirty_node(Node& node);
 
   Runtime& runtime_;
@@ -80,6 +82,7 @@ class Tree {
   absl::flat_hash_map<Inode, Node*> nodes_;
   Inode last_inode_ = kRootInode;
   DirtyNodes dirty_nodes_;
+  ChangedNodes changed_nodes_;
   TimePoint dirty_since_;
   Condition became_dirty_;
   /// Shared, because a suspended call can be destroyed after the tree.

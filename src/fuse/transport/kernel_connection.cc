@@ -26,13 +26,14 @@ bool connect_to_itself(int socket) {
 
 }  // namespace
 
-Result<std::unique_ptr<KernelConnection>> KernelConnection::create(FileDescriptor device) {
+Result<std::unique_ptr<KernelConnection>> KernelConnection::create(FileDescriptor device,
+                                                                   int journal_file) {
   ::fcntl(device.get(), F_SETFL, O_NONBLOCK);
   std::vector<FileDescriptor> files(kFirstGuardIndex);
   files[kDeviceIndex] = std::move(device);
   ASSIGN_OR_RETURN(files[kSlotFileIndex],
                    create_memory_file("blobpool-requests", RequestSlots::kFileSize));
-  ASSIGN_OR_RETURN(files[kJournalFileIndex], create_memory_file("blobpool-journal", 0));
+  files[kJournalFileIndex].reset(::fcntl(journal_file, F_DUPFD_CLOEXEC, 0));
   auto connection = std::make_unique<KernelConnection>(
       FileDescriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)),
       std::move(files));

@@ -12,7 +12,7 @@ namespace blobpool::fuse {
 class KernelConnection {
  public:
   /// `device` has just been mounted.
-  static Result<std::unique_ptr<KernelConnection>> create(FileDescriptor device);
+  static Result<std::unique_ptr<KernelConnection>> create(FileDescriptor device, int journal_file);
   /// Returns nullptr if `bundle` has no connection.
   static std::unique_ptr<KernelConnection> open(FileDescriptor bundle);
   KernelConnection(FileDescriptor bundle, std::vector<FileDescriptor> files);

@@ -35,17 +35,12 @@ Result<bool> SupervisedMount::attach() {
   return false;
 }
 
-Status SupervisedMount::mount_directory(const std::string& mount_options) {
+Status SupervisedMount::mount_directory(const std::string& mount_options, int journal_file) {
   ASSIGN_OR_RETURN(FileDescriptor device, mount_device(directory_, mount_options));
-  ASSIGN_OR_RETURN(connection_, KernelConnection::create(std::move(device)));
+  ASSIGN_OR_RETURN(connection_, KernelConnection::create(std::move(device), journal_file));
   connection_->get_header().device_number = find_mounted_device(directory_).value_or(0);
   ASSIGN_OR_RETURN(link_, SupervisorLink::start(directory_, *connection_));
   return {};
-}
-
-void SupervisedMount::mark_serving(Duration resume_timeout) {
-  connection_->get_header().paused_at = {};
-  connection_->get_header().resume_timeout = resume_timeout;
 }
 
 void SupervisedMount::ensure_supervisor() {

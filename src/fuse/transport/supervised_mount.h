@@ -12,17 +12,15 @@ class SupervisedMount {
       : directory_((directory / "").parent_path()), blocked_names_(std::move(blocked_names)) {}
 
   /// Call it when the process starts. Fails if the directory can be neither resumed nor mounted. A
-  /// previous process's mount still times out until mark_serving().
+  /// previous process's mount still times out until a Session serves it.
   Status prepare();
   /// Takes the connection of a previous process, and returns false if there is none.
   Result<bool> attach();
   /// Creates a connection. `mount_options` are those of libfuse.
-  Status mount_directory(const std::string& mount_options);
+  Status mount_directory(const std::string& mount_options, int journal_file);
 
   /// Null unless this process has the connection.
   [[nodiscard]] KernelConnection* find_connection() const { return connection_.get(); }
-  /// From now on, the connection outlasts this process by up to `resume_timeout`.
-  void mark_serving(Duration resume_timeout);
   /// Starts another supervisor if the previous one was killed.
   void ensure_supervisor();
   /// Unmounts the directory, and fails every call. Does nothing without a connection.

@@ -175,7 +175,7 @@ void SupervisorLink::stop_supervisor(const KernelConnection& connection) const {
 
 bool SupervisorLink::wait_for_exit(Duration timeout) const {
   pollfd descriptor{.fd = socket_.get(), .events = POLLRDHUP};
-  if (socket_.is_open() && poll_descriptors({&descriptor, 1}, timeout) <= 0) return false;
+  if (socket_ && poll_descriptors({&descriptor, 1}, timeout) <= 0) return false;
   if (child_ != 0) ::waitpid(child_, nullptr, 0);
   return true;
 }

@@ -22,8 +22,10 @@ constexpr Duration kEvictionTimeout = 5s;
 
 class PartTracker::Feed final : public PartFeed {
  public:
-  explicit Feed(const CommitServices& services)
-      : services_(services), other_holder_count_(services.own_namespace.get_other_holder_count()) {}
+  Feed(PartTracker& tracker, const CommitServices& services)
+      : tracker_(tracker),
+        services_(services),
+        other_holder_count_(services.own_namespace.get_other_holder_count()) {}
 
   void add_transaction(VisibleTransaction transaction) {
     transactions_.push_back(std::move(transaction));
@@ -39,6 +41,28 @@ class PartTracker::Feed final : public PartFeed {
       co_return co_await commit_to_own_refs(services_, std::move(request));
     };
     co_return co_await services_.runtime.call(check_and_commit(), ErrorCode::outcome_unknown);
+  }
+
+  Task<Result<FeedCheckpoint>> take_checkpoint() override {
+    const auto take = [&]() -> Task<Result<FeedCheckpoint>> {
+      CO_RETURN_IF_ERROR(check_holder());
+      co_return tracker_.take_checkpoint();
+    };
+    co_return co_await services_.runtime.call(take());
+  }
+
+  Task<Result<std::vector<std::shared_ptr<PartHandle>>>> restore_parts(
+      std::string checkpoint, std::vector<std::string_view> states) override {
+    const auto restore = [&]() -> Task<Result<std::vector<std::shared_ptr<PartHandle>>>> {
+      CO_RETURN_IF_ERROR(co_await tracker_.reconcile_with_state());
+      VisibleTransaction drops;
+      CO_ASSIGN_OR_RETURN(auto parts, tracker_.restore_parts(checkpoint, states, drops));
+      transactions_.clear();
+      add_transaction(std::move(drops));
+      add_transaction(tracker_.list_visible_parts());
+      co_return parts;
+    };
+    co_return co_await services_.runtime.call(restore());
   }
 
   Task<Result<std::uint64_t>> poll_eviction_requests(std::uint64_t completed_count,
@@ -84,6 +108,7 @@ class PartTracker::Feed final : public PartFeed {
     co_return std::exchange(transactions_, {});
   }
 
+  PartTracker& tracker_;
   const CommitServices& services_;
   std::uint64_t other_holder_count_;
   std::vector<VisibleTransaction> transactions_;
@@ -116,14 +141,18 @@ PartTracker::PartTracker(const CommitServices& services)
 }
 
 std::shared_ptr<PartFeed> PartTracker::open_feed() {
-  const auto feed = make_shared_on<Feed>(services_.runtime, services_);
+  const auto feed = make_shared_on<Feed>(services_.runtime, *this, services_);
+  feed->add_transaction(list_visible_parts());
+  feeds_.push_back(feed);
+  return feed;
+}
+
+VisibleTransaction PartTracker::list_visible_parts() const {
   VisibleTransaction transaction;
   for (const PartPointer& part : parts_) {
     if (part->is_visible) transaction.push_back({part, false, part->is_own});
   }
-  feed->add_transaction(std::move(transaction));
-  feeds_.push_back(feed);
-  return feed;
+  return transaction;
 }
 
 Task<Status> PartTracker::evict_consumer_caches() {
@@ -284,8 +313,8 @@ std::optional<VisibleChange> PartTracker::select_visible_part(const RefName& nam
     selected = add_part(name.first, std::move(info), Ref());
   }
   selected->is_visible = true;
-  if (std::exchange(selected->is_own, is_own) == is_own && selected == previous)
-    return std::nullopt;
+  if (selected->is_own == is_own && selected == previous) return std::nullopt;
+  selected->set_own(is_own);
   return VisibleChange{selected, false, is_own};
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <mutex>
+
 #include "member/feed/current_definitions.h"
 
 namespace blobpool {
@@ -21,6 +23,13 @@ class PartTracker {
   /// The tables with a dropped part whose handle is still held.
   [[nodiscard]] std::set<std::string> list_held_tables() const;
 
+  /// Guards what TrackedPart::save_state() reads, which other threads call.
+  std::mutex& get_saved_state_mutex() { return saved_state_mutex_; }
+  /// The next checkpoint reports `part`.
+  void add_changed_part(std::shared_ptr<PartHandle> part) {
+    changed_parts_.push_back(std::move(part));
+  }
+
  private:
   class Feed;
   using PartPointer = std::shared_ptr<TrackedPart>;
@@ -38,6 +47,13 @@ class PartTracker {
   };
   /// The names that a transaction has changed, each with its visible part if that was removed.
   using ChangedNames = std::map<RefName, PartPointer>;
+
+  // These implement PartFeed.
+  FeedCheckpoint take_checkpoint();
+  Result<std::vector<std::shared_ptr<PartHandle>>> restore_parts(
+      std::string_view checkpoint, std::span<const std::string_view> states,
+      VisibleTransaction& drops);
+  [[nodiscard]] VisibleTransaction list_visible_parts() const;
 
   Status try_reconcile(RefReader& reader);
   void apply_transaction(const Transaction& transaction);
@@ -59,6 +75,10 @@ class PartTracker {
   /// Every ref of `parts_` was in the namespace in this generation or later.
   Generation evidence_ = 0;
   bool is_stale_ = true;
+  /// The last that a checkpoint has found confirmed.
+  Sequence confirmed_sequence_ = 0;
+  std::mutex saved_state_mutex_;
+  std::vector<std::shared_ptr<PartHandle>> changed_parts_;
 };
 
 /// Creates the member's `tracker` if it is null.

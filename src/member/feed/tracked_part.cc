@@ -1,5 +1,6 @@
 #include "member/feed/tracked_part.h"
 
+#include "base/state_codec.h"
 #include "member/catalog.h"
 #include "member/feed/part_tracker.h"
 #include "member/part_writer.h"
@@ -117,9 +118,40 @@ Task<Result<UploadedPart>> TrackedPart::pin_blobs(Generation evidence) {
                          info_.byte_count, pin};
 }
 
+std::string TrackedPart::save_state() const {
+  const std::scoped_lock lock(tracker_.get_saved_state_mutex());
+  is_saved_ = true;
+  return encode_state(SavedPart{*table_, info_, version_, manifest_id_, is_own,
+                                drop_ ? std::optional(drop_->evidence) : std::nullopt});
+}
+
+void TrackedPart::change_saved_state(const auto& change) {
+  const std::scoped_lock lock(tracker_.get_saved_state_mutex());
+  change();
+  if (is_saved_) tracker_.add_changed_part(shared_from_this());
+}
+
+void TrackedPart::set_manifest(const ManifestId& id) {
+  if (id != manifest_id_) change_saved_state([&] { manifest_id_ = id; });
+}
+
+void TrackedPart::set_own(bool is_now_own) {
+  if (is_own != is_now_own) change_saved_state([&] { is_own = is_now_own; });
+}
+
+void TrackedPart::mark_saved(const SavedPart& saved) {
+  const std::scoped_lock lock(tracker_.get_saved_state_mutex());
+  is_saved_ = true;
+  if (saved.manifest_id != manifest_id_ || (drop_ && !saved.evidence))
+    tracker_.add_changed_part(shared_from_this());
+}
+
 void TrackedPart::mark_dropped(Generation evidence) {
-  if (!drop_) drop_ = make_shared_on<DropState>(services_.runtime);
-  drop_->evidence = evidence;
+  if (drop_ && drop_->evidence == evidence) return;
+  change_saved_state([&] {
+    if (!drop_) drop_ = make_shared_on<DropState>(services_.runtime);
+    drop_->evidence = evidence;
+  });
 }
 
 void TrackedPart::renew_pin() {

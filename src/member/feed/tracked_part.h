@@ -7,6 +7,17 @@ namespace blobpool {
 
 class PartTracker;
 
+/// The content of PartHandle::save_state().
+struct SavedPart {
+  std::string table;
+  PartInfo info;
+  Version version;
+  ManifestId manifest_id;
+  bool is_own = false;
+  /// Set once the ref is dropped.
+  std::optional<Generation> evidence;
+};
+
 /// The PartHandle of one ref. Except for that interface, use it on the runtime's executor.
 class TrackedPart final : public PartHandle, public std::enable_shared_from_this<TrackedPart> {
  public:
@@ -25,6 +36,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   Task<Result<std::vector<ListedFile>>> list_files() override;
   Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override;
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
+  [[nodiscard]] std::string save_state() const override;
 
   [[nodiscard]] const PartServices& get_services() const { return services_; }
   [[nodiscard]] RefName get_name() const { return {*table_, info_.name}; }
@@ -32,7 +44,10 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
     return table_;
   }
   [[nodiscard]] Version get_version() const { return version_; }
-  void set_manifest(const ManifestId& id) { manifest_id_ = id; }
+  void set_manifest(const ManifestId& id);
+  void set_own(bool is_now_own);
+  /// A previous process has saved the part as `saved`.
+  void mark_saved(const SavedPart& saved);
 
   /// Returns the part with a new pin of all its blobs, so that a ref may name them.
   Task<Result<UploadedPart>> pin_for_commit();
@@ -53,10 +68,13 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
     bool is_pinning = false;
   };
 
+  /// `change` modifies what save_state() reads.
+  void change_saved_state(const auto& change);
   Task<Result<LoadedManifest>> load_manifest();
   [[nodiscard]] Error explain_missing_blob(const Error& error) const;
   Task<Result<UploadedPart>> pin_blobs(Generation evidence);
 
+  mutable bool is_saved_ = false;
   const PartServices& services_;
   PartTracker& tracker_;
   std::shared_ptr<const std::string> table_;

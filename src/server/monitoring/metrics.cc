@@ -221,6 +221,10 @@ MetricFamilies make_mount_metrics(const fuse::MountStatus& mount) {
     metrics.add_sample("mount_staged_bytes", "Written bytes that are not committed.", size,
                        {{"medium", medium}});
   }
+  metrics.add_sample("mount_journal_bytes", "The memory of the mount's journal.",
+                     tree.journal_bytes);
+  metrics.add_sample("mount_journal_seconds_total", "The time spent on the mount's journal.",
+                     to_seconds(tree.journal_time));
   metrics.add_sample("mount_transactions_total", "Committed transactions of the mount.",
                      tree.committed_transaction_count);
   metrics.add_sample("mount_pending_transactions",

@@ -12,18 +12,18 @@ Durability DeduplicationLogs::observe_write(Node& log, std::uint64_t offset,
   const std::optional<PartName> part =
       fields.size() > 2 ? PartName::parse(fields[1]) : std::nullopt;
   if (!part) return Durability::immediate;
-  auto& blocks = newest_blocks_[log.parent->parent->inode];
+  const std::pair key(log.parent->parent->inode, part->partition);
   if (fields[0] == "1") {
-    blocks[part->partition] = {*part};
+    newest_blocks_[key] = {*part};
     if (log.commit_group == kNoCommitGroup) {
       groups_.add_member(groups_.allocate_id(), log, filesystem::RestoreSize{offset});
     }
     return Durability::deferred;
   }
-  const auto newest = blocks.find(part->partition);
-  if (newest == blocks.end()) return Durability::immediate;
+  const auto newest = newest_blocks_.find(key);
+  if (newest == newest_blocks_.end()) return Durability::immediate;
   if (newest->second.part != *part) return to_durability(!newest->second.is_covered);
-  blocks.erase(newest);
+  newest_blocks_.erase(newest);
   return Durability::immediate;
 }
 
@@ -33,11 +33,15 @@ void DeduplicationLogs::observe_insert(const Node& directory) {
 }
 
 void DeduplicationLogs::observe_covering_part(const Node& directory, const PartName& name) {
-  const auto blocks = newest_blocks_.find(directory.inode);
-  if (blocks == newest_blocks_.end()) return;
-  const auto newest = blocks->second.find(name.partition);
-  if (newest != blocks->second.end() && name.covers(newest->second.part))
+  const auto newest = newest_blocks_.find(std::pair(directory.inode, name.partition));
+  if (newest != newest_blocks_.end() && name.covers(newest->second.part))
     newest->second.is_covered = true;
+}
+
+void DeduplicationLogs::reset_table(const Node& directory) {
+  auto block = newest_blocks_.get_map().lower_bound(std::pair(directory.inode, std::string()));
+  while (block != newest_blocks_.end() && block->first.first == directory.inode)
+    newest_blocks_.erase(block++);
 }
 
 }  // namespace blobpool::clickhouse

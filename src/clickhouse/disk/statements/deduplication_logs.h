@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include "clickhouse/disk/file_system_types.h"
 #include "clickhouse/disk/part_name.h"
 
@@ -15,12 +14,13 @@ inline constexpr std::string_view kDeduplicationLogDirectory = "deduplication_lo
 /// The records that remove blocks are a statement's last calls, so the last of them is committed.
 class DeduplicationLogs {
  public:
-  DeduplicationLogs(Tree& tree, CommitGroups& groups) : tree_(tree), groups_(groups) {}
+  DeduplicationLogs(Journal& journal, Tree& tree, CommitGroups& groups)
+      : tree_(tree), groups_(groups), newest_blocks_(journal, "deduplication_blocks") {}
 
   Durability observe_write(Node& log, std::uint64_t offset, std::string_view record);
   void observe_insert(const Node& directory);
   void observe_covering_part(const Node& directory, const PartName& name);
-  void reset_table(const Node& directory) { newest_blocks_.erase(directory.inode); }
+  void reset_table(const Node& directory);
 
  private:
   struct Block {
@@ -32,7 +32,7 @@ class DeduplicationLogs {
   Tree& tree_;
   CommitGroups& groups_;
   /// By table and partition.
-  std::map<Inode, std::map<std::string, Block>> newest_blocks_;
+  JournaledMap<std::pair<Inode, std::string>, Block> newest_blocks_;
 };
 
 }  // namespace blobpool::clickhouse

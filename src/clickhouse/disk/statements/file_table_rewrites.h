@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include "clickhouse/disk/file_system_types.h"
 
 namespace blobpool::clickhouse {
@@ -10,7 +9,8 @@ namespace blobpool::clickhouse {
 /// renames the mutation's result into it.
 class FileTableRewrites {
  public:
-  explicit FileTableRewrites(CommitGroups& groups) : groups_(groups) {}
+  FileTableRewrites(Journal& journal, CommitGroups& groups)
+      : groups_(groups), groups_by_directory_(journal, "file_table_rewrites") {}
 
   /// Whether ClickHouse makes such a last call after it removes `file`.
   static bool is_data_file(const Node& file);
@@ -23,7 +23,7 @@ class FileTableRewrites {
   bool complete_group(const Node& directory);
 
   CommitGroups& groups_;
-  std::map<Inode, CommitGroupId> groups_by_directory_;
+  JournaledMap<Inode, CommitGroupId> groups_by_directory_;
 };
 
 }  // namespace blobpool::clickhouse

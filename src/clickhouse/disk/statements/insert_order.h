@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <set>
 #include "clickhouse/disk/file_system_types.h"
 
@@ -11,7 +10,8 @@ namespace blobpool::clickhouse {
 /// insert can be deferred only if ClickHouse has numbered it in that order too.
 class InsertOrder {
  public:
-  explicit InsertOrder(Runtime& runtime) : runtime_(runtime), changed_(runtime) {}
+  InsertOrder(Runtime& runtime, Journal& journal)
+      : runtime_(runtime), changed_(runtime), tables_(journal, "insert_order") {}
 
   /// Delays the reply to a committed insert until ClickHouse has numbered the earlier ones. This
   /// only saves commits, so it has a timeout.
@@ -29,7 +29,7 @@ class InsertOrder {
 
   Runtime& runtime_;
   Condition changed_;
-  std::map<Inode, Table> tables_;
+  JournaledMap<Inode, Table> tables_;
 };
 
 /// Publishes those of `parts` that were committed under their staging names. Their statements may

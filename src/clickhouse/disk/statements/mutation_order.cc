@@ -15,6 +15,15 @@ constexpr Duration kSampleInterval = 10ms;
 
 }  // namespace
 
+MutationOrder::MutationOrder(Runtime& runtime, Journal& journal, Tree& tree)
+    : runtime_(runtime), tree_(tree), released_(runtime), locks_(journal, "mutation_locks") {
+  // The holders have been waiting for this process.
+  for (const auto& [directory, lock] : locks_) {
+    locks_[directory].expires_at = std::max(lock.expires_at, runtime.get_time() + kLockTimeout);
+    if (lock.has_reply) runtime.spawn(release_unapplied_mutation(directory, lock.holder));
+  }
+}
+
 Task<> MutationOrder::acquire_lock(NodePointer file) {
   const Inode directory = file->parent->inode;
   while (file->is_linked()) {
@@ -44,6 +53,7 @@ void MutationOrder::release_lock(const Node& directory, Inode holder) {
 
 void MutationOrder::observe_reply(const Node& file) {
   if (find_holder(*file.parent) != file.inode) return;
+  locks_.at(file.parent->inode).has_reply = true;
   runtime_.spawn(release_unapplied_mutation(file.parent->inode, file.inode));
 }
 

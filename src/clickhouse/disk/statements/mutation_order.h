@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include "clickhouse/disk/file_system_types.h"
 
 namespace blobpool::clickhouse {
@@ -11,8 +10,7 @@ namespace blobpool::clickhouse {
 /// registration, which shows when ClickHouse starts to apply it.
 class MutationOrder {
  public:
-  MutationOrder(Runtime& runtime, Tree& tree)
-      : runtime_(runtime), tree_(tree), released_(runtime) {}
+  MutationOrder(Runtime& runtime, Journal& journal, Tree& tree);
 
   /// Call it before the fsync of `tmp_mutation_N.txt` returns.
   Task<> acquire_lock(NodePointer file);
@@ -29,6 +27,7 @@ class MutationOrder {
   struct Lock {
     Inode holder = 0;
     TimePoint expires_at;
+    bool has_reply = false;
   };
 
   Task<> release_unapplied_mutation(Inode directory, Inode holder);
@@ -36,7 +35,7 @@ class MutationOrder {
   Runtime& runtime_;
   Tree& tree_;
   Condition released_;
-  std::map<Inode, Lock> locks_;
+  JournaledMap<Inode, Lock> locks_;
 };
 
 /// Fails with EAGAIN if `directory` has a later mutation than `number`, as it can after a lock has

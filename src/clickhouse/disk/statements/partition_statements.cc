@@ -12,8 +12,7 @@ void PartitionStatements::add_staged_part(Node& part, ThreadId thread,
   if (thread == 0) return;
   const auto previous = statements_.find(thread);
   if (previous == statements_.end()) {
-    std::erase_if(statements_,
-                  [&](const auto& entry) { return !groups_.is_open(entry.second.group); });
+    statements_.erase_if([&](const auto& entry) { return !groups_.is_open(entry.second.group); });
   } else if (previous->second.is_publishing) {
     complete_statement(previous);
   }
@@ -48,7 +47,7 @@ void PartitionStatements::commit_part(Node& part) {
     mark_covered_parts_obsolete(tree_, *part.parent, *name);
 }
 
-void PartitionStatements::complete_statement(Statements::iterator statement) {
+void PartitionStatements::complete_statement(Statements::const_iterator statement) {
   for (const NodePointer& part : groups_.list_members(statement->second.group)) commit_part(*part);
   groups_.end_group(statement->second.group, GroupOutcome::complete);
   statements_.erase(statement);

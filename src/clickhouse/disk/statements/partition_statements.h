@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include "clickhouse/disk/file_system_types.h"
 #include "clickhouse/disk/statements/staging_name.h"
 
@@ -13,7 +12,8 @@ namespace blobpool::clickhouse {
 /// part is always of the running statement, so the remains of a failed one never delay a commit.
 class PartitionStatements {
  public:
-  PartitionStatements(Tree& tree, CommitGroups& groups) : tree_(tree), groups_(groups) {}
+  PartitionStatements(Journal& journal, Tree& tree, CommitGroups& groups)
+      : tree_(tree), groups_(groups), statements_(journal, "partition_statements") {}
 
   void add_staged_part(Node& part, ThreadId thread, filesystem::UndoRecord undo);
   /// `part` stays in its group only if its statement has yet to publish another.
@@ -35,11 +35,11 @@ class PartitionStatements {
     Inode last_staged_part = 0;
     bool is_publishing = false;
   };
-  using Statements = std::map<ThreadId, Statement>;
+  using Statements = JournaledMap<ThreadId, Statement>;
 
   /// Lets the next transaction have `part`, in place of those that it covers.
   void commit_part(Node& part);
-  void complete_statement(Statements::iterator statement);
+  void complete_statement(Statements::const_iterator statement);
 
   Tree& tree_;
   CommitGroups& groups_;

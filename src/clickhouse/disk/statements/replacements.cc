@@ -36,6 +36,18 @@ std::vector<NodePointer> list_provisional_parts(const Tree& tree, std::span<cons
 
 }  // namespace
 
+Replacements::Replacements(Runtime& runtime, Journal& journal, Tree& tree,
+                           const EngineProcess& engine, QueryRunner run_query)
+    : runtime_(runtime),
+      tree_(tree),
+      engine_(engine),
+      run_query_(std::move(run_query)),
+      counters_(journal, "block_counters"),
+      statements_(journal, "replacements") {
+  for (const auto& [directory, statement] : statements_)
+    runtime_.spawn(watch_thread(directory, statement.thread));
+}
+
 void Replacements::observe_creation(const Node& entry, ThreadId thread) {
   const Node& directory = *entry.parent;
   const StagingName staging = StagingName::parse(entry.name);
@@ -114,7 +126,7 @@ void Replacements::begin_statement(const Node& directory, const PartName& first_
     constexpr std::uint64_t kMax = std::numeric_limits<std::uint64_t>::max();
     statement.replaced_range = {first_part.partition, 0, staging.gaps.front(), kMax, kMax};
   }
-  BLOBPOOL_ASSERT(statements_.emplace(directory.inode, std::move(statement)).second);
+  BLOBPOOL_ASSERT(statements_.try_emplace(directory.inode, std::move(statement)).second);
   runtime_.spawn(watch_thread(directory.inode, thread));
 }
 

@@ -15,8 +15,8 @@ namespace blobpool::clickhouse {
 /// they are *provisional*, which hides them from followers, until there is evidence of the outcome.
 class Replacements {
  public:
-  Replacements(Runtime& runtime, Tree& tree, const EngineProcess& engine, QueryRunner run_query)
-      : runtime_(runtime), tree_(tree), engine_(engine), run_query_(std::move(run_query)) {}
+  Replacements(Runtime& runtime, Journal& journal, Tree& tree, const EngineProcess& engine,
+               QueryRunner run_query);
 
   /// Call it for each new entry of a table's directory.
   void observe_creation(const Node& entry, ThreadId thread);
@@ -66,8 +66,8 @@ class Replacements {
   const EngineProcess& engine_;
   QueryRunner run_query_;
   /// Both are by the inode of the table's directory.
-  std::map<Inode, BlockCounter> counters_;
-  std::map<Inode, Statement> statements_;
+  JournaledMap<Inode, BlockCounter> counters_;
+  JournaledMap<Inode, Statement> statements_;
 };
 
 }  // namespace blobpool::clickhouse

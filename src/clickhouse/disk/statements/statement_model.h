@@ -28,11 +28,12 @@ class StatementModel {
   StatementModel(const filesystem::PolicyContext& context, const DiskLayout& layout,
                  QueryRunner run_query)
       : runtime_(context.runtime),
+        journal_(context.journal),
         tree_(context.tree),
         groups_(context.groups),
         layout_(layout),
-        engine_(context.find_process),
-        replacements_(runtime_, tree_, engine_, std::move(run_query)) {}
+        engine_(journal_, context.find_process),
+        replacements_(runtime_, journal_, tree_, engine_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
@@ -64,16 +65,17 @@ class StatementModel {
   void reset_table(const Node& directory);
 
   Runtime& runtime_;
+  Journal& journal_;
   Tree& tree_;
   CommitGroups& groups_;
   const DiskLayout& layout_;
   EngineProcess engine_;
-  PartitionStatements partitions_{tree_, groups_};
+  PartitionStatements partitions_{journal_, tree_, groups_};
   Replacements replacements_;
-  DeduplicationLogs deduplication_{tree_, groups_};
-  FileTableRewrites rewrites_{groups_};
-  InsertOrder inserts_{runtime_};
-  MutationOrder mutations_{runtime_, tree_};
+  DeduplicationLogs deduplication_{journal_, tree_, groups_};
+  FileTableRewrites rewrites_{journal_, groups_};
+  InsertOrder inserts_{runtime_, journal_};
+  MutationOrder mutations_{runtime_, journal_, tree_};
 };
 
 }  // namespace blobpool::clickhouse

@@ -20,6 +20,7 @@ class FaultKind(NamedTuple):
 FAULTS = {
     "kill_clickhouse": FaultKind(processes.kill_clickhouse, 5),
     "kill_member": FaultKind(processes.kill_member, 5),
+    "restart_member": FaultKind(processes.restart_member, 6),
     "lose_disk": FaultKind(partial(processes.kill_member, is_disk_lost=True), 1),
     "pause_clickhouse": FaultKind(processes.pause_clickhouse, 4),
     "pause_member": FaultKind(processes.pause_member, 2),

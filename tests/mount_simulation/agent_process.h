@@ -1,0 +1,46 @@
+#pragma once
+
+#include "clickhouse/agent/schema_agent.h"
+#include "mount_simulation/table_files.h"
+
+namespace blobpool::simulation {
+
+/// The real schema agent in one process of a member. Its statements outlive that process.
+class AgentProcess final : private clickhouse::Connection, private filesystem::ViewHost {
+ public:
+  AgentProcess(MountedMember& mount, clickhouse::QueryRunner run_query)
+      : mount_(mount), run_query_(std::move(run_query)) {
+    agent_.start(*mount.process.member);
+  }
+
+ private:
+  Task<Result<std::string>> run_statement(std::string statement) override {
+    co_await mount_.process.runtime.sleep_for(0s);  // Throws if the process was killed.
+    auto output = co_await mount_.kernel.get_runtime().call(run_query_(std::move(statement)));
+    co_await mount_.process.runtime.sleep_for(0s);
+    co_return output;
+  }
+  void close() override {}
+  Task<Status> set_view_entries(std::vector<filesystem::ViewEntry> entries) override {
+    co_return mount_.file_system->set_view_entries(entries);
+  }
+  Task<Status> call_policy(std::string root_name,
+                           std::function<void(filesystem::Policy&)> function) override {
+    return mount_.file_system->call_policy(std::move(root_name), std::move(function));
+  }
+  Task<Result<std::vector<filesystem::ViewEntry>>> list_view_entries() override {
+    co_return mount_.file_system->list_view_entries();
+  }
+  Task<Result<bool>> hold_rename() override {
+    co_return co_await mount_.file_system->get_rename_gate().hold_rename();
+  }
+  Task<Result<bool>> finish_rename(bool is_allowed) override {
+    co_return mount_.file_system->get_rename_gate().finish_rename(is_allowed);
+  }
+
+  MountedMember& mount_;
+  clickhouse::QueryRunner run_query_;
+  clickhouse::SchemaAgent agent_{mount_.process.runtime, *this, *this, "/mount"};
+};
+
+}  // namespace blobpool::simulation

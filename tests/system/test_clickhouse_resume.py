@@ -1,0 +1,144 @@
+"""A restart of a member only pauses its ClickHouse."""
+
+import itertools
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from clickhouse_checks import (
+    count_detached_parts,
+    run_statements,
+    summarize_server,
+    wait_for_rows,
+    wait_for_summary,
+)
+from harness import wait_until
+from mount_support import get_metric
+from test_clickhouse_atomicity import DURABILITY_SCRIPTS, start_reader, start_writer
+
+pytestmark = pytest.mark.fleet
+
+SCRATCH_TABLE_QUERY = "SELECT name FROM system.tables WHERE database = '.blobpool'"
+BATCH_SIZE = 20_000
+
+
+def test_statements_only_pause_while_both_members_restart(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.t (id UInt64, hash UInt64, version UInt32) ENGINE = MergeTree ORDER BY id"
+        " SETTINGS min_bytes_for_wide_part = 0",
+    )
+    wait_for_rows(reader, "SELECT count() FROM d.t", [[0]])
+    is_stopped = threading.Event()
+
+    def repeat_statement(server, format_statement):
+        indexes = itertools.takewhile(lambda _: not is_stopped.is_set(), itertools.count())
+        return len([server.run_query(format_statement(index)) for index in indexes])
+
+    def format_insert(index):
+        rows = f"numbers({index * BATCH_SIZE}, {BATCH_SIZE})"
+        return f"INSERT INTO d.t SELECT number, cityHash64(number), 0 FROM {rows}"
+
+    def format_mutation(_):
+        return "ALTER TABLE d.t UPDATE version = version + 1 WHERE 1 SETTINGS mutations_sync = 1"
+
+    def format_check(_):
+        return (
+            f"SELECT throwIf(countIf(hash != cityHash64(id)) OR count() % {BATCH_SIZE}"
+            " OR sum(id) * 2 != count() * (count() - 1)) FROM d.t SETTINGS max_threads = 1"
+        )
+
+    clients = [(writer, format_insert), (writer, format_mutation)]
+    clients += [(server, format_check) for server in (writer, reader)]
+    generator = random.Random(1)
+    with ThreadPoolExecutor() as executor:
+        results = [executor.submit(repeat_statement, *client) for client in clients]
+        try:
+            for server, stop_method in [
+                *itertools.product((writer, reader), ("kill", "kill", "terminate"))
+            ] * 5:
+                time.sleep(generator.uniform(0, 0.5))
+                getattr(server.member, stop_method)()
+                server.member.restart(keep_mount=True)
+        finally:
+            is_stopped.set()
+    counts = [result.result() for result in results]
+    assert min(counts) > 1
+    assert writer.fetch_value("SELECT count() FROM d.t") == counts[0] * BATCH_SIZE
+    assert count_detached_parts(writer) == 0
+    expected = summarize_server(writer)
+    wait_for_summary(reader, expected)
+    wait_for_rows(reader, SCRATCH_TABLE_QUERY, [])
+    writer.restart_with_member(empty_disk=True)
+    assert summarize_server(writer) == expected
+
+
+@pytest.mark.parametrize("script_name", DURABILITY_SCRIPTS)
+@pytest.mark.parametrize("fault", ["throttle", "stall_reply"], ids=["not_applied", "applied"])
+def test_statement_succeeds_if_its_member_is_killed_during_its_commit(
+    start_fleet, script_name, fault
+):
+    fleet = start_fleet()
+    writer, reader = start_writer(fleet), start_reader(fleet)
+    reference = start_writer(start_fleet())
+    emulator = fleet.cluster.emulator
+    delay = {"delay_seconds": 60} if fault == "stall_reply" else {}
+    with ThreadPoolExecutor() as executor:
+        for statement in "; ".join(DURABILITY_SCRIPTS[script_name]).split("; "):
+            fault_id = emulator.add_fault(
+                fault, operations=["conditional_put"], access_key="writer", **delay
+            )
+            result = executor.submit(writer.run_query, statement)
+            wait_until(
+                lambda: result.done() or get_metric(writer.member, "mount_pending_transactions"),  # noqa: B023
+                "the statement waits for a commit",
+            )
+            writer.member.kill()
+            emulator.remove_fault(fault_id)
+            writer.member.restart(keep_mount=True)
+            assert result.result() == reference.run_query(statement)
+            assert summarize_server(writer) == summarize_server(reference), statement
+    wait_for_summary(reader, summarize_server(reference))
+    writer.restart_with_member()
+    assert summarize_server(writer) == summarize_server(reference)
+
+
+def test_agent_continues_with_its_views(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    run_statements(writer, "CREATE DATABASE d", "CREATE DATABASE dropped")
+    for table in ("d.unchanged", "d.changed", "dropped.t"):
+        writer.run_query(
+            f"CREATE TABLE {table} ENGINE = MergeTree PARTITION BY id ORDER BY id"
+            " SETTINGS min_bytes_for_wide_part = 0 AS SELECT number AS id FROM numbers(8)"
+        )
+    wait_for_summary(reader, summarize_server(writer))
+    uuid_query = "SELECT uuid FROM system.tables WHERE name = 'unchanged'"
+    uuid = reader.fetch_value(uuid_query)
+
+    with ThreadPoolExecutor() as executor:
+        scan = executor.submit(
+            reader.fetch_value,
+            "SELECT sum(id + sleepEachRow(0.5)) FROM dropped.t SETTINGS max_threads = 1",
+        )
+        wait_for_rows(
+            reader,
+            "SELECT read_rows > 0 FROM system.processes WHERE query LIKE 'SELECT sum%'",
+            [[1]],
+        )
+        reader.member.kill()
+        run_statements(writer, "INSERT INTO d.changed VALUES (9)", "DROP DATABASE dropped SYNC")
+        reader.member.restart(keep_mount=True)
+        reader.member.restart(keep_mount=True)
+        assert scan.result() == 28
+    wait_for_summary(reader, summarize_server(writer))
+    assert reader.fetch_value(uuid_query) == uuid
+    wait_for_rows(reader, SCRATCH_TABLE_QUERY, [])
+    wait_until(
+        lambda: len(list(reader.mount_directory.glob(".views/*/store/*/*"))) == 2,
+        "only the current views remain",
+    )
