@@ -232,6 +232,22 @@ TEST_F(StatementModelTest, AttachWithoutASkippedBlockIsNotProvisional) {
   EXPECT_FALSE(is_provisional("1_2_2_0"));
 }
 
+TEST_F(StatementModelTest, MergeAfterALoadCreatesNoSkippedBlock) {
+  insert_parts({"1_1_1_0", "1_2_2_0"});
+  restart_engine();
+  publish_part("tmp_merge_", "1_1_2_1");
+  publish_part("tmp_replace_from_", "1_3_3_0");
+  EXPECT_FALSE(is_provisional("1_3_3_0"));
+}
+
+TEST_F(StatementModelTest, ReplaceStaysProvisionalIfAnotherStatementTakesABlockBetweenItsParts) {
+  insert_parts({"1_1_1_0"});
+  const std::vector<std::string> names{"1_3_3_0", "1_5_5_0"};
+  for (const std::string& name : names) stage_part("tmp_replace_from_" + name);
+  for (const std::string& name : names) rename_part("tmp_replace_from_" + name, name);
+  for (const std::string& name : names) EXPECT_TRUE(is_provisional(name));
+}
+
 TEST_F(StatementModelTest, LaterInsertEndsAProvisionalAttach) {
   start_replace();
   ++mount->thread;

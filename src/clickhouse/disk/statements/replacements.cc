@@ -62,9 +62,9 @@ void Replacements::observe_creation(const Node& entry, ThreadId thread) {
       end_statement(directory.inode);
   }
   if (staging.origin != PartOrigin::replacement) return;
-  const auto [counter, is_new] = counters_.try_emplace(directory.inode);
-  if (is_new) counter->second.last_block = get_max_block(directory);
-  counter->second.stagings[thread] = {};
+  BlockCounter& counter = counters_[directory.inode];
+  if (counter.last_block == 0) counter.last_block = get_max_block(directory);
+  counter.stagings[thread] = {};
 }
 
 Task<> Replacements::prepare_publication(Inode directory, ThreadId thread) {
@@ -92,9 +92,11 @@ void Replacements::observe_publication(Node& entry, const StagingName& staging, 
 
   if (const auto open = statements_.find(directory); open != statements_.end()) {
     const Statement& statement = open->second;
+    // Other statements take block numbers without the parts lock, so these need not be consecutive.
+    // A new statement of that thread would have staged a part since.
     const bool is_next_part = is_replacement && thread == statement.thread &&
                               part->partition == statement.first_part.partition &&
-                              block == statement.first_part.max_block + statement.parts.size();
+                              !counter.stagings.contains(thread);
     // Whoever has made a part with a later number has had the parts lock since.
     if (!is_next_part && (is_replacement || block >= statement.first_part.max_block))
       end_statement(directory);
