@@ -19,5 +19,6 @@ The longest wait of a concurrent request, in single runs on a busy machine:
 | An insert, or a mutation, of 100,000 files | 0.3 |
 | A restore of one table with 200,000 differing parts | 4.1, and 1.4 once worker threads compared the tables |
 
-A transaction is still built and applied in one step, because readers must see all of it or none. Only a
-restore has no limit on that size, since it changes each table atomically.
+A transaction is still built and applied in one step, because readers must see all of it or none. By
+extrapolation, a restore of 2.7 million parts in one table would take 19 s, so one table may differ by 250,000.
+Steps within a table were rejected: readers would see the inputs of a merge beside its output.

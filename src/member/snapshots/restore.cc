@@ -15,8 +15,32 @@ namespace {
 constexpr std::size_t kStepSizeDivisor = 10;
 // Lets renewals and other requests run.
 constexpr Duration kStepPause = 1ms;
+// A table changes in one transaction, which blocks the member's thread for about 7 us per part.
+// Two states of a ClickHouse table differ by at most twice its default limit of 100,000 parts.
+constexpr std::size_t kMaxTablePartCount = 250'000;
 
 using RestoredTables = std::vector<RestoredTable>;
+
+Status check_part_count(const std::string& table, std::size_t part_count) {
+  if (part_count <= kMaxTablePartCount) return {};
+  return make_error(ErrorCode::too_large,
+                    "the restore of table={} involves part_count={}, over max_part_count={}; read "
+                    "the parts from the snapshot, and insert them in several transactions",
+                    table, part_count, kMaxTablePartCount);
+}
+
+/// Returns the number of differing parts, or zero for small tables.
+Task<Result<std::size_t>> compare_tables(RefReader& reader, std::string stored_table,
+                                         std::string target) {
+  const LayeredRefs& refs = reader.get_layered_refs();
+  const auto [min_count, max_count] =
+      std::minmax({refs.get_table(stored_table).part_count, refs.get_table(target).part_count});
+  CO_RETURN_IF_ERROR(check_part_count(target, max_count - min_count));
+  CO_ASSIGN_OR_RETURN(const std::size_t part_count,
+                      co_await reader.preload_difference(stored_table, target));
+  CO_RETURN_IF_ERROR(check_part_count(target, part_count));
+  co_return part_count;
+}
 
 /// Returns the hidden tables to restore.
 Result<std::vector<std::string>> select_tables(TransactionBuilder& builder, const std::string& name,
@@ -77,9 +101,12 @@ RestoredTables count_changes(const Transaction& transaction) {
 /// Fails if a changed table has a part with a table ID from another writer, whose engine would get
 /// the restored parts among its own.
 Status check_table_ids(TransactionBuilder& builder, const TableWriters& writers,
-                       TableIdParser parse_table_id, const RestoredTables& changes) {
+                       const CatalogServices& services, const RestoredTables& changes) {
+  const TableIdParser parse_table_id = services.parse_table_id;
+  const LayeredRefs& refs = services.own_namespace.get_memory().get_state().refs;
   for (const RestoredTable& table : changes) {
     if (parse_table_id == nullptr || !writers.find_other_writer(table.name)) continue;
+    RETURN_IF_ERROR(check_part_count(table.name, refs.get_table(table.name).part_count));
     for (const NamedRef& named : builder.list_stored_refs(table.name)) {
       const NamespaceId origin = named.ref.version.origin;
       if (origin == builder.get_version().origin || writers.is_own_origin(table.name, origin) ||
@@ -137,7 +164,7 @@ struct RestoreStep {
   std::string next_table;
 
   /// Compares the tables that build() is expected to reach.
-  Task<Status> preload_tables(RefReader& reader) const {
+  Task<Status> preload_tables(const CatalogServices& services, RefReader& reader) const {
     if (snapshot.starts_with(kVoidSnapshotPrefix)) co_return Status();
     const LayeredRefs::Tables& tables = reader.get_layered_refs().get_tables();
     const std::string prefix = make_snapshot_prefix(snapshot);
@@ -147,12 +174,13 @@ struct RestoreStep {
          part_count <= max_part_count;) {
       const std::string stored_table = entry->first;
       const std::string source = get_source_table(stored_table);
+      const std::string target = options.to_table.empty() ? source : options.to_table;
       if ((options.table.empty() || source == options.table) &&
+          (options.includes_followed_tables ||
+           !services.follower.get_table_writers().find_other_writer(target)) &&
           !options.excluded_tables.contains(source)) {
-        CO_ASSIGN_OR_RETURN(
-            const std::size_t count,
-            co_await reader.preload_difference(
-                stored_table, options.to_table.empty() ? source : options.to_table));
+        CO_ASSIGN_OR_RETURN(const std::size_t count,
+                            co_await compare_tables(reader, stored_table, target));
         part_count += count;
       }
       entry = tables.lower_bound(stored_table + '\0');
@@ -163,7 +191,7 @@ struct RestoreStep {
   Status build(TransactionBuilder& builder, const CatalogServices& services) {
     const TableWriters writers = services.follower.get_table_writers();
     RETURN_IF_ERROR(copy_tables(builder, writers));
-    return check_table_ids(builder, writers, services.parse_table_id, changes);
+    return check_table_ids(builder, writers, services, changes);
   }
 
   Status copy_tables(TransactionBuilder& builder, const TableWriters& writers) {
@@ -214,8 +242,9 @@ Task<Status> preview_step(const CatalogServices& services, std::shared_ptr<Resto
     }
     return {};
   };
-  co_return co_await read_with_nodes(memory.get_state().refs, make_lookup_options(services.runtime),
-                                     build, std::bind_front(&RestoreStep::preload_tables, step));
+  co_return co_await read_with_nodes(
+      memory.get_state().refs, make_lookup_options(services.runtime), build,
+      std::bind_front(&RestoreStep::preload_tables, step, std::cref(services)));
 }
 
 Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<RestoreStep> step) {
@@ -224,7 +253,8 @@ Task<Status> commit_step(const CatalogServices& services, std::shared_ptr<Restor
     return step->build(builder, services);
   };
   CO_RETURN_IF_ERROR(co_await commit_queue->commit(
-      {.build = build, .preload = std::bind_front(&RestoreStep::preload_tables, step)}));
+      {.build = build,
+       .preload = std::bind_front(&RestoreStep::preload_tables, step, std::cref(services))}));
   co_return Status();
 }
 
@@ -294,7 +324,7 @@ Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, st
   const Result<CommitOutcome> outcome = co_await commit_queue->commit(
       {.build = build,
        .idempotency = idempotency,
-       .preload = std::bind_front(&RestoreStep::preload_tables, step)});
+       .preload = std::bind_front(&RestoreStep::preload_tables, step, std::cref(services))});
   if (has_error(outcome, ErrorCode::too_large))
     co_return co_await restore_in_steps(services, *step, idempotency);
   CO_RETURN_IF_ERROR(outcome);

@@ -39,5 +39,26 @@ TEST(LargeRestoreTest, WritesDuringTheComparisonOfTheTablesAreUndoneToo) {
   EXPECT_EQ(fixture.list_part_names(writer, "t"), expected);
 }
 
+TEST(LargeRestoreTest, TableWithTooManyDifferingPartsIsRefusedWithoutEffect) {
+  MemberFixture fixture;
+  const auto& writer = fixture.start_live_member("writer");
+  const auto content = stage_content(fixture, writer, "content");
+  ASSERT_TRUE(fixture.commit(
+      writer, {InsertOperation{"a", "old", content}, InsertOperation{"t", "old", content}}));
+  ASSERT_TRUE(fixture.time.run(writer.member->create_snapshot("s", "", "")));
+  ASSERT_TRUE(fixture.commit(writer, {DropOperation{"a", "old"}, DropOperation{"t", "old"}}));
+  std::vector<Operation> inserts;
+  for (int index = 0; index < 250'000; ++index) {
+    inserts.emplace_back(InsertOperation{"t", std::to_string(index), content});
+    if (inserts.size() == 50'000) ASSERT_TRUE(fixture.commit(writer, std::exchange(inserts, {})));
+  }
+
+  const auto restored = fixture.time.run(writer.member->restore_snapshot("s", ""));
+
+  ASSERT_TRUE(has_error(restored, ErrorCode::too_large));
+  EXPECT_THAT(restored.error().message, ::testing::HasSubstr("table=t involves part_count=250001"));
+  EXPECT_THAT(fixture.list_part_names(writer, "a"), IsEmpty());
+}
+
 }  // namespace
 }  // namespace blobpool
