@@ -20,10 +20,29 @@ struct Replica {
   Sequence applied_sequence = 0;
   std::vector<NamedRef> refs;
   std::vector<SkippedVersions> versions;
+  /// Of `refs`, without those that the member has written itself.
+  std::ptrdiff_t relinked_ref_count = 0;
 
-  /// Of equally recent replicas, the largest has the fewest drops of its own.
+  /// Of equally recent replicas, the one with the most relinked refs has the fewest own drops.
   [[nodiscard]] auto get_rank() const {
-    return std::tuple(seen_sequence, applied_sequence, refs.size());
+    return std::tuple(seen_sequence, applied_sequence, relinked_ref_count, refs.size());
+  }
+
+  /// True if each ref that only one of the two has was dropped by another member than the damaged
+  /// one, and without a replacement.
+  [[nodiscard]] bool has_same_position(const Replica& other) const {
+    return applied_sequence > 0 && applied_sequence == other.applied_sequence &&
+           std::ranges::equal(versions, other.versions, {}, &SkippedVersions::version,
+                              &SkippedVersions::version);
+  }
+
+  void add_missing_refs(std::vector<NamedRef> other_refs) {
+    const auto present_refs = index_refs(refs);
+    std::erase_if(other_refs, [&](const NamedRef& named) {
+      return present_refs.contains({named.table, named.part, named.ref.version});
+    });
+    relinked_ref_count += std::ssize(other_refs);
+    refs.append_range(other_refs);
   }
 };
 
@@ -99,9 +118,15 @@ class ReplicaPromotion {
         }
       }
       if (!summary.has_table_from(table, id_)) continue;
+      replica.relinked_ref_count = std::ranges::count_if(replica.refs, [&](const NamedRef& named) {
+        return named.ref.version.origin != member.head.namespace_id;
+      });
       const auto [best, is_first] = replicas_.try_emplace(table);
-      if (is_first || replica.get_rank() > best->second.get_rank())
+      if (replica.has_same_position(best->second)) {
+        best->second.add_missing_refs(std::move(replica.refs));
+      } else if (is_first || replica.get_rank() > best->second.get_rank()) {
         best->second = std::move(replica);
+      }
     }
   }
 

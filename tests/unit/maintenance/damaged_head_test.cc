@@ -61,6 +61,34 @@ TEST_F(DamagedHeadTest, PartIsRecoveredFromAnIndirectFollower) {
   expect_part(*writer, "p", 1);
 }
 
+TEST_F(DamagedHeadTest, OwnInsertsDoNotMakeAFollowerWithAnOwnDropTheBestReplica) {
+  const Process& complete = start_live_member("complete", {{"writer"}});
+  insert(*writer, "p", 1);
+  insert(*writer, "q", 2);
+  time.run_for(6s);
+  drop(follower, "p");
+  insert(follower, "own_1", 3);
+  insert(follower, "own_2", 4);
+  rebuild_writer();
+  time.run_for(6s);
+  for (const Process* process : {&std::as_const(*writer), &complete})
+    EXPECT_THAT(list_part_names(*process, "t"), ElementsAre("p", "q"));
+}
+
+TEST_F(DamagedHeadTest, FollowersWithDifferentOwnDropsCompleteEachOther) {
+  Process& second = start_live_member("second", {{"writer"}});
+  insert(*writer, "p", 1);
+  insert(*writer, "q", 2);
+  time.run_for(6s);
+  drop(follower, "p");
+  drop(second, "q");
+  rebuild_writer();
+  time.run_for(6s);
+  EXPECT_THAT(list_part_names(*writer, "t"), ElementsAre("p", "q"));
+  EXPECT_THAT(list_part_names(follower, "t"), ElementsAre("q"));
+  EXPECT_THAT(list_part_names(second, "t"), ElementsAre("p"));
+}
+
 TEST_F(DamagedHeadTest, FormerFollowerCompletesAFollowerThatIsBehind) {
   const Process& former = start_live_member("former", {{"writer"}});
   insert(*writer, "p", 1);
