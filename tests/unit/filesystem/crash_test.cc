@@ -148,7 +148,7 @@ class HistoryGenerator {
         {.kind = FaultKind::lost_reply, .max_count = 3},
         {.kind = FaultKind::stall, .max_count = 2, .delay = 300ms}};
     const std::size_t index = random_.generate_below(rules.size());
-    return {fmt::format("fault {}", index),
+    return {fmt::format("{} {}", rules[index].duration ? "outage" : "fault", index),
             [rule = rules[index]](FileSystemFixture& fixture, auto&) -> Task<FileStatus> {
               fixture.bucket.add_fault(rule);
               co_return FileStatus();
@@ -190,11 +190,14 @@ void check_crash(const std::vector<Call>& history, std::size_t crash_index, std:
   // The states from the last acknowledged one on.
   std::vector<Files> allowed_trees{Files()};
   std::string trace;
+  // A shorter fault must fail no call.
+  bool has_outage = false;
   for (std::size_t index = 0; index <= crash_index; ++index) {
     const Call& call = history[index];
     trace += call.description + "\n";
-    const Future<FileStatus> result =
-        FileSystemFixture::start_call(mount, run_through_outage(call, fixture, mount));
+    has_outage = has_outage || call.description.starts_with("outage");
+    const Future<FileStatus> result = FileSystemFixture::start_call(
+        mount, has_outage ? run_through_outage(call, fixture, mount) : call.run(fixture, mount));
     if (index < crash_index) fixture.time.run(result.wait());
     fixture.time.run_for(generate_delay());
     if (result.is_ready()) {
