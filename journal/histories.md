@@ -55,7 +55,7 @@ incomplete table meanwhile, and a source without a peer address noticed a follow
 | Which state wins? | The furthest follower's | Loses no acknowledged write. But the member may have merged the same inputs again, and then needs the rollback as well. `member drop` and `promote` give this outcome. |
 | | **The restored head's** | One authority, as before. |
 | Whose drop was it? | Tombstones in the summary | A permanent cost for rare damage, and unbounded in a follower that keeps dropping. |
-| | **The follower's log, which is not trimmed during a divergence** | Exact if the restored head is within the grace window, as it must be for its blobs to exist. Otherwise `repair` reissues all that the follower lacks, and says so: 3 of 7,967 simulated restores. |
+| | **The follower's log, which is not trimmed during a divergence** | Exact if the restored head is within the grace window, as it must be for its blobs to exist. It was not in 3 of 7,967 simulated restores. |
 | Who is told? | The source, by requests and by the cursors in heads | A head has no cursor while rules change (seed 6303341). |
 | | **Everyone, by `pool/state`** | Two counters that only grow, so a delayed report cannot undo a repair. |
 | How does a stopped follower notice? | Its cursor's checksum | Needs the source's log, which is trimmed. |
@@ -70,7 +70,10 @@ A first run of 9,500 restores failed 24 times, and later ones less and less ofte
 | An own write preceded the pending relink of a regained version, which followers then skip. The old design had this too. | Own writes wait for that relink. |
 | A lost request or a stalled fence kept a repair waiting for one or two minutes. | Both have short timeouts. |
 
-A follower that merges a lost part before the divergence is noticed still gets that part's inputs back.
+That repair was still wrong in three cases: it replaced a merge's output with collected inputs, undid a
+follower's own drop that its log no longer had, and returned the inputs of a lost part that a follower had
+merged. It now refuses unless the blobs and all logs prove that the returning refs are right. Tracing which
+lost part contains which input was rejected: an engine may drop the inputs in a later transaction.
 
 ## Telling copies apart
 

@@ -127,7 +127,6 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
 void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& process_name) {
   runtime.set_probe_observer([this, process_name](std::string_view probe) {
     recorder_.record_probe(process_name, probe);
-    if (probe == "lost_drops_inferred") history_.has_inferred_drops = true;
     if (probe == "gc_rounds_disagree") {
       recorder_.report_violation("gc_rounds_disagree", "process={}", process_name);
     }

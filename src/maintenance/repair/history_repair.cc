@@ -6,6 +6,7 @@
 #include "format/proto_conversion.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/namespace_repair.h"
+#include "maintenance/repair/rollback_check.h"
 #include "refs/state/follow_cursors.h"
 #include "replication/follow/divergence.h"
 
@@ -55,10 +56,8 @@ class HistoryRepair {
   HistoryRepair(Job& job, MemberClient& members, const Registration& source)
       : job_(job), members_(members), source_(source) {}
 
-  /// `followers` must have been read before the call. Returns nullopt if the source has not
-  /// diverged.
-  Task<Result<std::optional<RepairedNamespace>>> repair_history(
-      const std::vector<AppliedSequence>& followers, bool is_dry_run) {
+  /// `followers` must have been read before the call. Returns false if there is nothing to repair.
+  Task<Result<bool>> plan_repair(const std::vector<AppliedSequence>& followers) {
     const Status status =
         co_await scan_current_head(job_, source_, [&](const MemberHead& member) -> Task<Status> {
           CO_ASSIGN_OR_RETURN(const NamespaceState state,
@@ -68,24 +67,35 @@ class HistoryRepair {
               continue;
             CO_RETURN_IF_ERROR(co_await scan_current_head(
                 job_, follower,
-                [&](const MemberHead& current) { return add_follower(current, state); }));
+                [&](const MemberHead& current) { return add_follower(current, member, state); }));
           }
           co_return Status();
         });
-    if (!status && is_damage_error(status.error())) co_return std::nullopt;
+    if (!status && is_damage_error(status.error())) co_return false;
     CO_RETURN_IF_ERROR(status);
-    if (changes_.empty() && !source_.is_diverged()) co_return std::nullopt;
+    co_return !changes_.empty() || source_.is_diverged();
+  }
+
+  Task<Result<RepairedNamespace>> apply_plan(bool is_dry_run) {
     if (!is_dry_run) CO_RETURN_IF_ERROR(co_await undo_lost_changes());
     co_return make_report();
   }
 
  private:
-  Task<Status> add_follower(const MemberHead& follower, const NamespaceState& source) {
+  Task<Status> add_follower(const MemberHead& follower, const MemberHead& source_head,
+                            const NamespaceState& source) {
     CO_ASSIGN_OR_RETURN(NamespaceState state, co_await load_state(cache_, follower.head, kOptions));
     adopt_cursors(follower.head, state.summary);
     CO_ASSIGN_OR_RETURN(
         auto changes, co_await find_lost_changes(follower.head, state, source_, source, kOptions));
-    if (changes && !changes->is_repaired) changes_[follower.name] = *std::move(changes);
+    if (!changes || changes->is_repaired) co_return Status();
+    const FollowCursor cursor = state.summary.find_cursor(source_.namespace_id).value_or({});
+    const Rollback rollback{.follower = follower.head.namespace_id,
+                            .lost = {changes->shared_sequence, cursor.sequence},
+                            .is_log_complete = changes->is_exact,
+                            .refs = changes->dropped_refs};
+    CO_RETURN_IF_ERROR(co_await check_rollback(job_, source_head, rollback));
+    changes_[follower.name] = *std::move(changes);
     co_return Status();
   }
 
@@ -93,7 +103,6 @@ class HistoryRepair {
     std::map<std::pair<RefName, Version>, NamedRef> refs;
     std::set<std::string> tables;
     for (const LostChanges& changes : changes_ | std::views::values) {
-      if (!changes.is_exact) job_.get_runtime().record_probe("lost_drops_inferred");
       for (const NamedRef& named : changes.dropped_refs)
         refs[{named.get_name(), named.ref.version}] = named;
       tables.insert_range(changes.tables);
@@ -153,10 +162,6 @@ class HistoryRepair {
           "the transactions after sequence={}, which on member {} have dropped {} and added {}",
           changes.shared_sequence, follower, format_count(changes.dropped_refs.size(), "part"),
           changes.inserted_ref_count));
-      if (!changes.is_exact && !changes.dropped_refs.empty()) {
-        report.losses.push_back(fmt::format(
-            "the drops that member {} has made by itself before the start of its log", follower));
-      }
     }
     return report;
   }
@@ -178,13 +183,19 @@ Task<Result<std::vector<RepairedNamespace>>> repair_histories(Job& job, MemberCl
   }));
   job.begin_phase("comparing histories", state.registrations.size());
   CO_ASSIGN_OR_RETURN(auto sequences, co_await read_applied_sequences(job, state));
-  std::vector<RepairedNamespace> reports;
+  // A refusal must precede every change.
+  std::vector<HistoryRepair> repairs;
   for (const Registration& source : state.registrations) {
     HistoryRepair repair(job, members, source);
-    CO_ASSIGN_OR_RETURN(auto report,
-                        co_await repair.repair_history(sequences[source.namespace_id], is_dry_run));
-    if (report) reports.push_back(*std::move(report));
+    CO_ASSIGN_OR_RETURN(const bool is_diverged,
+                        co_await repair.plan_repair(sequences[source.namespace_id]));
+    if (is_diverged) repairs.push_back(std::move(repair));
     job.add_progress(1);
+  }
+  std::vector<RepairedNamespace> reports;
+  for (HistoryRepair& repair : repairs) {
+    CO_ASSIGN_OR_RETURN(RepairedNamespace report, co_await repair.apply_plan(is_dry_run));
+    reports.push_back(std::move(report));
   }
   co_return reports;
 }

@@ -35,7 +35,7 @@ class LivenessChecker {
   Task<> check_reclamation();
 
   /// Faults are injected until `time`, so no timeout starts earlier.
-  void set_fault_end_time(TimePoint time) { fault_end_time_ = time; }
+  void set_fault_end_time(TimePoint time) { fault_end_time_ = std::max(fault_end_time_, time); }
   /// Polls until `find_unmet_condition` returns an empty string, or reports that string after
   /// `timeout`.
   Task<> wait_until(std::string check, Duration timeout,

@@ -47,7 +47,7 @@ bool record_reissue(Recorder& recorder, const PoolHistory& history, NamespaceHis
   CommittedState& state = own.states.back();
   const RefSet reissued = own.states.at(own.get_last_index() - 1).live & ~state.live;
   if (const RefSet unaffected = reissued & own.lost_states.rbegin()->second.live;
-      unaffected.any() && !history.has_inferred_drops) {
+      unaffected.any()) {
     recorder.report_violation("unaffected_ref_reissued", "member={} refs={}", own.member,
                               history.catalog.describe_refs(unaffected));
   }

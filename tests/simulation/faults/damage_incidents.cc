@@ -92,6 +92,7 @@ Task<> Incidents::restore_earlier_head() {
   const NamespaceHistory& own = history_.namespaces.at(saved.id);
   co_await liveness_.wait_until(
       "lost_refs_remain", kConvergenceTimeout, [&]() -> Task<std::string> {
+        if (own.is_retired()) co_return "";
         const RefSet lost =
             history_.catalog.select_versions(kTables.front(), {own.id, own.get_sequence()}) &
             ~own.states.back().live;
@@ -105,8 +106,9 @@ Task<> Incidents::restore_earlier_head() {
       });
   if (repairer_) co_await repairer_->finish_repairs();
   co_await liveness_.wait_until_converged();
-  check_lost_drops(own);
+  if (!own.is_retired()) check_lost_drops(own);
   history_.rolled_back_parts.clear();
+  history_.undropped_refs.reset();
 }
 
 Task<> Incidents::drop_replica(const MemberScenario& source, RefName name) {

@@ -165,8 +165,6 @@ struct PoolHistory {
   std::set<std::string> rolled_back_parts;
   /// The refs whose drop it has undone. A follower that has shown such a drop may show them again.
   RefSet undropped_refs;
-  /// A repair has reported that a follower's log no longer tells its own drops from lost ones.
-  bool has_inferred_drops = false;
   /// When an injected corruption of a stored object was or will be repaired.
   WallTime damage_end;
   /// When a fault last affected a message, by the addresses of its sender and receiver.

@@ -109,8 +109,6 @@ TEST_F(HistoryTest, StoppedFollowerDetectsTheRestoreAfterTheLogIsTrimmed) {
   const auto& restarted = fixture.start_live_member("follower", {{"writer"}});
   expect_refusal(restarted);
   collect_garbage(fixture, writer, 8);
-  // A second entry would say that the follower's log lacks the lost transactions.
-  EXPECT_EQ(try_repair(writer, /*is_dry_run=*/true).value().namespaces.at(0).losses.size(), 1);
   repair_writer(writer);
   expect_restored_parts(restarted);
 }

@@ -1,0 +1,97 @@
+// Restored heads whose lost transactions a repair cannot undo.
+
+#include "history_fixture.h"
+
+namespace blobpool {
+namespace {
+
+using ::testing::HasSubstr;
+
+struct RefusedRollbackTest : HistoryTest {
+  /// Also expects that the writer's log stays as it is.
+  void expect_refused_repair(const Process& caller, const std::string& reason) {
+    wait_for_convergence();
+    const Sequence sequence = read_member_head(fixture, "writer").head.get_sequence();
+    for (const bool is_dry_run : {true, false}) {
+      const Result<RepairReport> report = try_repair(caller, is_dry_run);
+      ASSERT_TRUE(has_error(report, ErrorCode::conflict));
+      EXPECT_THAT(report.error().message, HasSubstr(reason));
+      EXPECT_THAT(report.error().message, HasSubstr("`blobpool member drop writer`"));
+    }
+    EXPECT_EQ(read_member_head(fixture, "writer").head.get_sequence(), sequence);
+  }
+
+  /// Follows the advice of the refusal, and inserts the part "new".
+  void replace_writer(const Process& writer, const Process& follower) {
+    stop_member(writer);
+    drop_member(follower, "writer");
+    wait_for_convergence();
+    ASSERT_TRUE(fixture.time.run(follower.member->promote("writer", "*")));
+    insert_part(follower, "new", "new");
+    const RepairReport report = try_repair(follower).value();
+    EXPECT_THAT(report.namespaces, IsEmpty());
+    EXPECT_THAT(report.lost_parts, IsEmpty());
+    wait_for_convergence();
+  }
+
+  void merge_lost_part(const Process& process) {
+    const auto output = stage_content(fixture, process, "output");
+    ASSERT_TRUE(
+        fixture.commit(process, {DropOperation{"t", "c"}, InsertOperation{"t", "output", output}}));
+  }
+};
+
+TEST_F(RefusedRollbackTest, OutputOfALostMergeStaysIfItsInputsAreCollected) {
+  const auto& stopped = fixture.start_live_member("follower", {{"writer"}});
+  const auto& collector = fixture.start_live_member("collector");
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(stopped);
+  collect_garbage(fixture, collector, 8);
+  const auto& writer = restore_writer();
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  expect_refused_repair(follower, "whose blobs are no longer readable");
+  replace_writer(writer, follower);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("c", "new"));
+  EXPECT_EQ(read_part(follower, "c", ""), make_files("lost"));
+}
+
+TEST_F(RefusedRollbackTest, FollowersOwnDropStaysIfItsLogStartsAfterTheLostTransactions) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  const auto& original = fixture.start_live_member("writer");
+  for (const char* part : {"a", "b", "dropped"})
+    ASSERT_TRUE(read_part(follower, part, insert_part(original, part, part)));
+  // Keeps the blobs.
+  ASSERT_TRUE(fixture.time.run(follower.member->create_snapshot("s", "", "")));
+  ASSERT_TRUE(fixture.commit(follower, {DropOperation{"t", "dropped"}}));
+  write_lost_history(original);
+  collect_garbage(fixture, follower, 8);
+  const auto& writer = restore_writer();
+  expect_refused_repair(follower, "the log of member=follower starts too late");
+  replace_writer(writer, follower);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("c", "new"));
+}
+
+TEST_F(RefusedRollbackTest, InputsOfALostPartDoNotReturnAfterAFollowerHasMergedIt) {
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  merge_lost_part(follower);
+  const auto& writer = restore_writer();
+  expect_refused_repair(follower, "member=follower has merged or dropped table=t part=c");
+  replace_writer(writer, follower);
+  EXPECT_THAT(fixture.list_part_names(follower, "t"), ElementsAre("new", "output"));
+}
+
+TEST_F(RefusedRollbackTest, InputsOfALostPartDoNotReturnAfterAnIndirectFollowerHasMergedIt) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  const auto& sink = fixture.start_live_member("sink", {{"relay"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  merge_lost_part(sink);
+  const auto& writer = restore_writer();
+  expect_refused_repair(relay, "member=sink has merged or dropped table=t part=c");
+  replace_writer(writer, relay);
+  EXPECT_THAT(fixture.list_part_names(relay, "t"), ElementsAre("c", "new"));
+  EXPECT_THAT(fixture.list_part_names(sink, "t"), ElementsAre("new", "output"));
+}
+
+}  // namespace
+}  // namespace blobpool
