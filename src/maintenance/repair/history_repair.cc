@@ -53,8 +53,9 @@ Task<Result<std::map<NamespaceId, std::vector<AppliedSequence>>>> read_applied_s
 
 class HistoryRepair {
  public:
-  HistoryRepair(Job& job, MemberClient& members, const Registration& source)
-      : job_(job), members_(members), source_(source) {}
+  HistoryRepair(IndexStore& store, SharedState& shared, MemberClient& members,
+                const Registration& source)
+      : store_(store), shared_(shared), members_(members), source_(source) {}
 
   /// `followers` must have been read before the call. Returns false if there is nothing to repair.
   Task<Result<bool>> plan_repair(const std::vector<AppliedSequence>& followers) {
@@ -94,7 +95,7 @@ class HistoryRepair {
                             .lost = {changes->shared_sequence, cursor.sequence},
                             .is_log_complete = changes->is_exact,
                             .refs = changes->dropped_refs};
-    CO_RETURN_IF_ERROR(co_await check_rollback(job_, source_head, rollback));
+    CO_RETURN_IF_ERROR(co_await check_rollback(store_, shared_, source_head, rollback));
     changes_[follower.name] = *std::move(changes);
     co_return Status();
   }
@@ -166,7 +167,9 @@ class HistoryRepair {
     return report;
   }
 
-  Job& job_;
+  IndexStore& store_;
+  Job& job_ = store_.get_job();
+  SharedState& shared_;
   MemberClient& members_;
   const Registration& source_;
   std::shared_ptr<NodeCache> cache_ = std::make_shared<NodeCache>(job_.get_pool());
@@ -176,8 +179,11 @@ class HistoryRepair {
 
 }  // namespace
 
-Task<Result<std::vector<RepairedNamespace>>> repair_histories(Job& job, MemberClient& members,
+Task<Result<std::vector<RepairedNamespace>>> repair_histories(IndexStore& store,
+                                                              SharedState& shared,
+                                                              MemberClient& members,
                                                               bool is_dry_run) {
+  Job& job = store.get_job();
   CO_ASSIGN_OR_RETURN(const PoolState state, co_await job.send_request([&](RequestOptions options) {
     return job.get_pool().read_state(options);
   }));
@@ -186,7 +192,7 @@ Task<Result<std::vector<RepairedNamespace>>> repair_histories(Job& job, MemberCl
   // A refusal must precede every change.
   std::vector<HistoryRepair> repairs;
   for (const Registration& source : state.registrations) {
-    HistoryRepair repair(job, members, source);
+    HistoryRepair repair(store, shared, members, source);
     CO_ASSIGN_OR_RETURN(const bool is_diverged,
                         co_await repair.plan_repair(sequences[source.namespace_id]));
     if (is_diverged) repairs.push_back(std::move(repair));

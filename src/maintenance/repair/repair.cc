@@ -17,7 +17,7 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
   RepairReport report;
   // Before the long scans, because tables are refused meanwhile.
   CO_ASSIGN_OR_RETURN(report.namespaces,
-                      co_await repair_histories(job, members, options.is_dry_run));
+                      co_await repair_histories(store, shared, members, options.is_dry_run));
   const std::size_t diverged_count = report.namespaces.size();
   CO_ASSIGN_OR_RETURN(const State state, co_await shared.read_state());
   CO_ASSIGN_OR_RETURN(const HeadSet heads, co_await read_heads(job, state.pool));
@@ -36,7 +36,7 @@ Task<Result<RepairReport>> repair_pool(IndexStore& store, SharedState& shared,
   }
   if (report.namespaces.size() > diverged_count && !options.is_dry_run) {
     CO_ASSIGN_OR_RETURN(const auto histories,
-                        co_await repair_histories(job, members, /*is_dry_run=*/false));
+                        co_await repair_histories(store, shared, members, /*is_dry_run=*/false));
     report.namespaces.append_range(histories);
   }
 

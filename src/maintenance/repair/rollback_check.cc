@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "format/proto_conversion.h"
 #include "gc/round/manifest_reader.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/damaged_parts.h"
@@ -60,8 +61,38 @@ class RollbackCheck {
                     member.name));
   }
 
+  Task<Status> check_parts() {
+    co_return co_await run_in_parallel(
+        job_.get_runtime(), rollback_.refs.size(), kPartConcurrency,
+        [&](std::size_t index) { return check_blobs(rollback_.refs[index]); });
+  }
+
+  /// `collector` must have been read before a call of check_parts().
+  Task<Status> check_delete_lists(IndexStore& store, const proto::CollectorState& collector) {
+    bool has_unreadable_list = false;
+    for (const proto::PendingDeletes& deletes : collector.pending_deletes()) {
+      if (deletes.blob_count() == 0) continue;
+      const auto list = co_await store.read_message<proto::DeleteList>(
+          ObjectType::delete_list, read_message(deletes.list()));
+      if (!list && is_damage_error(list.error())) {
+        has_unreadable_list = true;
+        continue;
+      }
+      CO_RETURN_IF_ERROR(list);
+      for (const std::string& key : list->keys()) {
+        if (!blob_keys_.contains(key)) continue;
+        co_return make_refusal(fmt::format(
+            "they have dropped a part whose blob with key={} is in a delete list", key));
+      }
+    }
+    // The collector deletes a list after its blobs.
+    if (has_unreadable_list) co_return co_await check_parts();
+    co_return Status();
+  }
+
+ private:
   /// Reads the manifest, and one chunk of each blob.
-  Task<Status> check_blobs(const NamedRef& named) const {
+  Task<Status> check_blobs(const NamedRef& named) {
     const auto refusal = make_refusal(
         fmt::format("they have dropped table={} part={}, whose blobs are no longer readable",
                     named.table, named.part));
@@ -76,10 +107,10 @@ class RollbackCheck {
         if (!is_intact) co_return refusal;
       }
     }
+    for (const BlobKey& blob : checked_blobs) blob_keys_.insert(make_blob_key(blob));
     co_return Status();
   }
 
- private:
   Task<Result<bool>> is_checkpoint_before_loss(Head head) const {
     head.log.clear();
     CO_ASSIGN_OR_RETURN(
@@ -104,22 +135,25 @@ class RollbackCheck {
   const MemberHead& source_;
   const Rollback& rollback_;
   HeadSet carriers_{source_};
+  std::set<std::string> blob_keys_;
 };
 
 }  // namespace
 
-Task<Status> check_rollback(Job& job, const MemberHead& source, const Rollback& rollback) {
+Task<Status> check_rollback(IndexStore& store, SharedState& shared, const MemberHead& source,
+                            const Rollback& rollback) {
   if (rollback.refs.empty()) co_return Status();
-  const RollbackCheck check(job, source, rollback);
+  Job& job = store.get_job();
+  RollbackCheck check(job, source, rollback);
   const std::shared_ptr<const PoolState> state = job.get_pool().get_cached_state();
   for (const Registration& member : state->registrations) {
     if (member.namespace_id == source.head.namespace_id) continue;
     CO_RETURN_IF_ERROR(co_await scan_current_head(
         job, member, std::bind_front(&RollbackCheck::check_log, &check)));
   }
-  co_return co_await run_in_parallel(
-      job.get_runtime(), rollback.refs.size(), kPartConcurrency,
-      [&](std::size_t index) { return check.check_blobs(rollback.refs[index]); });
+  CO_ASSIGN_OR_RETURN(const State current, co_await shared.read_state());
+  CO_RETURN_IF_ERROR(co_await check.check_parts());
+  co_return co_await check.check_delete_lists(store, current.collector);
 }
 
 }  // namespace blobpool::gc

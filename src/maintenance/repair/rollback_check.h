@@ -1,5 +1,7 @@
 #pragma once
 
+#include "gc/index/index_store.h"
+#include "gc/leader/shared_state.h"
 #include "gc/round/head_set.h"
 
 namespace blobpool::gc {
@@ -15,8 +17,10 @@ struct Rollback {
   std::vector<NamedRef> refs;
 };
 
-/// Fails with `conflict` unless `rollback.refs` provably replace the lost refs: their blobs exist,
-/// and the logs show that no member has merged or dropped a lost ref by itself.
-Task<Status> check_rollback(Job& job, const MemberHead& source, const Rollback& rollback);
+/// Fails with `conflict` unless `rollback.refs` provably replace the lost refs: their blobs exist
+/// and are in no delete list, and the logs show that no member has merged or dropped a lost ref by
+/// itself.
+Task<Status> check_rollback(IndexStore& store, SharedState& shared, const MemberHead& source,
+                            const Rollback& rollback);
 
 }  // namespace blobpool::gc

@@ -55,6 +55,22 @@ TEST_F(RefusedRollbackTest, OutputOfALostMergeStaysIfItsInputsAreCollected) {
   EXPECT_EQ(read_part(follower, "c", ""), make_files("lost"));
 }
 
+TEST_F(RefusedRollbackTest, OutputOfALostMergeStaysIfItsInputsAreInADeleteList) {
+  const auto& stopped = fixture.start_live_member("follower", {{"writer"}});
+  const auto& collector = fixture.start_live_member("collector");
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(stopped);
+  fixture.bucket.add_fault({.operations = {FaultOperation::remove}});
+  Maintenance* maintenance = fixture.time.run(collector.member->get_maintenance()).value();
+  for (int round_count = 0; round_count < 8; ++round_count) {
+    fixture.runtime.spawn(
+        [=]() -> Task<> { std::ignore = co_await maintenance->collect_garbage({}); });
+    fixture.time.run_for(5s);
+  }
+  restore_writer();
+  expect_refused_repair(fixture.start_live_member("follower", {{"writer"}}), "is in a delete list");
+}
+
 TEST_F(RefusedRollbackTest, FollowersOwnDropStaysIfItsLogStartsAfterTheLostTransactions) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   const auto& original = fixture.start_live_member("writer");
