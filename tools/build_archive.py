@@ -97,6 +97,7 @@ def stage_documents(prefix: Path) -> None:
         shutil.copy(ROOT_DIRECTORY / name, prefix)
     for name in (
         "alerts.yml",
+        "haproxy.cfg",
         "blobpool.service",
         "blobpool-mount.conf",
         "clickhouse-blobpool.conf",

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -49,6 +50,7 @@ struct FollowRule {
   friend bool operator==(const FollowRule&, const FollowRule&) = default;
 };
 
+class FailoverEngine;
 struct PartInfo;
 
 /// What a database engine has recorded in a part about its table.
@@ -90,6 +92,15 @@ struct MemberOptions {
   /// Tables of one name with different IDs never merge: a promotion or a restore that would merge
   /// them fails with `conflict`, and a PartFeed omits that of a dropped member.
   TableIdParser parse_table_id = nullptr;
+  /// Followed members whose tables this one takes over when they have not answered for
+  /// `takeover_timeout`, which then defaults to 1.5 s. Requires `advertised_url`. Empty by default,
+  /// because clients must be able to find the new writer (journal/failover.md).
+  std::vector<std::string> failover_members;
+  /// After Member::release(), and until its engine first answers, this member keeps its tables for
+  /// this long.
+  Duration restart_timeout = std::chrono::seconds(60);
+  /// Null if the member has no engine. See blobpool/failover.h.
+  std::shared_ptr<FailoverEngine> failover_engine;
 };
 
 }  // namespace blobpool

@@ -50,6 +50,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(SafetyRule, std::uint8_t,
   commit_rechecks_base,
   old_writer_refuses_writes,
   acceptance_needs_old_state,
+  failover_needs_silence,
+  failover_needs_stopped_holder,
 )
 // clang-format on
 

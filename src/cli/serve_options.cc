@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/configuration_file.h"
 #include "cli/options.h"
+#include "format/handover.h"
 #include "server/follow_rules.h"
 
 namespace blobpool::cli {
@@ -90,9 +91,14 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
                       "How long the mount's calls wait for the member's next process");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
+  command
+      .add_option("--failover-for", member.failover_members,
+                  "Follow that member, and take over its tables when it fails (repeatable)")
+      ->type_name("MEMBER")
+      ->allow_extra_args(false);
   add_duration_option(command, "--takeover-timeout", member.takeover_timeout,
-                      "As a standby, take over this long after the holder stops answering "
-                      "(default: after its lease)");
+                      "Take over this long after the holder stops answering (default: 1.5s for "
+                      "--failover-for; a standby waits for the lease)");
   add_duration_option(command, "--snapshot-interval", member.snapshot_interval,
                       "Create a snapshot of all tables this often");
   add_duration_option(command, "--snapshot-retention", member.snapshot_retention,
@@ -173,6 +179,13 @@ Result<server::DaemonOptions> resolve_options(ServeArguments& arguments) {
   options.clickhouse.password = std::move(secrets.clickhouse_password);
   options.member.is_gc_enabled = !arguments.is_gc_disabled;
   ASSIGN_OR_RETURN(options.member.follow_rules, server::parse_follow_rules(arguments.follows));
+  for (const std::string& member : options.member.failover_members) {
+    const auto is_matching = [&](const FollowRule& rule) {
+      return matches_table_pattern(rule.member, member);
+    };
+    if (std::ranges::none_of(options.member.follow_rules, is_matching))
+      options.member.follow_rules.push_back({member});
+  }
   if (const std::string& address = arguments.advertised_address; !address.empty()) {
     const char* scheme = options.listener.tls_key_file.empty() ? "http://" : "https://";
     options.member.advertised_url = address.contains("://") ? address : scheme + address;

@@ -77,7 +77,8 @@ Task<> ServerSession::refuse_request() {
   if (!co_await connection_->accept_client(tls_context_)) co_return;
   Result<MessageHeader> header = co_await read_header();
   if (!header) co_return;
-  if (context_.options.unlimited_targets.contains(header->target)) {
+  if (context_.options.unlimited_targets.contains(
+          header->target.substr(0, header->target.find('?')))) {
     is_draining_ = true;
     co_await serve_request(*std::move(header));
     co_return;

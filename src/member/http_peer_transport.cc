@@ -9,7 +9,7 @@ namespace blobpool {
 Task<Result<Bytes>> HttpPeerTransport::exchange_message(std::string address, Bytes message,
                                                         TimePoint deadline) {
   Result<Bytes> reply = co_await post_message(address, std::move(message), deadline);
-  if (reply) co_return reply;
+  if (reply || has_error(reply, ErrorCode::not_mounted)) co_return reply;
   co_return make_error(ErrorCode::storage_unavailable, "peer={}: {}", address,
                        reply.error().message);
 }
@@ -25,6 +25,8 @@ Task<Result<Bytes>> HttpPeerTransport::post_message(const std::string& address, 
                                                            .body = {std::move(message)},
                                                            .deadline = deadline}));
   if (response.status == 200) co_return std::move(response.body);
+  if (response.status == 503 && response.body.get_view().contains("\"not_mounted\""))
+    co_return make_error(ErrorCode::not_mounted, "peer={} is starting or stopping", address);
   co_return make_error(ErrorCode::storage_unavailable, "status={}", response.status);
 }
 

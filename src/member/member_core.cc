@@ -51,6 +51,11 @@ Status check_member_options(const MemberOptions& options) {
                       "takeover_timeout={}s is below the minimum of {}s",
                       to_seconds(*options.takeover_timeout), to_seconds(kMinTakeoverTimeout));
   }
+  for (const std::string& member : options.failover_members) {
+    RETURN_IF_ERROR(check_member_name(member));
+    if (member == options.name)
+      return make_error(ErrorCode::invalid_argument, "failover_for={} is this member", member);
+  }
   RETURN_IF_ERROR(check_snapshot_schedule(options));
   return check_follow_rules(options.follow_rules, options.name);
 }
@@ -85,6 +90,7 @@ Task<> MemberCore::open_pool() {
     if (pool) {
       services_.emplace(*std::move(pool), environment_, options_);
       snapshot_scheduler_.emplace(*services_->request_services, options_);
+      start_failovers(*services_);
       serve_status(services_->channel, [this] { return describe_status(); });
       co_return;
     }
@@ -99,6 +105,19 @@ Task<> MemberCore::open_pool() {
                 pool.error());
     }
   }
+}
+
+void MemberCore::start_failovers(Services& services) {
+  const Failover::Context context{*services.pool,
+                                  services.channel,
+                                  services.own_namespace,
+                                  services.promoter,
+                                  services.promise_handlers,
+                                  options_,
+                                  std::bind_front(plan_failover, std::ref(services),
+                                                  std::ref(*this), options_.failover_engine.get())};
+  for (const std::string& member : std::set(std::from_range, options_.failover_members))
+    failovers_.emplace_back(context, member);
 }
 
 MemberStatus MemberCore::describe_status() const {
@@ -116,6 +135,12 @@ MemberStatus MemberCore::describe_status() const {
                      services_->own_namespace.get_memory().get_state().refs, status);
   if (snapshot_scheduler_) status.snapshot_error = snapshot_scheduler_->get_error();
   status.host_problems = host_problems_;
+  for (const Failover& failover : failovers_) {
+    if (const std::optional<HealthProblem> problem = failover.find_problem()) {
+      status.host_problems.push_back(*problem);
+      break;
+    }
+  }
   status.is_gc_leader = services_->collector->is_leader();
   status.statistics.blobs = services_->blobs->get_statistics();
   return status;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <optional>
 
 #include "member/services.h"
 #include "member/snapshots/scheduler.h"
+#include "replication/handover/failover.h"
 #include "store/scheduler/request_scheduler.h"
 
 namespace blobpool {
@@ -60,6 +62,7 @@ class MemberCore : public Member {
   Task<Result<T>> call_services(Function function, Arguments... arguments);
 
   Task<> open_pool();
+  void start_failovers(Services& services);
   [[nodiscard]] MemberStatus describe_status() const;
 
   MemberEnvironment environment_;
@@ -68,6 +71,7 @@ class MemberCore : public Member {
   std::unique_ptr<RequestScheduler> scheduler_;
   std::optional<Services> services_;
   std::optional<SnapshotScheduler> snapshot_scheduler_;
+  std::list<Failover> failovers_;
   std::vector<HealthProblem> host_problems_;
   /// Why the pool is not open.
   std::optional<Error> open_error_;

@@ -67,10 +67,12 @@ Task<Status> lock_state_directory(MemberResources& resources, std::filesystem::p
 Result<std::unique_ptr<Member>> Member::open(const StoreOptions& store_options,
                                              const MemberOptions& options) {
   RETURN_IF_ERROR(check_member_options(options));
-  if (options.takeover_timeout && options.advertised_url.empty()) {
-    return make_error(ErrorCode::invalid_argument,
-                      "takeover_timeout requires an advertised address, at which the holder "
-                      "reaches this process");
+  if ((options.takeover_timeout || !options.failover_members.empty()) &&
+      options.advertised_url.empty()) {
+    return make_error(
+        ErrorCode::invalid_argument,
+        "takeover_timeout and failover_for require an advertised address, at which the holder "
+        "reaches this process");
   }
   MemberResources resources;
   ASSIGN_OR_RETURN(resources.host, Host::create(store_options));

@@ -107,22 +107,25 @@ class WriterState {
   NamespaceState stored_;
 };
 
-Task<Status> check_table_ids(const CatalogServices& services, const WriterState& old_state,
-                             std::string old_writer, std::vector<std::string> tables) {
-  const std::string& own_name = services.follower.get_own_name();
-  const WriterState own_state(services, own_name);
+/// Returns those of `tables`, which is sorted, that both this member and the old writer define.
+Task<Result<std::set<std::string>>> list_conflicting_tables(const CatalogServices& services,
+                                                            const WriterState& old_state,
+                                                            std::vector<std::string> tables) {
+  const WriterState own_state(services, services.follower.get_own_name());
+  std::set<std::string> conflicting_tables;
   for (const std::string& table : own_state.list_tables()) {
     if (services.parse_table_id == nullptr || !std::ranges::binary_search(tables, table)) continue;
     CO_ASSIGN_OR_RETURN(const auto own_ids, co_await own_state.read_table_ids(table));
     CO_ASSIGN_OR_RETURN(const auto old_ids, co_await old_state.read_table_ids(table));
-    if (own_ids.empty() || old_ids.empty()) continue;
     // Equal IDs conflict too: two members that each restored one table have written it separately.
-    co_return make_error(
-        ErrorCode::conflict,
-        "member={0} and member={1} each have a ClickHouse table={2}; rename it on {0} first",
-        own_name, old_writer, table);
+    if (!own_ids.empty() && !old_ids.empty()) conflicting_tables.insert(table);
   }
-  co_return Status();
+  co_return conflicting_tables;
+}
+
+bool can_have_conflicts(const CatalogServices& services) {
+  return services.parse_table_id != nullptr &&
+         !services.follower.get_table_writers().list_own_tables({.table_pattern = "*"}).empty();
 }
 
 /// Returns the tables that would move, or fails as the promotion would.
@@ -144,8 +147,13 @@ Task<Result<Promotion>> preview_promotion(const CatalogServices& services, std::
       return handover.old_writer == old_writer && handover.covers_table(table);
     });
   });
-  CO_RETURN_IF_ERROR(co_await check_table_ids(services, old_state, old_writer, promotion.tables));
-  co_return promotion;
+  CO_ASSIGN_OR_RETURN(const auto conflicting_tables,
+                      co_await list_conflicting_tables(services, old_state, promotion.tables));
+  if (conflicting_tables.empty()) co_return promotion;
+  co_return make_error(
+      ErrorCode::conflict,
+      "member={0} and member={1} each have a ClickHouse table={2}; rename it on {0} first",
+      request.new_writer, old_writer, *conflicting_tables.begin());
 }
 
 Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServices& services,
@@ -165,14 +173,25 @@ Task<Result<std::shared_ptr<const PartReader>>> open_writer_part(const PartServi
 Task<Result<Promotion>> promote_member(Services& services, std::string old_writer,
                                        PromotionOptions options) {
   const CatalogServices& catalog = *services.request_services;
-  const bool can_conflict =
-      catalog.parse_table_id != nullptr &&
-      !services.follower.get_table_writers().list_own_tables({.table_pattern = "*"}).empty();
-  if (options.is_dry_run || can_conflict) {
+  if (options.is_dry_run || can_have_conflicts(catalog)) {
     Result<Promotion> preview = co_await preview_promotion(catalog, old_writer, options);
     if (options.is_dry_run || !preview) co_return preview;
   }
   co_return co_await services.promoter.promote({.old_writer = old_writer, .options = options});
+}
+
+Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
+                                             FailoverEngine* engine, std::string old_writer) {
+  const CatalogServices& catalog = *services.request_services;
+  PromotionOptions options;
+  if (can_have_conflicts(catalog)) {
+    WriterState old_state(catalog, old_writer);
+    CO_RETURN_IF_ERROR(co_await old_state.load_namespace());
+    CO_ASSIGN_OR_RETURN(options.excluded_tables, co_await list_conflicting_tables(
+                                                     catalog, old_state, old_state.list_tables()));
+  }
+  if (engine == nullptr) co_return options;
+  co_return co_await engine->plan_failover(member, std::move(old_writer), std::move(options));
 }
 
 Task<Result<std::vector<WriterPart>>> list_writer_parts(const PartServices& services,

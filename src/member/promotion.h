@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blobpool/failover.h"
 #include "member/services.h"
 
 namespace blobpool {
@@ -8,6 +9,10 @@ namespace blobpool {
 /// table under different table IDs, because one table's parts would then replace the other's.
 Task<Result<Promotion>> promote_member(Services& services, std::string old_writer,
                                        PromotionOptions options);
+/// Selects all tables of `old_writer` but those for which promote_member() would fail, and those
+/// that `engine`, which may be null, excludes.
+Task<Result<PromotionOptions>> plan_failover(Services& services, Member& member,
+                                             FailoverEngine* engine, std::string old_writer);
 Task<Result<std::vector<WriterPart>>> list_writer_parts(const PartServices& services,
                                                         std::string writer,
                                                         std::vector<PartSelector> selectors);

@@ -3,7 +3,7 @@
 #include "base/memory_shares.h"
 #include "member/feed/part_tracker.h"
 #include "member/maintenance/member_maintenance.h"
-#include "replication/handover/succession.h"
+#include "replication/handover/failure_detector.h"
 #include "replication/peer/batch_status.h"
 #include "replication/proof/proof_server.h"
 
@@ -74,9 +74,12 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
     return PeerIdentity{own_namespace.get_id().value(), own_namespace.get_instance_id()};
   });
   accept_successors(*pool, channel, own_namespace);
+  serve_promises(channel, promise_handlers);
+  serve_writer_probes(*pool, channel, own_namespace, options);
   if (options.takeover_timeout) {
-    offer_succession(runtime, channel, own_namespace, options.advertised_url,
-                     *options.takeover_timeout);
+    offer_succession(
+        runtime, channel, own_namespace, promise_handlers,
+        {own_namespace.get_instance_id(), options.advertised_url, *options.takeover_timeout});
   }
   member_client->serve_method<proto::EmptyRequest>(
       PeerMethod::list_held_tables, [this](auto) -> Task<Result<proto::HeldTablesReply>> {

@@ -10,6 +10,7 @@
 #include "replication/follow/follower.h"
 #include "replication/follow/position_tracker.h"
 #include "replication/handover/promoter.h"
+#include "replication/handover/succession.h"
 #include "replication/peer/peer_chunk_locator.h"
 #include "replication/proof/relink_prover.h"
 
@@ -31,6 +32,7 @@ struct Services {
   Follower follower;
   PositionTracker position_tracker;
   Promoter promoter;
+  PromiseHandlers promise_handlers;
   RelinkProver prover;
   std::shared_ptr<MemberClient> member_client;
   std::unique_ptr<Collector> collector;

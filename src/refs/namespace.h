@@ -66,6 +66,7 @@ class Namespace {
 
   /// Commits what is queued, releases the lease if there is one, and ends the loop.
   Task<Status> release(TimePoint deadline);
+  [[nodiscard]] bool is_releasing() const { return release_deadline_.has_value(); }
 
  private:
   Task<> run_mount_loop();

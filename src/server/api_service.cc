@@ -81,7 +81,7 @@ ApiService::ApiService(Member& member, fuse::Mount* mount, AccessPolicy access_p
   add_maintenance_routes(router_);
   add_list_routes(router_);
   add_replication_routes(router_);
-  add_monitoring_routes(router_, metrics_, drain_gate_, mount);
+  add_monitoring_routes(router_, metrics_, mount);
   add_status_page_routes(router_, history_);
 }
 

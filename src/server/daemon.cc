@@ -125,6 +125,7 @@ Daemon::Daemon(DaemonOptions options)
   options_.member.memory_limit = get_budgeted_memory(options_.member.memory_limit);
   // Also without a mount, because such a member can follow, promote and restore these tables.
   options_.member.parse_table_id = clickhouse::parse_table_id;
+  options_.member.restart_timeout = options_.mount_resume_timeout;
   options_.listener.client_budget = std::make_shared<http::ClientBudget>(
       get_memory_shares(options_).http_clients, options_.member.state_directory);
 }
@@ -159,6 +160,8 @@ Status Daemon::start_services() {
   }
   RETURN_IF_ERROR(start_member());
   service_ = std::make_unique<ApiService>(*member_, mount_.get(), options_.access_policy);
+  add_readiness_routes(service_->get_router(), service_->get_drain_gate(), mount_.get(),
+                       schema_agent_.get());
   add_promotion_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_snapshot_routes(service_->get_router(), mount_.get(), schema_agent_.get());
   add_clickhouse_routes(service_->get_router(), options_.mount_directory, schema_agent_.get());
@@ -166,6 +169,8 @@ Status Daemon::start_services() {
 }
 
 Status Daemon::start_member() {
+  const auto engine = std::make_shared<clickhouse::ClickHouseEngine>();
+  if (!options_.clickhouse.url.empty()) options_.member.failover_engine = engine;
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   if (options_.mount_directory.empty()) return {};
   const auto get_evictable_bytes = [this] { return disk_monitor_.get_evictable_bytes(); };
@@ -182,7 +187,7 @@ Status Daemon::start_member() {
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
                    clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,
-                                                  *mount_, *mount_, *member_));
+                                                  *mount_, *mount_, *member_, *engine));
   return {};
 }
 

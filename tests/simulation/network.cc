@@ -1,5 +1,6 @@
 #include "simulation/network.h"
 
+#include "base/errors.h"
 #include "simulation/random_choice.h"
 
 namespace blobpool::simulation {
@@ -83,7 +84,8 @@ Task<> Network::deliver_request(std::string_view pool_location, std::string clie
     if (answer && is_foreign && is_successful_reply(*answer)) {
       recorder_.report_violation("pools_interact", "client={} server={}", client, server);
     }
-    if (!answer) answer = make_connection_error(answer.error().message);
+    if (!answer && !has_error(answer, ErrorCode::not_mounted))
+      answer = make_connection_error(answer.error().message);
     result = co_await transmit_message(server, client, std::move(answer));
   }
   pending_send_times_.erase(pending);

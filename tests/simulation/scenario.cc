@@ -51,6 +51,16 @@ std::vector<MemberScenario> draw_members(RandomGenerator& random) {
   return members;
 }
 
+void draw_failovers(RandomGenerator& random, std::vector<MemberScenario>& members) {
+  for (MemberScenario& member : members) {
+    const std::string& old_writer = draw_element(random, members).name;
+    if (old_writer == member.name || !member.has_peer_endpoint) continue;
+    member.failover_members = {old_writer};
+    if (!std::ranges::contains(member.follow_rules, old_writer, &FollowRule::member))
+      member.follow_rules.push_back({old_writer});
+  }
+}
+
 MemberTuning draw_tuning(RandomGenerator& random) {
   MemberTuning tuning;
   tuning.chunk_size = draw_value<std::uint32_t>(random, {0, 64, 256, 256, 1024});
@@ -105,6 +115,7 @@ Scenario generate_scenario(std::uint64_t seed) {
   scenario.fault_duration =
       from_seconds(to_seconds(scenario.lease_ttl) + 10 + (25 * random.generate_fraction()));
   if (draw_boolean(random, 0.03)) scenario.fault_duration *= 4;
+  if (draw_boolean(random, 0.2)) draw_failovers(random, scenario.members);
   return scenario;
 }
 

@@ -21,6 +21,8 @@ struct MemberScenario {
   bool has_peer_endpoint = true;
   /// Such a member starts with a standby.
   std::optional<Duration> takeover_timeout;
+  /// At most one.
+  std::vector<std::string> failover_members;
 };
 
 /// The configuration of one run. The defaults give a healthy pool with production sizes.

@@ -5,6 +5,7 @@
 #include "pool/pool.h"
 #include "refs/log/log_reader.h"
 #include "refs/state/namespace_state.h"
+#include "simulation/checkers/failover_checker.h"
 #include "simulation/checkers/handover_checker.h"
 #include "simulation/checkers/recovery_checker.h"
 #include "simulation/checkers/replication_checker.h"
@@ -18,6 +19,8 @@ namespace {
 
 constexpr std::string_view kLocation = "s3://bucket/pool";
 constexpr std::string_view kOperatorName = "operator";
+constexpr Duration kRestartTimeout = 8s;
+constexpr Duration kMaxTakeoverTimeout = 2s;
 
 std::filesystem::path create_temporary_directory() {
   std::string path = std::filesystem::temp_directory_path() / "blobpool-simulation-XXXXXX";
@@ -92,7 +95,7 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
        .monotonic_offset = draw_duration(random, 1s, 1000h),
        .wall_clock_offset = draw_value<Duration>(random, {0s, 0s, -48h, 7s, 48h})});
   Runtime& runtime = process.get_runtime();
-  configure_runtime(runtime, name);
+  configure_runtime(runtime, name, member);
   ProcessHistory& history =
       history_.processes[name] = {.name = name,
                                   .member = member.name,
@@ -108,6 +111,7 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
                          describe_rules(member.follow_rules));
 
   ObjectStore& store = server.observed_store.emplace(server.store, history, scenario_.lease_ttl);
+  server.engine->state = engine_state_;
   server.member =
       create_member(
           {runtime, store, server.transport, std::string(kLocation), server.disk, scenario_.tuning},
@@ -117,20 +121,35 @@ Server& SimulatedCluster::start_server(MemberScenario& member, std::string disk)
            .follow_rules = member.follow_rules,
            .cache_size = scenario_.cache_size,
            .is_gc_enabled = member.is_gc_enabled,
-           .takeover_timeout = member.takeover_timeout})
+           .takeover_timeout = member.takeover_timeout,
+           .failover_members = member.failover_members,
+           .restart_timeout = kRestartTimeout,
+           .failover_engine = server.engine})
           .value();
   network_.add_listener(address, {&runtime, server.member.get(), kLocation});
   if (start_observer_) start_observer_(server);
   return server;
 }
 
-void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& process_name) {
-  runtime.set_probe_observer([this, process_name](std::string_view probe) {
+void SimulatedCluster::configure_runtime(Runtime& runtime, const std::string& process_name,
+                                         const MemberScenario& member) {
+  runtime.set_probe_observer([this, process_name, &member](std::string_view probe) {
     recorder_.record_probe(process_name, probe);
+    if (probe.starts_with("failover_of_"))
+      history_.requested_promotions.insert({member.failover_members.front(), member.name, "*"});
+    if (probe == "failover_of_member") {
+      check_failover_cause(recorder_, history_, history_.processes.at(process_name),
+                           member.failover_members.front(), get_time() - kMaxTakeoverTimeout);
+    }
     if (probe == "gc_rounds_disagree") {
       recorder_.report_violation("gc_rounds_disagree", "process={}", process_name);
     }
   });
+}
+
+void SimulatedCluster::suspend_failovers() {
+  engine_state_ = EngineState::stale;
+  for (const Server& server : servers_) server.engine->state = engine_state_;
 }
 
 void SimulatedCluster::kill_server(Server& server) {

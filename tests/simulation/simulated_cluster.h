@@ -11,6 +11,7 @@
 #include "simulation/network.h"
 #include "simulation/observed_store.h"
 #include "simulation/scenario.h"
+#include "support/fake_engine.h"
 
 namespace blobpool::simulation {
 
@@ -26,6 +27,7 @@ struct Server {
   Network::Transport transport;
   std::optional<ObservedStore> observed_store;
   std::unique_ptr<Member> member;
+  std::shared_ptr<testing::FakeEngine> engine = std::make_shared<testing::FakeEngine>();
 
   /// Also its access key.
   [[nodiscard]] const std::string& get_name() const { return history.name; }
@@ -73,6 +75,10 @@ class SimulatedCluster {
   Server& start_server(MemberScenario& member, std::string disk = {});
   /// As kill -9: it sends nothing more, but what it has sent may still land.
   void kill_server(Server& server);
+  /// Makes every engine stale from now on, for scripts that restart a writer and then write to it.
+  void suspend_failovers();
+  /// Of an engine without a fault.
+  [[nodiscard]] EngineState get_engine_state() const { return engine_state_; }
   /// Called for each process that starts.
   void set_start_observer(std::function<void(Server&)> observer) {
     start_observer_ = std::move(observer);
@@ -84,7 +90,8 @@ class SimulatedCluster {
 
  private:
   Task<Status> create_pool();
-  void configure_runtime(Runtime& runtime, const std::string& process_name);
+  void configure_runtime(Runtime& runtime, const std::string& process_name,
+                         const MemberScenario& member);
   void load_rebuilt_head(const Head& head);
   void check_transaction(NamespaceHistory& own, const ProcessHistory& writer,
                          const Transaction& transaction);
@@ -103,6 +110,7 @@ class SimulatedCluster {
   /// Empty unless the scenario has a disk cache.
   std::filesystem::path disk_directory_;
   std::function<void(Server&)> start_observer_;
+  EngineState engine_state_ = EngineState::current;
   std::list<Server> servers_;
 };
 

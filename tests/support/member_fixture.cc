@@ -21,7 +21,10 @@ Task<Result<Bytes>> MemberFixture::Process::exchange_message(std::string address
       reply.set_value(co_await peer.member->handle_peer_message(message));
     });
   }
-  if (co_await reply.wait(deadline) && reply.get_value()) co_return reply.get_value();
+  if (co_await reply.wait(deadline) &&
+      (reply.get_value() ||
+       (has_error(reply.get_value(), ErrorCode::not_mounted) && !peer.runtime.is_stopped())))
+    co_return reply.get_value();
   co_return make_error(ErrorCode::storage_unavailable, "no reply from peer={}", address);
 }
 

@@ -70,11 +70,11 @@ class Member(ServerProcess):
         except TransientError:
             return None
 
-    def is_ready(self) -> bool:
+    def is_ready(self, query: str = "") -> bool:
         """A live member with a mount is ready only once that is mounted."""
-        if "--mount" not in self.command:
+        if "--mount" not in self.command and not query:
             return True
-        return urllib3.request("GET", f"{self.url}/readyz", retries=False).status == 200
+        return urllib3.request("GET", f"{self.url}/readyz?{query}", retries=False).status == 200
 
     def wait_for_state(self, state: str, timeout: float = 90) -> MemberStatus:
         def get_matching_status() -> MemberStatus | None:
@@ -88,6 +88,9 @@ class Member(ServerProcess):
 
     def wait_until_live(self, timeout: float = 90) -> MemberStatus:
         return self.wait_for_state("live", timeout)
+
+    def wait_for_successor(self) -> None:
+        wait_until(lambda: self.client.get_status().has_successor, f"{self} has a successor")
 
     def erase_disk(self) -> None:
         shutil.rmtree(self.state_directory, ignore_errors=True)

@@ -6,7 +6,7 @@
 #include "base/io_threads.h"
 #include "clickhouse/agent/query_canceller.h"
 #include "clickhouse/agent/reload_monitor.h"
-#include "clickhouse/agent/schema_agent.h"
+#include "clickhouse/agent/server_monitor.h"
 #include "clickhouse/agent/table_restorer.h"
 
 namespace blobpool::clickhouse {
@@ -14,12 +14,12 @@ namespace blobpool::clickhouse {
 /// Runs a SchemaAgent on its own thread, until it is stopped.
 class AgentThread {
  public:
-  /// The hosts must exist until stop(), and `member` must outlive the result.
+  /// The hosts must exist until stop(), and `member` and `engine` must outlive the result.
   static Result<std::unique_ptr<AgentThread>> start(const ConnectionOptions& options,
                                                     const std::filesystem::path& mount_directory,
                                                     filesystem::ViewHost& view_host,
                                                     filesystem::StallHost& stall_host,
-                                                    Member& member);
+                                                    Member& member, ClickHouseEngine& engine);
 
   AgentThread() = default;
   AgentThread(const AgentThread&) = delete;
@@ -41,6 +41,11 @@ class AgentThread {
   Task<Result<bool>> wait_for_promoted_tables(std::vector<std::string> pool_tables) {
     return runtime_.call(agent_->get_handovers().wait_for_promoted_tables(std::move(pool_tables)));
   }
+  /// Both are thread-safe. See ServerMonitor.
+  Task<Status> check_readable() { return runtime_.call(server_monitor_->check_readable()); }
+  Task<Result<std::string>> find_writable_uuid(std::string pool_table) {
+    return runtime_.call(server_monitor_->find_writable_uuid(std::move(pool_table)));
+  }
   TableRestorer& get_restorer() { return *restorer_; }
 
  private:
@@ -51,6 +56,7 @@ class AgentThread {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<ReloadMonitor> reload_monitor_;
   std::unique_ptr<SchemaAgent> agent_;
+  std::unique_ptr<ServerMonitor> server_monitor_;
   std::unique_ptr<QueryCanceller> canceller_;
   std::unique_ptr<TableRestorer> restorer_;
   bool is_stopped_ = false;

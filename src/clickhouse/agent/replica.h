@@ -46,6 +46,8 @@ class Replica {
                      TimePoint listing_time);
   /// How long the changes that ClickHouse lacks have waited without progress.
   [[nodiscard]] Duration get_lag() const;
+  /// ClickHouse does not have the table yet.
+  [[nodiscard]] bool is_loading() const { return is_updating_ && view_uuid_.empty(); }
   /// The replica may be destroyed only while this is false.
   [[nodiscard]] bool is_updating() const { return is_updating_; }
 

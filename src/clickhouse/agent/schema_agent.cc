@@ -134,6 +134,24 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
   return problems;
 }
 
+Status SchemaAgent::check_followed_tables() {
+  const auto replicas = replicas_ | std::views::values;
+  // Afterwards a new table only counts as a change, or else every reader would fail at once.
+  has_loaded_tables_ = has_loaded_tables_ || (has_listing_.is_ready() &&
+                                              std::ranges::none_of(replicas, &Replica::is_loading));
+  if (!has_loaded_tables_ || !catalog_.is_connected())
+    return make_error(ErrorCode::not_mounted, "ClickHouse has not loaded the followed tables");
+  Status status;
+  for (const Replica& replica : replicas) {
+    if (const auto& error = replica.get_error(); error && error->code == ErrorCode::conflict) {
+      status = make_error(ErrorCode::conflict, "ClickHouse lacks a followed table");
+    } else if (replica.get_lag() > kMaxHealthyLag) {
+      return make_error(ErrorCode::not_mounted, "a followed table is stale in ClickHouse");
+    }
+  }
+  return status;
+}
+
 std::optional<HealthProblem> SchemaAgent::find_table_problem() const {
   for (const auto& [name, replica] : replicas_) {
     const std::optional<Error>& error = replica.get_error() ? replica.get_error() : error_;

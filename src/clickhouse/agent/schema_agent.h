@@ -26,6 +26,9 @@ class SchemaAgent {
   [[nodiscard]] api::ClickHouseStatusDocument get_status() const;
   /// Sends no statement, so it also works while ClickHouse does not answer.
   [[nodiscard]] std::vector<HealthProblem> list_problems() const;
+  /// Fails with a transient error until ClickHouse has once had every followed table, and while one
+  /// is stale. Otherwise fails with `conflict` if another table has the name of one.
+  Status check_followed_tables();
   TableHandovers& get_handovers() { return handovers_; }
 
  private:
@@ -68,6 +71,7 @@ class SchemaAgent {
   TimePoint last_check_time_ = runtime_.get_time();
   /// The error of the last maintenance.
   std::optional<Error> error_;
+  bool has_loaded_tables_ = false;
 };
 
 }  // namespace blobpool::clickhouse

@@ -58,6 +58,8 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   ViewGraph graph;
   for (const auto& [table, text] : definitions) graph.add_definition(table, text);
   LocalTables local_tables = select_local_tables(definitions);
+  for (const std::string& table : options.excluded_tables)
+    local_tables.emplace(table, "it is excluded");
   for (std::size_t count = SIZE_MAX;
        std::exchange(count, local_tables.size()) != local_tables.size();) {
     CO_RETURN_IF_ERROR(co_await add_local_views(member, definitions, graph, local_tables));
@@ -65,7 +67,7 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   }
   options.excluded_tables.insert_range(local_tables | std::views::keys);
 
-  if (!graph.get_views().empty()) {
+  if (!graph.get_views().empty() && (options.table_pattern != "*" || options.is_failback)) {
     PromotionOptions dry_run = options;
     dry_run.is_dry_run = true;
     const Result<Promotion> result = co_await member.promote(old_writer, dry_run);
@@ -90,6 +92,12 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
 }
 
 }  // namespace
+
+Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::string old_writer,
+                                                        PromotionOptions options) {
+  CO_RETURN_IF_ERROR(co_await plan_promotion(member, old_writer, options));
+  co_return options;
+}
 
 Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
                                              PromotionOptions options) {

@@ -18,4 +18,9 @@ struct PromotionReport {
 Task<Result<PromotionReport>> promote_member(Member& member, std::string old_writer,
                                              PromotionOptions options);
 
+/// Adds to the excluded tables those that are local, and those that materialized views tie to one
+/// that stays. A failover has no operator who could remove such an obstacle.
+Task<Result<PromotionOptions>> exclude_immovable_tables(Member& member, std::string old_writer,
+                                                        PromotionOptions options);
+
 }  // namespace blobpool::clickhouse

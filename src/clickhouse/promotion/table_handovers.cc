@@ -71,6 +71,18 @@ Task<Result<bool>> TableHandovers::replace_writable_table(
   co_return co_await demoter_.replace_table(std::move(name), std::move(attach_replica));
 }
 
+Result<std::string> TableHandovers::find_writable_uuid(const std::string& pool_table) const {
+  const auto entry = tables_.find(pool_table);
+  if (entry == tables_.end() || !entry->second.is_own)
+    return make_error(ErrorCode::not_mounted, "this member does not write the table");
+  const Table& table = entry->second;
+  if (table.is_detached || is_demoted(table.name) || is_suspending(pool_table) ||
+      !promoter_.check_promoted(pool_table)) {
+    return make_error(ErrorCode::not_mounted, "ClickHouse has not attached the table as writable");
+  }
+  return table.uuid;
+}
+
 Task<Status> TableHandovers::wait_for_demotions() {
   const TimePoint deadline = context_.runtime.get_time() + kDemotionTimeout;
   while (!demoter_.is_idle() && context_.catalog.is_connected() &&

@@ -46,6 +46,8 @@ class TableHandovers {
   /// Promotes those of `pool_tables` that exist and are own, and returns them.
   Task<Result<std::vector<std::string>>> resume_tables(std::set<std::string> pool_tables);
 
+  /// Fails unless `pool_table` is own, attached, and not being promoted or restored.
+  [[nodiscard]] Result<std::string> find_writable_uuid(const std::string& pool_table) const;
   [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }
 
   [[nodiscard]] bool is_own_table(const std::string& pool_table) const {

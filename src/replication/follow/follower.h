@@ -40,6 +40,10 @@ class Follower {
   [[nodiscard]] const auto& get_sources() const { return sources_; }
   /// Returns nullptr unless the member follows `source`.
   [[nodiscard]] const SourceFollower* find_source(NamespaceId source) const;
+  /// See SourceFollower::request_head_read().
+  void request_head_read(NamespaceId source) {
+    if (sources_.contains(source)) sources_.at(source)->request_head_read();
+  }
   /// Whether a member that joins the pool can become a source.
   [[nodiscard]] bool may_gain_sources() const;
   /// True if the sources reflect the pool's cached state and every known handover.

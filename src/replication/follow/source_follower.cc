@@ -46,15 +46,36 @@ FollowStatistics SourceFollower::get_statistics() const {
 
 Task<> SourceFollower::run() {
   while (applier_.check_active()) {
-    if (!is_peer_connected_ && runtime_.get_time() >= bucket_poll_time_) co_await poll_bucket();
+    if (std::exchange(is_head_read_requested_, false) ||
+        (!is_peer_connected_ && runtime_.get_time() >= bucket_poll_time_)) {
+      co_await poll_bucket();
+    }
+    if (is_head_read_requested_) continue;
     if (has_read_head_ && !applier_.is_diverged() && !address_.empty() && applier_.check_active()) {
       const Status status = co_await poll_peer();
       is_peer_connected_ = status.has_value();
       if (is_peer_connected_) continue;
       log_event(LogLevel::debug, "peer_poll_failed", "source={}: {}", source_.name, status.error());
     }
-    co_await runtime_.sleep_for(runtime_.get_random().add_jitter(kPeerRetryDelay));
+    if (is_head_read_requested_) continue;
+    reply_ = Future<Result<Bytes>>(runtime_);
+    co_await reply_.wait(runtime_.get_time() + runtime_.get_random().add_jitter(kPeerRetryDelay));
   }
+}
+
+void SourceFollower::request_head_read() {
+  is_head_read_requested_ = true;
+  reply_.set_value(make_error(ErrorCode::not_mounted, "the holder has been fenced"));
+}
+
+Task<Result<Bytes>> SourceFollower::call_holder(Bytes request, TimePoint deadline) {
+  reply_ = Future<Result<Bytes>>(runtime_);
+  runtime_.spawn([&channel = context_.channel, reply = reply_, address = address_, request,
+                  deadline]() -> Task<> {
+    reply.set_value(co_await channel.call_peer(address, PeerMethod::read_log, request, deadline));
+  });
+  co_await reply_.wait();
+  co_return std::move(reply_.get_value());
 }
 
 std::optional<Sequence> SourceFollower::get_cursor() const {
@@ -88,10 +109,10 @@ Task<Status> SourceFollower::poll_peer() {
   request.set_chain_checksum(cursor.chain_checksum);
   request.set_uploaded_sequence(uploaded_sequence_);
   request.set_wait_ms(wait.count());
-  CO_ASSIGN_OR_RETURN(proto::ReadLogReply reply,
-                      co_await call_peer_method<proto::ReadLogReply>(
-                          context_.channel, address_, PeerMethod::read_log, std::move(request),
-                          runtime_.get_time() + wait + kPeerTimeout));
+  CO_ASSIGN_OR_RETURN(const Bytes message,
+                      co_await call_holder(Bytes(request.SerializeAsString()),
+                                           runtime_.get_time() + wait + kPeerTimeout));
+  CO_ASSIGN_OR_RETURN(auto reply, parse_peer_message<proto::ReadLogReply>(message));
   const TimePoint received_at = runtime_.get_time();
 
   for (const proto::CarriedBlob& blob : reply.carried_blobs()) {

@@ -19,6 +19,8 @@ class SourceFollower {
   /// Returns after stop(), at the end of the lease, or when the source is retired.
   Task<> run();
   void stop() { applier_.stop(); }
+  /// Reads the source's head at once, without waiting for the reply of a holder that was fenced.
+  void request_head_read();
 
   [[nodiscard]] const TableFilter& get_filter() const { return applier_.get_filter(); }
   [[nodiscard]] bool is_stopped() const { return applier_.is_stopped(); }
@@ -44,6 +46,7 @@ class SourceFollower {
     Sequence last_sequence = 0;
   };
 
+  Task<Result<Bytes>> call_holder(Bytes request, TimePoint deadline);
   Task<Status> poll_peer();
   Task<> poll_bucket();
   /// Accepts an unconfirmed batch that came from its holder, and starts a fence if one is due.
@@ -69,6 +72,9 @@ class SourceFollower {
   /// The head has an unconfirmed batch, or may soon need a fence.
   bool is_head_unresolved_ = false;
   bool is_peer_connected_ = false;
+  bool is_head_read_requested_ = false;
+  /// What run() waits for: the holder's reply, or else only an interruption.
+  Future<Result<Bytes>> reply_{runtime_};
 };
 
 }  // namespace blobpool

@@ -101,8 +101,13 @@ Task<HandoverResult> take_from_dropped_member(Pool& pool, const HandoverRequest&
 
 }  // namespace
 
-Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, HandoverRequest request) {
+Task<HandoverResult> request_handover(Pool& pool, PeerChannel& channel, HandoverRequest request,
+                                      std::optional<EffectiveHead> stopped_head) {
   const RequestOptions options{.deadline = pool.get_runtime().get_time() + kHandoverTimeout};
+  if (stopped_head) {
+    request.old_namespace_id = stopped_head->head.namespace_id;
+    co_return co_await fence_with_handover(pool, *std::move(stopped_head), request, options);
+  }
   CO_ASSIGN_OR_RETURN(const PoolState state, co_await pool.read_state(options));
   if (const Registration* registration = state.find_registration(request.old_writer)) {
     request.old_namespace_id = registration->namespace_id;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "refs/head/head_store.h"
 #include "replication/handover/handover_plan.h"
 #include "replication/peer/peer_channel.h"
 
@@ -13,7 +14,10 @@ namespace blobpool {
 /// | has a live lease   | committed by its holder                |
 /// | has no live lease  | part of the write that fences its head |
 /// | has been dropped   | added to the pool's state              |
+///
+/// With `stopped_head`, whose holder no longer serves, it only fences that version of the head.
 Task<Result<std::vector<Handover>>> request_handover(Pool& pool, PeerChannel& channel,
-                                                     HandoverRequest request);
+                                                     HandoverRequest request,
+                                                     std::optional<EffectiveHead> stopped_head);
 
 }  // namespace blobpool

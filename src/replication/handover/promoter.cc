@@ -91,7 +91,8 @@ Result<TableAccess> Promoter::get_table_access(const std::string& table) const {
   return TableAccess{writers.empty() ? "" : *writers.begin(), !is_in_handover && !is_replica};
 }
 
-Task<Result<Promotion>> Promoter::promote(HandoverRequest request) {
+Task<Result<Promotion>> Promoter::promote(HandoverRequest request,
+                                          std::optional<EffectiveHead> stopped_head) {
   const std::string& old_writer = request.old_writer;
   CO_RETURN_IF_ERROR(own_namespace_.get_live_commit_queue());
   for (const std::string& table : get_summary().get_version_vectors() | std::views::keys) {
@@ -104,7 +105,8 @@ Task<Result<Promotion>> Promoter::promote(HandoverRequest request) {
   request.new_writer = own_name_;
   request.known = select_handover_records(get_summary(), request.options);
   CO_ASSIGN_OR_RETURN(std::vector<Handover> handovers,
-                      co_await request_handover(pool_, channel_, request));
+                      co_await request_handover(pool_, channel_, request, stopped_head));
+  if (stopped_head) follower_.request_head_read(stopped_head->head.namespace_id);
   if (const Status status = co_await complete_promotion(std::move(handovers), old_writer);
       !status) {
     co_return make_error(ErrorCode::outcome_unknown,

@@ -19,8 +19,9 @@ class Promoter {
   /// Starts its loop on the pool's runtime, and answers requests for a handover on `channel`.
   Promoter(Pool& pool, PeerChannel& channel, Namespace& own_namespace, Follower& follower);
 
-  /// Sets the fields of `request` that describe this member.
-  Task<Result<Promotion>> promote(HandoverRequest request);
+  /// Sets the fields of `request` that describe this member. See request_handover().
+  Task<Result<Promotion>> promote(HandoverRequest request,
+                                  std::optional<EffectiveHead> stopped_head = {});
   Task<Status> claim_table_name(std::string table, std::string new_name);
   [[nodiscard]] Result<TableAccess> get_table_access(const std::string& table) const;
   void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }

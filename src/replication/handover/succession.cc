@@ -32,6 +32,7 @@ Task<> request_promises(Runtime& runtime, PeerChannel& channel,
       lease.record_promise(
           offer.successor_instance_id(),
           send_time + std::chrono::floor<Duration>(timeout * (1 - kMaxClockDrift)));
+      if (reply->is_withdrawn()) lease.remove_successor();
     } else {
       log_event(lease.has_successor() ? LogLevel::warning : LogLevel::debug,
                 "successor_unreachable", "{}", reply.error());
@@ -44,16 +45,10 @@ Task<> request_promises(Runtime& runtime, PeerChannel& channel,
 }
 
 Task<> send_offers(Runtime& runtime, PeerChannel& channel, const Namespace& own_namespace,
-                   proto::SuccessionOffer offer) {
+                   Successor successor) {
   while (true) {
-    const std::shared_ptr<const Head> head = own_namespace.get_standby_head();
-    if (head && head->successor_instance_id == 0 && !head->holder.address.empty()) {
-      offer.set_holder_instance_id(head->holder.instance_id);
-      offer.set_lease_expires_at_ms(head->lease_expires_at.time_since_epoch().count());
-      std::ignore = co_await call_peer_method<proto::SuccessionReply>(
-          channel, head->holder.address, PeerMethod::offer_succession, offer,
-          runtime.get_time() + kOfferTimeout);
-    }
+    if (const std::shared_ptr<const Head> head = own_namespace.get_standby_head())
+      co_await send_offer(runtime, channel, successor, *head);
     co_await runtime.sleep_for(kOfferInterval);
   }
 }
@@ -85,25 +80,42 @@ void accept_successors(Pool& pool, PeerChannel& channel, Namespace& own_namespac
   set_peer_method<proto::SuccessionOffer>(channel, PeerMethod::offer_succession, accept_offer);
 }
 
-void offer_succession(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
-                      std::string own_address, Duration takeover_timeout) {
-  const auto grant_promise =
-      [&, takeover_timeout](proto::PromiseRequest request) -> Task<SuccessionResult> {
-    if (request.successor_instance_id() != own_namespace.get_instance_id() ||
-        !own_namespace.get_standby_head()) {
-      co_return make_error(ErrorCode::conflict, "this process is not that standby");
-    }
-    CO_RETURN_IF_ERROR(own_namespace.get_successor_lease_grantor().grant_promise(
-        request.epoch(), runtime.get_time() + takeover_timeout));
-    co_return proto::SuccessionReply();
+void serve_promises(PeerChannel& channel, const PromiseHandlers& handlers) {
+  const auto grant_promise = [&](proto::PromiseRequest request) -> Task<SuccessionResult> {
+    const auto handler = handlers.find(request.successor_instance_id());
+    if (handler == handlers.end())
+      co_return make_error(ErrorCode::conflict, "this process is not that successor");
+    CO_ASSIGN_OR_RETURN(const Candidacy candidacy, handler->second(request.epoch()));
+    proto::SuccessionReply reply;
+    reply.set_is_withdrawn(candidacy == Candidacy::withdrawn);
+    co_return reply;
   };
   set_peer_method<proto::PromiseRequest>(channel, PeerMethod::request_promise, grant_promise);
+}
 
+Task<> send_offer(Runtime& runtime, PeerChannel& channel, Successor successor, Head head) {
+  if (head.successor_instance_id != 0 || head.holder.address.empty()) co_return;
   proto::SuccessionOffer offer;
-  offer.set_successor_instance_id(own_namespace.get_instance_id());
-  offer.set_successor_address(std::move(own_address));
-  offer.set_takeover_timeout_ns(takeover_timeout.count());
-  runtime.spawn(send_offers(runtime, channel, own_namespace, std::move(offer)));
+  offer.set_holder_instance_id(head.holder.instance_id);
+  offer.set_lease_expires_at_ms(head.lease_expires_at.time_since_epoch().count());
+  offer.set_successor_instance_id(successor.instance_id);
+  offer.set_successor_address(successor.address);
+  offer.set_takeover_timeout_ns(successor.takeover_timeout.count());
+  std::ignore = co_await call_peer_method<proto::SuccessionReply>(
+      channel, head.holder.address, PeerMethod::offer_succession, offer,
+      runtime.get_time() + kOfferTimeout);
+}
+
+void offer_succession(Runtime& runtime, PeerChannel& channel, Namespace& own_namespace,
+                      PromiseHandlers& handlers, const Successor& successor) {
+  handlers[successor.instance_id] = [&, successor](std::uint64_t epoch) -> Result<Candidacy> {
+    if (!own_namespace.get_standby_head())
+      return make_error(ErrorCode::conflict, "this process is not a standby");
+    RETURN_IF_ERROR(own_namespace.get_successor_lease_grantor().grant_promise(
+        epoch, runtime.get_time() + successor.takeover_timeout));
+    return Candidacy::upheld;
+  };
+  runtime.spawn(send_offers(runtime, channel, own_namespace, successor));
 }
 
 }  // namespace blobpool

@@ -22,6 +22,7 @@ enum class PeerMethod : std::uint8_t {
   get_batch_status = 16,
   offer_succession = 17,
   request_promise = 18,
+  probe_writer = 19,
   list_relocations = 32,
   evict_dropped_parts = 33,
   read_cache = 34,

@@ -12,7 +12,8 @@ class PeerTransport {
  public:
   virtual ~PeerTransport() = default;
 
-  /// Makes one attempt, and returns by `deadline`. Every failure is transient.
+  /// Makes one attempt, and returns by `deadline`. The error is `not_mounted` if a member answers
+  /// that its pool is not open, and otherwise `storage_unavailable`.
   virtual Task<Result<Bytes>> exchange_message(std::string address, Bytes message,
                                                TimePoint deadline) = 0;
 };

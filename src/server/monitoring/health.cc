@@ -13,10 +13,6 @@ namespace {
 
 using enum Severity;
 
-// A follower without a peer connection polls the bucket at least every 2 s, and commits its relinks
-// within 2 s.
-constexpr double kMaxHealthyLagSeconds = 5;
-
 std::string format_age(double seconds) {
   return format_duration(
       std::max(1s, std::chrono::round<std::chrono::seconds>(from_seconds(seconds))));

@@ -10,6 +10,10 @@
 
 namespace blobpool::server {
 
+/// A follower without a peer connection polls the bucket at least every 2 s, and commits its
+/// relinks within 2 s.
+inline constexpr double kMaxHealthyLagSeconds = 5;
+
 /// The one list that the CLI, the page, peers and the metrics show.
 std::vector<api::ProblemDocument> find_member_problems(
     const api::StatusDocument& status, const std::vector<HealthProblem>& host_problems);

@@ -11,10 +11,6 @@ namespace {
 
 constexpr Duration kPeerStatusTimeout = 2s;
 
-http::ServerResponse make_text_response(std::string text) {
-  return make_response("text/plain; charset=utf-8", Bytes(std::move(text)));
-}
-
 Task<ApiResult> get_status(const ApiRequest& request) {
   co_return make_json_response(
       json::value_from(describe_status(co_await request.member.get_status())));
@@ -43,19 +39,7 @@ Task<ApiResult> get_health(const ApiRequest& request) {
 
 /// Does not involve the member's thread: an outage or a long load must not get the process killed.
 Task<ApiResult> check_health(const ApiRequest& /*request*/) {
-  co_return make_text_response("ok\n");
-}
-
-Task<ApiResult> check_readiness(Member& member, const DrainGate& gate, fuse::Mount* mount) {
-  if (gate.is_closed()) co_return make_error(ErrorCode::not_mounted, "the member is shutting down");
-  const MemberState state = (co_await member.get_status()).state;
-  if (state != MemberState::live) {
-    co_return make_error(ErrorCode::not_mounted, "state={}", get_member_state_name(state));
-  }
-  if (mount != nullptr && !(co_await mount->get_status()).is_mounted) {
-    co_return make_error(ErrorCode::not_mounted, "the directory of --mount is not mounted");
-  }
-  co_return make_text_response("ok\n");
+  co_return make_response("text/plain; charset=utf-8", Bytes(std::string("ok\n")));
 }
 
 Task<ApiResult> get_metrics(Member& member, const ListenerMetrics& metrics, fuse::Mount* mount) {
@@ -69,8 +53,7 @@ Task<ApiResult> get_metrics(Member& member, const ListenerMetrics& metrics, fuse
 
 }  // namespace
 
-void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, const DrainGate& gate,
-                           fuse::Mount* mount) {
+void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse::Mount* mount) {
   router.add_route({"GET", "/v1/status", get_status});
   router.add_route({"GET", "/v1/health", get_health});
   router.add_route({"GET", "/metrics", [&metrics, mount](const ApiRequest& request) {
@@ -78,13 +61,6 @@ void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, const
                     }});
   router.add_route(
       {.method = "GET", .pattern = "/healthz", .handler = check_health, .is_public = true});
-  router.add_route({.method = "GET",
-                    .pattern = "/readyz",
-                    .handler =
-                        [&gate, mount](const ApiRequest& request) {
-                          return check_readiness(request.member, gate, mount);
-                        },
-                    .is_public = true});
 }
 
 }  // namespace blobpool::server

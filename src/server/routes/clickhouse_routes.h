@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "fuse/mount.h"
+#include "server/drain_gate.h"
 #include "server/router.h"
 
 namespace blobpool::clickhouse {
@@ -15,8 +16,10 @@ namespace blobpool::server {
 /// and otherwise must outlive the router's requests.
 void add_clickhouse_routes(Router& router, const std::filesystem::path& mount_directory,
                            clickhouse::AgentThread* agent);
-/// A restore and a promotion involve the ClickHouse on `mount`. Both pointers may be null.
+/// These involve the ClickHouse on `mount`. Both pointers may be null.
 void add_promotion_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);
 void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent);
+void add_readiness_routes(Router& router, const DrainGate& gate, fuse::Mount* mount,
+                          clickhouse::AgentThread* agent);
 
 }  // namespace blobpool::server

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "server/drain_gate.h"
 #include "server/monitoring/history.h"
 #include "server/monitoring/metrics.h"
 #include "server/router.h"
@@ -15,8 +14,7 @@ void add_maintenance_routes(Router& router);
 void add_list_routes(Router& router);
 void add_file_routes(Router& router);
 void add_replication_routes(Router& router);
-void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, const DrainGate& gate,
-                           fuse::Mount* mount);
+void add_monitoring_routes(Router& router, const ListenerMetrics& metrics, fuse::Mount* mount);
 void add_status_page_routes(Router& router, const History& history);
 
 }  // namespace blobpool::server

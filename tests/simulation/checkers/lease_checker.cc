@@ -19,11 +19,11 @@ std::vector<const ProcessHistory*> LeaseChecker::list_expiry_readers(
   return readers;
 }
 
-bool LeaseChecker::is_reachable(const ProcessHistory& process, const ProcessHistory& judge,
-                                TimePoint time) const {
+bool is_reachable(const PoolHistory& history, const ProcessHistory& process,
+                  const ProcessHistory& judge, TimePoint time) {
   const auto has_failed = [&](const auto& link) {
-    const auto entry = history_.link_fault_times.find(link);
-    return entry != history_.link_fault_times.end() && entry->second >= time;
+    const auto entry = history.link_fault_times.find(link);
+    return entry != history.link_fault_times.end() && entry->second >= time;
   };
   return &judge == &process || (process.has_peer_endpoint && process.process->has_run_since(time) &&
                                 judge.process->has_run_since(time) &&
@@ -35,7 +35,7 @@ bool LeaseChecker::is_reachable(const ProcessHistory& process, const ProcessHist
 bool LeaseChecker::can_learn_absence(const LastBatch& batch, const ProcessHistory& judge) const {
   return std::ranges::any_of(batch.absence_readers, [&](const ProcessHistory* reader) {
     return reader == &judge ||
-           (is_reachable(*reader, judge, batch.landed_at) &&
+           (is_reachable(history_, *reader, judge, batch.landed_at) &&
             history_.store_fault_end <= batch.landed_at && reader->mounted_namespace != nullptr &&
             reader->mounted_namespace->holder == reader && reader->mounted_at < batch.landed_at);
   });
@@ -52,7 +52,7 @@ void LeaseChecker::check_kept_batch(const NamespaceHistory& history, const LastB
   recorder_.record_probe(judge.name, "late_batch_kept");
   // check_bounded_work() verifies that a holder comes to trust exact stamps.
   const bool has_late_stamp = history_.has_exact_stamps && !history.head.has_unreliable_stamps;
-  if (!has_late_stamp && !is_reachable(holder, judge, batch.landed_at) &&
+  if (!has_late_stamp && !is_reachable(history_, holder, judge, batch.landed_at) &&
       !can_learn_absence(batch, judge)) {
     return;
   }

@@ -30,15 +30,16 @@ class LeaseChecker {
   void end_lease(NamespaceHistory& history, const ProcessHistory& writer);
 
  private:
-  /// True if no fault since `time` can have kept `judge` from getting an answer from `process`.
-  [[nodiscard]] bool is_reachable(const ProcessHistory& process, const ProcessHistory& judge,
-                                  TimePoint time) const;
   [[nodiscard]] bool can_learn_absence(const LastBatch& batch, const ProcessHistory& judge) const;
 
   const EventLoop& loop_;
   Recorder& recorder_;
   PoolHistory& history_;
 };
+
+/// True if no fault since `time` can have kept `judge` from getting an answer from `process`.
+bool is_reachable(const PoolHistory& history, const ProcessHistory& process,
+                  const ProcessHistory& judge, TimePoint time);
 
 /// Checks that the process held its lease at some moment since `start`, as it must for every call
 /// that does not fail with a transient error. Returns false if it did not, also if a clock fault

@@ -13,25 +13,16 @@ constexpr std::size_t kMaxProcessesPerMember = 2;
 }  // namespace
 
 const std::vector<FaultInjector::WeightedFault> FaultInjector::kFaults = {
-    {&FaultInjector::add_error_rule, 6},
-    {&FaultInjector::add_delay_rule, 5},
-    {&FaultInjector::add_late_write_rule, 4},
-    {&FaultInjector::block_uploads, 3},
-    {&FaultInjector::add_listing_rule, 2},
-    {&FaultInjector::add_body_rule, 2},
-    {&FaultInjector::refuse_connections, 2},
-    {&FaultInjector::add_network_fault, 4},
-    {&FaultInjector::pause_process, 4},
-    {&FaultInjector::pause_collector, 2},
-    {&FaultInjector::crash_process, 4},
-    {&FaultInjector::crash_all_processes, 1},
-    {&FaultInjector::shut_down_process, 2},
-    {&FaultInjector::start_duplicate, 2},
-    {&FaultInjector::shift_clock, 2},
-    {&FaultInjector::drop_member, 1, false},
-    {&FaultInjector::damage_manifest, 1, false},
-    {&FaultInjector::damage_metadata, 1, false},
-    {&FaultInjector::copy_head_in_place, 2, false},
+    {&FaultInjector::add_error_rule, 6},         {&FaultInjector::add_delay_rule, 5},
+    {&FaultInjector::add_late_write_rule, 4},    {&FaultInjector::block_uploads, 3},
+    {&FaultInjector::add_listing_rule, 2},       {&FaultInjector::add_body_rule, 2},
+    {&FaultInjector::refuse_connections, 2},     {&FaultInjector::add_network_fault, 4},
+    {&FaultInjector::pause_process, 4},          {&FaultInjector::pause_collector, 2},
+    {&FaultInjector::crash_process, 4},          {&FaultInjector::crash_all_processes, 1},
+    {&FaultInjector::shut_down_process, 2},      {&FaultInjector::stop_engine, 2},
+    {&FaultInjector::start_duplicate, 2},        {&FaultInjector::shift_clock, 2},
+    {&FaultInjector::drop_member, 1, false},     {&FaultInjector::damage_manifest, 1, false},
+    {&FaultInjector::damage_metadata, 1, false}, {&FaultInjector::copy_head_in_place, 2, false},
     {&FaultInjector::copy_pool, 1, false},
 };
 
@@ -90,6 +81,7 @@ void FaultInjector::end_faults() {
   cluster_.get_network().remove_all_faults();
   for (Server* server : cluster_.list_running_servers()) {
     server->process.resume();
+    server->engine->state = cluster_.get_engine_state();
     server->store.set_connection_refused(false);
   }
   for (MemberScenario& member : cluster_.get_scenario().members) {
@@ -128,6 +120,16 @@ void FaultInjector::crash_process() {
     cluster_.kill_server(server);
     restart_later(server);
   });
+}
+
+void FaultInjector::stop_engine() {
+  const Server* server = draw_server();
+  if (server == nullptr) return;
+  using enum EngineState;
+  server->engine->state =
+      draw_value(random_, {unreachable, unreachable, stale, cluster_.get_engine_state()});
+  recorder_.record_event("the engine of {} has state={}", server->get_name(),
+                         std::to_underlying(server->engine->state));
 }
 
 void FaultInjector::crash_all_processes() {

@@ -44,6 +44,7 @@ class FaultInjector {
   void pause_process();
   void pause_collector();
   void crash_process();
+  void stop_engine();
   void crash_all_processes();
   void shut_down_process();
   void start_duplicate();

@@ -25,6 +25,7 @@ Task<> Incidents::run_random_incident() {
   if (selected.empty() && draw_boolean(cluster_.get_random(), 0.6)) co_return;
   const auto& [name, run] = selected.empty() ? draw_element(cluster_.get_random(), kProcedures)
                                              : *kProcedures.find(selected);
+  cluster_.suspend_failovers();
   co_await liveness_.resume_collector();
   recorder_.record_probe("operator", name);
   co_await (this->*run)();
