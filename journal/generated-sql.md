@@ -48,9 +48,23 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 | A partition statement cancels a merge or mutation, whose statement then fails. | 2 of 24 scripts, for mutations | The error is allowed, and the outcome is still checked. |
 | A partition with unapplied patches cannot be moved. `FREEZE` can find `increment.txt` empty. | 2 and 1 of 24 scripts | Likewise. |
 | `CHECK TABLE` calls a projection's `columns_substreams.txt` unexpected. | 1 of 60 scripts | That message is ignored. |
-| A `Set` or `Join` table shows the rows of a failed `INSERT` until its next load. | Always | Its statements are retried, and only the reader is checked for the keys of unfinished ones. |
+| A `Set` or `Join` table shows the rows of a failed `INSERT` until its next load. | Always | Its statements are retried, and only the reader is checked for the keys of unfinished or repeated ones. |
+| `EXCHANGE TABLES` changes `_table` during a query. | 3 of 280 scripts | Only the reader filters by `_table`. |
 | An `Alias` ignores its target's row policy. | Always | The alias gets the policy too. |
 | A column that is renamed during a merge reads as zeros. | The earlier test; not measured again | Such tables have no background merges. |
+
+## Open
+
+| Fault | Seeds, at 1dfad14 |
+|---|---|
+| A writer shows a cancelled statement, which a kill or a promotion then takes back. | 3213, 3345, 3371, 3386 |
+| The same for an `INSERT` into a `StripeLog` table; not compared with a local disk. | 3248 |
+| A `RENAME` of a `StripeLog` table is acknowledged while PUTs are refused, and the table is absent after a kill. | 3338 |
+| One of several concurrent mutations is lost. | 3043 |
+| A follower stays stale for over 30 s, and logs nothing. | 3658, narrowed to mutations |
+| A statement waits over 10 s in an outage. | 3025, 3027, 3047, 3241 |
+| After a promotion of all tables, the old writer cannot create a local table. | 3049 |
+| During a restore, a follower lacks rows that both the table and the snapshot have. | 17 with `--fault restore_snapshot` at 4fe81b7, in 1 of 8 runs |
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@ import threading
 from generated_sql.claims import Claim
 from generated_sql.definitions import choose_option
 from generated_sql.deployment import READER, Deployment
-from generated_sql.history import Answer, History, Key
+from generated_sql.history import Answer, Key
 from generated_sql.operations import OPERATIONS, OperationKind, Scope
 from generated_sql.operations.context import Context
 from generated_sql.rows import PARTITIONS
@@ -24,10 +24,11 @@ SLOWDOWN_FACTOR = 12
 MAX_CLIENT_COUNT_IN_FAULT = 24
 
 
-def list_sources(group: TableGroup) -> list[tuple[str, str]]:
-    """Returns each table of `group` with each expression that reads it."""
+def list_sources(group: TableGroup, server: str) -> list[tuple[str, str]]:
+    """Returns each table of `group` with each expression that reads it on `server`."""
     sources = [(table, table) for table in group.list_tables()]
-    if group.definition.is_merge_tree:
+    # On a writer, as on a local disk, an EXCHANGE changes these columns during a query.
+    if group.definition.is_merge_tree and server == READER:
         condition = f"_database || '.' || _table = '{group.twin}'"
         sources.append((group.twin, f"{group.twin} WHERE {condition}"))
     for kind in group.definition.views:
@@ -58,10 +59,16 @@ def fetch_answer(group: TableGroup, server: str, table: str, source: str) -> Ans
     )
 
 
-def ignore_pending_changes(answer: Answer, history: History) -> None:
-    """Removes the batches that unfinished operations change from `answer`."""
-    pending = [operation for operation in history.operations if operation.overlaps(answer)]
-    keys = {key for operation in pending for key in operation.changes if not key.is_definition}
+def ignore_pending_changes(answer: Answer, group: TableGroup) -> None:
+    """Removes the batches of unfinished and of repeated operations from `answer`."""
+    keys = {
+        # The query may hold a table that has been exchanged since.
+        key._replace(table=answer.table)
+        for operation in group.deployment.history.operations
+        if operation.overlaps(answer) or operation.is_repeated
+        for key in operation.changes
+        if key.table in group.list_tables() and not key.is_definition
+    }
     answer.ignored_keys = frozenset(keys)
     answer.state = {key: value for key, value in answer.state.items() if key not in keys}
 
@@ -113,14 +120,14 @@ class Clients:
                 self._deployment.start_thread(run_operation, kind, context, claim)
 
     def _send_queries(self, group: TableGroup, server: str, generator: random.Random) -> None:
-        sources = [*list_sources(group), (group.main, group.main)]
+        sources = [*list_sources(group, server), (group.main, group.main)]
         while self._wait_for_next_request(generator, MEAN_QUERY_INTERVAL_SECONDS):
             try:
                 answer = fetch_answer(group, server, *generator.choice(sources))
             except ClickHouseError:
                 continue
             if group.definition.is_in_memory and server != READER:
-                ignore_pending_changes(answer, self._history)
+                ignore_pending_changes(answer, group)
             disruptions = self._history.find_disruptions(server, answer.start_time)
             if not (
                 answer.is_table_unknown

@@ -19,7 +19,9 @@ _SPURIOUS_DAMAGE = "Unexpected file columns_substreams.txt"
 def find_difference(group: TableGroup) -> str | None:
     """Describes a table or view of `group` that differs from the model on some server."""
     for server in list_servers(group):
-        for table, source in list_sources(group) + [(name, name) for name in group.former_tables]:
+        for table, source in list_sources(group, server) + [
+            (name, name) for name in group.former_tables
+        ]:
             answer, expected = fetch_answer(group, server, table, source), group.get_state(table)
             expected = {key: value for key, value in expected.items() if answer.covers_key(key)}
             for key in sorted(expected.keys() | answer.state.keys()):

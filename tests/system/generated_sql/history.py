@@ -79,11 +79,12 @@ class Operation(Interval):
     changes: State
     # Whether a query sees all of its changes to a table, or none.
     is_atomic: bool = True
+    is_repeated: bool = False
     # Further values that a key may have before the operation ends.
     intermediate_values: dict[Key, set[Value]] = field(default_factory=dict)
 
     def __str__(self) -> str:
-        return f"{self.format_times()} {self.description}"
+        return f"{self.format_times()} {'(repeated) ' * self.is_repeated}{self.description}"
 
 
 @dataclass

@@ -166,7 +166,7 @@ class TableGroup:
             self.deployment.send_statement(self.writer, statement)
 
         if not self.try_statement(statement):
-            operation.description = f"(repeated) {statement}"
+            operation.is_repeated = True
             self.deployment.wait_until("recovery", repeat_statement)
         self.commit_operation(operation)
 

@@ -87,7 +87,9 @@ class FaultContext:
             if not status or status.state != "live":
                 return f"the member of {server} is not live"
         for group in self.groups:
-            for table, source in list_sources(group) if server in list_servers(group) else []:
+            for table, source in (
+                list_sources(group, server) if server in list_servers(group) else []
+            ):
                 answer = fetch_answer(group, server, table, source)
                 if answer.is_table_unknown:
                     return f"{server} lacks {source}"
