@@ -96,6 +96,7 @@ VIEW_STATEMENTS = {
     " WHERE id >= {{min_id:UInt32}}",
     "merge": "CREATE TABLE {name} ({columns}) ENGINE = Merge('{database}', '^{table}$')",
     "alias": "CREATE TABLE {name} ENGINE = Alias('{database}', '{table}')",
+    "relative_alias": "CREATE TABLE {name} ENGINE = Alias('{table}')",
     "dictionary": "CREATE DICTIONARY {name} ({columns}) PRIMARY KEY id, n"
     " SOURCE(CLICKHOUSE(DB '{database}' TABLE '{table}')) LAYOUT(COMPLEX_KEY_DIRECT())",
 }
@@ -110,7 +111,7 @@ class GroupDefinition:
     storage: Storage
     features: tuple[str, ...] = ()
     views: tuple[str, ...] = ()
-    # "to" and "inner" copy the inserts of `main` to `copy`. "null" feeds `main` from `input`.
+    # "null" feeds `main` from `input`. The others copy the inserts of `main` to `copy`.
     materialized_view: str | None = None
     has_row_policy: bool = False
 
@@ -133,7 +134,7 @@ class GroupDefinition:
 
     @property
     def has_copy(self) -> bool:
-        return self.materialized_view in ("to", "inner")
+        return self.materialized_view in ("to", "to_alias", "inner")
 
     @property
     def final_twin_name(self) -> str:
@@ -179,6 +180,11 @@ class GroupDefinition:
                 f"CREATE TABLE {copy} {self.format_table()}",
                 f"CREATE {view} TO {copy} AS SELECT {COLUMN_NAMES} FROM {main}",
             ],
+            "to_alias": [
+                f"CREATE TABLE {copy} {self.format_table()}",
+                f"CREATE TABLE {copy}_alias ENGINE = Alias({copy})",
+                f"CREATE {view} TO {copy}_alias AS SELECT {COLUMN_NAMES} FROM {main}",
+            ],
             "inner": [
                 f"CREATE MATERIALIZED VIEW {copy} {self.format_table()}"
                 f" AS SELECT {COLUMN_NAMES} FROM {main}"
@@ -217,7 +223,9 @@ def generate_definition(generator: random.Random, index: int) -> GroupDefinition
         # ClickHouse refuses UPDATE for these engines.
         features = tuple(name for name in features if name != "lightweight_updates")
     views = [kind for kind in VIEW_STATEMENTS if generator.random() < 0.2]
-    materialized_view = choose_option(generator, {None: 9, "to": 1, "inner": 1, "null": 1})
+    materialized_view = choose_option(
+        generator, {None: 9, "to": 1, "to_alias": 1, "inner": 1, "null": 1}
+    )
     if "column_renames" in features:
         # A view names its columns.
         views, materialized_view = [], None

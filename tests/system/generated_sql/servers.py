@@ -48,7 +48,7 @@ def configure_row_policies(server: ClickHouse, script: Script) -> None:
     for definition, *_ in script.workloads:
         # ClickHouse does not apply the policy of a table to its Alias.
         names = [
-            *map(definition.get_name, ["main", "twin", "copy", "alias"]),
+            *map(definition.get_name, ["main", "twin", "copy", "alias", "relative_alias"]),
             definition.final_twin_name,
         ]
         for name in names if definition.has_row_policy else []:

@@ -78,6 +78,9 @@ OPERATIONS = {
         tables.replace_tables, Scope.TABLE, ("no_dependents", "atomic_database")
     ),
     "detach_table": OperationKind(tables.detach_and_attach_table, Scope.TABLE, ("no_dependents",)),
+    "alter_on_follower": OperationKind(
+        tables.alter_on_follower, Scope.TABLE, ("followed_merge_table",)
+    ),
     "change_column_type": OperationKind(tables.change_column_type, Scope.TABLE),
     "add_or_drop_column": OperationKind(tables.add_or_drop_column, Scope.TABLE),
     "rename_column": OperationKind(tables.rename_column, Scope.TABLE, ("column_renames",)),
@@ -91,6 +94,7 @@ def list_capabilities(definition: GroupDefinition) -> set[str]:
         # On a local disk too, a patch applies to the wrong rows of a part from another table.
         "transferable_parts": definition.is_merge_tree
         and "lightweight_updates" not in definition.features,
+        "followed_merge_table": "merge" in definition.views and not definition.is_local,
         "replacing": definition.is_replacing,
         "no_materialized_view": not definition.materialized_view,
         "no_dependents": not definition.materialized_view and not definition.views,

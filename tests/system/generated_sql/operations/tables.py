@@ -1,7 +1,8 @@
 """Statements on a whole table."""
 
 from generated_sql import rows
-from generated_sql.history import Key, State
+from generated_sql.deployment import READER
+from generated_sql.history import Key, State, ViolationError
 from generated_sql.operations.context import Context, move_keys, remove_keys
 from generated_sql.outcomes import Guarantee
 from generated_sql.table_group import TableGroup
@@ -76,6 +77,13 @@ def alter_tables(context: Context, command: str, columns: tuple[str, ...]) -> No
     for table in [context.table, context.other_table]:
         statement = f"ALTER TABLE {table} {command}"
         context.group.apply_with_retries(statement, {Key(table): columns}, Guarantee.ATOMIC)
+
+
+def alter_on_follower(context: Context) -> None:
+    group = context.group
+    statement = f"ALTER TABLE {group.definition.get_name('merge')} MODIFY COLUMN value UInt8"
+    if group.deployment.send_statement(READER, statement, "Code:|no answer") is not None:
+        raise ViolationError("follower_write", f"the reader has acknowledged {statement}")
 
 
 def add_or_drop_column(context: Context) -> None:
