@@ -28,7 +28,7 @@ def test_no_query_fails_and_no_insert_skips_a_view_during_handovers(fleet):
     run_statements(
         old,
         *[f"INSERT INTO d.fixed_{index} SELECT * FROM numbers(200)" for index in (1, 2)],
-        "CREATE TABLE d.merged (id UInt64) ENGINE = Merge('d', '^fixed')",
+        "CREATE TABLE d.merged (id UInt64) ENGINE = Merge('d', '_[0-9]')",
         "CREATE VIEW d.plain AS SELECT * FROM d.merged",
         "CREATE TABLE d.input (id UInt64) ENGINE = Null",
         "CREATE MATERIALIZED VIEW d.to_target TO d.target AS SELECT id FROM d.source",

@@ -24,10 +24,11 @@ Task<Status> HandoverContext::remove_stub(TableName name) const {
 }
 
 TableName HandoverContext::make_swap_name(const TableName& name, std::string_view text) const {
-  // A materialized view cannot leave the database of its inner table.
+  // A materialized view cannot leave the database of its inner table. Its name resembles that
+  // table's, so that a Merge pattern such as "_[0-9]" matches neither.
   const std::optional<ViewLinks> links = parse_view_links(text, name.database);
   return {links && links->has_inner_table ? name.database : std::string(kScratchDatabase),
-          fmt::format("{}{:016x}", kSwapPrefix, runtime.get_random().generate_bits())};
+          fmt::format("{}id.{:016x}", kSwapPrefix, runtime.get_random().generate_bits())};
 }
 
 }  // namespace blobpool::clickhouse
