@@ -18,6 +18,9 @@ constexpr Duration kMaxHoldDuration = 1s;
 constexpr int kMaxStackComparisonCount = 2;
 // Failed attempts block a database for at most a third of the time.
 constexpr int kPauseToHoldRatio = 2;
+// While other tables wait, a table's first holds end at once if a query conflicts. Repeating such a
+// hold is cheaper than locating the query, unless the table always has one.
+constexpr int kMaxShortHoldCount = 6;
 constexpr Duration kListingInterval = 100ms;
 constexpr Duration kUsageInterval = 1s;
 constexpr Duration kRetryDelay = 10ms;
@@ -26,10 +29,19 @@ constexpr Duration kRetryDelay = 10ms;
 
 Task<Status> RenameBarrier::run_statement(std::string statement, TableName table) {
   Request request{std::move(statement), std::move(table), runtime_.get_time()};
+  std::uint64_t ticket = next_ticket_++;
   while (true) {
-    auto lock = co_await mutex_.acquire(1);
+    waiting_tickets_.insert(ticket);
+    co_await request_ended_.wait_until(
+        [&] { return !has_running_request_ && *waiting_tickets_.begin() == ticket; });
+    waiting_tickets_.erase(ticket);
+    has_running_request_ = true;
+    const int previous_hold_count = request.hold_count;
     const Result<bool> is_done = co_await try_request(request);
-    lock.reset();
+    has_running_request_ = false;
+    request_ended_.notify_all();
+    if (request.hold_count == previous_hold_count || request.hold_count >= kMaxShortHoldCount)
+      ticket = next_ticket_++;
     if (is_done && !*is_done) {
       co_await runtime_.sleep_for(kRetryDelay);
       continue;
@@ -51,12 +63,14 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
   }
   // On an idle server, the conservative default costs less than a listing of the views.
   if (!queries_.empty() && runtime_.get_time() >= request.usage_time + kUsageInterval) {
-    if (named_query_time_ < std::max(request.start_time, runtime_.get_time() - kUsageInterval)) {
+    if (named_query_time_ < request.start_time ||
+        named_query_end_time_ < runtime_.get_time() - kUsageInterval) {
       const TimePoint start_time = runtime_.get_time();
       CO_ASSIGN_OR_RETURN(named_queries_, co_await list_named_queries(connection_));
       named_query_time_ = start_time;
+      named_query_end_time_ = runtime_.get_time();
     }
-    request.usage_time = named_query_time_;
+    request.usage_time = named_query_end_time_;
     request.usage = TableUsage(request.table.table, named_queries_);
   }
   const auto long_query = std::ranges::find_if(queries_, [&](const RunningQuery& query) {
@@ -67,7 +81,8 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
   co_return false;
 }
 
-Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
+Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
+  const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_tickets_.empty();
   log_event(LogLevel::debug, "clickhouse_statement", "{}", request.statement);
   const Future<Result<std::string>> output(runtime_);
   runtime_.spawn([this, output, statement = request.statement]() -> Task<> {
@@ -79,7 +94,7 @@ Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
   const Result<bool> is_held = co_await host_.hold_rename();
   const TimePoint hold_time = runtime_.get_time();
   Result<bool> is_drained = false;
-  if (is_held.value_or(false)) is_drained = co_await drain_queries(request);
+  if (is_held.value_or(false)) is_drained = co_await drain_queries(request, may_wait);
   const Result<bool> is_allowed = co_await host_.finish_rename(is_drained.value_or(false));
   const Duration hold_duration = std::min(runtime_.get_time() - hold_time, kMaxHoldDuration);
   co_await output.wait();
@@ -88,14 +103,14 @@ Task<Result<bool>> RenameBarrier::run_held_statement(const Request& request) {
   for (const Result<bool>& result : {is_held, is_drained, is_allowed}) CO_RETURN_IF_ERROR(result);
   if (*is_held && !*is_allowed) {
     runtime_.record_probe("clickhouse_rename_postponed");
-    co_await runtime_.sleep_for(kPauseToHoldRatio * hold_duration);
+    if (may_wait) co_await runtime_.sleep_for(kPauseToHoldRatio * hold_duration);
     co_return false;
   }
   CO_RETURN_IF_ERROR(output.get_value());
   co_return true;
 }
 
-Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
+Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may_wait) {
   const TimePoint hold_time = runtime_.get_time();
   CO_RETURN_IF_ERROR(co_await update_queries());
   // A query that starts later cannot resolve the table.
@@ -118,6 +133,7 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request) {
     });
     if (conflicts.empty()) co_return true;
     conflicts_[request.table] = std::ranges::max(conflicts, {}, &RunningQuery::age);
+    if (!may_wait) co_return false;
     if (std::ranges::count(conflicts, QueryPhase::resolving, &RunningQuery::phase) ==
             std::ssize(conflicts) &&
         stack_comparison_count < kMaxStackComparisonCount) {

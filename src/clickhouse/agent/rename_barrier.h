@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,13 +37,14 @@ class RenameBarrier {
     TimePoint start_time;
     TableUsage usage;
     TimePoint usage_time = TimePoint::min();
+    int hold_count = 0;
   };
 
   /// All three return false if a query conflicts.
   Task<Result<bool>> try_request(Request& request);
-  Task<Result<bool>> run_held_statement(const Request& request);
-  /// Requires that the rename is held.
-  Task<Result<bool>> drain_queries(const Request& request);
+  Task<Result<bool>> run_held_statement(Request& request);
+  /// Requires that the rename is held. Unless `may_wait`, it makes only one listing.
+  Task<Result<bool>> drain_queries(const Request& request, bool may_wait);
   /// Returns the IDs of those `queries` that wait in their first lookup.
   Task<Result<std::set<std::string>>> compare_stacks(std::vector<RunningQuery> queries);
   void start_probes(const TableName& table, const std::vector<RunningQuery>& queries);
@@ -51,7 +53,11 @@ class RenameBarrier {
   Runtime& runtime_;
   Connection& connection_;
   filesystem::ViewHost& host_;
-  Semaphore mutex_{runtime_, 1};
+  /// Of the requests that wait for their turn. The lowest is next.
+  std::set<std::uint64_t> waiting_tickets_;
+  std::uint64_t next_ticket_ = 0;
+  bool has_running_request_ = false;
+  Condition request_ended_{runtime_};
   std::size_t running_probe_count_ = 0;
   Condition probe_ended_{runtime_};
   /// They match no query once ClickHouse has restarted at other addresses.
@@ -59,6 +65,7 @@ class RenameBarrier {
   /// Shared by the requests that started before this listing.
   std::vector<NamedQuery> named_queries_;
   TimePoint named_query_time_ = TimePoint::min();
+  TimePoint named_query_end_time_ = TimePoint::min();
   /// The last listing.
   std::vector<RunningQuery> queries_;
   TimePoint listing_time_ = TimePoint::min();

@@ -1,8 +1,14 @@
 #include "clickhouse/agent/running_queries.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
 
 #include "base/errors.h"
 #include "base/units.h"
@@ -11,21 +17,78 @@
 namespace blobpool::clickhouse {
 namespace {
 
+// A database is blocked while this runs, and any expression would double its duration.
+constexpr const char* kQueryListing =
+    "SELECT query_id, queryID(), user, elapsed, query_kind, query, Settings, ProfileEvents "
+    "FROM system.processes FORMAT TSV";
+constexpr auto kKindsWithoutRows = std::to_array<std::string_view>(
+    {"Alter", "Backup", "Check", "Delete", "Drop", "Exists", "KillQuery", "Optimize", "Rename",
+     "Restore", "Show", "System"});
+
+struct Process {
+  std::string id;
+  bool is_listing = false;
+  std::string_view user;
+  double elapsed_seconds = 0;
+  std::string_view kind;
+  std::string statement;
+  /// Both are maps in the form {'name':value}. Events that have not occurred are absent.
+  std::string_view settings;
+  std::string_view events;
+
+  [[nodiscard]] bool has_event(std::string_view name) const {
+    return events.contains(fmt::format("'{}':", name));
+  }
+};
+
+Result<Process> parse_process(std::string_view line) {
+  const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+  if (fields.size() != 8) return make_reply_error(line);
+  Process process{.is_listing = fields[0] == fields[1],
+                  .user = fields[2],
+                  .kind = fields[4],
+                  .settings = fields[6],
+                  .events = fields[7]};
+  if (!absl::CUnescape(fields[0], &process.id) ||
+      !absl::SimpleAtod(fields[3], &process.elapsed_seconds) ||
+      !absl::CUnescape(fields[5], &process.statement)) {
+    return make_reply_error(line);
+  }
+  return process;
+}
+
+/// A table is as safe in the role of a target with a SELECT as without.
+std::string_view remove_insert_target(std::string_view statement) {
+  constexpr std::string_view kPrefix = "INSERT INTO ";
+  if (!absl::StartsWithIgnoreCase(statement, kPrefix)) return statement;
+  const auto is_in_name = [](unsigned char byte) {
+    return absl::ascii_isalnum(byte) || byte == '_' || byte == '.';
+  };
+  statement.remove_prefix(kPrefix.size());
+  return {std::ranges::find_if_not(statement, is_in_name), statement.end()};
+}
+
 // Only a query's outermost SELECT counts QueryPipelineBuildMicroseconds, at the end of the
 // planning; but so does a nested statement, such as the load of a dictionary. A plain INSERT that
 // has not locked its table has not resolved any view.
-constexpr std::string_view kQueryListing = R"(SELECT hex(query_id), toUInt64(elapsed * 1000),
-multiIf(query_id = queryID(), 'listing',
-  ProfileEvents['QueryPipelineBuildMicroseconds'] > 0 AND ProfileEvents['Query'] <= 1, 'executing',
-  ((query_kind IN ('Insert', 'AsyncInsertFlush') AS is_insert) AND
-    positionCaseInsensitive(query, 'select') = 0 AND
-    ProfileEvents['ScalarSubqueriesCacheMiss'] = 0 AS is_plain_insert), 'executing',
-  ProfileEvents['RWLockAcquiredReadLocks'] = 0 AS has_no_table, 'resolving', 'planning'),
-is_insert AND NOT (is_plain_insert AND has_no_table), hex(concat(query, toString(Settings)))
-FROM system.processes
-WHERE query_id = queryID() OR NOT ({} OR query_kind IN ('Alter', 'Backup', 'Check', 'Delete',
-  'Drop', 'Exists', 'KillQuery', 'Optimize', 'Rename', 'Restore', 'Show', 'System'))
-FORMAT TSV)";
+RunningQuery describe_query(const Process& process) {
+  const bool is_insert = process.kind == "Insert" || process.kind == "AsyncInsertFlush";
+  const bool is_plain_insert = is_insert &&
+                               !absl::StrContainsIgnoreCase(process.statement, "select") &&
+                               !process.has_event("ScalarSubqueriesCacheMiss");
+  const bool has_nested_statement = process.has_event("Query") &&
+                                    !process.events.contains("'Query':1,") &&
+                                    !process.events.contains("'Query':1}");
+  const bool has_table = process.has_event("RWLockAcquiredReadLocks");
+  QueryPhase phase = has_table ? QueryPhase::planning : QueryPhase::resolving;
+  if (is_plain_insert ||
+      (process.has_event("QueryPipelineBuildMicroseconds") && !has_nested_statement))
+    phase = QueryPhase::executing;
+  return {process.id,
+          std::chrono::floor<std::chrono::milliseconds>(from_seconds(process.elapsed_seconds)),
+          phase, is_insert && (!is_plain_insert || has_table),
+          fmt::format("{}{}", remove_insert_target(process.statement), process.settings)};
+}
 
 }  // namespace
 
@@ -39,26 +102,19 @@ std::string format_as(const RunningQuery& query) {
 }
 
 Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connection) {
-  CO_ASSIGN_OR_RETURN(const std::string output,
-                      co_await connection.run_statement(
-                          fmt::format(kQueryListing, format_own_statement_condition(""))));
-  std::vector<RunningQuery> queries;
+  CO_ASSIGN_OR_RETURN(const std::string output, co_await connection.run_statement(kQueryListing));
+  std::vector<Process> processes;
   for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    RunningQuery query;
-    std::int64_t milliseconds = 0;
-    if (fields.size() != 5 || !absl::HexStringToBytes(fields[0], &query.id) ||
-        !absl::SimpleAtoi(fields[1], &milliseconds) ||
-        !absl::HexStringToBytes(fields[4], &query.text)) {
-      co_return make_reply_error(line);
-    }
-    // ClickHouse lists its queries in the order of their start.
-    if (fields[2] == "listing") break;
-    query.age = std::chrono::milliseconds(milliseconds);
-    if (fields[2] == "resolving") query.phase = QueryPhase::resolving;
-    if (fields[2] == "executing") query.phase = QueryPhase::executing;
-    query.is_insert = fields[3] == "1";
-    queries.push_back(std::move(query));
+    CO_ASSIGN_OR_RETURN(processes.emplace_back(), parse_process(line));
+  }
+  // ClickHouse lists its queries in the order of their start.
+  const auto listing = std::ranges::find_if(processes, &Process::is_listing);
+  std::vector<RunningQuery> queries;
+  for (const Process& process : std::span(processes.begin(), listing)) {
+    const bool is_own = listing != processes.end() && process.user == listing->user &&
+                        process.statement.starts_with(kOwnStatementPrefix);
+    if (!is_own && !std::ranges::contains(kKindsWithoutRows, process.kind))
+      queries.push_back(describe_query(process));
   }
   co_return queries;
 }

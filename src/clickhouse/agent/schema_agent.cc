@@ -222,7 +222,8 @@ Task<Status> SchemaAgent::run_maintenance() {
   CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
   CO_RETURN_IF_ERROR(co_await views_.collect_old_parts(horizon));
   if (runtime_.get_time() >= last_audit_time_ + kAuditInterval ||
-      views_.has_retired_view(last_audit_time_)) {
+      (views_.has_retired_view(last_audit_time_) &&
+       handovers_.get_promoter().get_pending_count() == 0)) {
     CO_RETURN_IF_ERROR(co_await audit_tables(horizon));
   }
   co_return co_await update_databases();

@@ -44,7 +44,8 @@ Task<> ServerMonitor::refresh_detached_tables() {
   const std::string output =
       (co_await connection_.run_statement(
            "SELECT uuid, encodeURLComponent(database), encodeURLComponent(table) FROM "
-           "system.detached_tables SETTINGS log_queries = 0 FORMAT TSV"))
+           "system.detached_tables WHERE database IN (SELECT name FROM system.databases WHERE "
+           "engine = 'Atomic') SETTINGS log_queries = 0 FORMAT TSV"))
           .value_or("");
   detached_tables_.clear();
   for (const std::string_view line : absl::StrSplit(output, '\n')) {

@@ -88,7 +88,7 @@ class TablePromoter {
   Tables tables_;
   std::multiset<TableName> cancelled_names_;
   // More would delay the first tables, and finish the last ones no sooner.
-  Semaphore step_slots_{context_.runtime, 16};
+  Semaphore step_slots_{context_.runtime, 32};
   Semaphore setup_mutex_{context_.runtime, 1};
   /// The demoter's count when the part caches were last dropped. A restore resets it.
   std::optional<std::uint64_t> unload_count_ = 0;

@@ -74,12 +74,19 @@ Task<Result<bool>> query_other_members(Pool& pool, EvidenceQuery query, BatchId 
   co_return has_evidence;
 }
 
-Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& batch,
-                                         bool may_be_served, RequestOptions options) {
+Task<Result<VerdictKind>> decide_verdict(Pool& pool, const EffectiveHead& current,
+                                         const UnconfirmedBatch& batch, RequestOptions options) {
   using enum VerdictKind;
   if ((batch.was_seen_in_time && batch.head.required_blobs.empty()) ||
       !pool.get_runtime().is_enforced(SafetyRule::void_late_write)) {
     co_return kept;
+  }
+  // A successor does not wait for the answer of a holder that has just been silent.
+  if (current.head.successor_instance_id != 0 && !current.may_be_served &&
+      current.has_live_lease() && batch.was_seen_in_time) {
+    CO_ASSIGN_OR_RETURN(const bool is_complete,
+                        co_await has_required_blobs(pool, batch.head, options));
+    if (is_complete) co_return kept;
   }
   const BatchId id = batch.get_id();
   const BatchStatus status = co_await pool.query_batch_status(batch.head.holder, id);
@@ -91,7 +98,7 @@ Task<Result<VerdictKind>> decide_verdict(Pool& pool, const UnconfirmedBatch& bat
 
   CO_ASSIGN_OR_RETURN(const bool is_complete,
                       co_await has_required_blobs(pool, batch.head, options));
-  if (status == BatchStatus::pending || (!is_complete && may_be_served)) {
+  if (status == BatchStatus::pending || (!is_complete && current.may_be_served)) {
     co_return make_error(ErrorCode::not_mounted,
                          "the holder of namespace_id={} may still confirm sequence={}",
                          id.namespace_id, batch.get_entry().last_sequence);
@@ -135,7 +142,7 @@ Task<Result<Head>> resolve_batch_outcome(Pool& pool, EffectiveHead current,
   const UnconfirmedBatch batch = *current.unconfirmed;
   const LogEntry& entry = batch.get_entry();
   CO_ASSIGN_OR_RETURN(const VerdictKind kind,
-                      co_await decide_verdict(pool, batch, current.may_be_served, options));
+                      co_await decide_verdict(pool, current, batch, options));
   pool.get_runtime().record_probe(fmt::format("verdict_{}", get_verdict_name(kind)));
   if (kind == VerdictKind::kept) {
     current.accept_batch();

@@ -4,7 +4,6 @@
 
 #include "base/log.h"
 #include "base/safety_rule.h"
-#include "refs/head/fence.h"
 
 namespace blobpool {
 namespace {
@@ -119,8 +118,7 @@ Task<Status> Failover::replace_silent_writer(EffectiveHead current) {
     co_return make_error(ErrorCode::not_mounted,
                          "its lease has not ended, and this member is not its successor");
   }
-  // The verdict and the plan are made while the timeout runs.
-  if (current.may_be_served) start_head_resolution(context_.pool, current, /*is_awaited=*/true);
+  // The plan is made while the timeout runs.
   if (!plan_ || plan_->write_id != current.head.write_id) {
     CO_ASSIGN_OR_RETURN(auto options, co_await context_.plan_failover(old_writer_));
     plan_ = {current.head.write_id, std::move(options)};
