@@ -2,33 +2,38 @@
 
 The writers follow each other, so every server has every table. By default the fleet runs on this
 machine. For separate machines, start the emulator, the members and the servers yourself, and pass
-their URLs; the emulator's secret key is $AWS_SECRET_ACCESS_KEY.
+their URLs; the emulator's secret key is $AWS_SECRET_ACCESS_KEY. The phases lost_writer, promote and
+lost_reader run only on this machine, and need HAProxy.
 """
 
 import argparse
 import os
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
 from data_path.measurement import Report
-from database import phases
+from database import failovers, phases
 from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage, suspend_latency, time_call
 from database.traffic import Traffic
 
 from harness import Cluster, EmulatorControl, map_in_parallel
 from harness.clickhouse import ClickHouse, ClickHouseClient
-from harness.clickhouse_fleet import Fleet
+from harness.clickhouse_fleet import Fleet, Server
 
-PHASES = ["steady", "storm", "outage", "ceiling"]
+PHASES = ["steady", "storm", "outage", "lost_writer", "promote", "lost_reader", "ceiling"]
 WARM_UP_SECONDS = 10
 
 
 def run_phases(
-    traffic: Traffic, emulator: EmulatorControl, groups: ProcessGroups, options: argparse.Namespace
+    traffic: Traffic,
+    emulator: EmulatorControl,
+    groups: ProcessGroups,
+    options: argparse.Namespace,
+    servers: Sequence[Server] = (),
 ) -> None:
     def run_phase(name: str, function: Callable[..., Report], *arguments: object) -> None:
         if name in (options.phase or PHASES):
@@ -47,6 +52,14 @@ def run_phases(
             print_report("without a fault", phases.measure_readiness(traffic))
             run_phase("storm", phases.measure_recovery, traffic, emulator, options.duration, 0.8)
             run_phase("outage", phases.measure_recovery, traffic, emulator, options.duration, 1)
+        if len(servers) > options.writers:
+            pair = [servers[0], servers[options.writers]]
+            run_phase("lost_writer", failovers.measure_lost_writer, traffic, *pair)
+            pair.sort(key=lambda server: server is not traffic.tables[0].writer)
+            run_phase("promote", failovers.measure_promotion, traffic, *pair)
+            run_phase(
+                "lost_reader", failovers.measure_lost_reader, traffic, servers, options.duration
+            )
     run_phase(
         "ceiling",
         phases.measure_ingest_ceiling,
@@ -65,10 +78,16 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
     writer_names = [f"writer-{index}" for index in range(options.writers)]
     names = writer_names + [f"reader-{index}" for index in range(options.readers)]
     with Fleet(cluster) as fleet:
-        servers = fleet.start_servers(
-            {name: [other for other in writer_names if other != name] for name in names},
-            arguments=["--cache-size", "1GiB", "--memory-limit", options.memory_limit],
-        )
+        servers = [
+            fleet.create_server(
+                name,
+                follow=[other for other in writer_names if other != name],
+                arguments=["--cache-size", "1GiB", "--memory-limit", options.memory_limit]
+                + ["--failover-for", "writer-0"] * (name == "reader-0"),
+            )
+            for name in names
+        ]
+        map_in_parallel(Server.restart_with_member, servers)
         writers, readers = servers[: options.writers], servers[options.writers :]
         groups: ProcessGroups = {
             "writer": writers,
@@ -77,7 +96,9 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
             "reader_member": [server.member for server in readers],
             "store": [cluster.store],
         }
-        run_phases(Traffic(writers, servers, options.tables), cluster.emulator, groups, options)
+        run_phases(
+            Traffic(writers, servers, options.tables), cluster.emulator, groups, options, servers
+        )
 
 
 def run_directly(cluster: Cluster, options: argparse.Namespace) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -98,8 +99,9 @@ def test_no_query_through_haproxy_fails_when_a_reader_is_lost(servers, proxy):
 
 
 @pytest.mark.parametrize("fault", ["outage", "kill_member", "terminate_member"])
-def test_writer_keeps_its_tables(fleet, servers, fault):
+def test_writer_keeps_its_tables(fleet, servers, proxy, fault):
     old, new = servers
+    proxy.writer.run_query("INSERT INTO d.t VALUES (1)")
     if fault == "outage":
         with fleet.cluster.emulator.inject_fault("throttle", access_key=old.member.access_key):
             old.member.wait_for_state("lapsed")
@@ -109,10 +111,16 @@ def test_writer_keeps_its_tables(fleet, servers, fault):
         if fault == "terminate_member":
             old.member.terminate()
             time.sleep(2 * TAKEOVER_TIMEOUT_SECONDS)
-        old.member.restart()
+        old.member.kill()
+        with ThreadPoolExecutor() as executor:
+            wait_until(lambda: "has no server available" in proxy.read_log(), "HAProxy notices")
+            insert = executor.submit(proxy.writer.run_query, "INSERT INTO d.t VALUES (2)")
+            old.member.restart(keep_mount=True)
+            insert.result()
     old.member.wait_for_successor()
     assert "failover_started" not in new.member.read_log()
     assert not new.member.is_ready("write=d.t")
+    wait_until_ready(old, "write=d.t")
 
 
 def test_tables_that_cannot_move_do_not_prevent_the_failover_of_others(servers):

@@ -9,9 +9,10 @@ import time
 from pathlib import Path
 
 from demo.display import format_bytes, print_heading, print_result
-from harness import BLOB_PREFIX, Cluster, wait_until
+from harness import BLOB_PREFIX, Cluster, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 from harness.clickhouse_fleet import Fleet, Server
+from harness.haproxy import HAPROXY, HAProxy
 
 REVENUE_QUERY = (
     "SELECT country, sum(amount) FROM shop.orders JOIN shop.customers USING customer_id"
@@ -40,9 +41,15 @@ def wait_for_revenues(servers: list[Server], expected_total: int) -> None:
 
 def run_tour(fleet: Fleet) -> None:
     print_heading("Two writers create a table each, in one database")
-    (first, second), readers = fleet.start_writers_and_readers(2, 2)
+    names = ["writer-0", "writer-1"]
+    first, second = (fleet.create_server(name, follow=["writer-*"]) for name in names)
+    readers = [
+        fleet.create_server(f"reader-{index}", follow=names, arguments=["--failover-for", name])
+        for index, name in enumerate(names)
+    ]
+    map_in_parallel(Server.restart_with_member, fleet.servers)
     for writer in [first, second]:
-        run_statement(writer, "CREATE DATABASE shop")
+        run_statement(writer, "CREATE DATABASE IF NOT EXISTS shop")
     run_statement(
         first,
         "CREATE TABLE shop.orders ORDER BY id AS"
@@ -64,10 +71,34 @@ def run_tour(fleet: Fleet) -> None:
     run_statement(first, "DELETE FROM shop.orders WHERE id % 2 = 0")
     wait_for_revenues(readers, 5_000_000)
 
-    print_heading(f"{first.name} is killed, loses its disk, and returns when its lease has ended")
-    first.restart_with_member(empty_disk=True)
-    run_statement(first, "INSERT INTO shop.orders VALUES (1000000, 1, 7)")
+
+def show_failover(fleet: Fleet, proxy: HAProxy | None) -> None:
+    writer, _, *readers = fleet.servers
+    print_heading(f"{writer.name} is killed; {readers[0].name} takes over")
+    client = proxy.writer if proxy else readers[0]
+    print_result(
+        "client", "uses HAProxy" if proxy else "connects directly; HAProxy is not installed"
+    )
+    writer.member.wait_for_successor()
+    writer.kill()
+    writer.member.kill()
+    start_time = time.monotonic()
+    statement = "INSERT INTO shop.orders VALUES (1000000, 1, 7)"
+
+    def try_insert() -> bool:
+        with contextlib.suppress(ClickHouseError):
+            client.run_query(statement)
+            return True
+        return False
+
+    wait_until(try_insert, "an insert succeeds")
+    print_result(f"after {time.monotonic() - start_time:.1f} s", statement)
     wait_for_revenues(readers, 5_000_007)
+
+    print_heading(f"{writer.name} returns with an empty disk, and follows the new writer")
+    writer.restart_with_member(empty_disk=True)
+    wait_until(lambda: writer.member.is_ready("read"), f"{writer} is ready")
+    print_result(writer.name, f"{writer.fetch_value('SELECT count() FROM shop.orders'):,} orders")
 
 
 def main() -> None:
@@ -80,11 +111,18 @@ def main() -> None:
         tempfile.TemporaryDirectory(prefix="blobpool-clickhouse-") as directory,
         Cluster(Path(directory), latency="s3", lease_ttl="5s", gc_grace="10s") as cluster,
         Fleet(cluster) as fleet,
+        contextlib.ExitStack() as stack,
     ):
         run_tour(fleet)
+        proxy = None
+        if HAPROXY.exists():
+            proxy = stack.enter_context(HAProxy(fleet.servers, "shop.orders"))
+        show_failover(fleet, proxy)
         print_heading("The fleet is running; Ctrl-C stops it and deletes the pool")
         for server in fleet.servers:
             print_result(server.name, f"ClickHouse {server.url}   status {server.member.url}")
+        if proxy:
+            print_result("HAProxy", f"writer {proxy.writer.url}   readers {proxy.reader.url}")
         print_result("try", f"curl {fleet.servers[-1].url} -d 'SELECT count() FROM shop.orders'")
         if not options.exit:
             signal.pause()
