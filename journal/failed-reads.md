@@ -72,10 +72,19 @@ What `clickhouse-server` does, from its source (several recent versions; the bin
 |---|---|
 | Fail the call, and commit its inverse | The first commit may have landed, so followers could show a state that the writer never had. It also loses the retry of a deduplicated insert. Kept only for `tmp_insert_*`, which no follower shows. |
 | **Refuse a statement's first call** | No effect, an explicit errno, and no agent needed. An outage that has just begun is unknown, so that call waits for an empty commit. This costs one more head write for a `CREATE`, `RENAME`, mutation or partition command, and none for an `INSERT`. |
-| **Cancel the query, then let the call succeed** | For a commit in doubt. ClickHouse's memory, the tree and later the pool agree. Every running write is cancelled too, because a duplicate or a mutation's waiter could acknowledge the change. Alone, it would apply each retry of a failed `UPDATE`. |
+| Cancel the query, then let the call succeed (f18af56) | Every statement ended within 10 s. But the writer showed the change, and acknowledged a retry that had nothing left to do, and a kill then reverted both. The generated check found it. |
+| The same behind a row policy that throws | It covers `count()`, but no definition, and no repeated `DROP PARTITION` or `IF EXISTS`, which make no call. Not built. |
+| The same behind an exhausted quota | It would stop local tables, and the agent's own `DROP QUOTA`. Not built. |
+| Withdraw a commit that was not applied | Neither a 503 nor a timeout proves that. Only a later write does, which needs the store. |
+| **Wait, once the commit is sent** | For a commit in doubt. It costs the 10 s bound for that statement and those behind its lock. |
 
-Refusing `ALTER` at its rename failed: after `MODIFY COMMENT`, the writer showed the new comment and the follower the old one.
-So did failing a finished merge: ClickHouse kept its name reserved until its next cleanup (`PART_IS_TEMPORARILY_LOCKED`).
+So that few statements wait, an `INSERT` that commits at its rename, an `ALTER`, `FREEZE`, and a write to a Log table probe too. Each
+costs one more head write. An `INSERT` into a `Join` table must not: the writer kept the refused rows in memory.
+
+Refusing every `ALTER` at its rename failed: after `MODIFY COMMENT`, the writer showed the new comment and the follower the old one.
+ClickHouse reverts only an `ALTER` that changes more than comments or settings. After a finished merge has failed, ClickHouse keeps its name
+reserved until its next cleanup (`PART_IS_TEMPORARILY_LOCKED`), so the agent starts one. Each failure of a mutation doubles its delay,
+up to 5 minutes, and a lower limit in the configuration would change local tables. So a result waits unless a statement may need it to end.
 
 ### Reads
 
@@ -87,8 +96,8 @@ Merges cannot simply wait: `DROP PARTITION` and `mutations_sync` wait for them. 
 statement is 7 s old, and the mount refuses to publish their results. The tests found:
 
 - A `DELETE` whose condition was unreadable cloned its part unchanged. The refused rename left `tmp_clone_*`, which blocked every retry; the mount now refuses its creation.
-- Its retry then skipped the part too, because the query condition cache remembered that no row matched. The agent drops that cache before it admits a retry.
-  Until then, on the embedded build, a `SELECT` with the same condition may see the entry; that was not tested.
+- Its retry then skipped the part too, because the query condition cache remembered that no row matched. Dropping that cache afterwards left an interval
+  in which a `SELECT` could use the entry. Mutations ignored `use_query_condition_cache`, so the embedded server disables the cache.
 - A cancelled query went on to read each of its 50 columns, and ended after 11 to 13 s. Failing its next `open` ends it at once.
 - `EAGAIN` from `read` made Python's `read_bytes()` return without an error. Reads and writes get `ETIMEDOUT`.
 - A store that stalls only blobs stays "healthy" most of the time. So 7 s without a completed transfer count as a failure too.
@@ -98,6 +107,3 @@ statement is 7 s old, and the mount refuses to publish their results. The tests 
 `test_clickhouse_outage.py` prints each statement's duration. On a heavily loaded machine, with the whole store failing, most ended after
 7.1 to 8.5 s, and the slowest after 10.1 s. With only blobs stalled, queries took up to 10.0 s. On the `s3` profile, a statement
 with the empty commit took about 200 ms, and an `INSERT` 114 ms.
-
-The generated check found the cost of letting a call succeed: the writer returned the rows of a cancelled `INSERT`, and a kill took them back.
-Reads of such a part now wait for its commit. What ClickHouse answers from memory cannot be intercepted.

@@ -31,13 +31,18 @@ class StatementError(Exception):
     """ClickHouse's error message."""
 
 
+def find_setting(configuration_path: Path, element_path: str) -> str | None:
+    for path in [configuration_path, *configuration_path.with_suffix(".d").glob("*.xml")]:
+        if value := ElementTree.parse(path).findtext(element_path):
+            return value
+    return None
+
+
 def find_database_disk(configuration_path: Path) -> Path | None:
     """Returns the directory of the disk that the setting database_disk names, if it is set."""
-    for path in [configuration_path, *configuration_path.with_suffix(".d").glob("*.xml")]:
-        document = ElementTree.parse(path)
-        if disk := document.findtext("database_disk/disk"):
-            return Path(document.findtext(f"storage_configuration/disks/{disk}/path", ""))
-    return None
+    disk = find_setting(configuration_path, "database_disk/disk")
+    path = disk and find_setting(configuration_path, f"storage_configuration/disks/{disk}/path")
+    return Path(path) if path else None
 
 
 def create_server_databases(disk_directory: Path) -> None:
@@ -81,6 +86,9 @@ class Engine:
             os.fsencode(f"--path={state_directory}"),
             os.fsencode(f"--config-file={configuration_path}"),
         ]
+        # After a failed read, a mutation would cache that no row matches its condition.
+        if not find_setting(configuration_path, "query_condition_cache_size"):
+            self._arguments.append(b"--query_condition_cache_size=0")
         self._idle_connections = deque([self._open_connection()])
 
     def run_statement(

@@ -323,14 +323,9 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
         co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));
   }
   if (node->ref && node->content) CO_RETURN_IF_ERROR(co_await load_inlined_file(node, thread));
-  // A query must not return rows that a crash would take back.
-  if (node->content && node->get_ref_root().is_directory() &&
-      editor_.get_commit_gate().is_released(node->get_ref_root().inode)) {
-    const Caller caller = editor_.make_caller(node, StallKind::lookup, thread);
-    CO_RETURN_IF_ERROR(co_await editor_.get_commit_gate().wait_until_durable(caller));
-  }
   // An engine may ignore a failed write, so its append must not need the store.
   if (mode == OpenMode::write && node->content && state_.policies.is_engine_node(*node)) {
+    CO_RETURN_IF_ERROR(co_await editor_.check_store_for_file(node, thread));
     const std::uint64_t size = node->content->get_size();
     CO_RETURN_IF_ERROR(co_await files_.verify_stored_bytes(*node, size, size, thread));
   }

@@ -23,10 +23,13 @@ enum class StallKind : std::uint8_t {
   read,
   /// Loads a part's entries. The engine may take an error for damage.
   lookup,
-  /// Commits a change that the tree already has, so an error would misinform the engine.
+  /// Stores the result of background work, which nothing shows yet. The engine delays its next
+  /// attempt after an error.
+  background_result,
+  /// Commits a change that the tree already has. It is never released: the engine would show a
+  /// state that a crash reverts after a success, and one that the pool does not have after an
+  /// error.
   commit,
-  /// The same, for a change that only removes something.
-  removal,
 };
 
 /// A call that has waited for the store unusually long.
@@ -48,7 +51,7 @@ struct StalledCall {
 
 struct CallRelease {
   std::uint64_t id = 0;
-  /// What the call returns. Only a commit or a removal can succeed, and is then not yet durable.
+  /// The error that the call returns.
   FileStatus result;
 
   friend bool operator==(const CallRelease&, const CallRelease&) = default;

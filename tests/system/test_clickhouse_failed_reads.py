@@ -93,6 +93,18 @@ def test_mutation_never_skips_a_part_whose_condition_is_unreadable(fleet):
     assert server.fetch_value("SELECT count() FROM d.wide") == 0
 
 
+@pytest.mark.parametrize("clause", ["WHERE", "PREWHERE"])
+def test_cancelled_query_caches_no_result_of_its_condition(fleet, clause):
+    server, _ = start_with_uncached_column(fleet, "writer")
+    query = f"SELECT sum(id) FROM d.wide {clause} value != 0"
+    with (
+        fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX, operations=["get"]),
+        pytest.raises(ClickHouseError, match="Code: "),
+    ):
+        server.run_query(query, timeout=60)
+    wait_for_rows(server, query, [[900000]])
+
+
 @pytest.mark.parametrize("method", ["kill_query", "max_execution_time"])
 def test_client_can_cancel_a_read_from_a_slow_store(fleet, method):
     server, expected = start_with_uncached_column(fleet, "reader")

@@ -1,9 +1,12 @@
 """In an outage every statement that needs the store fails, and all servers agree afterwards."""
 
+import contextlib
 import functools
+import itertools
 import re
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -18,6 +21,7 @@ from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 
 TRANSIENT_ERROR = "Resource temporarily unavailable|QUERY_WAS_CANCELLED"
+OUTAGE_SECONDS = 10
 FAULTS = {
     "throttle": ("throttle", {}),
     "stall": ("stall", {"delay_seconds": 600}),
@@ -38,8 +42,8 @@ STATEMENTS = {
     "ALTER TABLE {0} ADD COLUMN added UInt8": 6,
     "ALTER TABLE {0} RENAME COLUMN value TO renamed": 6,
     "ALTER TABLE {0} MODIFY COLUMN value Nullable(String)": 6,
-    "ALTER TABLE {0} MODIFY COMMENT 'new'": 6,
-    "ALTER TABLE {0} MODIFY SETTING merge_max_block_size = 100": 6,
+    "ALTER TABLE {0} ADD INDEX i value TYPE minmax": 6,
+    "ALTER TABLE {0} FREEZE": 6,
     "CREATE TABLE {0}_new AS {0}": 6,
 }
 TABLES = [f"d.t{index}" for index in range(len(STATEMENTS))]
@@ -94,37 +98,38 @@ def check_agreement(writer, reader):
 
 @pytest.mark.fleet
 @pytest.mark.parametrize("fault", FAULTS)
-def test_statements_fail_and_take_effect_whole_or_not_at_all(fleet, fault):
+def test_statements_fail_without_an_effect(fleet, fault):
     writer, reader = start_with_tables(fleet)
-    for table in ["d.dropped", "d.renamed", "d.dropped_late"]:
-        create_table(writer, table)
+    create_table(writer, "d.renamed")
+    others = ["RENAME TABLE d.renamed TO d.other", "CREATE DATABASE e"]
+    for index, engine in enumerate(["Log", "StripeLog", "TinyLog"] * 2):
+        table = f"d.f{index}"
+        writer.run_query(
+            f"CREATE TABLE {table} ENGINE = {engine} SETTINGS disk = 'blobpool'"
+            " AS SELECT 1 AS id, 1 AS value"
+        )
+        others.append(f"TRUNCATE {table}" if index % 2 else f"INSERT INTO {table} VALUES (2, 2)")
     # This definition is too large for its ref's attributes.
     writer.run_query(f"ALTER TABLE d.t12 MODIFY COMMENT '{'x' * 10_000}'")
     writer.restart_with_member()
     summarize_server(writer)
     statements = list(map(str.format, STATEMENTS, TABLES))
-    queued_inserts = [f"INSERT INTO {table} (id) VALUES (0)" for table in TABLES]
-    others = ["DROP TABLE d.dropped SYNC", "RENAME TABLE d.renamed TO d.other", "CREATE DATABASE e"]
+    queued_inserts = [f"INSERT INTO {table} (id) VALUES (0), (1)" for table in TABLES]
     kind, rule = FAULTS[fault]
     with fleet.cluster.emulator.inject_fault(kind, access_key=writer.member.access_key, **rule):
         run_concurrently(expect_failure, writer, statements + queued_inserts + others)
         writer.member.wait_for_state("lapsed")
-        late_statements = [
-            *statements[:5],
-            "DROP TABLE d.dropped_late",
-            "ALTER TABLE d.t12 MODIFY COMMENT 'late'",
-        ]
-        run_concurrently(expect_failure, writer, late_statements)
+        run_concurrently(expect_failure, writer, statements + others)
     check_agreement(writer, reader)
-    for table, expected_sum in zip(TABLES, STATEMENTS.values(), strict=True):
-        assert writer.fetch_value(f"SELECT sum(id) FROM {table}") in (6, expected_sum)
+    for table in TABLES:
+        assert writer.fetch_value(f"SELECT sum(id) FROM {table}") == 6
     writer.run_query(statements[2])
     assert writer.fetch_value("SELECT sum(id) FROM d.t2") == 16
 
 
 @pytest.mark.fleet
 @pytest.mark.parametrize("fault", ["throttle", "lost_replies"])
-def test_outage_that_begins_inside_statements_ends_them(start_fleet, fault):
+def test_statements_that_an_outage_interrupts_take_effect_at_most_once(start_fleet, fault):
     fleet = start_fleet(latency="s3")
     writer, reader = start_with_tables(fleet)
     scripts = [
@@ -139,9 +144,10 @@ def test_outage_that_begins_inside_statements_ends_them(start_fleet, fault):
         ["EXCHANGE TABLES d.t8 AND d.t9"],
     ]
     round_counts = [0] * len(scripts)
+    has_outage_ended = threading.Event()
 
     def run_until_failure(index):
-        while True:
+        while not has_outage_ended.is_set():
             for template in scripts[index]:
                 statement = template.format(1000 + round_counts[index])
                 start_time = time.monotonic()
@@ -151,17 +157,20 @@ def test_outage_that_begins_inside_statements_ends_them(start_fleet, fault):
                     print(
                         f"seconds={time.monotonic() - start_time:.1f} {str(error)[:60]} {statement}"
                     )
-                    return statement, str(error)
+                    return str(error)
             round_counts[index] += 1
+        return None
 
     kind, rule = FAULTS[fault]
     with ThreadPoolExecutor(len(scripts)) as executor:
         results = executor.map(run_until_failure, range(len(scripts)))
         wait_until(lambda: min(round_counts) > 1, "each script has run twice")
         with fleet.cluster.emulator.inject_fault(kind, access_key=writer.member.access_key, **rule):
-            failed_statements, errors = zip(*results, strict=True)
+            time.sleep(OUTAGE_SECONDS)
+            has_outage_ended.set()
+        errors = [error for error in results if error]
     assert [error for error in errors if not re.search(TRANSIENT_ERROR, error)] == []
-    wait_for_rows(writer, failed_statements[0], [])
+    wait_for_rows(writer, scripts[0][0].format(1000 + round_counts[0]), [])
     check_agreement(writer, reader)
     assert writer.fetch_value("SELECT count() FROM d.t2 WHERE id >= 1000") == round_counts[0] + 1
     assert writer.fetch_value("SELECT sum(id) FROM d.t5") == 104
@@ -266,13 +275,65 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
 
 
 @pytest.mark.fleet
-def test_rows_of_a_cancelled_insert_are_readable_only_once_durable(fleet):
+@pytest.mark.parametrize(
+    "script",
+    [
+        ["INSERT INTO d.t VALUES ({0}, '')"],
+        ["ALTER TABLE d.t DETACH PARTITION 1", "ALTER TABLE d.t ATTACH PARTITION 1"],
+        ["ALTER TABLE d.t MODIFY COMMENT '{0}'"],
+        ["ALTER TABLE d.t ADD COLUMN IF NOT EXISTS c{0} UInt8"],
+        ["CREATE TABLE IF NOT EXISTS d.n{0} AS d.t", "DROP TABLE IF EXISTS d.n{0}"],
+    ],
+    ids=["insert", "partition", "comment", "column", "table"],
+)
+def test_kill_in_an_outage_reverts_no_answer(start_fleet, script):
+    fleet = start_fleet(latency="s3")
     [writer] = fleet.start_servers({"writer": []})
     writer.run_query("CREATE DATABASE d")
     create_table(writer, "d.t", deduplication_window=100)
-    query = "SELECT sum(id) FROM d.t"
-    assert writer.fetch_value(query) == 6
-    with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
-        expect_failure(writer, "INSERT INTO d.t VALUES (10, '')", "QUERY_WAS_CANCELLED")
-        expect_failure(writer, query)
-    wait_for_rows(writer, query, [[16]])
+    query = (
+        "SELECT create_table_query, (SELECT count() FROM d.t) FROM system.tables"
+        " WHERE database = 'd' ORDER BY name"
+    )
+    has_started = threading.Event()
+
+    def run_until_failure():
+        with contextlib.suppress(ClickHouseError):
+            for index in itertools.count(10):
+                for template in script:
+                    writer.run_query(template.format(index), timeout=60)
+                has_started.set()
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(run_until_failure)
+        assert has_started.wait(60)
+        with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
+            time.sleep(OUTAGE_SECONDS)
+            answer = executor.submit(writer.run_query, query)
+            wait([answer], timeout=2)
+            writer.kill()
+            writer.member.kill()
+    writer.restart_with_member(empty_disk=True)
+    assert answer.exception() or answer.result() == writer.run_query(query)
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DROP TABLE IF EXISTS d.t",
+        "ALTER TABLE d.t COMMENT COLUMN value 'new'",
+        "ALTER TABLE d.t MODIFY SETTING merge_max_block_size = 100",
+    ],
+)
+def test_statement_that_cannot_be_refused_and_its_retry_wait_for_the_store(fleet, statement):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer.run_query("CREATE DATABASE d")
+    create_table(writer, "d.t")
+    create_table(writer, "d.other")
+    with ThreadPoolExecutor() as executor:
+        with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
+            results = [executor.submit(writer.run_query, statement, timeout=60) for _ in range(2)]
+            assert not wait(results, timeout=OUTAGE_SECONDS).done
+        assert [result.result() for result in results] == [[], []]
+    check_agreement(writer, reader)

@@ -144,6 +144,9 @@ def test_materialized_view_is_restored_only_with_its_name_and_uuid(servers):
 
 def test_reused_part_name_is_not_answered_from_a_cache(servers):
     writer, _ = servers
+    setting = "<query_condition_cache_size>1000000</query_condition_cache_size>"
+    writer.write_configuration("cache", f"<clickhouse>{setting}</clickhouse>")
+    writer.restart()
     query = "SELECT count() FROM d.t WHERE value % 1000 = 12"
     insert_rows(writer, "d.t", 500)
     assert writer.fetch_value(query) == 0

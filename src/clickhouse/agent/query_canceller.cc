@@ -120,13 +120,12 @@ Task<> QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimeP
              merge.elapsed_seconds >= to_seconds(request_time - failure.failure_time - kClockError);
     };
     if (std::ranges::any_of(activity.merges, is_failed_attempt)) continue;
-    if (failure.is_cache_dropped) {
+    if (failure.is_cleanup_started) {
       failed_merges_.erase(path);
       continue;
     }
-    // A mutation cannot be cancelled, so it has cached that no row matches its condition.
-    if (const auto output =
-            co_await connection_.run_statement("SYSTEM DROP QUERY CONDITION CACHE")) {
+    // After a failed publication, the part's name is reserved until the table's next cleanup.
+    if (const auto output = co_await connection_.run_statement("SYSTEM START CLEANUP")) {
       failed_merges_[path] = {runtime_.get_time(), true};
     } else {
       log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", output.error());

@@ -19,11 +19,11 @@ class QueryCanceller {
   Task<> serve_stalled_calls();
 
  private:
-  /// A merge or mutation that may have ignored a failed read.
+  /// A merge or mutation with a failed call, which it may have ignored.
   struct FailedMerge {
     /// An attempt that has begun before this time must not publish its part.
     TimePoint failure_time;
-    bool is_cache_dropped = false;
+    bool is_cleanup_started = false;
   };
 
   Task<Status> release_calls(std::vector<filesystem::StalledCall> calls);

@@ -14,7 +14,9 @@ using filesystem::StalledCall;
 using filesystem::StallKind;
 using QueryList = std::vector<const QueryActivity*>;
 
-bool is_select(const QueryActivity* query) { return query->kind == "Select"; }
+bool can_wait_for_merge(const QueryActivity* query) {
+  return !query->is_own && query->kind != "Select" && query->kind != "Insert";
+}
 bool can_load_parts(const QueryActivity* query) {
   return query->kind == "Create" || query->kind == "Alter" || query->kind == "System" ||
          query->kind == "Check" || query->kind == "Undrop" || query->kind == "Restore";
@@ -25,6 +27,7 @@ class ReleasePlanner {
   explicit ReleasePlanner(const ServerActivity& activity) : activity_(activity) {}
 
   void add_call(const StalledCall& call) {
+    if (call.kind == StallKind::commit) return;
     // At most one of them is the caller.
     QueryList queries;
     for (const QueryActivity& query : activity_.queries) {
@@ -37,8 +40,8 @@ class ReleasePlanner {
         !queries.empty() && std::ranges::all_of(queries, [](const QueryActivity* query) {
           return query->is_cancelled || query->is_timed_out;
         });
-    if (call.kind == StallKind::commit || call.kind == StallKind::removal) {
-      if (call.is_overdue) release_commit(call, queries);
+    if (call.kind == StallKind::background_result) {
+      if (call.is_overdue) fail_merge_result(call, queries);
     } else if (call.is_overdue || is_cancelled) {
       call.kind == StallKind::read ? release_read(call, queries) : void(try_fail(call, queries));
     }
@@ -54,24 +57,19 @@ class ReleasePlanner {
   /// Background work waits, unless a statement may be queued behind it.
   [[nodiscard]] bool has_overdue_query() const {
     return std::ranges::any_of(activity_.queries, [](const QueryActivity& query) {
-      return !query.is_own && query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);
+      return can_wait_for_merge(&query) &&
+             query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);
     });
   }
 
-  // The call succeeds, so that ClickHouse's memory has what the pool will have. Any running
-  // statement could then acknowledge that change: a duplicate, or one that awaits a mutation.
-  void release_commit(const StalledCall& call, const QueryList& queries) {
-    const auto is_result = [&](const MergeActivity& merge) {
-      return std::ranges::contains(list_result_paths(get_mount_path(merge.result_path)), call.path);
-    };
-    // Other background work, such as a Kafka consumer, acknowledges its rows by itself.
-    const bool is_repeatable =
-        call.kind == StallKind::removal || std::ranges::any_of(activity_.merges, is_result);
-    if (std::ranges::all_of(queries, is_select) && !(is_repeatable && has_overdue_query())) return;
-    for (const QueryActivity& query : activity_.queries) {
-      if (!query.is_own && !is_select(&query)) cancel_query(query);
+  void fail_merge_result(const StalledCall& call, const QueryList& queries) {
+    if (std::ranges::none_of(queries, can_wait_for_merge) && !has_overdue_query()) return;
+    for (const MergeActivity& merge : activity_.merges) {
+      std::string path = get_mount_path(merge.result_path);
+      if (std::ranges::contains(list_result_paths(path), call.path))
+        plan_.failed_merges.insert(std::move(path));
     }
-    plan_.releases.push_back({call.id});
+    plan_.releases.push_back({call.id, filesystem::make_errno(EAGAIN)});
   }
 
   // ClickHouse repeats a read after EINTR, and the kernel abandons its read-ahead. That shows

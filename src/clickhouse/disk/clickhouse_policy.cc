@@ -5,9 +5,26 @@
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_directory.h"
+#include "clickhouse/sql/definition_syntax.h"
 #include "clickhouse/sql/mutation_file.h"
 
 namespace blobpool::clickhouse {
+namespace {
+
+std::optional<std::string> find_text(const Node& file) {
+  return (file.content ? file.content->find_in_memory() : std::nullopt)
+      .transform([](const ByteChain& bytes) { return std::string(bytes.flatten().get_view()); });
+}
+
+bool is_alter_reverted_on_error(const Node& old_definition, const Node& new_definition) {
+  const std::optional<std::string> old_text = find_text(old_definition);
+  const std::optional<std::string> new_text = find_text(new_definition);
+  return old_text && new_text &&
+         (old_text == new_text || extract_structure(*old_text) != extract_structure(*new_text));
+}
+
+}  // namespace
+
 filesystem::PolicyTraits ClickHousePolicy::make_traits() {
   return {.stores_entry_metadata = false,
           .keeps_abandoned_staging = false,
@@ -81,23 +98,50 @@ bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
   return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
 }
 
+filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_root) const {
+  using enum filesystem::StallKind;
+  if (is_set_file_name(ref_root.name)) return commit;
+  const PartOrigin origin = StagingName::parse(ref_root.name).origin;
+  return origin == PartOrigin::merge || origin == PartOrigin::mutation ? background_result
+                                                                       : failable;
+}
+
 // A statement that has changed ClickHouse's memory by its first call is never refused: DROP TABLE
-// and DETACH TABLE have shut the table down, and an ALTER has set a comment or a setting.
+// and DETACH TABLE have shut the table down, an ALTER has set a comment or a setting, and an INSERT
+// has filled a Set or Join.
 filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
                                                          std::string_view name,
                                                          const Node* moved_node,
                                                          ThreadId thread) const {
   const PartOrigin origin = StagingName::parse(name).origin;
   if (moved_node == nullptr) {
-    if (origin == PartOrigin::insert) return {.is_refused_in_outage = true};
+    if (origin == PartOrigin::insert || origin == PartOrigin::merge)
+      return {.is_refused_in_outage = true};
+    // The last call of an insert that can fail before ClickHouse records its block as a duplicate.
+    if (name == kChecksumsFile) {
+      return {.needs_probe =
+                  StagingName::parse(directory.name).origin == PartOrigin::insert &&
+                  !statements_.can_commit_insert_early(*directory.parent, directory.name)};
+    }
+    // TRUNCATE of a Set or Join table would continue after an error.
+    if (name.ends_with(".bin")) {
+      return {.needs_probe = !is_set_file_name(name) && find_table(directory, name, nullptr)};
+    }
+    if (directory.name == "shadow") return {.needs_probe = true};
     if (origin == PartOrigin::replacement || origin == PartOrigin::move ||
         name.starts_with("tmp_mutation_")) {
       return {.is_refused_in_outage = true, .needs_probe = true};
     }
+  } else if (name == kLogSizesFile && find_table(directory, name, nullptr)) {
+    // An INSERT begins by saving the unchanged sizes.
+    const Node* replaced = directory.find_child(name);
+    const std::optional<std::string> sizes = find_text(*moved_node);
+    return {.needs_probe = replaced == nullptr || (sizes && sizes == find_text(*replaced))};
   } else if (layout_.is_definition(directory, name)) {
-    const bool is_alter =
-        directory.find_child(name) != nullptr && moved_node->name.ends_with(".tmp");
-    return {.needs_probe = !is_alter && find_table(directory, name, moved_node)};
+    const Node* replaced = directory.find_child(name);
+    const bool is_refusable = replaced == nullptr || !moved_node->name.ends_with(".tmp") ||
+                              is_alter_reverted_on_error(*replaced, *moved_node);
+    return {.needs_probe = is_refusable && find_table(directory, name, moved_node)};
   }
   const bool can_begin_statement = origin == PartOrigin::covering ||
                                    origin == PartOrigin::attachment ||

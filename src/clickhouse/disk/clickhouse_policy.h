@@ -57,6 +57,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override {
     return loads_.check_definition_read(node, thread);
   }
+  [[nodiscard]] filesystem::StallKind get_upload_stall_kind(const Node& ref_root) const override;
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const override {
     return statements_.get_commit_trigger(staging);
   }

@@ -189,7 +189,7 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
   // ClickHouse creates its directories and symlinks again when it loads a table.
   if (ref_root.is_plain_directory() || ref_root.metadata.type == NodeType::symlink ||
       ref_root.name.ends_with(".tmp") || ref_root.name.starts_with("tmp_mutation_") ||
-      ref_root.has_state<ObsoleteState>()) {
+      ref_root.name == "tmp_sizes.json" || ref_root.has_state<ObsoleteState>()) {
     return std::nullopt;
   }
   if (!ref_root.is_directory()) {
@@ -202,11 +202,14 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
   const Path path = ref_root.get_path();
   const std::optional<std::string> table = find_table(path);
   if (!table) return std::nullopt;
-  if (*table == private_table_) return RefLocation{{*table, absl::StrJoin(path, "/")}};
+  if (*table == private_table_) {
+    return RefLocation{.name = {*table, absl::StrJoin(path, "/")},
+                       .is_inlined = ref_root.name == kLogSizesFile};
+  }
   return RefLocation{
       {*table, absl::StrJoin(std::span(path).subspan(kUuidPathSize), "/")},
       make_clickhouse_tag(*table, path[kUuidPathSize - 1], ref_root.has_state<ProvisionalState>()),
-      ref_root.name == "format_version.txt"};
+      ref_root.name == "format_version.txt" || ref_root.name == kLogSizesFile};
 }
 
 std::optional<RefLocation> DiskLayout::locate_definition(const Node& directory,

@@ -71,4 +71,24 @@ std::optional<std::string_view> DefinitionSyntax::find_setting(std::string_view 
   return match.empty() ? std::nullopt : std::optional(match.front().value);
 }
 
+std::string extract_structure(std::string_view statement) {
+  const DefinitionSyntax::Clause no_tokens;
+  DefinitionSyntax::Clause tokens;
+  for (const std::string_view token : split_tokens(statement).value_or(no_tokens)) {
+    if (token == "SETTINGS") break;
+    // The list of columns has comments too.
+    tokens.append_range(
+        split_tokens(token.starts_with('(') ? strip_delimiters(token) : token).value_or(no_tokens));
+  }
+  std::string structure;
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    if (tokens[index] == "COMMENT") {
+      ++index;
+    } else {
+      structure.append(tokens[index]).push_back(' ');
+    }
+  }
+  return structure;
+}
+
 }  // namespace blobpool::clickhouse

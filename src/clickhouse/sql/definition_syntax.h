@@ -43,4 +43,7 @@ struct DefinitionSyntax {
   std::vector<Setting> settings;
 };
 
+/// Returns the tokens of a definition without its comments and its SETTINGS clause, for comparison.
+std::string extract_structure(std::string_view statement);
+
 }  // namespace blobpool::clickhouse

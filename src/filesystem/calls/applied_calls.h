@@ -12,7 +12,6 @@ struct AppliedCall {
   Durability durability = Durability::deferred;
   /// The node whose commit it awaits.
   Inode inode = 0;
-  StallKind engine_kind = StallKind::commit;
   bool is_rename = false;
   /// Of the entry that it has created.
   NodeStatus result;

@@ -105,6 +105,9 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
     co_return to_status(co_await editor_.finish_change({call}, directory, thread));
   }
   CO_RETURN_IF_ERROR(co_await editor_.load_part(node, thread));
+  CO_RETURN_IF_ERROR(co_await editor_.check_store_for_file(node, thread));
+  // A statement that discards its part, as a duplicate insert does, ends without a commit.
+  if (node->role != DirectoryRole::plain) editor_.get_commit_gate().end_statement(thread);
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
   if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);
   if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
@@ -113,9 +116,7 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   const Durability durability = editor_.get_policy(*node).observe_removal(*node, thread);
   tree_.remove_node(*node);
   const AppliedCall change{
-      .id = call,
-      .durability = std::max(durability, editor_.record_entry_change(*directory)),
-      .engine_kind = StallKind::removal};
+      .id = call, .durability = std::max(durability, editor_.record_entry_change(*directory))};
   co_return to_status(co_await editor_.finish_change(change, directory, thread));
 }
 

@@ -52,8 +52,9 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
     // Recovery would publish it, so the checks of that rename apply.
     CO_RETURN_IF_ERROR(
         co_await editor_.check_store({node->parent->shared_from_this(), node->name, node}, thread));
-    // After an error here, the engine would keep the part's name reserved for minutes.
-    CO_RETURN_IF_ERROR(co_await commit_staging(node, thread, StallKind::commit));
+    const FileStatus status = co_await commit_staging(node, thread);
+    if (!status) editor_.remove_failed_staging(*node);
+    CO_RETURN_IF_ERROR(status);
   }
   CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
   co_return describe_node(*node);
@@ -119,7 +120,8 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
                           content.get_size() % policy.get_traits().write_size_multiple != 0);
 
   editor_.record_call({.id = call, .durability = durability}, *file);
-  co_await upload->wait_for_backlog(editor_.make_caller(file, StallKind::failable, thread));
+  co_await upload->wait_for_backlog(
+      make_upload_caller(file->get_ref_root().shared_from_this(), thread));
 
   co_return co_await editor_.finish_call(durability, file, thread);
 }
@@ -140,6 +142,11 @@ Task<FileStatus> FileWriter::verify_stored_bytes(Node& file, std::uint64_t offse
   file.is_verified = true;
   file.mark_changed();
   co_return FileStatus();
+}
+
+Caller FileWriter::make_upload_caller(NodePointer ref_root, ThreadId thread) {
+  const StallKind kind = editor_.get_policy(*ref_root).get_upload_stall_kind(*ref_root);
+  return editor_.make_caller(std::move(ref_root), kind, thread);
 }
 
 std::shared_ptr<PartUpload> FileWriter::get_upload(Node& ref_root) {
@@ -168,7 +175,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   } else if (node->role == DirectoryRole::staging &&
              policy->get_commit_trigger(ref_root) == CommitTrigger::sync &&
              policy->locate_ref(ref_root)) {
-    const FileStatus status = co_await commit_staging(node, thread, StallKind::failable);
+    const FileStatus status = co_await commit_staging(node, thread);
     // The engine may ignore the error of a directory's fsync.
     if (!status) node->write_error = status.error();
     node->mark_changed();
@@ -179,16 +186,14 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
 }
 
 // The upload comes before the transaction, so a large part delays no other.
-Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread,
-                                            StallKind engine_kind) {
+Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread) {
   const TimePoint start_time =
       staging->upload ? staging->upload->get_progress_time() : uploads_.runtime.get_time();
   std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
   const PartVersion::Staging upload = version->prepare_commit();
-  Caller caller = editor_.make_caller(staging, engine_kind, thread);
+  Caller caller = make_upload_caller(staging, thread);
   CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, start_time, upload));
-  if (!upload.is_ready()) caller.first_wait_time = start_time;
-  if (upload.is_ready() && !upload.get_value()) co_return make_errno(EIO);
+  if (!upload.get_value()) co_return make_errno(EIO);
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
   if (staging->version != version || staging->role != DirectoryRole::staging) {
     co_return FileStatus();
@@ -199,8 +204,7 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
   staging->is_committed_early = true;
   tree_.mark_dirty(*staging);
   // No reader shows the directory before its rename, so this commit can be reverted.
-  const FileStatus status =
-      co_await editor_.get_commit_gate().commit_changes(std::move(caller), /*changed_node=*/0);
+  const FileStatus status = co_await editor_.get_commit_gate().commit_changes(std::move(caller));
   if (!status && std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
   co_return status;
 }

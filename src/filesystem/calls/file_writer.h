@@ -28,7 +28,8 @@ class FileWriter {
                              CallId call);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
   /// Commits the directory under its staging name, with a later time than the previous one.
-  Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread, StallKind engine_kind);
+  Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread);
+  Caller make_upload_caller(NodePointer ref_root, ThreadId thread);
 
   UploadContext& uploads_;
   TreeState& state_;

@@ -118,11 +118,8 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, editor_.record_entry_change(*parent));
   }
-  const StallKind kind =
-      node->role == DirectoryRole::discarded ? StallKind::removal : StallKind::commit;
   co_return to_status(co_await editor_.finish_change(
-      {.id = call, .durability = durability, .engine_kind = kind, .is_rename = true}, node,
-      thread_));
+      {.id = call, .durability = durability, .is_rename = true}, node, thread_));
 }
 
 Task<FileStatus> RenameOperation::prepare_move(ChangedEntry move,

@@ -141,11 +141,20 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
       co_return uploads_.outages.refuse_call();
     }
   }
-  if (policy == nullptr || !ref_root.is_plain_directory()) co_return FileStatus();
+  if (policy == nullptr ||
+      (!ref_root.is_plain_directory() && name != policy->get_traits().last_file_name))
+    co_return FileStatus();
   if (!log_.get_status()) co_return make_errno(EIO);
   co_return co_await gate_.check_store(
       policy->get_store_check(*directory, name, node.get(), thread),
       make_caller(directory, StallKind::failable, thread));
+}
+
+Task<FileStatus> TreeEditor::check_store_for_file(NodePointer file, ThreadId thread) {
+  if (!file->ref || file->is_directory() || !file->is_linked()) co_return FileStatus();
+  const TimePoint start_time = runtime_.get_time();
+  CO_RETURN_IF_ERROR(co_await check_store({file->parent->shared_from_this(), file->name}, thread));
+  co_return check_caller(thread, start_time);
 }
 
 void TreeEditor::remove_failed_staging(Node& node) {
@@ -198,8 +207,7 @@ void TreeEditor::convert_to_part(Node& directory) {
   if (directory.is_new) tree_.merge_subtree(directory, DirectoryRole::part);
 }
 
-Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread,
-                                         StallKind engine_kind) {
+Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread) {
   if (durability == Durability::deferred) co_return FileStatus();
   std::optional<std::string> table;
   if (node->is_linked()) {
@@ -209,8 +217,7 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
                 : get_policy(*node).find_table(*node->parent, node->name, node.get());
   }
   const std::size_t rejection_count = log_.get_rejection_count(table);
-  CO_RETURN_IF_ERROR(
-      co_await gate_.commit_changes(make_caller(node, engine_kind, thread), node->inode));
+  CO_RETURN_IF_ERROR(co_await gate_.commit_changes(make_caller(node, StallKind::commit, thread)));
   co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
 }
 
@@ -224,7 +231,7 @@ void TreeEditor::record_call(AppliedCall call, const Node& node) {
 Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePointer node,
                                                        ThreadId thread) {
   record_call(call, *node);
-  const FileStatus status = co_await finish_call(call.durability, node, thread, call.engine_kind);
+  const FileStatus status = co_await finish_call(call.durability, node, thread);
   if (call.is_rename && node->parent != nullptr) co_await get_policy(*node).prepare_reply(node);
   co_return status.transform([&] { return call.result; });
 }

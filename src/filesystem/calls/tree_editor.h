@@ -33,6 +33,8 @@ class TreeEditor {
   Task<FileStatus> check_node_writable(NodePointer node);
   /// Makes the StoreCheck that the entry's policy requests.
   Task<FileStatus> check_store(ChangedEntry entry, ThreadId thread);
+  /// The same before `file` is written or removed, if it has a ref of its own.
+  Task<FileStatus> check_store_for_file(NodePointer file, ThreadId thread);
   /// An engine leaves a staging directory that it could not publish, and its next attempt would
   /// find that name in use.
   void remove_failed_staging(Node& node);
@@ -47,8 +49,7 @@ class TreeEditor {
   void convert_to_part(Node& directory);
   CommitGate& get_commit_gate() { return gate_; }
   /// An error other than EIO leaves the changes queued.
-  Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread,
-                               StallKind engine_kind = StallKind::commit);
+  Task<FileStatus> finish_call(Durability durability, NodePointer node, ThreadId thread);
   /// Records that `call` has had its effect.
   void record_call(AppliedCall call, const Node& node);
   /// Records the call, and does the rest of it.

@@ -39,7 +39,7 @@ Task<FileStatus> OutageMonitor::wait_until(const Caller& caller, TimePoint start
     co_return FileStatus();
   }
   Stall stall = make_stall(caller, now, condition);
-  stall.operation_start_time = std::min(start_time, caller.first_wait_time);
+  stall.operation_start_time = start_time;
   co_return co_await wait_as_stalled(std::move(stall), std::move(is_complete), kNoDeadline);
 }
 
@@ -213,8 +213,7 @@ void OutageMonitor::release_calls(const std::vector<CallRelease>& releases) {
     const auto entry = stalls_.find(id);
     if (entry == stalls_.end()) continue;
     Stall& stall = *entry->second;
-    BLOBPOOL_ASSERT(!result || stall.call.kind == StallKind::commit ||
-                    stall.call.kind == StallKind::removal);
+    BLOBPOOL_ASSERT(!result && stall.call.kind != StallKind::commit);
     stall.result = result == make_errno(EAGAIN) ? refuse_call() : result;
     release_times_[stall.call.thread] = now;
     if (stall.call.kind == StallKind::read && result != make_errno(EINTR)) {

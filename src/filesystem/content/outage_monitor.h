@@ -17,8 +17,6 @@ struct Caller {
   ThreadId thread = 0;
   /// Called only if the call stalls.
   std::function<std::string()> get_path;
-  /// When an earlier wait of this call began, whose timeout the next one shares.
-  TimePoint first_wait_time = kNoDeadline;
 };
 
 /// Every call waits for the store through this class, which ends the wait in an outage. The

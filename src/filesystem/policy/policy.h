@@ -6,6 +6,7 @@
 
 #include "filesystem/content/content_store.h"
 #include "filesystem/rename_gate.h"
+#include "filesystem/stall_host.h"
 #include "filesystem/statistics.h"
 #include "filesystem/tree/commit_groups.h"
 #include "filesystem/tree/ref_index.h"
@@ -128,7 +129,13 @@ class Policy {
   /// policy's directory or in a view.
   [[nodiscard]] virtual bool ignores_failed_reads(const Node& /*file*/) const { return false; }
 
-  /// For the creation of the entry `name` of `directory`, or the rename of `moved_node` to it.
+  /// How a call waits for the upload of a ref root that is being written.
+  [[nodiscard]] virtual StallKind get_upload_stall_kind(const Node& /*ref_root*/) const {
+    return StallKind::failable;
+  }
+
+  /// For the creation of the entry `name` of `directory`, or the rename of `moved_node` to it. If
+  /// the entry is a committed file, also for its removal, or its open for writing.
   [[nodiscard]] virtual StoreCheck get_store_check(const Node& /*directory*/,
                                                    std::string_view /*name*/,
                                                    const Node* /*moved_node*/,

@@ -70,15 +70,21 @@ TEST_F(ReleasePlanTest, MergeOntoAnotherDiskNeverSeesAFailedRead) {
   EXPECT_THAT(make_plan().releases, IsEmpty());
 }
 
-TEST_F(ReleasePlanTest, CommitIsReleasedOnlyIfNothingCanAcknowledgeIt) {
+TEST_F(ReleasePlanTest, CommitIsNeverReleased) {
   call.kind = StallKind::commit;
-  call.path = ".clickhouse/t/all_3_3_0";
-  activity.queries = {{"former", "Select", {kThread}}};
-  add_overdue_statement();
+  activity.queries = {{"caller", "Insert", {kThread}, 8, true}};
   EXPECT_THAT(make_plan().releases, IsEmpty());
-  activity.queries.push_back({"caller", "Insert", {kThread}});
-  EXPECT_THAT(make_plan().query_ids, ElementsAre("caller", "queued"));
-  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1}));
+}
+
+TEST_F(ReleasePlanTest, MergeResultFailsOnlyIfAStatementMayWaitForIt) {
+  call.kind = StallKind::background_result;
+  call.path = ".clickhouse/t/tmp_merge_all_1_2_1";
+  add_merge();
+  activity.queries = {{"a", "Select", {kThread}, 8}, {"b", "Insert", {}, 8}};
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+  add_overdue_statement();
+  EXPECT_THAT(make_plan().failed_merges, ElementsAre(".clickhouse/t/all_1_2_1"));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
 }
 
 }  // namespace

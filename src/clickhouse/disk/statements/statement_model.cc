@@ -32,11 +32,16 @@ filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging
   // A merge holds no lock then, and only its rename follows.
   if (origin == PartOrigin::merge) return time_change;
   if (origin == PartOrigin::mutation && layout_.is_pooled_table(*staging.parent)) return sync;
-  // The block number of a patch part is in its data, and a deduplication log names the part.
-  const bool can_be_renumbered = !staging.name.contains("_patch-") &&
-                                 layout_.is_pooled_table(*staging.parent) &&
-                                 staging.parent->find_child(kDeduplicationLogDirectory) == nullptr;
-  return origin == PartOrigin::insert && can_be_renumbered ? sync : rename;
+  return origin == PartOrigin::insert && can_commit_insert_early(*staging.parent, staging.name)
+             ? sync
+             : rename;
+}
+
+// Recovery renumbers the part. The block number of a patch part is in its data, and a deduplication
+// log names the part.
+bool StatementModel::can_commit_insert_early(const Node& directory, std::string_view name) const {
+  return !name.contains("_patch-") && layout_.is_pooled_table(directory) &&
+         directory.find_child(kDeduplicationLogDirectory) == nullptr;
 }
 
 Durability StatementModel::observe_creation(Node& node, ThreadId thread, const Node* link_source) {
@@ -227,6 +232,11 @@ Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
   const bool is_successor = part.has_state<filesystem::SuccessorState>();
   if (std::holds_alternative<ObsoleteState>(std::exchange(part.policy_state, {})))
     return Durability::deferred;
+  // If it has a ref, its early commit has failed, and its statement must not wait again.
+  if (StagingName::parse(rename.old_name).origin != PartOrigin::unknown &&
+      !rename.was_committed_early) {
+    return Durability::deferred;
+  }
   const std::optional<PartName> name = PartName::parse(rename.old_name);
   if (!name || directory.name == kDetachedDirectory) return to_durability(part.ref != nullptr);
   // ClickHouse removes a part with rows that nothing covers only to roll it back. It can remove an

@@ -37,6 +37,7 @@ class StatementModel {
 
   // These implement the hooks of Policy.
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
+  [[nodiscard]] bool can_commit_insert_early(const Node& directory, std::string_view name) const;
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
   Durability observe_removal(Node& node, ThreadId thread);
   void observe_open(Node& node, ThreadId thread);
