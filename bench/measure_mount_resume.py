@@ -68,7 +68,7 @@ def run_scenario(ref_count: int, options: argparse.Namespace) -> None:
     ):
         if ref_count > 0:
             command = [str(BIN_DIRECTORY / "fill-refs"), *cluster.pool_arguments]
-            command += ["--member", "writer", "--ref-count", str(ref_count)]
+            command += ["--member", "writer", "--ref-count", str(ref_count), "--table-count=1000"]
             environment = make_environment(cluster.store.get_credentials())
             subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
         cluster.emulator.request_admin("POST", "latency", json={"profile": "s3"})

@@ -31,8 +31,8 @@ class FileSystem {
  public:
   /// Waits until the member is live.
   static Task<Result<std::shared_ptr<PartFeed>>> open_feed(Runtime& runtime, Member& member);
-  /// Builds the tree, and commits what recovery changes. With the result of
-  /// read_previous_journal(), continues from that instead. `result` is set first, because the
+  /// Builds the tree, and commits what recovery changes. With a journal that has passed
+  /// admit_journal(), continues from that instead. `result` is set first, because the
   /// object must outlive the runtime's tasks even if this fails.
   static Task<Status> open(Runtime& runtime, Member& member, FileSystemOptions options,
                            std::shared_ptr<PartFeed> feed, std::unique_ptr<Journal> journal,

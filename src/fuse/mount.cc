@@ -173,6 +173,10 @@ class ThreadedMount final : public Mount, public HandoverListener {
 
  private:
   Task<Status> mount_directory() {
+    // The journal is read while the member waits for its lease.
+    CO_ASSIGN_OR_RETURN(const bool has_previous_mount, mount_.attach());
+    if (has_previous_mount) read_journal();
+    mount_.detach();
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
@@ -207,13 +211,23 @@ class ThreadedMount final : public Mount, public HandoverListener {
     co_return Status();
   }
 
+  void read_journal() {
+    const int file = mount_.find_connection()->get_journal_file();
+    if (!previous_journal_ || !(*previous_journal_)->get_file().is_unchanged(file))
+      previous_journal_ = filesystem::Journal::open(runtime_, file);
+  }
+
   /// Returns nullptr if the directory has to be mounted.
   Task<Result<std::unique_ptr<filesystem::Journal>>> attach_previous_mount(PartFeed& feed) {
     CO_ASSIGN_OR_RETURN(is_suspended_, mount_.attach());
+    if (is_suspended_) read_journal();
+    auto journal = std::move(previous_journal_);
     if (!is_suspended_) co_return nullptr;
-    auto journal = co_await filesystem::read_previous_journal(
-        runtime_, member_, feed, mount_.find_connection()->get_journal_file(),
-        options_.spool_directory);
+    if (journal) {
+      const Status status =
+          co_await admit_journal(runtime_, member_, feed, **journal, options_.spool_directory);
+      if (!status) journal = std::unexpected(status.error());
+    }
     if (journal || journal.error().is_transient()) co_return journal;
     log_event(LogLevel::error, "mount_journal_refused",
               "mount={} cannot be resumed, so restart the programs that use it: {}",
@@ -259,6 +273,7 @@ class ThreadedMount final : public Mount, public HandoverListener {
   SystemRandomGenerator random_;
   Runtime runtime_;
   Future<Status> mounted_;
+  Result<std::unique_ptr<filesystem::Journal>> previous_journal_ = std::unexpected(Error());
   std::unique_ptr<filesystem::FileSystem> file_system_;
   std::unique_ptr<Session> session_;
   /// This process has a connection that it does not serve, and that must outlast it.

@@ -146,9 +146,9 @@ MountedMember& FileSystemFixture::resume_mount(MountedMember& mount,
                        &member = *process.member]() -> Task<Status> {
     while (!co_await member.wait_until_live(1s)) co_await runtime.sleep_for(10ms);
     CO_ASSIGN_OR_RETURN(const auto feed, co_await FileSystem::open_feed(runtime, member));
-    CO_ASSIGN_OR_RETURN(auto journal,
-                        co_await read_previous_journal(runtime, member, *feed, next.journal_file,
-                                                       options.spool_directory));
+    CO_ASSIGN_OR_RETURN(auto journal, Journal::open(runtime, next.journal_file));
+    CO_RETURN_IF_ERROR(
+        co_await admit_journal(runtime, member, *feed, *journal, options.spool_directory));
     CO_RETURN_IF_ERROR(co_await FileSystem::open(runtime, member, options, feed, std::move(journal),
                                                  next.file_system));
     if (!runtime.is_stopped()) next.kernel.start_serving(runtime, *next.file_system);

@@ -176,11 +176,12 @@ Durability TreeEditor::invalidate_version(Node& node) {
   Node& ref_root = node.get_ref_root();
   BLOBPOOL_ASSERT(ref_root.is_loaded);
   node.mark_changed();
-  if (ref_root.version || ref_root.role == DirectoryRole::staging) ref_root.mark_changed();
+  if (ref_root.version) ref_root.mark_changed();
   if (!ref_root.is_plain_directory()) ref_root.version.reset();
   if (ref_root.role == DirectoryRole::staging &&
       get_policy(ref_root).get_traits().keeps_abandoned_staging) {
     ref_root.abandoned_at = runtime_.get_time() + kStagingTimeout;
+    ref_root.mark_changed();
   }
   if (!std::exchange(ref_root.is_committed_early, false)) return Durability::deferred;
   tree_.mark_dirty(ref_root);

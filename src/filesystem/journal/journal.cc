@@ -56,12 +56,13 @@ Result<std::unique_ptr<Journal>> Journal::open(Runtime& runtime, int file) {
     const std::string_view key = prefixed_key.substr(kPrefixSize);
     if (prefixed_key.starts_with(kObjectPrefix)) {
       const auto id = decode_state<ObjectId>(key);
-      journal->saved_objects_[id].record = value;
+      journal->saved_objects_.push_back({id, value});
       journal->last_object_id_ = std::max(journal->last_object_id_, id - (id % kObjectIdStep));
     } else {
       journal->saved_records_[prefixed_key.substr(0, kPrefixSize)].emplace_back(key, value);
     }
   }
+  std::ranges::sort(journal->saved_objects_, {}, &SavedObject::id);
   journal->objects_.reserve(journal->saved_objects_.size());
   return journal;
 }
@@ -79,8 +80,8 @@ void Journal::release_saved_records() {
 }
 
 void Journal::release_saved_objects() {
-  for (const auto& [id, saved] : std::exchange(saved_objects_, {})) {
-    if (!saved.is_kept) add_object_record(id, /*has_value=*/false);
+  for (const SavedObject& saved : std::exchange(saved_objects_, {})) {
+    if (!saved.is_kept) add_object_record(saved.id, /*has_value=*/false);
   }
 }
 
@@ -100,17 +101,17 @@ void Journal::flush() {
     section.is_flush_requested_ = false;
     section.write_changes();
   }
-  std::size_t object_count = 0;
-  for (; !changed_objects_.empty(); ++object_count) {
+  while (!changed_objects_.empty()) {
     const Object object = objects_.at(changed_objects_.back());
     changed_objects_.pop_back();
     if (const auto pointer = object.pointer.lock()) {
       object.encoder(value_, pointer.get());
+      new_object_count_ += value_.bytes.size() / kKiB;
       add_object_record(object.id, /*has_value=*/true);
     }
   }
-  // At most half of the objects then have expired.
-  erase_expired_objects(1 + (2 * object_count));
+  // At most half of the objects then have expired. A large record counts as several.
+  erase_expired_objects(2 * std::exchange(new_object_count_, 0));
   file_->append_transaction(transaction_);
   transaction_.clear();
   if (transaction_.capacity() > kMiB) transaction_.shrink_to_fit();
@@ -155,6 +156,7 @@ Journal::ObjectId Journal::add_object(const std::shared_ptr<const void>& object,
   if (!entry->second.pointer.expired()) return entry->second.id;
   is_new ? object_queue_.push_back(object.get())
          : add_object_record(entry->second.id, /*has_value=*/false);
+  ++new_object_count_;
   last_object_id_ += kObjectIdStep;
   entry->second = {last_object_id_ + kind, encoder, object};
   changed_objects_.push_back(object.get());
@@ -175,17 +177,22 @@ void Journal::erase_expired_objects(std::size_t check_count) {
 }
 
 std::vector<Journal::SavedObject*> Journal::list_saved_objects(char kind) {
-  std::vector<std::pair<ObjectId, SavedObject*>> objects;
-  for (auto& [id, saved] : saved_objects_) {
-    if (static_cast<char>(id % kObjectIdStep) == kind) objects.emplace_back(id, &saved);
+  std::vector<SavedObject*> objects;
+  for (SavedObject& saved : saved_objects_) {
+    if (static_cast<char>(saved.id % kObjectIdStep) == kind) objects.push_back(&saved);
   }
-  std::ranges::sort(objects);
-  return objects | std::views::values | std::ranges::to<std::vector>();
+  return objects;
 }
 
-void Journal::keep_object(ObjectId id, SavedObject& saved, ObjectEncoder encoder) {
+Journal::SavedObject& Journal::get_saved_object(ObjectId id) {
+  const auto saved = std::ranges::lower_bound(saved_objects_, id, {}, &SavedObject::id);
+  BLOBPOOL_ASSERT(saved != saved_objects_.end() && saved->id == id);
+  return *saved;
+}
+
+void Journal::keep_object(SavedObject& saved, ObjectEncoder encoder) {
   if (std::exchange(saved.is_kept, true)) return;
-  BLOBPOOL_ASSERT(objects_.try_emplace(saved.object.get(), id, encoder, saved.object).second);
+  BLOBPOOL_ASSERT(objects_.try_emplace(saved.object.get(), saved.id, encoder, saved.object).second);
   object_queue_.push_back(saved.object.get());
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 #include <map>
 
@@ -67,6 +69,7 @@ class Journal {
   using ObjectEncoder = void (*)(JournalWriter&, const void*);
   using RecordList = std::vector<std::pair<std::string_view, std::string_view>>;
   struct SavedObject {
+    ObjectId id = 0;
     std::string_view record;
     std::shared_ptr<const void> object;
     bool is_kept = false;
@@ -105,9 +108,9 @@ class Journal {
   static constexpr char kHandleKind = 'h';
   ObjectId add_object(const std::shared_ptr<const void>& object, char kind, ObjectEncoder encoder);
   std::vector<SavedObject*> list_saved_objects(char kind);
-  SavedObject& get_saved_object(ObjectId id) { return saved_objects_.at(id); }
+  SavedObject& get_saved_object(ObjectId id);
   /// release_saved_objects() erases the records of the other saved objects.
-  void keep_object(ObjectId id, SavedObject& saved, ObjectEncoder encoder);
+  void keep_object(SavedObject& saved, ObjectEncoder encoder);
   UploadContext* uploads = nullptr;
 
  private:
@@ -141,6 +144,7 @@ class Journal {
   absl::flat_hash_map<const void*, Object> objects_;
   /// The keys of `objects_`, in the order in which they are checked for expiry.
   std::deque<const void*> object_queue_;
+  std::size_t new_object_count_ = 0;
   std::vector<const void*> changed_objects_;
   ObjectId last_object_id_ = 0;
 
@@ -148,7 +152,8 @@ class Journal {
   std::vector<std::shared_ptr<char>> mappings_;
   /// By the prefix of their section.
   std::map<std::string_view, RecordList> saved_records_;
-  absl::flat_hash_map<ObjectId, SavedObject> saved_objects_;
+  /// Sorted by ID.
+  std::vector<SavedObject> saved_objects_;
 };
 
 template <typename Key, typename Value>

@@ -1,5 +1,8 @@
 #include "filesystem/journal/journal_file.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
 #include <atomic>
 #include <cstring>
 
@@ -26,13 +29,15 @@ struct TransactionHeader {
 
 std::uint64_t get_snapshot_offset(std::uint64_t index) { return (1 + (index % 2)) * kAreaSize; }
 
-void apply_records(std::string_view records, JournalFile::Content& content) {
+using RecordMap = absl::flat_hash_map<std::string_view, std::string_view>;
+
+void apply_records(std::string_view records, RecordMap& map) {
   for (StateReader reader{records}; !reader.bytes.empty();) {
     const std::string_view key = reader.read_bytes(reader.read_number());
     if (const std::uint64_t size = reader.read_number(); size > 0) {
-      content.records[key] = reader.read_bytes(size - 1);
+      map[key] = reader.read_bytes(size - 1);
     } else {
-      content.records.erase(key);
+      map.erase(key);
     }
   }
 }
@@ -94,7 +99,17 @@ Result<std::unique_ptr<JournalFile>> JournalFile::open(FileDescriptor file, std:
 }
 
 JournalFile::JournalFile(FileDescriptor file)
-    : file_(std::move(file)), header_(map_memory_file(file_.get(), {0, sizeof(Header)})) {}
+    : file_(std::move(file)),
+      header_(map_memory_file(file_.get(), {0, sizeof(Header)})),
+      initial_header_(header_.get(), sizeof(Header)) {}
+
+bool JournalFile::is_unchanged(int file) const {
+  struct stat own{};
+  struct stat other{};
+  return ::fstat(file_.get(), &own) == 0 && ::fstat(file, &other) == 0 &&
+         own.st_ino == other.st_ino &&
+         initial_header_ == std::string_view(header_.get(), sizeof(Header));
+}
 
 JournalFile::Header& JournalFile::get_header() const {
   return *reinterpret_cast<Header*>(header_.get());
@@ -123,7 +138,8 @@ Result<JournalFile::Content> JournalFile::read_until(std::uint64_t log_end) cons
   const std::string_view snapshot = map_range(file_.get(), snapshot_range, content);
   if (compute_checksum(snapshot, log_start) != checksum)
     return make_error(ErrorCode::corrupt, "the journal's snapshot is damaged");
-  apply_records(snapshot, content);
+  RecordMap map;
+  apply_records(snapshot, map);
   for (std::string_view log = map_range(file_.get(), log_range, content); !log.empty();) {
     const std::uint64_t position = log_end - log.size();
     TransactionHeader header;
@@ -131,9 +147,11 @@ Result<JournalFile::Content> JournalFile::read_until(std::uint64_t log_end) cons
     const std::string_view records = log.substr(0, header.size);
     if (compute_checksum(records, position) != header.checksum)
       return make_error(ErrorCode::corrupt, "the journal is damaged at position={}", position);
-    apply_records(records, content);
+    apply_records(records, map);
     log.remove_prefix(records.size());
   }
+  content.records.assign(map.begin(), map.end());
+  std::ranges::sort(content.records, {}, [](const auto& record) { return record.second.data(); });
   return content;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
 #include "base/file_descriptor.h"
@@ -18,8 +16,9 @@ void add_journal_record(std::string& transaction, std::string_view key,
 class JournalFile {
  public:
   struct Content {
-    /// Valid until the next compact().
-    absl::flat_hash_map<std::string_view, std::string_view> records;
+    /// Keys and values, which are valid until the next compact(). Those that were written together
+    /// are adjacent, so a reader has few cache misses.
+    std::vector<std::pair<std::string_view, std::string_view>> records;
     std::vector<std::shared_ptr<char>> mappings;
   };
 
@@ -30,6 +29,8 @@ class JournalFile {
   explicit JournalFile(FileDescriptor file);
 
   [[nodiscard]] int get_descriptor() const { return file_.get(); }
+  /// Whether `file` is this one, and nothing has been appended since it was opened.
+  [[nodiscard]] bool is_unchanged(int file) const;
   /// Fails with `corrupt`.
   [[nodiscard]] Result<Content> read_content() const;
   void append_transaction(std::string_view records);
@@ -49,6 +50,8 @@ class JournalFile {
 
   FileDescriptor file_;
   std::shared_ptr<char> header_;
+  /// When the file was opened.
+  std::string initial_header_;
   /// The part of the log that is being written.
   std::shared_ptr<char> window_;
   std::uint64_t window_index_ = 0;

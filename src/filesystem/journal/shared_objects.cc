@@ -116,7 +116,7 @@ void JournalReader::read_pointer(std::shared_ptr<T>& pointer) {
                                        read_state<Record>(JournalReader{{saved.record}, journal}));
     }
   }
-  journal.keep_object(id, saved, encode_object<T>);
+  journal.keep_object(saved, encode_object<T>);
   pointer = std::const_pointer_cast<T>(std::static_pointer_cast<const T>(saved.object));
 }
 

@@ -49,7 +49,8 @@ TreeJournal::TreeJournal(UploadContext& context, Tree& tree, RefIndex& refs,
 
 void TreeJournal::write_changes() {
   if (*last_inode_ != tree_.last_inode_) last_inode_.get_mutable() = tree_.last_inode_;
-  for (const NodePointer& node : std::exchange(tree_.changed_nodes_.nodes, {})) {
+  std::vector<NodePointer>& nodes = tree_.changed_nodes_.nodes;
+  for (const NodePointer& node : nodes) {
     node->changed_nodes = &tree_.changed_nodes_;
     const bool is_dirty = tree_.dirty_nodes_.contains(node->inode);
     if (!node->is_linked() && node->open_count == 0 && !is_dirty) {
@@ -61,6 +62,7 @@ void TreeJournal::write_changes() {
                  NodeRecord{*node, node->parent != nullptr ? node->parent->inode : 0, is_dirty,
                             node->ref ? std::optional(node->ref->get_state()) : std::nullopt});
   }
+  nodes.clear();
 }
 
 void TreeJournal::mark_all_changed() {

@@ -15,9 +15,13 @@ Status SupervisedMount::prepare() {
   if (const auto stored = KernelConnection::open(take_stored_descriptor(kStoredDescriptorName)))
     std::ignore = SupervisorLink::start(directory_, *stored);
   RETURN_IF_ERROR(attach());
+  detach();
+  return {};
+}
+
+void SupervisedMount::detach() {
   connection_.reset();
   link_ = {};
-  return {};
 }
 
 Result<bool> SupervisedMount::attach() {

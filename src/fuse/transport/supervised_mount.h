@@ -16,6 +16,8 @@ class SupervisedMount {
   Status prepare();
   /// Takes the connection of a previous process, and returns false if there is none.
   Result<bool> attach();
+  /// Returns the connection to its supervisor.
+  void detach();
   /// Creates a connection. `mount_options` are those of libfuse.
   Status mount_directory(const std::string& mount_options, int journal_file);
 

@@ -1,0 +1,70 @@
+# A mount that outlasts its member
+
+## Problem
+
+Every crash or upgrade of a member closed `/dev/fuse`. ClickHouse's statements failed, a reader of a wide part was
+killed, and the server had to restart, which takes 17 s or more with 100,000 parts.
+
+## Options
+
+| Design | Result |
+|---|---|
+| A separate file system process | Not built. It would hold the code that changes most, and its own upgrade would still end the mount. |
+| Fail the calls, then DETACH and ATTACH each table | In a prototype, an active part vanished in 5 of 15 restarts. |
+| Build the tree from the pool, and replay a record of each uncommitted call | A prototype failed no statement in 120 restarts, and cost 35% more CPU in bulk ingest. Each feature needs a record type. After a standby had held the lease, its replay dropped an acknowledged part. |
+| **Journal the state, and restore all of it** | Chosen. A restart then looks like a lapse of the lease, which the mount already survives. |
+
+## Transport
+
+The supervisor holds one socket, whose unread message has the device, the request slots, the journal and the sockets
+that kill unsafe readers. So systemd's store needs one descriptor too. The member reads each request directly into
+shared memory, whose pages it has touched first: with SIGKILL pending the kernel cannot fault them in, and fails the call.
+No slot is ever cleared. An empty reply to `unique | 1` asks the kernel whether that request is still unanswered.
+
+- A killed client cannot exit while a request that was read, or its `FLUSH`, is unanswered. So the supervisor
+  receives requests during the pause, and answers those of killed threads.
+- The timeout runs until a process has answered the repeated requests. A process that only waits for the lease, or
+  crashes on a request, does not extend it.
+
+## Journal
+
+It is a map in a memory file, not in the state directory: a full or blocked disk cannot affect it, and it cannot
+outlive its connection. A worker compacts the log without the tree's help, when that exceeds the snapshot by 4 MiB.
+
+| State | Mechanism |
+|---|---|
+| Nodes | The struct `NodeState`, written after `mark_changed()` |
+| The statement model, commit groups, pending transactions, open handles | `JournaledMap`, which writes each entry of which a mutable reference was taken |
+| Contents, versions and handles, which several owners share | One record each, erased some time after its last owner |
+| The agent's views | They are nodes. The agent keeps a view that equals the table's state, and reloads the others. |
+
+Boost.PFR enumerates a struct's fields, so a new field needs no code. The journal's version is a checksum of all these
+types. **A release that changes one of them cannot resume the previous release's mount**, and must say so in the changelog.
+
+A forgotten `mark_changed()` would lose state silently. The simulator therefore rewrites every record at random replies,
+and reports a difference as `journal_incomplete`.
+
+A call that has changed the tree leaves a record in its slot, so that its repetition only waits for the commit. An
+open's handle is the ID of its request. A commit in flight is found by its idempotency key.
+
+## Refusal
+
+"The epoch has grown by one" would refuse the journal after a kill during a replay. The head instead has a lineage ID,
+which a holder keeps only if its predecessor had the same lock file. An older release drops the field, which also refuses.
+
+## Measurements
+
+`bench/measure_mount_resume.py --duration 5`, on 32 cores with a load average of 110 to 150 from other work. The pause is
+from the signal until the next INSERT is acknowledged. The first row had 1 to 5 restarts, and the second has 5.
+
+| Median pause, s | Kill | SIGTERM | Kill, 100,000 parts | SIGTERM, 100,000 parts |
+|---|---|---|---|---|
+| Records restored in hash order, after the lease | 0.82 | 1.18 | 2.2 and 2.6 | 2.7 and 3.6 |
+| In the order of their writing, and parsed during the wait for the lease | 0.71 | 1.07 | 1.96 | 2.31 |
+
+The two changes were not timed apart. In hash order, the restore of the tree took half of the start's 1.4 CPU seconds. SIGTERM
+is slower than a kill, because it releases the lease and frees the tree first.
+
+The journal takes 1 to 2% of the member's CPU in bulk inserts, and 7 to 8% in inserts of 100 rows, which misses the target of
+5%. A profile of the latter gave 7.4%: 2.9 for nodes, 1.9 for the search for expired objects, and 0.9 for the append. Searching
+only after new objects gained nothing measurable. The latency that it adds was not measured.
