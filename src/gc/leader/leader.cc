@@ -233,7 +233,15 @@ Task<Status> Leader::end_round(Job& job, RoundOutcome outcome, const HeadSet& he
     }
   }
   CO_RETURN_IF_ERROR(co_await job.send_request([&](RequestOptions) {
-    return lease_.update_state([&](State& state) { return publish_round(outcome, heads, state); });
+    return lease_.update_state([&](State& state) -> Status {
+      if (outcome.record.dead_blob_count() > 0 &&
+          outcome.record.generation() <= state.collector.requested_quarantine_generation() &&
+          runtime_.is_enforced(SafetyRule::quarantine_lost_evidence)) {
+        return make_error(ErrorCode::conflict,
+                          "a repair has requested a quarantine during the round");
+      }
+      return publish_round(outcome, heads, state);
+    });
   }));
   if (!outcome.record.error().empty()) runtime_.record_probe("gc_damage");
   log_round(outcome.record);

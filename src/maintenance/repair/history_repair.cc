@@ -54,8 +54,12 @@ Task<Result<std::map<NamespaceId, std::vector<AppliedSequence>>>> read_applied_s
 class HistoryRepair {
  public:
   HistoryRepair(IndexStore& store, SharedState& shared, MemberClient& members,
-                const Registration& source)
-      : store_(store), shared_(shared), members_(members), source_(source) {}
+                const Registration& source, bool is_dry_run)
+      : store_(store),
+        shared_(shared),
+        members_(members),
+        source_(source),
+        is_dry_run_(is_dry_run) {}
 
   /// `followers` must have been read before the call. Returns false if there is nothing to repair.
   Task<Result<bool>> plan_repair(const std::vector<AppliedSequence>& followers) {
@@ -77,8 +81,8 @@ class HistoryRepair {
     co_return !changes_.empty() || source_.is_diverged();
   }
 
-  Task<Result<RepairedNamespace>> apply_plan(bool is_dry_run) {
-    if (!is_dry_run) CO_RETURN_IF_ERROR(co_await undo_lost_changes());
+  Task<Result<RepairedNamespace>> apply_plan() {
+    if (!is_dry_run_) CO_RETURN_IF_ERROR(co_await undo_lost_changes());
     co_return make_report();
   }
 
@@ -95,6 +99,10 @@ class HistoryRepair {
                             .lost = {changes->shared_sequence, cursor.sequence},
                             .is_log_complete = changes->is_exact,
                             .refs = changes->dropped_refs};
+    if (!rollback.refs.empty() && !is_dry_run_ && !quarantine_end_) {
+      CO_ASSIGN_OR_RETURN(quarantine_end_,
+                          co_await request_quarantine(shared_, kQuarantineGenerationCount));
+    }
     CO_RETURN_IF_ERROR(co_await check_rollback(store_, shared_, source_head, rollback));
     changes_[follower.name] = *std::move(changes);
     co_return Status();
@@ -117,6 +125,7 @@ class HistoryRepair {
       write_refs(step, *request.mutable_refs());
       request.mutable_tables()->Assign(tables.begin(), tables.end());
       request.set_is_partial(is_partial);
+      if (quarantine_end_) request.set_max_generation(*quarantine_end_);
       CO_RETURN_IF_ERROR(co_await change_namespace(
           job_, source_,
           [&](const MemberHead& member) {
@@ -149,7 +158,7 @@ class HistoryRepair {
           const RefOverlay overlay;
           TransactionBuilder builder(reader, overlay, {head.namespace_id, head.get_next_sequence()},
                                      head.generation, job_.get_runtime().get_wall_time());
-          build_reissue(request, builder);
+          RETURN_IF_ERROR(build_reissue(request, builder));
           return builder.make_transaction();
         });
   }
@@ -172,6 +181,9 @@ class HistoryRepair {
   SharedState& shared_;
   MemberClient& members_;
   const Registration& source_;
+  bool is_dry_run_;
+  /// Up to this generation, the collector retains the blobs that check_rollback() has found.
+  std::optional<Generation> quarantine_end_;
   std::shared_ptr<NodeCache> cache_ = std::make_shared<NodeCache>(job_.get_pool());
   /// By follower.
   std::map<std::string, LostChanges> changes_;
@@ -192,7 +204,7 @@ Task<Result<std::vector<RepairedNamespace>>> repair_histories(IndexStore& store,
   // A refusal must precede every change.
   std::vector<HistoryRepair> repairs;
   for (const Registration& source : state.registrations) {
-    HistoryRepair repair(store, shared, members, source);
+    HistoryRepair repair(store, shared, members, source, is_dry_run);
     CO_ASSIGN_OR_RETURN(const bool is_diverged,
                         co_await repair.plan_repair(sequences[source.namespace_id]));
     if (is_diverged) repairs.push_back(std::move(repair));
@@ -200,16 +212,22 @@ Task<Result<std::vector<RepairedNamespace>>> repair_histories(IndexStore& store,
   }
   std::vector<RepairedNamespace> reports;
   for (HistoryRepair& repair : repairs) {
-    CO_ASSIGN_OR_RETURN(RepairedNamespace report, co_await repair.apply_plan(is_dry_run));
+    CO_ASSIGN_OR_RETURN(RepairedNamespace report, co_await repair.apply_plan());
     reports.push_back(std::move(report));
   }
   co_return reports;
 }
 
-void build_reissue(const proto::ReissueRequest& request, TransactionBuilder& builder) {
+Status build_reissue(const proto::ReissueRequest& request, TransactionBuilder& builder) {
+  if (request.has_max_generation() && builder.get_generation() > request.max_generation()) {
+    return make_error(ErrorCode::unproven,
+                      "the repair has outlasted its quarantine, max_generation={}; repeat it",
+                      request.max_generation());
+  }
   for (const NamedRef& named : read_refs(request.refs())) builder.reissue_ref(named);
   if (!request.is_partial())
     builder.discard_lost_versions({request.tables().begin(), request.tables().end()});
+  return {};
 }
 
 }  // namespace blobpool::gc

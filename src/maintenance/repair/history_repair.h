@@ -14,6 +14,6 @@ Task<Result<std::vector<RepairedNamespace>>> repair_histories(IndexStore& store,
                                                               MemberClient& members,
                                                               bool is_dry_run);
 
-void build_reissue(const proto::ReissueRequest& request, TransactionBuilder& builder);
+Status build_reissue(const proto::ReissueRequest& request, TransactionBuilder& builder);
 
 }  // namespace blobpool::gc

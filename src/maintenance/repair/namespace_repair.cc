@@ -10,8 +10,6 @@
 namespace blobpool::gc {
 namespace {
 
-// The collector deletes no blob for this many generations after a repair begins to read replicas.
-constexpr Generation kQuarantineGenerationCount = 6;
 constexpr std::string_view kMemorySource = "its memory";
 
 /// Repeats `attempt` for long enough that the lease of a member that has just died ends.
@@ -43,18 +41,6 @@ Task<Result<std::string>> read_replaceable_etag(Pool& pool, const MemberHead& me
     co_return make_error(ErrorCode::not_mounted, "member={} may still be running", member.name);
   }
   co_return current.etag;
-}
-
-/// Makes the rounds of the next `generation_count` generations retain every blob. Returns the last
-/// of these.
-Task<Result<Generation>> request_quarantine(SharedState& shared, Generation generation_count) {
-  Generation last_generation = 0;
-  CO_RETURN_IF_ERROR(co_await shared.update_state([&](State& state) {
-    last_generation = state.pool.generation + generation_count;
-    state.collector.set_requested_quarantine_generation(last_generation);
-    return true;
-  }));
-  co_return last_generation;
 }
 
 /// With `quarantine_end`, fails once the pool has passed that generation.
@@ -185,6 +171,16 @@ Status make_conflict_transient(const Registration& registration, Status status) 
 }
 
 }  // namespace
+
+Task<Result<Generation>> request_quarantine(SharedState& shared, Generation generation_count) {
+  Generation last_generation = 0;
+  CO_RETURN_IF_ERROR(co_await shared.update_state([&](State& state) {
+    last_generation = state.pool.generation + generation_count;
+    state.collector.set_requested_quarantine_generation(last_generation);
+    return true;
+  }));
+  co_return last_generation;
+}
 
 Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, SharedState& shared,
                                                                 MemberClient& members,

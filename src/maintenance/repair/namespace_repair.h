@@ -8,6 +8,13 @@
 
 namespace blobpool::gc {
 
+/// The collector deletes no blob for this many generations after a repair begins to read replicas.
+inline constexpr Generation kQuarantineGenerationCount = 6;
+
+/// Makes a round in progress, and those of the next `generation_count` generations, retain every
+/// blob. Returns the last of these.
+Task<Result<Generation>> request_quarantine(SharedState& shared, Generation generation_count);
+
 /// Gives a namespace whose head, log or checkpoint is unreadable a new checkpoint, and an empty
 /// log. Returns nullopt if it is intact.
 Task<Result<std::optional<RepairedNamespace>>> repair_namespace(Job& job, SharedState& shared,

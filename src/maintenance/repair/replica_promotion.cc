@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "maintenance/reachability.h"
+#include "maintenance/repair/drop_history.h"
 #include "refs/head/fence.h"
 #include "refs/state/follow_cursors.h"
 #include "refs/state/name_changes.h"
@@ -22,6 +23,7 @@ struct Replica {
   std::vector<SkippedVersions> versions;
   /// Of `refs`, without those that the member has written itself.
   std::ptrdiff_t relinked_ref_count = 0;
+  std::shared_ptr<const DropHistory> drop_history;
 
   /// Of equally recent replicas, the one with the most relinked refs has the fewest own drops.
   [[nodiscard]] auto get_rank() const {
@@ -44,6 +46,13 @@ struct Replica {
     relinked_ref_count += std::ssize(other_refs);
     refs.append_range(other_refs);
   }
+};
+
+/// A ref that the damaged namespace had at `sequence`.
+struct EarlierRef {
+  NamedRef named;
+  Sequence sequence = 0;
+  std::string member;
 };
 
 class ReplicaPromotion {
@@ -93,13 +102,18 @@ class ReplicaPromotion {
         }));
     log_.state.summary.apply_transaction({.handovers = records.handovers});
     log_.carried_blobs.append_range(member.head.carried_blobs);
+    Result<DropHistory> history = co_await read_drop_history(job_, member, id_, relinked_drops_);
+    if (!history && !is_damage_error(history.error())) co_return std::unexpected(history.error());
+    const auto drop_history =
+        std::make_shared<const DropHistory>(std::move(history).value_or(DropHistory()));
     co_await job_.offload(
-        [&] { rank_replicas(member, NamespaceSummary(records), std::move(tables)); });
+        [&] { rank_replicas(member, NamespaceSummary(records), std::move(tables), drop_history); });
     co_return Status();
   }
 
   void rank_replicas(const MemberHead& member, NamespaceSummary summary,
-                     std::map<std::string, std::vector<NamedRef>> tables) {
+                     std::map<std::string, std::vector<NamedRef>> tables,
+                     const std::shared_ptr<const DropHistory>& drop_history) {
     adopt_cursors(member.head, summary);
     const FollowCursor cursor = summary.find_cursor(id_).value_or({});
     const TableFilter filter =
@@ -121,12 +135,25 @@ class ReplicaPromotion {
       replica.relinked_ref_count = std::ranges::count_if(replica.refs, [&](const NamedRef& named) {
         return named.ref.version.origin != member.head.namespace_id;
       });
+      replica.drop_history = drop_history;
       const auto [best, is_first] = replicas_.try_emplace(table);
       if (replica.has_same_position(best->second)) {
         best->second.add_missing_refs(std::move(replica.refs));
-      } else if (is_first || replica.get_rank() > best->second.get_rank()) {
-        best->second = std::move(replica);
+        continue;
       }
+      if (is_first || replica.get_rank() > best->second.get_rank())
+        std::swap(best->second, replica);
+      add_earlier_refs(replica);
+    }
+  }
+
+  void add_earlier_refs(const Replica& replica) {
+    const Sequence sequence = std::max(replica.seen_sequence, replica.applied_sequence);
+    for (const NamedRef& named : replica.refs) {
+      const Version version = named.ref.version;
+      if (version.origin != id_ && !log_.state.summary.has_seen(named.table, version)) continue;
+      EarlierRef& earlier = earlier_refs_[named.table][{named.part, version}];
+      if (sequence >= earlier.sequence) earlier = {named, sequence, replica.member};
     }
   }
 
@@ -138,15 +165,25 @@ class ReplicaPromotion {
     sources_.insert(replica.member);
     NamespaceSummary versions;
     versions.apply_transaction({.skipped_versions = replica.versions});
+    const auto replica_refs = index_refs(replica.refs);
+    const auto is_dropped = [&](const NamedRef& named) {
+      return versions.has_seen(table, named.ref.version) &&
+             !replica_refs.contains({table, named.part, named.ref.version});
+    };
+    const auto is_own_drop = [&](const NamedRef& named, Sequence sequence) {
+      return !relinked_drops_.find_version(named) &&
+             replica.drop_history->is_own_drop(
+                 named, sequence, replica.relinked_ref_count < std::ssize(replica.refs));
+    };
     // What a former or indirect follower lacks proves nothing: no cursor relates it to the log.
     if (replica.applied_sequence > log_.intact_sequence) {
-      const auto replica_refs = index_refs(replica.refs);
       for (const NamedRef& named : log_.state.refs.list_refs(table)) {
-        if (versions.has_seen(table, named.ref.version) &&
-            !replica_refs.contains({table, named.part, named.ref.version})) {
+        if (is_dropped(named) && !is_own_drop(named, log_.intact_sequence))
           log_.state.drop_ref(named);
-        }
       }
+    }
+    for (const auto& [named, sequence, member] : earlier_refs_[table] | std::views::values) {
+      if (is_dropped(named) && is_own_drop(named, sequence)) restore_ref(named, member);
     }
     for (const NamedRef& named : replica.refs) restore_ref(named, replica.member);
     log_.state.summary.apply_transaction({.skipped_versions = replica.versions});
@@ -165,6 +202,10 @@ class ReplicaPromotion {
   std::shared_ptr<const PoolState> pool_state_ = job_.get_pool().get_cached_state();
   /// The best so far, by table.
   std::map<std::string, Replica> replicas_;
+  /// Of the other replicas, by table, part and version.
+  std::map<std::string, std::map<std::pair<std::string, Version>, EarlierRef>> earlier_refs_;
+  /// Drops of the damaged namespace that the logs of its followers have.
+  RefTable relinked_drops_;
   std::set<std::string> sources_;
 };
 

@@ -58,8 +58,7 @@ Task<Result<proto::EmptyReply>> reissue_refs(const MaintenanceContext& context,
                                              proto::ReissueRequest request) {
   CO_ASSIGN_OR_RETURN(const auto commit_queue, context.own_namespace.get_live_commit_queue());
   const auto build = [request](TransactionBuilder& builder) {
-    gc::build_reissue(request, builder);
-    return Status();
+    return gc::build_reissue(request, builder);
   };
   CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
   co_return proto::EmptyReply();

@@ -89,6 +89,38 @@ TEST_F(DamagedHeadTest, FollowersWithDifferentOwnDropsCompleteEachOther) {
   EXPECT_THAT(list_part_names(second, "t"), ElementsAre("p"));
 }
 
+TEST_F(DamagedHeadTest, OwnDropOfTheMostRecentFollowerDoesNotSpread) {
+  Process& lagging = start_live_member("lagging", {{"writer"}});
+  insert(*writer, "p", 1);
+  insert(*writer, "dropped", 2);
+  time.run_for(6s);
+  stop(lagging);
+  drop(follower, "p");
+  drop(*writer, "dropped");
+  insert(*writer, "q", 3);
+  time.run_for(6s);
+  rebuild_writer();
+  time.run_for(6s);
+  EXPECT_THAT(list_part_names(*writer, "t"), ElementsAre("p", "q"));
+  EXPECT_THAT(list_part_names(follower, "t"), ElementsAre("q"));
+}
+
+TEST_F(DamagedHeadTest, OwnDropThatHasLeftTheFollowersLogDoesNotSpread) {
+  Process& lagging = start_live_member("lagging", {{"writer"}});
+  insert(*writer, "p", 1);
+  time.run_for(6s);
+  drop(follower, "p");
+  fill_writer();
+  collect_repeatedly(6);
+  insert(*writer, "q", 2);
+  time.run_for(6s);
+  stop(lagging);
+  drop(*writer, "69");
+  time.run_for(6s);
+  rebuild_writer();
+  EXPECT_THAT(list_part_names(*writer, "t"), ::testing::AllOf(Contains("p"), Not(Contains("69"))));
+}
+
 TEST_F(DamagedHeadTest, FormerFollowerCompletesAFollowerThatIsBehind) {
   const Process& former = start_live_member("former", {{"writer"}});
   insert(*writer, "p", 1);

@@ -71,6 +71,27 @@ TEST_F(RefusedRollbackTest, OutputOfALostMergeStaysIfItsInputsAreInADeleteList) 
   expect_refused_repair(fixture.start_live_member("follower", {{"writer"}}), "is in a delete list");
 }
 
+TEST_F(RefusedRollbackTest, RoundThatHasReadTheLostHeadDeletesNoReturnedPart) {
+  const auto& stopped = fixture.start_live_member("follower", {{"writer"}});
+  const auto& collector = fixture.start_live_member("collector");
+  write_lost_history(fixture.start_live_member("writer"));
+  stop_member(stopped);
+  // The third round frees the inputs of the lost merge.
+  collect_garbage(fixture, collector, 2);
+  const auto fault = fixture.bucket.add_fault(
+      {.access_key = "leader", .key_prefix = "blobs/", .operations = {FaultOperation::list}});
+  fixture.start_process({.name = "leader"});
+  wait_for_convergence();
+  const auto& writer = restore_writer();
+  const auto& follower = fixture.start_live_member("follower", {{"writer"}});
+  wait_for_convergence();
+  repair_writer(follower);
+  fixture.bucket.remove_fault(fault);
+  wait_for_convergence();
+  EXPECT_THAT(try_repair(follower, /*is_dry_run=*/true).value().lost_parts, IsEmpty());
+  expect_restored_parts(writer);
+}
+
 TEST_F(RefusedRollbackTest, FollowersOwnDropStaysIfItsLogStartsAfterTheLostTransactions) {
   const auto& follower = fixture.start_live_member("follower", {{"writer"}});
   const auto& original = fixture.start_live_member("writer");
