@@ -47,6 +47,14 @@ def get_resident_mib(member: Member) -> int:
     return int(psutil.Process(member.pid).memory_info().rss) >> 20
 
 
+def fill_refs(cluster: Cluster, member_name: str, ref_count: int, table_count: int) -> None:
+    command = [
+        *(str(BIN_DIRECTORY / "fill-refs"), *cluster.pool_arguments, "--member", member_name),
+        *("--ref-count", str(ref_count), "--table-count", str(table_count)),
+    ]
+    subprocess.run(command, env=make_environment(cluster.store.get_credentials()), check=True)
+
+
 class LargeFleet:
     """Four writers that follow each other, and readers that follow all four."""
 
@@ -130,13 +138,8 @@ class LargeFleet:
         print_report("listings", {**report, **self._describe_memory([member])})
 
     def _fill_writer(self, name: str) -> None:
-        command = [
-            *(str(BIN_DIRECTORY / "fill-refs"), *self.cluster.pool_arguments, "--member", name),
-            *("--ref-count", str(self.options.ref_count // len(WRITER_NAMES))),
-            *("--table-count", str(self.options.table_count)),
-        ]
-        environment = make_environment(self.cluster.store.get_credentials())
-        subprocess.run(command, env=environment, check=True)
+        ref_count = self.options.ref_count // len(WRITER_NAMES)
+        fill_refs(self.cluster, name, ref_count, self.options.table_count)
 
     def _create_member(self, name: str) -> Member:
         sources = [source for source in WRITER_NAMES if source != name]

@@ -7,10 +7,12 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from common.fleet import sum_metric
 from data_path.measurement import Report, get_peak_memory_mib
-from database.reports import print_report
+from database.reports import print_report, sum_cpu_seconds
 from database.shapes import Shape
 from database.storage_variants import time_call
+from measure_cold_load import fill_refs
 
 from harness import BLOB_PREFIX, Cluster, map_in_parallel
 from harness.clickhouse_fleet import Fleet
@@ -96,29 +98,29 @@ def measure_small_files(directory: Path, scale: float) -> Report:
 
 
 def measure_ref_memory(directory: Path, scale: float) -> Report:
-    """Compares a member's start with and without a mount, on 200,000 parts in 1,000 tables."""
-    table_count, part_count = round(1000 * scale), 200
-    with Cluster(directory) as cluster:
-        writer = cluster.start_member("writer", mount=True)
-        source = writer.mount / "source"
-        source.write_text("content")
-        for table in (writer.mount / f"analytics.events_{index}" for index in range(table_count)):
-            for index in range(part_count):
-                part = table / f"20270101_{index}_{index}_0"
-                part.mkdir(parents=True)
-                (part / "data.bin").hardlink_to(source)
-        writer.terminate()
-        memory_mib = {}
-        for has_mount in [False, True]:
-            member = cluster.start_member("writer", mount=has_mount)
-            if member.client.get_status().part_count <= table_count * part_count:
-                raise AssertionError("parts are missing after the restart")
-            memory_mib[has_mount] = get_peak_memory_mib(member)
-            member.terminate()
-        mount_bytes = (memory_mib[True] - memory_mib[False]) * MIB
-        return {
-            "peak_memory_mib": memory_mib[True],
-            "bytes_per_ref": mount_bytes / (table_count * part_count),
+    """Starts a member with 2.7 million refs in 1,500 tables, and lists each table on its mount."""
+    ref_count, table_count = round(2_700_000 * scale), round(1500 * scale)
+    with Cluster(directory, emulator_arguments=["--etag", "random"]) as cluster:
+        fill_refs(cluster, "writer", ref_count, table_count)
+        cluster.emulator.request_admin("POST", "latency", json={"profile": "s3"})
+        report: Report = {}
+        for name, has_mount in {"unmounted": False, "mounted": True}.items():
+            start_time = time.monotonic()
+            member = cluster.start_member("writer", mount=has_mount, arguments=["--no-gc"])
+            report[f"{name}_start_s"] = time.monotonic() - start_time
+            report[f"{name}_start_mib"] = get_peak_memory_mib(member)
+            if not has_mount:
+                member.terminate()
+                member.erase_disk()
+        start_time = time.monotonic()
+        listed_count = sum(len(list(os.scandir(table))) for table in member.mount.glob("writer_*"))
+        if listed_count != ref_count:
+            raise AssertionError(f"listed_count={listed_count}, expected {ref_count}")
+        return report | {
+            "listing_s": time.monotonic() - start_time,
+            "listing_peak_mib": get_peak_memory_mib(member),
+            "journal_mib": sum_metric(member, "mount_journal_bytes") / MIB,
+            "member_cpu_s": sum_cpu_seconds([member]),
         }
 
 

@@ -64,7 +64,6 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 | A follower stays stale for over 30 s, and logs nothing. | 3658, narrowed to mutations |
 | A statement waits over 10 s in an outage. | 3025, 3027, 3047, 3241 |
 | After a promotion of all tables, the old writer cannot create a local table. | 3049 |
-| During a restore, a follower lacks rows that both the table and the snapshot have. | 17 with `--fault restore_snapshot` at 4fe81b7, in 1 of 8 runs |
 
 ## Wrong guesses
 

@@ -11,6 +11,7 @@ from data_path.measurement import Report, run_closed_loop, summarize_latencies
 
 from database.shapes import SHAPES, Shape
 from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call
+from database.warm_start import measure_warm_start
 from harness import BUCKET, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouse, format_s3_settings
 from harness.clickhouse_fleet import Fleet, Server
@@ -196,4 +197,5 @@ SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
     "queries": measure_queries,
     "replica_lag": measure_replica_lag,
     "startup": measure_startup,
+    "warm_start": measure_warm_start,
 }

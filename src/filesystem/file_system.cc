@@ -31,15 +31,25 @@ std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
   return static_cast<std::uint64_t>(static_cast<double>(options.memory_limit) * share);
 }
 
+std::uint64_t get_max_ref_count(const FileSystemOptions& options) {
+  // A node, a handle, and their records in the journal.
+  constexpr std::uint64_t kMemoryPerRef = 2 * kKiB;
+  return get_memory_share(options, options.ref_memory_share) / kMemoryPerRef;
+}
+
 }  // namespace
 
-Task<Result<std::shared_ptr<PartFeed>>> FileSystem::open_feed(Runtime& runtime, Member& member) {
+Task<Result<std::shared_ptr<TableFeed>>> FileSystem::open_feed(Runtime& runtime, Member& member,
+                                                               FileSystemOptions options) {
+  TableFeedOptions feed_options{get_max_ref_count(options)};
+  for (const PolicyRegistration& policy : options.policies)
+    feed_options.definition_names.insert(policy.definition_name);
   co_return co_await retry_operation(runtime, {"mount_waits_for_member"},
-                                     [&] { return member.open_part_feed(); });
+                                     [&] { return open_table_feed(member, feed_options); });
 }
 
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,
-                              std::shared_ptr<PartFeed> feed, std::unique_ptr<Journal> journal,
+                              std::shared_ptr<TableFeed> feed, std::unique_ptr<Journal> journal,
                               std::unique_ptr<FileSystem>& result) {
   if (!journal) {
     CO_ASSIGN_OR_RETURN(journal, Journal::create(runtime));
@@ -56,7 +66,7 @@ Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOption
 }
 
 FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member_name,
-                       const std::shared_ptr<PartFeed>& feed, std::unique_ptr<Journal> journal,
+                       const std::shared_ptr<TableFeed>& feed, std::unique_ptr<Journal> journal,
                        const FileSystemOptions& options)
     : runtime_(runtime),
       journal_(std::move(journal)),
@@ -76,7 +86,7 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
                Semaphore(runtime, get_memory_share(options, kSpoolMemoryShare))},
       state_(uploads_, member_name, get_memory_share(options, kNodeMemoryShare),
              options.find_process, options.policies),
-      feed_(uploads_, state_, feed),
+      feed_(uploads_, state_, feed, get_max_ref_count(options)),
       log_(uploads_, *feed,
            [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); }),
       committer_(uploads_, state_, feed_, log_) {
@@ -116,6 +126,7 @@ Task<> FileSystem::follow_feed() {
   Status status;
   while (status && !runtime_.is_stopped()) {
     status = co_await feed_.apply_transactions(kFeedTimeout);
+    if (status) status = co_await feed_.evict_tables();
     if (status) status = co_await save_checkpoint();
   }
   // The error is transient only if the member is stopping.
@@ -295,6 +306,13 @@ Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode i
 
 FileResult<NodeStatus> FileSystem::get_node_status(Inode inode) {
   return tree_.find_node(inode).transform([](const auto& node) { return describe_node(*node); });
+}
+
+Task<FileStatus> FileSystem::enter_directory(Inode inode) {
+  CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (node->is_directory() && !std::exchange(node->was_working_directory, true))
+    node->mark_changed();
+  co_return FileStatus();
 }
 
 Task<FileStatus> FileSystem::check_write_access(Inode inode) {

@@ -21,6 +21,8 @@ struct FileSystemOptions {
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
   ProcessFinder find_process = [](ThreadId /*thread*/) { return ProcessId(); };
   std::vector<PolicyRegistration> policies;
+  /// Of `memory_limit`, for the refs of the tables that are not an engine's.
+  double ref_memory_share = 0.25;
 };
 
 /// A member's tables as a tree of files. docs/mount.md states its behaviour.
@@ -30,15 +32,16 @@ struct FileSystemOptions {
 class FileSystem {
  public:
   /// Waits until the member is live.
-  static Task<Result<std::shared_ptr<PartFeed>>> open_feed(Runtime& runtime, Member& member);
+  static Task<Result<std::shared_ptr<TableFeed>>> open_feed(Runtime& runtime, Member& member,
+                                                            FileSystemOptions options);
   /// Builds the tree, and commits what recovery changes. With a journal that has passed
   /// admit_journal(), continues from that instead. `result` is set first, because the
   /// object must outlive the runtime's tasks even if this fails.
   static Task<Status> open(Runtime& runtime, Member& member, FileSystemOptions options,
-                           std::shared_ptr<PartFeed> feed, std::unique_ptr<Journal> journal,
+                           std::shared_ptr<TableFeed> feed, std::unique_ptr<Journal> journal,
                            std::unique_ptr<FileSystem>& result);
   FileSystem(Runtime& runtime, Member& member, std::string_view member_name,
-             const std::shared_ptr<PartFeed>& feed, std::unique_ptr<Journal> journal,
+             const std::shared_ptr<TableFeed>& feed, std::unique_ptr<Journal> journal,
              const FileSystemOptions& options);
 
   /// Flush it before each reply.
@@ -72,6 +75,8 @@ class FileSystem {
                                               ThreadId thread = 0) {
     return files_.set_attributes(inode, change, thread);
   }
+  /// Call it for a chdir. The inode then stays valid through the eviction of its table.
+  Task<FileStatus> enter_directory(Inode inode);
   /// Fails with EROFS unless the node, or a directory's entries, can be changed.
   Task<FileStatus> check_write_access(Inode inode);
   /// An open node stays readable after its removal.
@@ -128,7 +133,7 @@ class FileSystem {
 
   Runtime& runtime_;
   std::unique_ptr<Journal> journal_;
-  std::shared_ptr<PartFeed> part_feed_;
+  std::shared_ptr<TableFeed> part_feed_;
   Journaled<std::string> checkpoint_;
   ContentStore contents_;
   OutageMonitor outages_;
@@ -138,7 +143,7 @@ class FileSystem {
   FeedApplier feed_;
   CommitLog log_;
   TreeCommitter committer_;
-  TreeEditor editor_{uploads_, state_, log_, committer_};
+  TreeEditor editor_{uploads_, state_, feed_, log_, committer_};
   FileWriter files_{uploads_, state_, editor_};
   DirectoryWriter directories_{state_, editor_, files_};
 };

@@ -180,14 +180,14 @@ class ThreadedMount final : public Mount, public HandoverListener {
     while (!co_await member_.wait_until_live(1s)) co_await runtime_.sleep_for(10ms);
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
-    CO_ASSIGN_OR_RETURN(const auto feed,
-                        co_await filesystem::FileSystem::open_feed(runtime_, member_));
+    const filesystem::FileSystemOptions file_system_options{
+        options_.spool_directory, options_.memory_limit, disk_, find_running_process,
+        options_.policies};
+    CO_ASSIGN_OR_RETURN(const auto feed, co_await filesystem::FileSystem::open_feed(
+                                             runtime_, member_, file_system_options));
     CO_ASSIGN_OR_RETURN(auto previous_journal, co_await attach_previous_mount(*feed));
-    CO_RETURN_IF_ERROR(
-        co_await filesystem::FileSystem::open(runtime_, member_,
-                                              {options_.spool_directory, options_.memory_limit,
-                                               disk_, find_running_process, options_.policies},
-                                              feed, std::move(previous_journal), file_system_));
+    CO_RETURN_IF_ERROR(co_await filesystem::FileSystem::open(
+        runtime_, member_, file_system_options, feed, std::move(previous_journal), file_system_));
     file_system_->get_spool().release_unknown_files();
     co_await runtime_.sleep_for(0s);  // Throws if the mount is being destroyed.
     if (is_draining_) co_return make_error(ErrorCode::not_mounted, "the member is stopping");

@@ -316,6 +316,11 @@ void add_node_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.setattr = set_attributes;
   handlers.access = [](fuse_req_t request, fuse_ino_t inode, int mask) {
+    // The kernel sends this mask for a chdir.
+    if (mask == X_OK) {
+      start_call(request, "access", get_file_system(request).enter_directory(inode), reply_success);
+      return;
+    }
     (mask & W_OK) == 0
         ? reply_success(request)
         : start_call(request, "access", get_file_system(request).check_write_access(inode),

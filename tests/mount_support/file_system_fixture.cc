@@ -126,7 +126,8 @@ MountedMember& FileSystemFixture::start_mount(const std::string& name,
   MountedMember& mount = mounts_.emplace_back(process, kernels_.emplace_back(time.add_runtime()));
   mount.member_options = {
       .name = name, .follow_rules = std::move(follow_rules), .is_gc_enabled = false};
-  const auto feed = time.run(FileSystem::open_feed(process.runtime, *process.member)).value();
+  const auto feed =
+      time.run(FileSystem::open_feed(process.runtime, *process.member, options)).value();
   time.run(FileSystem::open(process.runtime, *process.member, options, feed, nullptr,
                             mount.file_system))
       .value();
@@ -145,7 +146,7 @@ MountedMember& FileSystemFixture::resume_mount(MountedMember& mount,
   const auto resume = [this, &next, &runtime = process.runtime,
                        &member = *process.member]() -> Task<Status> {
     while (!co_await member.wait_until_live(1s)) co_await runtime.sleep_for(10ms);
-    CO_ASSIGN_OR_RETURN(const auto feed, co_await FileSystem::open_feed(runtime, member));
+    CO_ASSIGN_OR_RETURN(const auto feed, co_await FileSystem::open_feed(runtime, member, options));
     CO_ASSIGN_OR_RETURN(auto journal, Journal::open(runtime, next.journal_file));
     CO_RETURN_IF_ERROR(
         co_await admit_journal(runtime, member, *feed, *journal, options.spool_directory));

@@ -246,3 +246,31 @@ def test_member_without_an_agent_requires_a_stopped_clickhouse(fleet):
     assert result.needs_clickhouse_start
     writer.restart()
     check_tables([writer], t=10)
+
+
+def test_follower_keeps_an_insert_that_the_snapshot_has_under_its_staging_name(fleet, servers):
+    writer, reader = servers
+    client, row_count = writer.member.client, 10
+
+    def save_staged_insert():
+        nonlocal row_count
+        client.delete_snapshot("s")
+        insert_rows(writer, "d.t", row_count)
+        client.create_snapshot("s")
+        row_count += 10
+        return any("tmp_insert_" in part.name for part in client.list_parts("d.t", snapshot="s"))
+
+    wait_until(save_staged_insert, "a snapshot precedes the commit of an insert's rename")
+    insert_rows(writer, "d.t", row_count)
+    check_tables(servers, t=row_count + 10)
+    emulator, observed_counts = fleet.cluster.emulator, set()
+    with (
+        emulator.inject_fault("stall", operations=["conditional_put"], delay_seconds=0.5),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        restore = executor.submit(client.restore_snapshot, "s", table="d.t")
+        while not restore.done() or row_count + 10 == min(observed_counts):
+            observed_counts.add(reader.fetch_value("SELECT count() FROM d.t"))
+            assert not restore.done() or restore.result()
+    assert min(observed_counts) == row_count
+    check_tables(servers, t=row_count)

@@ -21,7 +21,7 @@ from generated_sql.servers import start_fleet_servers
 from generated_sql.table_group import TableGroup
 
 # See "Open" in journal/generated-sql.md. scripts/check-generated-sql runs these too.
-FAULTS_WITH_OPEN_BUGS = ("promote_from_paused_writer", "restore_snapshot")
+FAULTS_WITH_OPEN_BUGS = ("promote_from_paused_writer",)
 
 
 def check_script(run_script, seed, faults, directory, excluded_pattern=None):

@@ -5,6 +5,9 @@
 #include "base/errors.h"
 #include "clickhouse/agent/catalog.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/statements/insert_order.h"
+#include "clickhouse/disk/statements/staging_name.h"
+#include "clickhouse/disk/table_directory.h"
 #include "clickhouse/sql/classifier.h"
 #include "clickhouse/sql/view_links.h"
 #include "format/private_table.h"
@@ -148,6 +151,27 @@ Task<Status> check_inner_tables(Member& member, const RestorePlan& plan) {
   co_return Status();
 }
 
+/// Numbers the staged inserts of a snapshot's table as publish_committed_parts() would.
+Task<Result<PartRenames::mapped_type>> name_staged_inserts(Member& member, std::string snapshot,
+                                                           std::string table) {
+  PartRenames::mapped_type names;
+  CO_ASSIGN_OR_RETURN(auto inserts,
+                      co_await member.list_parts(table, {.prefix = "tmp_", .snapshot = snapshot}));
+  std::erase_if(inserts, [](const PartInfo& part) {
+    return StagingName::parse(part.name).origin != PartOrigin::insert;
+  });
+  if (inserts.empty()) co_return names;
+  std::ranges::stable_sort(inserts, {}, [](const PartInfo& part) {
+    return filesystem::decode_attributes(part).metadata.modified_at;
+  });
+  CO_ASSIGN_OR_RETURN(const auto parts, co_await member.list_parts(table, {.snapshot = snapshot}));
+  std::uint64_t block = 0;
+  for (const PartInfo& part : parts) block = std::max(block, get_max_block(part.name));
+  for (const PartInfo& part : inserts)
+    names[part.name] = make_inserted_part_name(part.name, ++block);
+  co_return names;
+}
+
 }  // namespace
 
 Task<Result<LocalTables>> exclude_local_tables(Member& member, RestoreRequest& request) {
@@ -182,6 +206,8 @@ Task<Result<RestorePlan>> plan_restore(Member& member, RestoreRequest request) {
     if (!target) continue;
     plan.tables.emplace(table.name, target.mapped().name);
     if (target.mapped().exists) plan.existing_tables.push_back(table.name);
+    CO_ASSIGN_OR_RETURN(plan.renames[table.source],
+                        co_await name_staged_inserts(member, request.snapshot, table.source));
   }
   plan.request.options.excluded_tables.insert_range(targets | std::views::keys);
   CO_RETURN_IF_ERROR(co_await check_inner_tables(member, plan));

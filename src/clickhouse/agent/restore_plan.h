@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "blobpool/part_renames.h"
 #include "clickhouse/promotion/stored_definitions.h"
 #include "clickhouse/sql/sql.h"
 
@@ -23,6 +24,9 @@ struct RestorePlan {
   std::map<std::string, TableName> tables;
   /// Those of `tables` that exist. ClickHouse must not use them during the restore.
   std::vector<std::string> existing_tables;
+  /// Publishes the inserts that the snapshot has under staging names. If the mount's recovery did
+  /// that, followers would lack their rows until its commit.
+  PartRenames renames;
 };
 
 /// Excludes the tables that are not wholly in the pool, now or in the snapshot, and returns them.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "blobpool/table_feed.h"
 #include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -55,10 +56,10 @@ api::ClickHouseStatusDocument SchemaAgent::get_status() const {
 }
 
 Task<> SchemaAgent::follow_feed(Member& member) {
-  Result<std::shared_ptr<PartFeed>> feed = co_await member.open_part_feed();
+  Result<std::shared_ptr<TableFeed>> feed = co_await open_table_feed(member);
   while (!feed) {
     co_await runtime_.sleep_for(kReconnectInterval);
-    feed = co_await member.open_part_feed();
+    feed = co_await open_table_feed(member);
   }
   while (!runtime_.is_stopped()) {
     const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);

@@ -24,12 +24,13 @@ Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& re
 /// Restores tables that ClickHouse does not use, and returns once the mount shows them.
 Task<Result<RestoreResult>> restore_detached_tables(Member& member,
                                                     MountSynchronizer synchronize_mount,
-                                                    RestoreRequest request) {
+                                                    RestorePlan plan) {
+  const RestoreRequest& request = plan.request;
   // A merge that the mount committed after the restore would bring newer rows back.
   CO_RETURN_IF_ERROR(co_await synchronize_mount());
-  CO_ASSIGN_OR_RETURN(
-      RestoreResult result,
-      co_await member.restore_snapshot(request.snapshot, request.idempotency_key, request.options));
+  CO_ASSIGN_OR_RETURN(RestoreResult result, co_await restore_with_renames(
+                                                member, request.snapshot, request.idempotency_key,
+                                                request.options, plan.renames));
   const Status synchronized = co_await synchronize_mount();
   if (synchronized) co_return result;
   co_return make_error(ErrorCode::outcome_unknown,
@@ -69,7 +70,7 @@ Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer s
     CO_ASSIGN_OR_RETURN(report.result, co_await restorer->restore_tables(plan, synchronize_mount));
   } else {
     CO_ASSIGN_OR_RETURN(report.result,
-                        co_await restore_detached_tables(member, synchronize_mount, plan.request));
+                        co_await restore_detached_tables(member, synchronize_mount, plan));
     report.needs_clickhouse_start = true;
   }
   co_return report;
@@ -92,7 +93,7 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
   auto pool_tables = plan.tables | std::views::keys | std::ranges::to<std::set>();
   const Status suspended = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
   Result<RestoreResult> result = suspended.transform([] { return RestoreResult(); });
-  if (result) result = co_await restore_detached_tables(member_, synchronize_mount, plan.request);
+  if (result) result = co_await restore_detached_tables(member_, synchronize_mount, plan);
   Status attached = result.transform([](const RestoreResult&) {});
   if (attached) attached = co_await load_tables(pool_tables);
   if (!result || (!attached && attached.error().is_transient())) {

@@ -6,6 +6,7 @@
 
 #include "blobpool/names.h"
 #include "filesystem/tree/part_layout.h"
+#include "filesystem/tree/table_eviction.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::filesystem {
@@ -17,7 +18,7 @@ constexpr Duration kStagingTimeout = 60s;
 // A program such as find takes 1 for an unknown number of subdirectories.
 std::uint32_t get_link_count(const Node& node) {
   if (!node.is_linked()) return 0;
-  if (!node.is_directory() || !node.is_loaded) return 1;
+  if (!node.is_directory() || !node.is_loaded || node.is_table_evicted) return 1;
   const Path path = node.get_path();
   return !path.empty() && path.front() == kSnapshotDirectory ? 1 : 2 + node.subdirectory_count;
 }
@@ -69,7 +70,24 @@ Task<FileResult<NodePointer>> TreeEditor::load_directory(Inode inode, ThreadId t
   co_return directory;
 }
 
+bool TreeEditor::record_table_use(Node& node) {
+  Node* directory = find_table_directory(node);
+  if (directory != nullptr) directory->table_used_at = runtime_.get_time();
+  return directory == nullptr || !directory->is_table_evicted;
+}
+
+Task<FileStatus> TreeEditor::load_table(NodePointer node, ThreadId thread) {
+  while (!record_table_use(*node)) {
+    const std::string table = get_table_name(find_table_directory(*node)->name);
+    CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
+        make_caller(node, StallKind::lookup, thread), fmt::format("table {}", table),
+        [this, table] { return feed_.load_table(table); }));
+  }
+  co_return node->is_linked() ? FileStatus() : make_errno(ESTALE);
+}
+
 Task<FileStatus> TreeEditor::load_part(NodePointer node, ThreadId thread) {
+  if (!record_table_use(*node)) CO_RETURN_IF_ERROR(co_await load_table(node, thread));
   while (!node->is_loaded) {
     CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
         make_caller(node, StallKind::lookup, thread), fmt::format("part {}", node->inode),
@@ -80,6 +98,7 @@ Task<FileStatus> TreeEditor::load_part(NodePointer node, ThreadId thread) {
 }
 
 Task<FileStatus> TreeEditor::load_subtree(NodePointer node, ThreadId thread) {
+  if (!record_table_use(*node)) CO_RETURN_IF_ERROR(co_await load_table(node, thread));
   if (PartLoader::list_unloaded_parts(*node).empty()) co_return FileStatus();
   CO_RETURN_IF_ERROR(co_await uploads_.outages.run_operation(
       make_caller(node, StallKind::lookup, thread), fmt::format("subtree {}", node->inode),
@@ -93,6 +112,12 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
     if (!log_.get_status()) co_return make_errno(EIO);
     const auto& [directory, name, node] = *entry;
     if (!directory->is_linked() || !directory->is_loaded) co_return make_errno(ESTALE);
+    const NodePointer& table_node = directory->inode == kRootInode && node ? node : directory;
+    if (!record_table_use(*table_node)) {
+      CO_RETURN_IF_ERROR(co_await load_table(table_node, /*thread=*/0));
+      entry = entries.begin();
+      continue;
+    }
     const Policy* policy = state_.policies.find_policy(*directory);
     if (policy == nullptr || (node && node->is_followed) ||
         (!directory->get_ref_root().is_plain_directory() &&

@@ -16,15 +16,16 @@ struct ChangedEntry {
 /// The steps that all changing calls share: check access, record the change, and commit it.
 class TreeEditor {
  public:
-  TreeEditor(UploadContext& uploads, TreeState& state, CommitLog& log, TreeCommitter& committer)
-      : uploads_(uploads), state_(state), log_(log), gate_(uploads, log, committer) {}
+  TreeEditor(UploadContext& uploads, TreeState& state, FeedApplier& feed, CommitLog& log,
+             TreeCommitter& committer)
+      : uploads_(uploads), state_(state), feed_(feed), log_(log), gate_(uploads, log, committer) {}
 
   [[nodiscard]] TimePoint get_time() const { return runtime_.get_time(); }
   Policy& get_policy(const Node& node) { return *state_.policies.find_policy(node); }
   /// `engine_kind` applies if the node is an engine's.
   [[nodiscard]] Caller make_caller(NodePointer node, StallKind engine_kind, ThreadId thread) const;
   Task<FileResult<NodePointer>> load_directory(Inode inode, ThreadId thread);
-  /// As in PartLoader, but an outage can end the wait.
+  /// As in PartLoader, but they load the table first, and an outage can end the wait.
   Task<FileStatus> load_part(NodePointer node, ThreadId thread);
   Task<FileStatus> load_subtree(NodePointer node, ThreadId thread);
 
@@ -66,12 +67,17 @@ class TreeEditor {
   }
 
  private:
+  /// Records a use of the table of `node`. Returns false if that is evicted.
+  bool record_table_use(Node& node);
+  /// The table stays loaded while the caller holds `node`.
+  Task<FileStatus> load_table(NodePointer node, ThreadId thread);
   Task<FileStatus> fetch_writability(std::string table, ChangedEntry entry);
 
   UploadContext& uploads_;
   Runtime& runtime_ = uploads_.runtime;
   TreeState& state_;
   Tree& tree_ = state_.tree;
+  FeedApplier& feed_;
   CommitLog& log_;
   CommitGate gate_;
   AppliedCalls applied_calls_{uploads_.journal, "applied_calls"};

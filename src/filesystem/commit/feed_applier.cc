@@ -16,8 +16,26 @@ RefName get_ref_name(const VisibleChange& change) {
 }  // namespace
 
 Task<Status> FeedApplier::apply_transactions(Duration timeout) {
-  CO_ASSIGN_OR_RETURN(auto transactions, co_await feed_->read_transactions(timeout));
-  for (VisibleTransaction& changes : transactions) {
+  if (!has_matched_tables_) CO_RETURN_IF_ERROR(co_await match_evicted_tables());
+  // If the feed has refused an eviction, the next batch has the changes that this one has lost.
+  for (bool is_complete = false; !is_complete; timeout = 0s) {
+    CO_ASSIGN_OR_RETURN(FeedBatch batch, co_await feed_->read_batch(timeout));
+    is_complete = apply_batch(std::move(batch));
+  }
+  co_await recover_ref_roots();
+  co_return Status();
+}
+
+bool FeedApplier::apply_batch(FeedBatch batch) {
+  const std::vector<NodePointer> directories = mark_tables_loaded(std::move(batch.loaded_tables));
+  bool is_complete = true;
+  for (VisibleTransaction& changes : batch.transactions) {
+    for (VisibleChange& change : changes) {
+      if (change.is_dropped || find_evicted_directory(change.part->get_table()) == nullptr)
+        continue;
+      change.is_dropped = true;
+      is_complete = false;
+    }
     std::erase_if(changes, [this](const VisibleChange& change) {
       const auto pending = pending_names_.find(get_ref_name(change));
       if (pending != pending_names_.end()) pending->second.latest_change = change;
@@ -25,8 +43,8 @@ Task<Status> FeedApplier::apply_transactions(Duration timeout) {
     });
     apply_changes(std::move(changes));
   }
-  co_await recover_ref_roots();
-  co_return Status();
+  for (const NodePointer& directory : directories) remove_empty_directories(directory.get());
+  return is_complete;
 }
 
 void FeedApplier::expect_updates(const RefUpdates& updates) {
@@ -36,7 +54,7 @@ void FeedApplier::expect_updates(const RefUpdates& updates) {
 Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
   CO_ASSIGN_OR_RETURN(const auto feed, co_await retry_operation(
                                            context_.runtime, {"mount_waits_for_member"},
-                                           [this] { return context_.member.open_part_feed(); }));
+                                           [this] { return open_table_feed(context_.member); }));
   CO_ASSIGN_OR_RETURN(const auto transactions, co_await feed->read_transactions(0s));
   for (const VisibleChange& change : transactions.front()) {
     if (!names.contains(get_ref_name(change))) continue;
@@ -152,8 +170,13 @@ void FeedApplier::remove_node(Node& node) {
     directory->mark_changed();
     tree.remove_node(node);
   }
+  remove_empty_directories(directory);
+}
+
+void FeedApplier::remove_empty_directories(Node* directory) {
+  Tree& tree = state_.tree;
   while (directory->parent != nullptr && directory->children.empty() && !directory->ref &&
-         !tree.get_dirty_nodes().contains(directory->inode) &&
+         !directory->is_table_evicted && !tree.get_dirty_nodes().contains(directory->inode) &&
          state_.policies.find_policy(*directory)->is_implied_directory(*directory)) {
     tree.remove_node(*std::exchange(directory, directory->parent));
   }
@@ -177,8 +200,8 @@ bool FeedApplier::add_node(const VisibleChange& change) {
     node->version = value.version;
     node->has_explicit_metadata = true;
   } else {
-    if (node != nullptr && !node->is_followed && !node->children.empty() &&
-        !node->has_state<ObsoleteState>()) {
+    if (node != nullptr && !node->is_followed &&
+        (!node->children.empty() || node->is_table_evicted) && !node->has_state<ObsoleteState>()) {
       return false;
     }
     if (node != nullptr) tree.remove_node(*node);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "blobpool/table_feed.h"
 #include "filesystem/tree_state.h"
 
 namespace blobpool::filesystem {
@@ -12,11 +13,17 @@ namespace blobpool::filesystem {
 /// latest change is applied, after the last of those has committed.
 class FeedApplier {
  public:
-  FeedApplier(UploadContext& context, TreeState& state, std::shared_ptr<PartFeed> feed)
-      : context_(context), state_(state), feed_(std::move(feed)) {}
+  FeedApplier(UploadContext& context, TreeState& state, std::shared_ptr<TableFeed> feed,
+              std::uint64_t max_ref_count)
+      : context_(context), state_(state), feed_(std::move(feed)), max_ref_count_(max_ref_count) {}
 
   /// Applies the transactions that are visible, and waits up to `timeout` for the first.
   Task<Status> apply_transactions(Duration timeout);
+
+  /// Loads an evicted table, and waits through outages.
+  Task<FileStatus> load_table(std::string table);
+  /// Evicts idle tables while the loaded ones have over `max_ref_count` refs. Call it regularly.
+  Task<Status> evict_tables();
 
   /// Call it with each transaction that enters the commit log, and with each commit.
   void expect_updates(const RefUpdates& updates);
@@ -38,19 +45,35 @@ class FeedApplier {
     std::optional<VisibleChange> latest_change;
   };
 
+  [[nodiscard]] Node* find_evicted_directory(const std::string& table) const;
+  Task<Status> request_tables(std::set<std::string> tables);
+  /// Makes the tree and the feed agree on which tables are evicted, before the first batch.
+  Task<Status> match_evicted_tables();
+  /// Returns the plain directories that the tables had kept.
+  std::vector<NodePointer> mark_tables_loaded(std::set<std::string> tables);
+  /// Returns false if the batch was read before the eviction of a table that it changes.
+  bool apply_batch(FeedBatch batch);
   /// Removes the nodes of `names`, and finds what the pool has under those names.
   Task<Status> revert_names(std::set<RefName> names);
   void apply_changes(VisibleTransaction changes);
   /// Returns true if the node of the ref already shows `change`. Otherwise removes that node.
   bool update_node(const RefName& name, const VisibleChange& change);
   void remove_node(Node& node);
+  /// Removes `directory` and its ancestors while they are empty and implied.
+  void remove_empty_directories(Node* directory);
   /// Returns false if the ref should be shown, but is hidden.
   bool add_node(const VisibleChange& change);
   Task<> recover_ref_roots();
 
   UploadContext& context_;
   TreeState& state_;
-  std::shared_ptr<PartFeed> feed_;
+  std::shared_ptr<TableFeed> feed_;
+  std::uint64_t max_ref_count_;
+  TimePoint next_eviction_time_ = TimePoint::min();
+  Semaphore start_lock_{context_.runtime, 1};
+  bool has_matched_tables_ = false;
+  /// Evicted in a resumed tree, but listed by the first batch.
+  std::set<std::string> initially_loaded_tables_;
   std::map<RefName, PendingName> pending_names_;
   /// Refs that have no valid path, or whose path another node has.
   std::map<RefName, VisibleChange> hidden_refs_;

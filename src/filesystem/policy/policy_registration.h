@@ -13,6 +13,8 @@ struct PolicyContext;
 struct PolicyRegistration {
   std::string root_name;
   std::function<std::unique_ptr<Policy>(const PolicyContext&)> create_policy;
+  /// The part that defines a table of the engine. The mount never evicts such a table.
+  std::string definition_name;
 };
 
 }  // namespace blobpool::filesystem

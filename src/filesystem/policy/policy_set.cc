@@ -19,8 +19,8 @@ std::string_view get_top_name(const Node& node) {
 PolicySet::PolicySet(const PolicyContext& context,
                      std::span<const PolicyRegistration> registrations)
     : default_(context.private_table) {
-  for (const auto& [root_name, create_policy] : registrations) {
-    registered_.emplace(root_name, create_policy(context));
+  for (const PolicyRegistration& registration : registrations) {
+    registered_.emplace(registration.root_name, registration.create_policy(context));
   }
 }
 

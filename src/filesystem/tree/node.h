@@ -51,11 +51,15 @@ struct NodeState {
   bool is_engine_file = false;
   /// Its engine ignores a read error, so a read of damaged bytes waits for its release.
   bool retries_failed_reads = false;
+  /// A process has changed to this directory, and may use its inode without a lookup.
+  bool was_working_directory = false;
 
   // The rest applies only to ref roots.
   DirectoryRole role = DirectoryRole::plain;
   /// False while a committed part's entries are only in its manifest.
   bool is_loaded = true;
+  /// A plain directory of an evicted table, which lacks most of its entries.
+  bool is_table_evicted = false;
   /// A plain directory that this process has made, and which may therefore become a part.
   bool is_new = false;
   /// Another member writes its ref.
@@ -110,6 +114,8 @@ struct Node : NodeState, std::enable_shared_from_this<Node> {
   absl::btree_map<std::string_view, NodePointer> children;
   std::uint32_t subdirectory_count = 0;
   bool has_changed_content = false;
+  /// Of an entry of the root: when a call has last used its subtree.
+  TimePoint table_used_at = TimePoint::min();
   /// Null while the node is in that list.
   ChangedNodes* changed_nodes = nullptr;
   /// Streams the changes for the next version.

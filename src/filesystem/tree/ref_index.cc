@@ -9,6 +9,11 @@ Node* RefIndex::find_node(const RefName& name) const {
   return entry == table->second.end() ? nullptr : entry->second;
 }
 
+std::size_t RefIndex::count_refs(const std::string& table) const {
+  const auto entry = tables_.find(table);
+  return entry == tables_.end() ? 0 : entry->second.size();
+}
+
 void RefIndex::bind_ref(Node& node, BoundRef ref) {
   unbind_ref(node);
   if (Node* previous = find_node(ref.get_name())) unbind_ref(*previous);

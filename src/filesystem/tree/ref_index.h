@@ -14,6 +14,7 @@ namespace blobpool::filesystem {
 class RefIndex {
  public:
   [[nodiscard]] Node* find_node(const RefName& name) const;
+  [[nodiscard]] std::size_t count_refs(const std::string& table) const;
 
   /// Replaces the ref of `node`, and takes the name from any other node.
   void bind_ref(Node& node, BoundRef ref);

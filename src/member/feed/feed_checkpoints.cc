@@ -24,6 +24,16 @@ FeedCheckpoint PartTracker::take_checkpoint() {
       std::exchange(changed_parts_, {})};
 }
 
+Task<Status> PartTracker::load_saved_tables(std::span<const std::string_view> states) {
+  if (evicted_tables_.empty()) return reconcile_with_state();
+  std::set<std::string> tables;
+  for (const std::string_view state : states) {
+    auto saved = decode_state<SavedPart>(state);
+    if (!saved.evidence) tables.insert(std::move(saved.table));
+  }
+  return load_tables(std::move(tables));
+}
+
 Result<std::vector<std::shared_ptr<PartHandle>>> PartTracker::restore_parts(
     std::string_view checkpoint, std::span<const std::string_view> states,
     VisibleTransaction& drops) {

@@ -9,6 +9,7 @@
 #include "member/commit.h"
 #include "member/conflicts.h"
 #include "member/runtime_pointer.h"
+#include "refs/state/table_ranges.h"
 
 namespace blobpool {
 namespace {
@@ -18,21 +19,66 @@ constexpr int kPinChecksPerGraceWindow = 4;
 constexpr Duration kMaxPinCheckInterval = 5s;
 constexpr Duration kEvictionTimeout = 5s;
 
+VisibleTransaction list_visible_changes(const auto& parts) {
+  VisibleTransaction transaction;
+  for (const std::shared_ptr<TrackedPart>& part : parts) {
+    if (part->is_visible) transaction.push_back({part, false, part->is_own});
+  }
+  return transaction;
+}
+
 }  // namespace
 
-class PartTracker::Feed final : public PartFeed {
+class PartTracker::Feed final : public TableFeed {
  public:
-  Feed(PartTracker& tracker, const CommitServices& services)
+  Feed(PartTracker& tracker, const CommitServices& services,
+       std::shared_ptr<std::monostate> complete_feed_token)
       : tracker_(tracker),
         services_(services),
+        complete_feed_token_(std::move(complete_feed_token)),
         other_holder_count_(services.own_namespace.get_other_holder_count()) {}
 
   void add_transaction(VisibleTransaction transaction) {
-    transactions_.push_back(std::move(transaction));
+    batch_.transactions.push_back(std::move(transaction));
   }
+  void add_loaded_table(const std::string& table) { batch_.loaded_tables.insert(table); }
 
   Task<Result<std::vector<VisibleTransaction>>> read_transactions(Duration timeout) override {
-    return services_.runtime.call(take_transactions(timeout));
+    CO_ASSIGN_OR_RETURN(FeedBatch batch, co_await read_batch(timeout));
+    co_return std::move(batch.transactions);
+  }
+
+  Task<Result<FeedBatch>> read_batch(Duration timeout) override {
+    return services_.runtime.call(take_batch(timeout));
+  }
+
+  Task<Result<std::set<std::string>>> list_evicted_tables() override {
+    const auto list = [&]() -> Task<Result<std::set<std::string>>> {
+      co_return tracker_.evicted_tables_;
+    };
+    co_return co_await services_.runtime.call(list());
+  }
+
+  Task<Status> load_tables(std::set<std::string> tables) override {
+    return services_.runtime.call(tracker_.load_tables(std::move(tables)));
+  }
+
+  Task<Status> evict_tables(std::set<std::string> tables) override {
+    const auto evict = [&]() -> Task<Status> {
+      for (VisibleChange& change : batch_.transactions | std::views::join) {
+        if (tables.contains(change.part->get_table())) change.is_dropped = true;
+      }
+      for (const std::string& table : tables) {
+        if (tracker_.try_evict_table(table)) {
+          tracker_.erase_unheld_parts(table);
+        } else {
+          add_loaded_table(table);
+          add_transaction(list_visible_changes(tracker_.list_table_parts(table)));
+        }
+      }
+      co_return Status();
+    };
+    co_return co_await services_.runtime.call(evict());
   }
 
   Task<Result<CommitResult>> commit(CommitRequest request) override {
@@ -54,12 +100,12 @@ class PartTracker::Feed final : public PartFeed {
   Task<Result<std::vector<std::shared_ptr<PartHandle>>>> restore_parts(
       std::string checkpoint, std::vector<std::string_view> states) override {
     const auto restore = [&]() -> Task<Result<std::vector<std::shared_ptr<PartHandle>>>> {
-      CO_RETURN_IF_ERROR(co_await tracker_.reconcile_with_state());
+      CO_RETURN_IF_ERROR(co_await tracker_.load_saved_tables(states));
       VisibleTransaction drops;
       CO_ASSIGN_OR_RETURN(auto parts, tracker_.restore_parts(checkpoint, states, drops));
-      transactions_.clear();
+      batch_ = {};
       add_transaction(std::move(drops));
-      add_transaction(tracker_.list_visible_parts());
+      add_transaction(list_visible_changes(tracker_.parts_));
       co_return parts;
     };
     co_return co_await services_.runtime.call(restore());
@@ -98,61 +144,68 @@ class PartTracker::Feed final : public PartFeed {
     return make_error(ErrorCode::conflict, "another process has held the member's lease");
   }
 
-  Task<Result<std::vector<VisibleTransaction>>> take_transactions(Duration timeout) {
+  Task<Result<FeedBatch>> take_batch(Duration timeout) {
+    Condition& changed = services_.own_namespace.get_memory().get_change_condition();
     if (timeout > 0s) {
-      co_await services_.own_namespace.get_memory().get_change_condition().wait_until(
-          [this] { return !transactions_.empty() || !check_holder(); },
+      co_await changed.wait_until(
+          [this] {
+            return !batch_.transactions.empty() || !batch_.loaded_tables.empty() || !check_holder();
+          },
           services_.runtime.get_time() + timeout);
     }
+    while (!tracker_.required_tables_.empty() && check_holder()) co_await changed.wait();
     CO_RETURN_IF_ERROR(check_holder());
-    co_return std::exchange(transactions_, {});
+    co_return std::exchange(batch_, {});
   }
 
   PartTracker& tracker_;
   const CommitServices& services_;
+  std::shared_ptr<std::monostate> complete_feed_token_;
   std::uint64_t other_holder_count_;
-  std::vector<VisibleTransaction> transactions_;
+  FeedBatch batch_;
   std::uint64_t requested_eviction_count_ = 0;
   /// Unset if the consumer has no cache.
   std::optional<std::uint64_t> completed_eviction_count_;
   Condition evictions_changed_{services_.runtime};
 };
 
-PartTracker::PartTracker(const CommitServices& services)
-    : services_(services), definitions_(services.parse_table_id) {
+PartTracker::PartTracker(const CommitServices& services, TableFeedOptions options)
+    : services_(services), options_(std::move(options)), definitions_(services.parse_table_id) {
   NamespaceMemory& memory = services.own_namespace.get_memory();
   memory.set_transaction_observer([this](const Transaction* transaction) {
-    if (transaction != nullptr) {
-      if (!is_stale_) apply_transaction(*transaction);
-    } else if (!std::exchange(is_stale_, true)) {
-      services_.runtime.spawn([this]() -> Task<> {
-        Namespace& own_namespace = services_.own_namespace;
-        std::ignore = co_await retry_operation(
-            services_.runtime, make_endless_retry("part_listing_failed"), [&]() -> Task<Status> {
-              co_await own_namespace.get_memory().get_change_condition().wait_until(
-                  [&] { return services_.own_namespace.get_live_state().has_value(); });
-              co_return co_await reconcile_with_state();
-            });
-        own_namespace.get_memory().get_change_condition().notify_all();
-      });
+    if (transaction != nullptr) require_engine_tables(*transaction);
+    if (transaction == nullptr || !required_tables_.empty()) {
+      start_reconciliation();
+    } else if (!is_stale_) {
+      apply_transaction(*transaction);
     }
   });
   services.runtime.spawn(maintain_pins());
 }
 
-std::shared_ptr<PartFeed> PartTracker::open_feed() {
-  const auto feed = make_shared_on<Feed>(services_.runtime, *this, services_);
-  feed->add_transaction(list_visible_parts());
-  feeds_.push_back(feed);
-  return feed;
+void PartTracker::start_reconciliation() {
+  if (std::exchange(is_stale_, true)) return;
+  services_.runtime.spawn([this]() -> Task<> {
+    Namespace& own_namespace = services_.own_namespace;
+    std::ignore = co_await retry_operation(
+        services_.runtime, make_endless_retry("part_listing_failed"), [&]() -> Task<Status> {
+          co_await own_namespace.get_memory().get_change_condition().wait_until(
+              [&] { return services_.own_namespace.get_live_state().has_value(); });
+          co_return co_await reconcile_with_state();
+        });
+    own_namespace.get_memory().get_change_condition().notify_all();
+  });
 }
 
-VisibleTransaction PartTracker::list_visible_parts() const {
-  VisibleTransaction transaction;
-  for (const PartPointer& part : parts_) {
-    if (part->is_visible) transaction.push_back({part, false, part->is_own});
-  }
-  return transaction;
+Task<Result<std::shared_ptr<TableFeed>>> PartTracker::open_feed(bool is_complete) {
+  std::shared_ptr<std::monostate> token = is_complete ? complete_feed_token_.lock() : nullptr;
+  if (is_complete && !token) complete_feed_token_ = token = std::make_shared<std::monostate>();
+  CO_RETURN_IF_ERROR(co_await reconcile_with_state());
+  if (is_complete) CO_RETURN_IF_ERROR(co_await load_tables(evicted_tables_));
+  const auto feed = make_shared_on<Feed>(services_.runtime, *this, services_, std::move(token));
+  feed->add_transaction(list_visible_changes(parts_));
+  feeds_.push_back(feed);
+  co_return feed;
 }
 
 Task<Status> PartTracker::evict_consumer_caches() {
@@ -178,9 +231,18 @@ void PartTracker::apply_transaction(const Transaction& transaction) {
     if (const PartPointer part = find_part(drop.get_name(), drop.ref.version))
       drop_part(part, changed);
   }
-  for (const NamedRef& put : transaction.puts) put_part(put.get_name(), put.ref, changed);
+  const auto put_ref = [&](const RefName& name, const Ref& ref) {
+    if (!evicted_tables_.contains(name.first) || find_part(name, ref.version))
+      put_part(name, ref, changed);
+  };
+  for (const NamedRef& put : transaction.puts) put_ref(put.get_name(), put.ref);
   for (const Relocation& relocation : transaction.relocations) {
-    put_part(relocation.previous.get_name(), relocation.get_result().ref, changed);
+    put_ref(relocation.previous.get_name(), relocation.get_result().ref);
+  }
+  const LayeredRefs& refs = services_.own_namespace.get_memory().get_state().refs;
+  for (const NamedRef& drop : transaction.drops) {
+    if (evicted_tables_.contains(drop.table) && refs.get_table(drop.table).part_count == 0)
+      mark_table_loaded(drop.table, changed);
   }
   if (!transaction.handovers.empty()) add_ownership_changes(changed);
   publish_changes(std::move(changed));
@@ -195,10 +257,21 @@ Task<Status> PartTracker::reconcile_with_state() {
 Status PartTracker::try_reconcile(RefReader& reader) {
   if (!is_stale_) return {};
   RETURN_IF_ERROR(services_.own_namespace.get_live_state());
-  auto tables = reader.get_layered_refs().get_tables() | std::views::keys |
-                std::views::filter(std::not_fn(is_hidden_table));
+  if (!has_reconciled_) evicted_tables_ = select_initial_evictions(reader);
+  std::set<std::string> reloaded_tables = required_tables_;
+  for (const std::string& table : evicted_tables_) {
+    if (reader.get_layered_refs().get_table(table).part_count == 0 || has_definition(reader, table))
+      reloaded_tables.insert(table);
+    for (const PartPointer& part : list_table_parts(table))
+      reader.require_name(table, part->get_info().name);
+  }
+  auto tables = get_visible_tables(reader.get_layered_refs()) | std::views::keys |
+                std::views::filter([&](const std::string& table) {
+                  return !evicted_tables_.contains(table) || reloaded_tables.contains(table);
+                });
   for (const std::string& table : tables) reader.require_table(table);
   if (!reader.is_complete()) return {};
+  has_reconciled_ = true;
   ChangedNames changed;
   absl::flat_hash_set<const TrackedPart*> kept_parts;
   const std::vector previous_parts(parts_.begin(), parts_.end());
@@ -212,9 +285,21 @@ Status PartTracker::try_reconcile(RefReader& reader) {
     // Without a feed no transaction is observed, so the start need not hold a copy of every name.
     if (feeds_.empty() && previous_parts.empty()) publish_changes(std::exchange(changed, {}));
   }
+  for (const PartPointer& part : previous_parts) {
+    if (!evicted_tables_.contains(part->get_table())) continue;
+    const std::optional<Ref> ref = reader.find_version(
+        {part->get_table(), part->get_info().name, {.version = part->get_version()}});
+    if (!ref) continue;
+    part->set_manifest(ref->manifest);
+    kept_parts.insert(part.get());
+  }
   is_stale_ = !reader.is_complete();
   for (const PartPointer& part : previous_parts) {
     if (!is_stale_ && !kept_parts.contains(part.get())) drop_part(part, changed);
+  }
+  if (!is_stale_) {
+    for (const std::string& table : reloaded_tables) mark_table_loaded(table, changed);
+    required_tables_.clear();
   }
   evidence_ = services_.own_namespace.get_commit_queue()->get_lease().get_head().generation;
   add_ownership_changes(changed);
@@ -248,9 +333,24 @@ PartTracker::PartPointer PartTracker::add_part(const std::string& table, PartInf
                                                       std::move(info), ref));
 }
 
-void PartTracker::drop_part(const PartPointer& part, ChangedNames& changed) {
+void PartTracker::mark_table_loaded(const std::string& table, ChangedNames& changed) {
+  evicted_tables_.erase(table);
+  for (const PartPointer& part : list_table_parts(table)) {
+    part->is_visible = false;
+    changed.try_emplace(part->get_name());
+  }
+  for (const std::weak_ptr<Feed>& weak_feed : feeds_) {
+    if (const std::shared_ptr<Feed> feed = weak_feed.lock()) feed->add_loaded_table(table);
+  }
+}
+
+void PartTracker::erase_part(const PartPointer& part) {
   const auto [begin, end] = parts_.equal_range(part);
   parts_.erase(std::find(begin, end, part));
+}
+
+void PartTracker::drop_part(const PartPointer& part, ChangedNames& changed) {
+  erase_part(part);
   part->mark_dropped(evidence_);
   dropped_parts_.push_back(part);
   PartPointer& previous = changed[part->get_name()];
@@ -322,8 +422,9 @@ void PartTracker::publish_changes(ChangedNames changed) {
   add_definition_changes(changed);
   VisibleTransaction transaction;
   for (const auto& [name, previous] : changed) {
-    if (auto change = select_visible_part(name, previous))
-      transaction.push_back(*std::move(change));
+    auto change = evicted_tables_.contains(name.first) ? update_held_parts(name, previous)
+                                                       : select_visible_part(name, previous);
+    if (change) transaction.push_back(*std::move(change));
   }
   std::erase_if(feeds_, [&](const std::weak_ptr<Feed>& weak_feed) {
     const std::shared_ptr<Feed> feed = weak_feed.lock();
@@ -339,6 +440,7 @@ Task<> PartTracker::maintain_pins() {
     const auto queue = services_.own_namespace.get_live_commit_queue();
     if (!queue || is_stale_) continue;
     evidence_ = (*queue)->get_lease().get_head().generation;
+    for (const std::string& table : evicted_tables_) erase_unheld_parts(table);
     std::erase_if(dropped_parts_, [](const std::weak_ptr<TrackedPart>& weak_part) {
       const PartPointer part = weak_part.lock();
       if (part) part->renew_pin();
@@ -347,12 +449,13 @@ Task<> PartTracker::maintain_pins() {
   }
 }
 
-Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
-                                                       std::shared_ptr<PartTracker>& tracker) {
+Task<Result<std::shared_ptr<TableFeed>>> open_part_feed(const CommitServices& services,
+                                                        std::shared_ptr<PartTracker>& tracker,
+                                                        std::optional<TableFeedOptions> options) {
   CO_RETURN_IF_ERROR(services.own_namespace.get_live_state());
-  if (!tracker) tracker = std::make_shared<PartTracker>(services);
-  CO_RETURN_IF_ERROR(co_await tracker->reconcile_with_state());
-  co_return tracker->open_feed();
+  if (!tracker)
+    tracker = std::make_shared<PartTracker>(services, options.value_or(TableFeedOptions()));
+  co_return co_await tracker->open_feed(/*is_complete=*/!options);
 }
 
 }  // namespace blobpool

@@ -4,18 +4,20 @@
 
 #include <mutex>
 
+#include "blobpool/table_feed.h"
 #include "member/feed/current_definitions.h"
 
 namespace blobpool {
 
-/// Keeps a handle for every ref, tells the feeds what becomes visible, and pins the dropped parts
-/// whose handles are still held. It exists from the first feed until the member stops.
+/// Keeps a handle for every ref of the loaded tables, tells the feeds what becomes visible, and
+/// pins the dropped parts whose handles are still held. It exists from the first feed until the
+/// member stops.
 class PartTracker {
  public:
-  explicit PartTracker(const CommitServices& services);
+  PartTracker(const CommitServices& services, TableFeedOptions options);
 
-  /// The member must be live.
-  std::shared_ptr<PartFeed> open_feed();
+  /// The member must be live. No table is evicted while a feed with `is_complete` exists.
+  Task<Result<std::shared_ptr<TableFeed>>> open_feed(bool is_complete);
   /// Catches up if the namespace's state has been replaced. The member must be live.
   Task<Status> reconcile_with_state();
   /// Returns once the feeds' consumers have emptied their caches.
@@ -53,9 +55,25 @@ class PartTracker {
   Result<std::vector<std::shared_ptr<PartHandle>>> restore_parts(
       std::string_view checkpoint, std::span<const std::string_view> states,
       VisibleTransaction& drops);
-  [[nodiscard]] VisibleTransaction list_visible_parts() const;
+  Task<Status> load_saved_tables(std::span<const std::string_view> states);
 
+  // These implement TableFeed.
+  [[nodiscard]] std::set<std::string> select_initial_evictions(RefReader& reader) const;
+  [[nodiscard]] bool has_definition(RefReader& reader, const std::string& table) const;
+  [[nodiscard]] bool is_engine_part(const std::string& table, const PartInfo& info) const;
+  void require_engine_tables(const Transaction& transaction);
+  [[nodiscard]] std::vector<PartPointer> list_table_parts(const std::string& table) const;
+  Task<Status> load_tables(std::set<std::string> tables);
+  /// `parts_` has all refs of the evicted `table`.
+  void mark_table_loaded(const std::string& table, ChangedNames& changed);
+  bool try_evict_table(const std::string& table);
+  void erase_unheld_parts(const std::string& table);
+  /// Replaces select_visible_part() for an evicted table.
+  std::optional<VisibleChange> update_held_parts(const RefName& name, const PartPointer& dropped);
+
+  void start_reconciliation();
   Status try_reconcile(RefReader& reader);
+  void erase_part(const PartPointer& part);
   void apply_transaction(const Transaction& transaction);
   [[nodiscard]] PartPointer find_part(const RefName& name, Version version) const;
   void put_part(const RefName& name, const Ref& ref, ChangedNames& changed);
@@ -68,7 +86,16 @@ class PartTracker {
   Task<> maintain_pins();
 
   const CommitServices& services_;
+  TableFeedOptions options_;
+  /// Of an evicted table, only those whose handles may still be held.
   absl::btree_multiset<PartPointer, NameOrder> parts_;
+  std::set<std::string> evicted_tables_;
+  /// Evicted tables that have become an engine's. The next reconciliation loads them, so that the
+  /// feeds get the whole table with that change, and reads wait for it.
+  std::set<std::string> required_tables_;
+  /// Shared by the complete feeds.
+  std::weak_ptr<std::monostate> complete_feed_token_;
+  bool has_reconciled_ = false;
   CurrentDefinitions definitions_;
   std::vector<std::weak_ptr<TrackedPart>> dropped_parts_;
   std::vector<std::weak_ptr<Feed>> feeds_;
@@ -81,8 +108,9 @@ class PartTracker {
   std::vector<std::shared_ptr<PartHandle>> changed_parts_;
 };
 
-/// Creates the member's `tracker` if it is null.
-Task<Result<std::shared_ptr<PartFeed>>> open_part_feed(const CommitServices& services,
-                                                       std::shared_ptr<PartTracker>& tracker);
+/// Creates the member's `tracker` if it is null. A feed without `options` has every table.
+Task<Result<std::shared_ptr<TableFeed>>> open_part_feed(const CommitServices& services,
+                                                        std::shared_ptr<PartTracker>& tracker,
+                                                        std::optional<TableFeedOptions> options);
 
 }  // namespace blobpool

@@ -122,10 +122,27 @@ Status check_table_ids(TransactionBuilder& builder, const TableWriters& writers,
   return {};
 }
 
+Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
+                     const std::string& stored_table, const std::string& target,
+                     const std::string& origin, const PartRenames& renames) {
+  RETURN_IF_ERROR(copy_table(builder, writers, stored_table, target, origin));
+  const auto names = renames.find(get_source_table(stored_table));
+  if (names == renames.end()) return {};
+  for (const auto& [part, new_part] : names->second) {
+    const Ref* ref = builder.find_ref({target, part});
+    if (ref == nullptr) return make_part_not_found({stored_table, part});
+    builder.overwrite_ref({target, new_part}, *ref);
+    builder.drop_part({target, part});
+  }
+  return {};
+}
+
 Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const TableWriters& writers,
                                            const std::string& stored_table,
-                                           const RestoreOptions& options) {
-  RETURN_IF_ERROR(copy_table(builder, writers, stored_table, options.to_table, options.origin));
+                                           const RestoreOptions& options,
+                                           const PartRenames& renames) {
+  RETURN_IF_ERROR(
+      restore_table(builder, writers, stored_table, options.to_table, options.origin, renames));
   RestoredTables changes = count_changes(builder.make_transaction());
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
@@ -153,6 +170,7 @@ Status check_restore_options(const std::string& name, const RestoreOptions& opti
 struct RestoreStep {
   std::string snapshot;
   RestoreOptions options;
+  PartRenames renames;
   /// No further table is added after this many parts.
   std::size_t max_part_count = 0;
   /// The first hidden table. Empty for the first step.
@@ -208,7 +226,7 @@ struct RestoreStep {
     for (auto table = std::ranges::lower_bound(tables, first_table); table != tables.end();
          ++table) {
       if (!options.to_table.empty()) {
-        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, *table, options));
+        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, *table, options, renames));
         return {};
       }
       // Each part has a name in the snapshot, and one in its table.
@@ -217,8 +235,9 @@ struct RestoreStep {
         break;
       }
       const std::string target = table->substr(make_snapshot_prefix(snapshot).size());
-      RETURN_IF_ERROR(is_void ? restore_void_changes(builder, *table, target)
-                              : copy_table(builder, writers, *table, target, options.origin));
+      RETURN_IF_ERROR(
+          is_void ? restore_void_changes(builder, *table, target)
+                  : restore_table(builder, writers, *table, target, options.origin, renames));
     }
     changes = count_changes(builder.make_transaction());
     return {};
@@ -301,11 +320,12 @@ Task<Result<RestoreResult>> restore_in_steps(const CatalogServices& services,
 }  // namespace
 
 Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, std::string name,
-                                             std::string idempotency_key, RestoreOptions options) {
+                                             std::string idempotency_key, RestoreOptions options,
+                                             PartRenames renames) {
   CO_RETURN_IF_ERROR(check_restore_options(name, options));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   const auto step = std::make_shared<RestoreStep>(
-      name, options, commit_queue->get_limits().max_atomic_restore_part_count);
+      name, options, std::move(renames), commit_queue->get_limits().max_atomic_restore_part_count);
   if (!options.includes_followed_tables) {
     // The cached state can lack a new writer whose parts have arrived through a third member.
     CO_RETURN_IF_ERROR(co_await services.pool.read_state(services.pool.make_request_options()));

@@ -56,6 +56,11 @@ Durability InsertOrder::observe_publication(const Node& insert) {
   return to_durability(time < table.last_published);
 }
 
+std::string make_inserted_part_name(std::string_view staging_name, std::uint64_t block) {
+  const PartName temporary = PartName::parse(StagingName::parse(staging_name).part_name).value();
+  return fmt::format("{0}_{1}_{1}_{2}", temporary.partition, block, temporary.level);
+}
+
 void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts) {
   std::erase_if(parts, [](const NodePointer& part) {
     const PartOrigin origin = StagingName::parse(part->name).origin;
@@ -73,8 +78,7 @@ void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePoint
       runtime.record_probe("mount_insert_recovered");
       const auto [block, is_new] = last_blocks.try_emplace(directory.inode);
       if (is_new) block->second = get_max_block(directory);
-      const PartName temporary = PartName::parse(name).value();
-      name = fmt::format("{0}_{1}_{1}_{2}", temporary.partition, ++block->second, temporary.level);
+      name = make_inserted_part_name(part->name, ++block->second);
     }
     // ClickHouse removes a part that keeps its staging name.
     if (directory.find_child(name) != nullptr) continue;

@@ -32,6 +32,9 @@ class InsertOrder {
   JournaledMap<Inode, Table> tables_;
 };
 
+/// The name under which the insert with `staging_name` is published as `block`.
+std::string make_inserted_part_name(std::string_view staging_name, std::uint64_t block);
+
 /// Publishes those of `parts` that were committed under their staging names. Their statements may
 /// have been acknowledged. Inserts get block numbers above every block and mutation.
 void publish_committed_parts(Runtime& runtime, Tree& tree, std::vector<NodePointer> parts);

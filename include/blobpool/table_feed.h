@@ -1,0 +1,43 @@
+#pragma once
+
+#include <limits>
+#include <set>
+
+#include "blobpool/member.h"
+
+namespace blobpool {
+
+/// Only those of a member's first feed apply.
+struct TableFeedOptions {
+  /// If the member has more refs, every table that can be evicted starts evicted.
+  std::uint64_t max_ref_count = std::numeric_limits<std::uint64_t>::max();
+  /// A table with a part of one of these names is an engine's.
+  std::set<std::string> definition_names;
+};
+
+struct FeedBatch {
+  /// The transactions have every part of these tables, which were evicted.
+  std::set<std::string> loaded_tables;
+  std::vector<VisibleTransaction> transactions;
+};
+
+/// A PartFeed without the *evicted* tables, for which the member keeps only the handles that are
+/// still held. The feed reports only their drops. Private tables and those of engines are never
+/// evicted, and a table is loaded by the transaction that empties it or makes it an engine's.
+class TableFeed : public PartFeed {
+ public:
+  /// As read_transactions(). Apply a batch atomically.
+  virtual Task<Result<FeedBatch>> read_batch(Duration timeout) = 0;
+  virtual Task<Result<std::set<std::string>>> list_evicted_tables() = 0;
+  /// The next batch has those of `tables` that were evicted. The member must be live.
+  virtual Task<Status> load_tables(std::set<std::string> tables) = 0;
+  /// Only one of a member's feeds may call this. Its unread changes of `tables` become drops. A
+  /// table that cannot be evicted is in the `loaded_tables` of its next batch.
+  virtual Task<Status> evict_tables(std::set<std::string> tables) = 0;
+};
+
+/// As Member::open_part_feed(), which instead loads every table and prevents evictions.
+Task<Result<std::shared_ptr<TableFeed>>> open_table_feed(Member& member,
+                                                         TableFeedOptions options = {});
+
+}  // namespace blobpool
