@@ -23,10 +23,9 @@ so that it can be journaled.
 | RENAME and DROP COLUMN | The exchange of the definition |
 | TRUNCATE of a Log, or of a Set or Join | The removal of `sizes.json`, or of the directory |
 
-Three timeouts remain, and none decides what is durable. An insert waits up to 100 ms for its
-predecessor's rename; one that is overtaken commits its own rename. A mutation's lock expires after 3 s; a
-mutation that then arrives out of order is refused. A mutation that ClickHouse does not start
-releases the lock after 300 ms in which no call has locked the table's directory.
+Two timeouts remain, and none decides what is durable. An insert waits up to 100 ms for its
+predecessor's rename; one that is overtaken commits its own rename. A mutation waits up to 7 s for evidence
+that ClickHouse has registered the previous one, and is otherwise refused.
 
 ## Options
 
@@ -68,8 +67,8 @@ part, without a URL.
   480. Simultaneous clients did.
 - **A mutation is registered just after its rename returns.** A delay of 20 ms still lost some under load. A
   call that waits in the table's directory blocks the parts lock, and so the registration's mutex, whose
-  waiters resume in any order. Now the next mutation waits until ClickHouse stages a part for the previous
-  one. ClickHouse's own race remains if a thread is not scheduled for 300 ms.
+  waiters resume in any order. A delay of 300 ms lost one in about 700 generated scripts. Now the next
+  mutation needs evidence: a staged part, a row in `system.mutations`, or the same thread's next mutation.
 - **A mutated part need not be durable, because ClickHouse repeats it.** Until it has, queries see the old rows again.
 - **Any name with five fields is a part with a mutation.** In the deprecated syntax each part then covers its
   predecessors, and would have dropped their refs.

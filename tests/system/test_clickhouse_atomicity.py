@@ -233,6 +233,24 @@ def test_concurrent_mutations_are_all_applied(start_fleet):
         assert writer.run_query(ID_QUERY) == []
 
 
+def test_mutations_queue_behind_one_that_has_not_started(fleet):
+    writer = start_writer(fleet, has_agent=True)
+    run_statements(
+        writer, "INSERT INTO d.t SELECT 1, number, 0 FROM numbers(8)", "SYSTEM STOP MERGES d.t"
+    )
+    statements = [
+        f"ALTER TABLE d.t DELETE WHERE id = {index} SETTINGS mutations_sync = 0"
+        for index in range(8)
+    ]
+    map_in_parallel(writer.run_query, statements)
+    run_statements(
+        writer,
+        "SYSTEM START MERGES d.t",
+        "ALTER TABLE d.t DELETE WHERE 0 SETTINGS mutations_sync = 1",
+    )
+    assert writer.run_query(ID_QUERY) == []
+
+
 def test_insert_is_committed_before_its_rename_also_after_a_restart(fleet):
     writer = start_writer(fleet)
     writer.restart_with_member()

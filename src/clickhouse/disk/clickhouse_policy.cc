@@ -241,10 +241,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
 }
 
 Task<> ClickHousePolicy::prepare_reply(NodePointer node) {
-  if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(*node))) {
-    statements_.end_definition_commit(*directory);
-  }
-  co_await statements_.prepare_reply(std::move(node));
+  return statements_.prepare_reply(std::move(node));
 }
 
 }  // namespace blobpool::clickhouse

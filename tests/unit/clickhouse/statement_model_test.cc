@@ -343,6 +343,7 @@ TEST_F(StatementModelTest, MutationOfSmallPartsIsCommittedOnlyWithTheLast) {
 }
 
 TEST_F(StatementModelTest, MutationsAreNumberedOneAtATimeAndNeverOutOfOrder) {
+  insert_parts({"1_1_1_0"});
   const std::string first = make_table_path("tmp_mutation_1.txt");
   const std::string second = make_table_path("tmp_mutation_2.txt");
   for (const std::string& path : {first, second})
@@ -350,13 +351,40 @@ TEST_F(StatementModelTest, MutationsAreNumberedOneAtATimeAndNeverOutOfOrder) {
   run(mount->sync_path(first));
   const auto second_sync = FileSystemFixture::start_call(*mount, mount->sync_path(second));
   run(mount->rename_path(first, make_table_path("mutation_2.txt")));
-  fixture.time.run_for(100ms);
+  fixture.time.run_for(5s);
   EXPECT_FALSE(second_sync.is_ready());
   stage_part("tmp_mut_1_1_1_0_2");
   fixture.time.run_for(1ms);
   EXPECT_TRUE(second_sync.is_ready());
   EXPECT_EQ(fixture.time.run(mount->rename_path(second, make_table_path("mutation_1.txt"))),
             make_errno(EAGAIN));
+}
+
+TEST_F(StatementModelTest, MutationIsRefusedUntilClickHouseHasRegisteredThePreviousOne) {
+  const auto output = std::make_shared<std::string>("0");
+  fixture.options.policies = {make_policy_registration(
+      [output](std::string) -> Task<Result<std::string>> { co_return *output; })};
+  crash_and_restart();
+  restart_engine();
+  insert_parts({"1_1_1_0"});
+  const auto start_mutation = [&](int number) {
+    ++mount->thread;
+    const std::string path = make_table_path(fmt::format("tmp_mutation_{}.txt", number));
+    run(mount->write_file(path, "commands: DELETE WHERE 1"));
+    run(mount->sync_path(path));
+    return fixture.time.run(
+        mount->rename_path(path, make_table_path(fmt::format("mutation_{}.txt", number))));
+  };
+  ASSERT_TRUE(start_mutation(2));
+  fixture.time.run_for(kPause);
+  EXPECT_EQ(start_mutation(3), make_errno(EAGAIN));
+  *output = "1";
+  EXPECT_TRUE(start_mutation(4));
+
+  // The thread of mutation 4 has returned from it.
+  *output = "0";
+  --mount->thread;
+  EXPECT_TRUE(start_mutation(5));
 }
 
 TEST_F(StatementModelTest, LastRemovalFromTheDeduplicationLogIsDurable) {

@@ -1,94 +1,100 @@
 #include "clickhouse/disk/statements/mutation_order.h"
 
-#include "base/log.h"
+#include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
-// For a holder that has failed without removing its file.
-constexpr Duration kLockTimeout = 3s;
-// A mutation that ClickHouse does not start is taken for registered after this much time in which
-// no call has locked the table's directory. Such a call can block the mutex of the registration.
-constexpr Duration kRegistrationTime = 300ms;
-constexpr Duration kSampleInterval = 10ms;
+// For one holder that makes no progress.
+constexpr Duration kLockTimeout = 7s;
+// ClickHouse usually starts a mutation sooner, which saves the query.
+constexpr Duration kCheckDelay = 20ms;
+constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
 
-MutationOrder::MutationOrder(Runtime& runtime, Journal& journal, Tree& tree)
-    : runtime_(runtime), tree_(tree), released_(runtime), locks_(journal, "mutation_locks") {
-  // The holders have been waiting for this process.
-  for (const auto& [directory, lock] : locks_) {
-    locks_[directory].expires_at = std::max(lock.expires_at, runtime.get_time() + kLockTimeout);
-    if (lock.has_reply) runtime.spawn(release_unapplied_mutation(directory, lock.holder));
-  }
+void MutationOrder::observe_creation(const Node& directory, ThreadId thread) {
+  if (thread != 0 && get_lock(directory.inode).thread == thread) reset_table(directory);
 }
 
 Task<> MutationOrder::acquire_lock(NodePointer file) {
   const Inode directory = file->parent->inode;
+  Lock awaited_lock;
+  TimePoint deadline;
   while (file->is_linked()) {
-    const TimePoint now = runtime_.get_time();
-    if (const auto held = locks_.find(directory);
-        held != locks_.end() && held->second.expires_at <= now) {
-      // The holder's rename may be waiting in the kernel.
-      held->second.expires_at = now + kLockTimeout;
-      if (!tree_.is_directory_locked(directory)) locks_.erase(held);
-    }
-    const Lock lock = locks_.try_emplace(directory, file->inode, now + kLockTimeout).first->second;
+    const Lock lock = locks_.try_emplace(directory, file->inode).first->second;
     if (lock.holder == file->inode) break;
-    co_await released_.wait(lock.expires_at);
+    const TimePoint now = runtime_.get_time();
+    // A call that locks the directory blocks the holder's rename, and can block its registration.
+    if (std::exchange(awaited_lock, lock) != lock || tree_.is_directory_locked(directory))
+      deadline = now + kLockTimeout;
+    if (deadline <= now) {
+      if (lock.number == 0) locks_[directory] = {file->inode};
+      break;
+    }
+    if (lock.number != 0 && checked_directories_.insert(directory).second)
+      runtime_.spawn(check_registration(tree_.find_node(directory).value(), lock, file));
+    co_await changed_.wait(deadline);
   }
 }
 
-void MutationOrder::extend_lock(const Node& directory, Inode holder) {
-  if (holder != 0 && find_holder(directory) == holder)
-    locks_[directory.inode].expires_at = kNoDeadline;
+Task<> MutationOrder::check_registration(NodePointer directory, Lock lock, NodePointer waiter) {
+  co_await runtime_.sleep_for(kCheckDelay);
+  if (get_lock(directory->inode) == lock) {
+    const NodePointer file = tree_.find_node(lock.holder).value_or(nullptr);
+    bool is_settled = !file || !file->is_linked();
+    if (!is_settled && !run_query_) {
+      is_settled = is_finished_mutation(*file);
+    } else if (!is_settled) {
+      is_settled = co_await fetch_is_mutation_settled(run_query_, directory->name, lock.number);
+      if (!is_settled) co_await runtime_.sleep_for(kRetryDelay);
+    }
+    if (is_settled && waiter->is_linked()) release_lock(directory->inode, lock.holder);
+  }
+  checked_directories_.erase(directory->inode);
+  changed_.notify_all();
 }
 
-void MutationOrder::release_lock(const Node& directory, Inode holder) {
-  if (holder == 0 || find_holder(directory) != holder) return;
-  locks_.erase(directory.inode);
-  released_.notify_all();
-}
-
-void MutationOrder::observe_reply(const Node& file) {
-  if (find_holder(*file.parent) != file.inode) return;
-  locks_.at(file.parent->inode).has_reply = true;
-  runtime_.spawn(release_unapplied_mutation(file.parent->inode, file.inode));
+FileStatus MutationOrder::admit_mutation(const Node& file, std::uint64_t number, ThreadId thread) {
+  const Node& directory = *file.parent;
+  const Inode holder = get_lock(directory.inode).holder;
+  const auto is_later = [&](const Node* other) {
+    return parse_mutation_number(other->name) > number;
+  };
+  if ((holder != 0 && holder != file.inode) ||
+      std::ranges::any_of(list_entries(directory, kMutationPrefix), is_later)) {
+    return refuse_write(EAGAIN,
+                        "ClickHouse could register mutation={} of the table with uuid={} out of "
+                        "order, and skip a mutation; repeat the statement{}",
+                        number, directory.name,
+                        run_query_ ? ""
+                                   : " when the previous mutation has started, or set "
+                                     "--clickhouse-url");
+  }
+  locks_[directory.inode] = {file.inode, number, thread};
+  changed_.notify_all();
+  return {};
 }
 
 void MutationOrder::observe_mutated_part(const Node& directory, std::uint64_t mutation_number) {
   const Node* file = find_mutation(directory, mutation_number);
-  if (file != nullptr) release_lock(directory, file->inode);
+  if (file != nullptr) release_lock(directory.inode, file->inode);
 }
 
-Task<> MutationOrder::release_unapplied_mutation(Inode directory, Inode holder) {
-  const auto is_held = [&] {
-    return locks_.contains(directory) && locks_.at(directory).holder == holder;
-  };
-  for (Duration unlocked_time = 0s; is_held(); co_await runtime_.sleep_for(kSampleInterval)) {
-    if (!tree_.is_directory_locked(directory)) unlocked_time += kSampleInterval;
-    if (unlocked_time < kRegistrationTime) continue;
-    locks_.erase(directory);
-    released_.notify_all();
-  }
+void MutationOrder::release_lock(Inode directory, Inode holder) {
+  if (holder == 0 || get_lock(directory).holder != holder) return;
+  locks_.erase(directory);
+  changed_.notify_all();
 }
 
-Inode MutationOrder::find_holder(const Node& directory) const {
-  const auto lock = locks_.find(directory.inode);
-  return lock == locks_.end() ? 0 : lock->second.holder;
+void MutationOrder::reset_table(const Node& directory) {
+  release_lock(directory.inode, get_lock(directory.inode).holder);
 }
 
-FileStatus check_mutation_number(const Node& directory, std::uint64_t number) {
-  for (const Node* file : list_entries(directory, kMutationPrefix)) {
-    if (parse_mutation_number(file->name) <= number) continue;
-    log_event(LogLevel::warning, "clickhouse_write_refused",
-              "ClickHouse could skip mutation={} of the table with uuid={}, because it already has "
-              "{}; repeat the statement",
-              number, directory.name, file->name);
-    return make_errno(EAGAIN);
-  }
-  return {};
+MutationOrder::Lock MutationOrder::get_lock(Inode directory) const {
+  const auto lock = locks_.find(directory);
+  return lock == locks_.end() ? Lock() : lock->second;
 }
 
 }  // namespace blobpool::clickhouse

@@ -1,45 +1,58 @@
 #pragma once
 
+#include <set>
 #include "clickhouse/disk/file_system_types.h"
+#include "clickhouse/disk/statements/running_statement.h"
 
 namespace blobpool::clickhouse {
 
 /// ClickHouse synchronizes a mutation's file, numbers it, renames it, and only then registers it,
 /// without a lock. It skips a mutation that it registers after it has applied a later one, and the
-/// rename's commit makes that likely. So one mutation per table passes from its fsync to its
-/// registration, which shows when ClickHouse starts to apply it.
+/// rename's commit makes that likely. So a table has one lock, which a mutation holds from its
+/// fsync until there is evidence of its registration. A timeout can only fail a statement.
 class MutationOrder {
  public:
-  MutationOrder(Runtime& runtime, Journal& journal, Tree& tree);
+  MutationOrder(Runtime& runtime, Journal& journal, Tree& tree, QueryRunner run_query)
+      : runtime_(runtime),
+        tree_(tree),
+        run_query_(std::move(run_query)),
+        changed_(runtime),
+        locks_(journal, "mutation_locks") {}
 
-  /// Call it before the fsync of `tmp_mutation_N.txt` returns.
+  /// Call it when `thread` creates `tmp_mutation_N.txt` in `directory`.
+  void observe_creation(const Node& directory, ThreadId thread);
+  /// Call it before the fsync of that file returns. It returns without the lock after a timeout.
   Task<> acquire_lock(NodePointer file);
-  /// The holder of the table's lock waits for a commit, so the lock does not expire.
-  void extend_lock(const Node& directory, Inode holder);
-  /// Call it when the last call of the mutation in `file` returns.
-  void observe_reply(const Node& file);
+  /// Call it before `thread` gives `file` its `number`. Fails with EAGAIN if ClickHouse could skip
+  /// this mutation or the previous one.
+  FileStatus admit_mutation(const Node& file, std::uint64_t number, ThreadId thread);
   void observe_mutated_part(const Node& directory, std::uint64_t mutation_number);
-  void release_lock(const Node& directory, Inode holder);
-  /// Returns 0 if there is none.
-  [[nodiscard]] Inode find_holder(const Node& directory) const;
+  void release_lock(Inode directory, Inode holder);
+  /// Call it when ClickHouse loads or removes the table.
+  void reset_table(const Node& directory);
 
  private:
   struct Lock {
     Inode holder = 0;
-    TimePoint expires_at;
-    bool has_reply = false;
+    /// Both are 0 until the holder is admitted. From then on the lock does not expire.
+    std::uint64_t number = 0;
+    ThreadId thread = 0;
+
+    bool operator==(const Lock&) const = default;
   };
 
-  Task<> release_unapplied_mutation(Inode directory, Inode holder);
+  /// Returns a lock without a holder if there is none.
+  [[nodiscard]] Lock get_lock(Inode directory) const;
+  Task<> check_registration(NodePointer directory, Lock lock, NodePointer waiter);
 
   Runtime& runtime_;
   Tree& tree_;
-  Condition released_;
+  QueryRunner run_query_;
+  Condition changed_;
+  /// By the inode of the table's directory.
   JournaledMap<Inode, Lock> locks_;
+  /// The directories for which check_registration() is running.
+  std::set<Inode> checked_directories_;
 };
-
-/// Fails with EAGAIN if `directory` has a later mutation than `number`, as it can after a lock has
-/// expired.
-FileStatus check_mutation_number(const Node& directory, std::uint64_t number);
 
 }  // namespace blobpool::clickhouse

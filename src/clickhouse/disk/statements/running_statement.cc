@@ -23,4 +23,16 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
   co_return is_replace ? CopyCommand::replace_partition : CopyCommand::attach_partition;
 }
 
+Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,
+                                     std::uint64_t number) {
+  // A failed statement can leave its file. It has ended if only the later mutation is running.
+  const Result<std::string> output = co_await run_query(fmt::format(
+      "SELECT count() > 0 OR (SELECT count() FROM system.processes WHERE query_kind NOT IN "
+      "('Select', 'Insert')) <= 1 FROM system.mutations WHERE mutation_id = 'mutation_{}.txt' AND "
+      "(database, table) IN (SELECT database, name FROM system.tables WHERE toString(uuid) = {}) "
+      "FORMAT TSV",
+      number, quote_string(table_uuid)));
+  co_return output && *output == "1";
+}
+
 }  // namespace blobpool::clickhouse

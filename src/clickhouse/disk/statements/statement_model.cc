@@ -15,6 +15,8 @@ bool is_copy_of_active_part(const Node& node) {
   return original != nullptr && !original->has_state<ObsoleteState>();
 }
 
+bool is_new_mutation(const Node& node) { return node.name.starts_with("tmp_mutation_"); }
+
 }  // namespace
 
 Durability StatementModel::get_default_durability(const Node& ref_root) const {
@@ -60,10 +62,10 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
       (is_copy || staging.origin == PartOrigin::covering ||
        staging.origin == PartOrigin::replacement || staging.origin == PartOrigin::move) &&
       layout_.is_pooled_table(is_copy ? *node.parent->parent : *node.parent);
-  if (is_group_member || staging.origin != PartOrigin::unknown ||
-      node.name.starts_with("tmp_mutation_")) {
+  if (is_group_member || staging.origin != PartOrigin::unknown || is_new_mutation(node)) {
     engine_.record_thread(thread);
   }
+  if (is_new_mutation(node)) mutations_.observe_creation(*node.parent, thread);
   if (staging.is_derived()) {
     const PartName name = PartName::parse(staging.part_name).value();
     partitions_.release_covered_parts(*node.parent, name);
@@ -97,7 +99,7 @@ Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
       (is_finished_mutation(ref_root) && layout_.is_pooled_table(*ref_root.parent));
   const Durability durability =
       is_cleanup ? Durability::deferred : get_default_durability(ref_root);
-  mutations_.release_lock(*ref_root.parent, ref_root.inode);
+  mutations_.release_lock(ref_root.parent->inode, ref_root.inode);
   partitions_.release_part(ref_root);
   return durability;
 }
@@ -122,7 +124,7 @@ void StatementModel::reset_table(const Node& directory) {
   replacements_.reset_table(directory);
   deduplication_.reset_table(directory);
   inserts_.reset_table(directory);
-  mutations_.release_lock(directory, mutations_.find_holder(directory));
+  mutations_.reset_table(directory);
 }
 
 Durability StatementModel::observe_write(Node& ref_root, std::uint64_t offset,
@@ -148,8 +150,8 @@ Task<FileStatus> StatementModel::prepare_rename(const Node& node, const Node& ne
     co_return partitions_.check_publication(node);
   }
   const std::optional<std::uint64_t> mutation = parse_mutation_number(new_name);
-  if (!mutation || new_parent.find_child(new_name) != nullptr) co_return FileStatus();
-  co_return check_mutation_number(new_parent, *mutation);
+  if (!mutation || !is_new_mutation(node)) co_return FileStatus();
+  co_return mutations_.admit_mutation(node, *mutation, thread);
 }
 
 Durability StatementModel::observe_rename(const CompletedRename& rename) {
@@ -164,9 +166,8 @@ Durability StatementModel::observe_rename(const CompletedRename& rename) {
   if (rewrites_.observe_rename(rename)) return Durability::immediate;
   if (parse_mutation_number(node.name)) {
     replacements_.observe_publication(node, {}, rename.thread);
-    node.has_state<filesystem::SchemaChangeState>() && layout_.is_pooled_table(*node.parent)
-        ? groups_.add_member(groups_.allocate_id(), node, filesystem::RemoveEntry())
-        : mutations_.extend_lock(*node.parent, node.inode);
+    if (node.has_state<filesystem::SchemaChangeState>() && layout_.is_pooled_table(*node.parent))
+      groups_.add_member(groups_.allocate_id(), node, filesystem::RemoveEntry());
   }
   return get_default_durability(node);
 }
@@ -254,24 +255,13 @@ Task<> StatementModel::prepare_reply(NodePointer node) {
   } else if (node->is_committed_early && node->ref &&
              StagingName::parse(node->name).origin == PartOrigin::insert) {
     co_await inserts_.wait_for_predecessors(node);
-  } else if (node->name.starts_with("tmp_mutation_")) {
+  } else if (is_new_mutation(*node)) {
     co_await mutations_.acquire_lock(node);
-  } else if (node->commit_group == kNoCommitGroup) {
-    mutations_.observe_reply(*node);
   }
 }
 
 void StatementModel::begin_definition_commit(const Node& directory) {
-  for (Node* file : list_entries(directory, kMutationPrefix)) {
-    if (file->commit_group != kNoCommitGroup) mutations_.extend_lock(directory, file->inode);
-    groups_.release_member(*file);
-  }
-}
-
-void StatementModel::end_definition_commit(const Node& directory) {
-  for (const Node* file : list_entries(directory, kMutationPrefix)) {
-    if (file->has_state<filesystem::SchemaChangeState>()) mutations_.observe_reply(*file);
-  }
+  for (Node* file : list_entries(directory, kMutationPrefix)) groups_.release_member(*file);
 }
 
 }  // namespace blobpool::clickhouse

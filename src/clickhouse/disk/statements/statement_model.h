@@ -33,7 +33,8 @@ class StatementModel {
         groups_(context.groups),
         layout_(layout),
         engine_(journal_, context.find_process),
-        replacements_(runtime_, journal_, tree_, engine_, std::move(run_query)) {}
+        replacements_(runtime_, journal_, tree_, engine_, run_query),
+        mutations_(runtime_, journal_, tree_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
@@ -48,9 +49,8 @@ class StatementModel {
   Durability observe_rename(const CompletedRename& rename);
   Task<> prepare_reply(NodePointer node);
 
-  /// Call them before and after the commit of a new definition of the table in `directory`.
+  /// Call it before the commit of a new definition of the table in `directory`.
   void begin_definition_commit(const Node& directory);
-  void end_definition_commit(const Node& directory);
 
   /// Whether the thread's next call may belong to a statement that has already changed something.
   [[nodiscard]] bool has_open_statement(ThreadId thread) const {
@@ -76,7 +76,7 @@ class StatementModel {
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
   FileTableRewrites rewrites_{journal_, groups_};
   InsertOrder inserts_{runtime_, journal_};
-  MutationOrder mutations_{runtime_, journal_, tree_};
+  MutationOrder mutations_;
 };
 
 }  // namespace blobpool::clickhouse
