@@ -28,6 +28,12 @@ The first version asked `system.parts` after each refresh. With 1,000 tables tha
 three times the refresh. Now the agent reads a part's metadata files itself before it shows the part,
 which also warms the cache. A listing of `system.tables` every 5 s (18 ms) catches the remaining cases.
 
+That left two faults. A load also reads the first column's marks. With those damaged, a follower showed the first and the third
+of three inserts; the agent now reads them too. And after an outage the listing found 8 of 9 parts, and removed the table
+until its reload. We suspected a failed read, but the reads of the agent's own statements wait. The agent's `SYSTEM START CLEANUP`
+had made ClickHouse deactivate an empty part. Followed tables now have `remove_empty_parts = 0`, and a table that lacks a part
+is removed only if its reload fails.
+
 ## Releasing what ClickHouse has replaced
 
 The first version released a table or part once every query that was older than its replacement had ended. One long

@@ -141,12 +141,15 @@ Task<FileStatus> FollowerProcess::exchange_tables(TableName name, TableName othe
   co_return FileStatus();
 }
 
-// ClickHouse activates the new parts one by one, and skips those that it cannot read.
+// ClickHouse activates the new parts one by one. It would skip one that it cannot read.
 Task<> FollowerProcess::refresh_tables(std::string shard) {
   for (const auto& [name, table] : auto(tables_)) {
     if (table->shard != shard) continue;
     const auto parts = co_await load_new_parts(mount_, table->get_directory(), table->parts);
-    if (!parts) continue;
+    if (!parts) {
+      recorder_.report_violation("refresh_skipped_part", "table={} errno={}", name, parts.error());
+      continue;
+    }
     for (const auto& [part_name, part] : parts->get_parts()) {
       table->parts.add_part(part_name, part);
       check_table(name);

@@ -22,6 +22,11 @@ constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
     {"max_suspicious_broken_parts", "0"},
     // The search would visit every view disk.
     {"search_orphaned_parts_disks", "'none'"},
+    // SYSTEM START CLEANUP would deactivate such parts, on a read-only disk too.
+    {"remove_empty_parts", "0"},
+    {"remove_unused_patch_parts", "0"},
+    // The load of a part must read only the files that the agent has verified.
+    {"primary_key_lazy_load", "1"},
     {"old_parts_lifetime", "0"},
 });
 

@@ -61,6 +61,8 @@ Task<> Replica::run_update() {
     Status status;
     if (source_.needs_reload() || view_uuid_.empty()) {
       status = co_await reload_table();
+      // If the missing part is unreadable, queries must fail rather than lack its rows.
+      if (is_incomplete_ && (status || co_await remove_table())) is_incomplete_ = false;
     } else {
       status = co_await context_.views.apply_step(view_uuid_, source_.take_step());
     }
@@ -82,8 +84,6 @@ Task<Status> Replica::reload_table() {
   if (context_.handovers.is_demoted(name_)) end_first_attempt();
   if (renamed_view_name_) CO_RETURN_IF_ERROR(co_await hide_view(*renamed_view_name_));
   renamed_view_name_.reset();
-  if (is_incomplete_) CO_RETURN_IF_ERROR(co_await remove_table());
-  is_incomplete_ = false;
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/state_codec.h"
+#include "clickhouse/agent/part_metadata.h"
 #include "clickhouse/disk/file_engines.h"
 
 namespace blobpool::clickhouse {
@@ -70,7 +71,8 @@ Task<Status> Views::prefetch_entries(const std::vector<std::shared_ptr<PartHandl
   return run_in_parallel(runtime_, entries.size(), kMaxConcurrentPrefetchCount,
                          [this, &entries](std::size_t index) -> Task<Status> {
                            const auto slot = co_await prefetch_slots_.acquire(1);
-                           co_return co_await prefetch_entry(runtime_, entries[index]);
+                           CO_RETURN_IF_ERROR(co_await prefetch_entry(runtime_, entries[index]));
+                           co_return co_await prefetch_granule_marks(entries[index]);
                          });
 }
 

@@ -38,6 +38,7 @@ TEST(DefinitionTest, MergeTreeTableMovesToTheViewDisk) {
             "ENGINE = ReplacingMergeTree(v)\nORDER BY SETTINGS\nSETTINGS merge_workload = 'x, y', "
             "non_replicated_deduplication_window = 0, refresh_parts_interval = 0, "
             "max_suspicious_broken_parts = 0, search_orphaned_parts_disks = 'none', "
+            "remove_empty_parts = 0, remove_unused_patch_parts = 0, primary_key_lazy_load = 1, "
             "old_parts_lifetime = 0, disk = 'view'\nCOMMENT 'SETTINGS {}'");
 }
 

@@ -1,0 +1,45 @@
+#include "clickhouse/agent/part_metadata.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+/// Has a line "\tSTREAM" for each stream of each column.
+constexpr std::string_view kStreamsFile = "columns_substreams.txt";
+
+bool is_column_marks(const FileInfo& file) {
+  const std::string_view path = file.path;
+  return file.size > 0 && !path.contains('/') && !path.starts_with("skp_idx_") &&
+         (path.contains(".mrk") || path.contains(".cmrk"));
+}
+
+Task<Result<std::string>> read_text(const PartReader& reader, std::string_view path) {
+  CO_ASSIGN_OR_RETURN(const FileInfo file, reader.find_file(path));
+  CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await reader.read_range(file.path, {0, file.size}));
+  co_return std::string(bytes.flatten().get_view());
+}
+
+}  // namespace
+
+// They are those of the first stream. If its file name is unknown, all marks are read.
+Task<Status> prefetch_granule_marks(std::shared_ptr<PartHandle> part) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await part->open_part());
+  std::vector<FileInfo> files = reader->list_files();
+  std::erase_if(files, std::not_fn(is_column_marks));
+  if (files.size() > 1 && reader->find_file(kStreamsFile)) {
+    CO_ASSIGN_OR_RETURN(const std::string text, co_await read_text(*reader, kStreamsFile));
+    const std::size_t start = text.find('\t') + 1;
+    const std::string prefix = text.substr(start, text.find('\n', start) - start) + '.';
+    const auto first = std::ranges::find_if(
+        files, [&](const FileInfo& file) { return file.path.starts_with(prefix); });
+    if (first != files.end()) files = {*first};
+  }
+  for (const FileInfo& file : files)
+    CO_RETURN_IF_ERROR(co_await reader->read_range(file.path, {0, file.size}));
+  co_return Status();
+}
+
+}  // namespace blobpool::clickhouse

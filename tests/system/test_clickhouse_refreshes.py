@@ -1,0 +1,81 @@
+"""A follower's ClickHouse has every part of its table, and loads only the changed ones."""
+
+import time
+from pathlib import Path
+
+import pytest
+
+from clickhouse_checks import run_statements, wait_for_rows
+from harness import BLOB_PREFIX, wait_until
+from pool_objects import read_object, write_object
+
+LIST_PARTS = "SELECT name FROM system.parts WHERE active AND table = 't' ORDER BY name"
+
+
+@pytest.fixture
+def servers(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.t (id UInt64, day UInt8) PARTITION BY day ORDER BY id"
+        " SETTINGS max_bytes_to_merge_at_max_space_in_pool = 1",
+    )
+    return writer, reader
+
+
+def test_cleanup_keeps_the_empty_parts_of_a_followed_table(servers):
+    """The agent starts a cleanup after an outage, and takes a missing part for a skipped one."""
+    writer, reader = servers
+    run_statements(
+        writer,
+        "SYSTEM STOP CLEANUP d.t",
+        "INSERT INTO d.t VALUES (1, 1), (2, 2)",
+        "ALTER TABLE d.t DELETE WHERE id = 1 SETTINGS mutations_sync = 1",
+    )
+    parts = [["1_1_1_0_3"], ["2_2_2_0_3"]]
+    wait_for_rows(reader, LIST_PARTS, parts)
+    # ClickHouse skips the cleanup of a table that is less than 1 s old.
+    for _ in range(10):
+        reader.run_query("SYSTEM START CLEANUP")
+        time.sleep(0.2)
+        assert reader.run_query(LIST_PARTS) == parts
+    assert "clickhouse_table_not_current" not in reader.member.read_log()
+
+
+def test_part_with_damaged_marks_is_not_skipped(fleet, servers):
+    writer, reader = servers
+    cluster = fleet.cluster
+    cluster.run_cli("gc", "pause", *cluster.pool_arguments)
+    writer.run_query(
+        "CREATE TABLE d.wide (id UInt64, day UInt8) ORDER BY () SETTINGS index_granularity = 1,"
+        " compress_marks = 0, min_bytes_for_wide_part = 0"
+    )
+    run_statements(writer, "SYSTEM STOP MERGES d.wide", "INSERT INTO d.wide VALUES (1, 1)")
+    query = "SELECT DISTINCT day FROM d.wide ORDER BY day"
+    wait_for_rows(reader, query, [[1]])
+    with cluster.emulator.inject_fault(
+        "throttle", key_prefix=BLOB_PREFIX, access_key=reader.member.access_key
+    ):
+        reader.member.pause()
+        run_statements(
+            writer,
+            "INSERT INTO d.wide SELECT rand64(), 2 FROM numbers(20000)",
+            "INSERT INTO d.wide VALUES (3, 3)",
+        )
+        part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE name = 'all_2_2_0'"))
+        marks = (part / "id.mrk2").read_bytes()[300_000:300_100]
+        writer.stop_with_member()
+        reader.member.resume()
+        blobs = {key: read_object(cluster, key) for key in cluster.store.list_objects(BLOB_PREFIX)}
+        [key] = (key for key, content in blobs.items() if marks in content)
+        write_object(cluster, key, blobs[key].replace(marks, bytes(len(marks))))
+
+    def has_reported_error():
+        assert reader.run_query(query) == [[1]]
+        return "error=corrupt" in reader.member.read_log()
+
+    wait_until(has_reported_error, "the agent reports the damage")
+    assert has_reported_error()
+    write_object(cluster, key, blobs[key])
+    wait_for_rows(reader, query, [[1], [2], [3]])
