@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from data_path.measurement import Report, run_closed_loop, summarize_latencies
 
+from database.cache_scenarios import measure_cached_queries, measure_fresh_merge
 from database.shapes import SHAPES, Shape
 from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call
 from database.warm_start import measure_warm_start
@@ -194,7 +195,10 @@ SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
     "insert_2mb": functools.partial(measure_inserts, shape=SHAPES["2mb"], insert_count=200),
     "insert_39mb": functools.partial(measure_inserts, shape=SHAPES["39mb"], insert_count=60),
     "concurrent_inserts": measure_concurrent_inserts,
+    "merge_100_columns": functools.partial(measure_fresh_merge, shape=Shape(100, 150_000)),
+    "merge_10_columns": functools.partial(measure_fresh_merge, shape=Shape(10, 1_500_000)),
     "queries": measure_queries,
+    "cached_queries": measure_cached_queries,
     "replica_lag": measure_replica_lag,
     "startup": measure_startup,
     "warm_start": measure_warm_start,

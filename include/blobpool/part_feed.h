@@ -9,12 +9,6 @@
 
 namespace blobpool {
 
-struct ListedFile {
-  FileInfo info;
-  /// Set for a small file that the member has in memory, usually from the GET of the manifest.
-  std::optional<ByteChain> content;
-};
-
 /// A file of the disk cache with exactly the content of a part's file.
 struct CachedFile {
   /// Read-only, and closed with this object. No eviction changes the file while this descriptor, a
@@ -34,7 +28,7 @@ class PartHandle {
 
   virtual Task<Result<std::shared_ptr<const PartReader>>> open_part() = 0;
   /// These two do the same as a PartReader, with fewer switches to the member's thread.
-  virtual Task<Result<std::vector<ListedFile>>> list_files() = 0;
+  virtual Task<Result<std::vector<FileInfo>>> list_files() = 0;
   virtual Task<Result<ByteChain>> read_file(std::string path, ByteRange range) = 0;
   /// Returns a range if it is in the memory cache, without a switch to the member's thread.
   virtual std::optional<ByteChain> find_cached_range(std::string_view /*path*/,
@@ -92,12 +86,6 @@ class PartFeed {
   /// a new writer.
   virtual Task<Result<std::vector<std::shared_ptr<PartHandle>>>> restore_parts(
       std::string checkpoint, std::vector<std::string_view> states) = 0;
-
-  /// For a consumer that caches file content. Reports that it has emptied its cache for the first
-  /// `completed_count` eviction requests, waits up to `timeout` for another, and returns their
-  /// total count. From the first call on, an erasure waits for that report.
-  virtual Task<Result<std::uint64_t>> poll_eviction_requests(std::uint64_t completed_count,
-                                                             Duration timeout) = 0;
 };
 
 }  // namespace blobpool

@@ -1,5 +1,7 @@
+find_library(ISAL_LIBRARY isal REQUIRED)
 blobpool_add_module(base Boost::headers Boost::json OpenSSL::Crypto fmt::fmt spdlog::spdlog Threads::Threads
-                    absl::btree absl::flat_hash_map absl::strings absl::time ${XXHASH_LIBRARY})
+                    absl::btree absl::flat_hash_map absl::strings absl::time ${XXHASH_LIBRARY}
+  absl::crc32c ${ISAL_LIBRARY})
 target_include_directories(blobpool_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
 target_precompile_headers(blobpool_base PRIVATE

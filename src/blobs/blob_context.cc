@@ -11,6 +11,8 @@ constexpr std::uint64_t kMaxAvoidedBlobCount = 16'384;
 constexpr double kMinTransferRate = kMiB;
 // 23 parts of 44 KB, which take the member thread about a millisecond.
 constexpr std::uint64_t kUploadQuantum = kMiB;
+// 4 GB/s in small packs.
+constexpr std::uint64_t kMaxLocalUploadCount = 80;
 
 BlobStoreOptions apply_default_sizes(BlobStoreOptions options) {
   if (options.chunk_size == 0) options.chunk_size = kDefaultChunkSize;
@@ -39,6 +41,8 @@ BlobContext::BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOpt
       bulk_upload_memory(runtime, budget.bulk_uploads, kUploadQuantum),
       small_upload_memory(runtime, budget.small_uploads, kUploadQuantum),
       read_memory(runtime, budget.reads),
+      hashing_memory(runtime, budget.small_uploads),
+      local_upload_slots(runtime, kMaxLocalUploadCount),
       avoided_blobs(kMaxAvoidedBlobCount) {}
 
 TimePoint BlobContext::get_deadline(std::uint64_t byte_count) const {

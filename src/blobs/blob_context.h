@@ -61,11 +61,17 @@ struct BlobContext {
   FairSemaphore bulk_upload_memory;
   FairSemaphore small_upload_memory;
   Semaphore read_memory;
+  /// For the chunks of local files while they are hashed.
+  Semaphore hashing_memory;
+  /// Bounds the PUTs from local files, which no memory budget does.
+  Semaphore local_upload_slots;
   /// The part of `bulk_upload_memory` that PUTs in progress will release.
   std::uint64_t sending_bytes = 0;
   /// Blobs that deduplication must not reuse: those that are being repacked, and those that a read
   /// found absent or damaged, so that inserting the same bytes again repairs the data.
   LruCache<BlobKey, std::monostate> avoided_blobs;
+  /// The cache tags of written parts. No ref names one until its commit, with which its pin ends.
+  std::vector<std::pair<CacheTag, std::weak_ptr<WritePin>>> staged_tags;
   BlobStatistics statistics;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "blobs/read/file_reader.h"
+#include "blobs/read/range_reader.h"
 #include "blobs/write/part_rewrite.h"
 #include "blobs/write/part_uploader.h"
 
@@ -43,8 +44,8 @@ class PackingBlobStore final : public BlobStore {
       return make_error(ErrorCode::overloaded, "max_upload_count={} uploads are waiting for memory",
                         max_upload_count);
     }
-    return make_part_uploader({context_, deduplicator_, combiner_, manifests_}, std::move(pin),
-                              std::move(table));
+    return make_part_uploader({context_, deduplicator_, combiner_, manifests_, blocks_, disk_},
+                              std::move(pin), std::move(table));
   }
 
   Task<Result<UploadedPart>> repack_part(std::shared_ptr<const Manifest> manifest,
@@ -63,7 +64,8 @@ class PackingBlobStore final : public BlobStore {
       }
     }
     const auto uploader = make_part_uploader(
-        {context_, repack_deduplicator_, repack_combiner_, manifests_}, std::move(pin));
+        {context_, repack_deduplicator_, repack_combiner_, manifests_, blocks_, disk_},
+        std::move(pin));
     auto part = co_await rewrite_part(*this, *uploader, *manifest, evidence, sparse_blobs);
     if (part) context_.statistics.repacked_bytes += copied_bytes;
     co_return part;
@@ -97,11 +99,25 @@ class PackingBlobStore final : public BlobStore {
     return std::make_unique<FileReader>(context_, loader_, std::move(manifest), file_index, range);
   }
 
-  std::optional<ByteChain> find_cached_file(const Manifest& manifest,
-                                            const ManifestFile& file) override {
-    if (file.chunks.size() != 1) return std::nullopt;
-    return blocks_.find_blocks(BlockRun::cover_range(file.chunks.front(), {0, file.size}),
-                               manifest.checksum);
+  Task<Result<ByteChain>> read_range(std::shared_ptr<const Manifest> manifest,
+                                     std::size_t file_index, ByteRange range) override {
+    return range_reader_.read_range(std::move(manifest), file_index, range);
+  }
+
+  Task<std::shared_ptr<const CachedFile>> open_cached_file(const Manifest& manifest,
+                                                           const ManifestFile& file) override {
+    return disk_.open_complete_file(file.chunks, manifest.checksum);
+  }
+
+  std::optional<ByteChain> find_cached_range(const Manifest& manifest, const ManifestFile& file,
+                                             ByteRange range) override {
+    ByteChain content;
+    for (ReadPlan plan(file, range, manifest.checksum); !plan.is_finished();) {
+      const auto bytes = loader_.find_in_memory(plan.take_extent(range.length));
+      if (!bytes) return std::nullopt;
+      content.append(*bytes);
+    }
+    return content;
   }
 
   std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) override {
@@ -116,12 +132,17 @@ class PackingBlobStore final : public BlobStore {
     CacheTags tags;
     co_await disk_.list_tags(tags);
     blocks_.list_tags(tags);
+    range_reader_.list_tags(tags);
     manifests_.list_tags(tags);
+    for (const auto& [tag, pin] : context_.staged_tags) {
+      if (!pin.expired()) tags.erase(tag);
+    }
     co_return tags;
   }
 
   Task<> evict_cache_tags(CacheTags tags) override {
     blocks_.evict_tags(tags);
+    range_reader_.evict_tags(tags);
     manifests_.evict_tags(tags);
     co_await disk_.evict_tags(tags);
   }
@@ -141,6 +162,7 @@ class PackingBlobStore final : public BlobStore {
   ManifestCache manifests_;
   DiskCache disk_;
   ExtentLoader loader_;
+  RangeReader range_reader_{context_, loader_};
   Deduplicator deduplicator_;
   /// Finds nothing. Parts that reused each other's new blobs could keep making them sparse.
   Deduplicator repack_deduplicator_;

@@ -10,6 +10,7 @@
 
 #include "base/disk_queue.h"
 #include "base/runtime.h"
+#include "blobpool/part_feed.h"
 #include "blobpool/statistics.h"
 #include "blobs/cache/cache_tag.h"
 #include "blobs/deduplication/chunk_locator.h"
@@ -47,6 +48,10 @@ class PartUploader {
   virtual Status begin_file(std::string path) = 0;
   /// Waits while the memory budget is exhausted.
   virtual Task<Status> append_bytes(ByteChain bytes) = 0;
+  /// See PartWriter for both. Any thread may call enable_caching(), before every other call.
+  virtual Task<Status> append_local_chunk(std::shared_ptr<const LocalFile> file,
+                                          ByteRange range) = 0;
+  virtual void enable_caching() = 0;
   /// Appends a stored file to the current file by reference. A committed ref named it in
   /// generation `evidence`, or a live pin protects it; fails with `unproven` if that is too old.
   virtual Task<Status> append_stored_file(ManifestFile file, Generation evidence) = 0;
@@ -124,6 +129,12 @@ class BlobStore : public ChunkLocator {
   /// Streams a range that lies inside `manifest->files[file_index]`, verified, with read-ahead.
   virtual std::unique_ptr<ByteSource> read_file(std::shared_ptr<const Manifest> manifest,
                                                 std::size_t file_index, ByteRange range) = 0;
+  /// See PartReader::read_range().
+  virtual Task<Result<ByteChain>> read_range(std::shared_ptr<const Manifest> manifest,
+                                             std::size_t file_index, ByteRange range) = 0;
+  /// See PartHandle::open_cached_file().
+  virtual Task<std::shared_ptr<const CachedFile>> open_cached_file(const Manifest& manifest,
+                                                                   const ManifestFile& file) = 0;
 
   /// Both read only the caches, for the repair of a damaged blob. `tag` is of the chunk's manifest.
   virtual std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) = 0;
@@ -133,9 +144,9 @@ class BlobStore : public ChunkLocator {
   /// Returns once no entry with one of `tags` is in memory or on the disk.
   virtual Task<> evict_cache_tags(CacheTags tags) = 0;
 
-  /// Returns a file of one chunk if it is in the memory cache.
-  virtual std::optional<ByteChain> find_cached_file(const Manifest& manifest,
-                                                    const ManifestFile& file) = 0;
+  /// Returns a range inside `file` if it is in the memory cache. Thread-safe.
+  virtual std::optional<ByteChain> find_cached_range(const Manifest& manifest,
+                                                     const ManifestFile& file, ByteRange range) = 0;
 
   [[nodiscard]] virtual BlobStatistics get_statistics() const = 0;
 };

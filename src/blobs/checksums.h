@@ -5,15 +5,12 @@
 #include <string_view>
 #include <vector>
 
+#include "base/crc32c.h"
 #include "blobpool/bytes.h"
 #include "format/manifest.h"
 
 namespace blobpool {
 
-std::uint32_t compute_crc32c(std::string_view content);
-/// Returns the CRC-32C of two byte strings in a row, from the CRC-32C of each.
-std::uint32_t concatenate_crc32c(std::uint32_t first, std::uint32_t second,
-                                 std::size_t second_size);
 /// Returns the CRC-32C of the whole chunk, without reading its bytes.
 std::uint32_t combine_block_checksums(const Chunk& chunk);
 

@@ -17,11 +17,8 @@ namespace {
 
 // Of FileSystemOptions::memory_limit.
 constexpr double kSpoolMemoryShare = 0.375;
-constexpr double kReadMemoryShare = 0.5;
 constexpr double kNodeMemoryShare = 0.125;
-// An idle stream holds up to 48 MiB of the member's upload memory, which is about as large as the
-// file system's limit. This leaves half of that to the others.
-constexpr std::uint64_t kMemoryPerIdleStream = 96 * kMiB;
+constexpr std::uint64_t kMaxPrefetchedFileSize = 64 * kKiB;
 // Half of the member's least limit of uploads.
 constexpr std::uint64_t kMaxStagingCount = 256;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
@@ -57,7 +54,6 @@ Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOption
   const MemberStatus status = co_await member.get_status();
   result =
       std::make_unique<FileSystem>(runtime, member, status.name, feed, std::move(journal), options);
-  runtime.spawn(result->contents_.cache.serve_eviction_requests(feed));
   // The calls of a resumed mount wait only for the commits that they need.
   CO_RETURN_IF_ERROR(co_await (result->journal_->is_resumed() ? result->feed_.apply_transactions(0s)
                                                               : result->recover_tables()));
@@ -72,16 +68,15 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
       journal_(std::move(journal)),
       part_feed_(feed),
       checkpoint_(*journal_, kCheckpointSection),
-      contents_{{runtime, *journal_, options.disk, options.spool_directory,
-                 get_memory_share(options, kSpoolMemoryShare)},
-                {runtime, get_memory_share(options, kReadMemoryShare)}},
+      spool_(runtime, *journal_, options.disk, options.spool_directory,
+             get_memory_share(options, kSpoolMemoryShare)),
+      contents_(runtime, spool_),
       outages_(runtime, member, contents_.spool),
       uploads_{runtime,
                member,
                *journal_,
                contents_,
                outages_,
-               Semaphore(runtime, options.memory_limit / kMemoryPerIdleStream),
                Semaphore(runtime, kMaxStagingCount),
                Semaphore(runtime, get_memory_share(options, kSpoolMemoryShare))},
       state_(uploads_, member_name, get_memory_share(options, kNodeMemoryShare),
@@ -360,9 +355,10 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
 std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
   const Node& node = *state_.open_nodes.at(inode);
   const StoredFile* file = node.content->find_stored_prefix();
-  if (node.open_count > 1 || file == nullptr || file->size != node.content->get_size())
+  if (node.open_count > 1 || file == nullptr || file->size != node.content->get_size() ||
+      file->size > kMaxPrefetchedFileSize || std::exchange(node.content->was_prefetched, true))
     return std::nullopt;
-  return contents_.cache.take_small_file(*file);
+  return file->part->handle->find_cached_range(file->path, {0, file->size});
 }
 
 Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, ThreadId thread) {

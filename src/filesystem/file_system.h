@@ -135,6 +135,7 @@ class FileSystem {
   std::unique_ptr<Journal> journal_;
   std::shared_ptr<TableFeed> part_feed_;
   Journaled<std::string> checkpoint_;
+  Spool spool_;
   ContentStore contents_;
   OutageMonitor outages_;
   UploadContext uploads_;

@@ -41,17 +41,14 @@ class SnapshotPart final : public PartHandle {
     co_return make_error(ErrorCode::not_found, "snapshot={} has been replaced", snapshot_);
   }
 
-  Task<Result<std::vector<ListedFile>>> list_files() override {
+  Task<Result<std::vector<FileInfo>>> list_files() override {
     CO_ASSIGN_OR_RETURN(const auto reader, co_await open_part());
-    std::vector<ListedFile> files;
-    for (FileInfo& file : reader->list_files()) files.push_back({std::move(file)});
-    co_return files;
+    co_return reader->list_files();
   }
 
   Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override {
     CO_ASSIGN_OR_RETURN(const auto reader, co_await open_part());
-    CO_ASSIGN_OR_RETURN(const auto source, reader->read_file(path, range));
-    co_return co_await read_all(*source, range.length);
+    co_return co_await reader->read_range(std::move(path), range);
   }
 
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override {

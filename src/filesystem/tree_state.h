@@ -17,7 +17,7 @@ struct TreeState {
         tree(context.runtime),
         tree_journal(context, tree, refs, open_nodes),
         groups(context.journal, tree),
-        loader(context.runtime, tree, context.contents.cache, node_memory_limit),
+        loader(context.runtime, tree, node_memory_limit),
         access(context.runtime, context.member),
         rename_gate(context.runtime),
         policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,

@@ -33,7 +33,25 @@ struct OpenedPart {
   RefName name;
   LoadedManifest current;
   RelocationFinder find_relocation;
+
+  /// Succeeds if a read through the manifest `id` has failed only because the part was repacked.
+  Task<Status> follow_relocation(ManifestId id, Error error) {
+    if (error.code != ErrorCode::not_found) co_return std::unexpected(std::move(error));
+    CO_ASSIGN_OR_RETURN(current, co_await find_relocation(id, std::move(error)));
+    services.runtime.record_probe("read_follows_relocation");
+    co_return Status();
+  }
 };
+
+Task<Result<ByteChain>> read_part_range(std::shared_ptr<OpenedPart> part, std::size_t file_index,
+                                        ByteRange range) {
+  while (true) {
+    const LoadedManifest loaded = part->current;
+    auto content = co_await part->services.blobs.read_range(loaded.manifest, file_index, range);
+    if (content) co_return content;
+    CO_RETURN_IF_ERROR(co_await part->follow_relocation(loaded.id, content.error()));
+  }
+}
 
 /// Moves the reads of a BlobStore stream to the member's thread.
 class FileStream final : public ByteSource {
@@ -67,17 +85,9 @@ class FileStream final : public ByteSource {
         remaining_range_.length -= bytes->size();
         co_return bytes;
       }
-      CO_RETURN_IF_ERROR(co_await follow_relocation(bytes.error()));
+      CO_RETURN_IF_ERROR(co_await part_->follow_relocation(source_id_, bytes.error()));
+      source_.reset();
     }
-  }
-
-  Task<Status> follow_relocation(Error error) {
-    if (error.code != ErrorCode::not_found) co_return std::unexpected(std::move(error));
-    CO_ASSIGN_OR_RETURN(part_->current,
-                        co_await part_->find_relocation(source_id_, std::move(error)));
-    part_->services.runtime.record_probe("read_follows_relocation");
-    source_.reset();
-    co_return Status();
   }
 
   std::shared_ptr<OpenedPart> part_;
@@ -111,21 +121,25 @@ class ManifestPartReader final : public PartReader {
 
   [[nodiscard]] Result<std::shared_ptr<ByteSource>> read_file(std::string_view path,
                                                               ByteRange range) const override {
-    ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest_, part_->name, path));
-    const std::uint64_t size = manifest_->files[index].size;
-    if (range.offset > size || range.length > size - range.offset) {
-      return make_error(ErrorCode::invalid_range, "offset={} length={} exceeds the file size={}",
-                        range.offset, range.length, size);
-    }
+    ASSIGN_OR_RETURN(const std::size_t index, find_file_with_range(path, range));
     return make_shared_on<FileStream>(part_->services.runtime, part_, index, range);
   }
 
   Task<Result<ByteChain>> read_range(std::string path, ByteRange range) const override {
-    CO_ASSIGN_OR_RETURN(const auto source, read_file(path, range));
-    co_return co_await read_all(*source, range.length);
+    CO_ASSIGN_OR_RETURN(const std::size_t index, find_file_with_range(path, range));
+    co_return co_await part_->services.runtime.call(read_part_range(part_, index, range));
   }
 
  private:
+  [[nodiscard]] Result<std::size_t> find_file_with_range(std::string_view path,
+                                                         ByteRange range) const {
+    ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest_, part_->name, path));
+    const std::uint64_t size = manifest_->files[index].size;
+    if (range.offset <= size && range.length <= size - range.offset) return index;
+    return make_error(ErrorCode::invalid_range, "offset={} length={} exceeds the file size={}",
+                      range.offset, range.length, size);
+  }
+
   std::shared_ptr<OpenedPart> part_;
   /// As of the opening. A relocation changes no path, size or file index.
   std::shared_ptr<const Manifest> manifest_;

@@ -107,8 +107,14 @@ class BufferedPartWriter final : public PartWriter {
   }
 
   Task<Status> append_local_chunk(std::shared_ptr<const LocalFile> file, ByteRange range) override {
-    CO_ASSIGN_OR_RETURN(Bytes bytes, co_await file->read_range(range));
-    co_return co_await append_bytes(std::move(bytes));
+    buffered_size_ += range.length;
+    buffered_calls_.emplace_back(
+        Step([=, this] { return uploader_->append_local_chunk(file, range); }));
+    return flush_if_full();
+  }
+
+  void enable_caching() override {
+    if (uploader_) uploader_->enable_caching();
   }
 
   Task<Status> write_scratch_file(std::uint64_t id, ByteChain bytes) override {

@@ -88,13 +88,9 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
         for (const std::string& table : part_tracker->list_held_tables()) reply.add_tables(table);
         co_return reply;
       });
-  const auto evict_consumer_caches = [this]() -> Task<Status> {
-    if (!part_tracker) co_return Status();
-    co_return co_await part_tracker->evict_consumer_caches();
-  };
   maintenance = std::make_shared<MemberMaintenance>(
       MaintenanceContext{*pool, own_namespace, follower, *blobs, *collector, *member_client,
-                         environment.tuning.collector, evict_consumer_caches});
+                         environment.tuning.collector});
 }
 
 }  // namespace blobpool

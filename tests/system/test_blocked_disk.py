@@ -38,7 +38,7 @@ def filled_member(member):
         member.client.insert_part("events", name, files)
         member.client.read_part("events", name)
     cache_directory = member.state_directory / "cache"
-    wait_until(lambda: len(list_files(cache_directory)) == len(PARTS), "every part is cached")
+    wait_until(lambda: len([*cache_directory.glob("*/*")]) == len(PARTS), "every part is cached")
     return member
 
 

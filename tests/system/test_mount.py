@@ -124,7 +124,7 @@ def test_many_open_files_upload_while_they_are_written(start_cluster):
         for offset in range(0, 10 * MIB, MIB):
             for name, stream in streams.items():
                 stream.write(files[name][offset : offset + MIB])
-        wait_until(lambda: get_blob_bytes(cluster) >= 64 * MIB, "the whole chunks are uploaded")
+        wait_until(lambda: get_blob_bytes(cluster) >= 48 * MIB, "the full packs are uploaded")
     staging.rename(writer.mount / "events/p")
 
     assert get_blob_bytes(cluster) < 73 * MIB

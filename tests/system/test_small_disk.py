@@ -8,7 +8,8 @@ from contextlib import contextmanager
 
 import pytest
 
-from harness import BLOB_PREFIX, wait_until
+from harness import BLOB_PREFIX, map_in_parallel, wait_until
+from mount_support import publish_part, read_files
 from raw_api import list_problem_kinds
 from s3_support import MIB
 
@@ -68,6 +69,19 @@ def test_status_reports_a_disk_that_other_files_fill(member):
     wait_until(lambda: list_problem_kinds(member) == ["state_disk_full"], "the problem appears")
     filler.unlink()
     wait_until(lambda: not list_problem_kinds(member), "the problem ends")
+
+
+def test_concurrent_writes_on_a_full_disk_use_memory(member):
+    parts = {f"p{index}": {"a": random.Random(index).randbytes(MIB)} for index in range(40)}
+    (member.state_directory / "filler").write_bytes(bytes(DISK_SIZE - MIB))
+
+    def write_and_read_part(name):
+        publish_part(member.mount / "events", name, parts[name])
+        assert read_files(member.mount / "events" / name) == parts[name]
+
+    map_in_parallel(write_and_read_part, parts, thread_count=4)
+    member.restart()
+    assert {name: member.client.read_part("events", name) for name in parts} == parts
 
 
 def test_clickhouse_writes_after_reading_more_than_the_disk_holds(fleet):

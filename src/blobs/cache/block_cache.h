@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <utility>
 
@@ -10,6 +11,7 @@
 namespace blobpool {
 
 /// Verified blocks in memory. The key is the chunk's hash, so an entry never becomes stale.
+/// Thread-safe.
 class BlockCache {
  public:
   explicit BlockCache(std::uint64_t capacity) : blocks_(capacity) {}
@@ -28,6 +30,7 @@ class BlockCache {
     CacheTag tag = 0;
   };
 
+  mutable std::mutex mutex_;
   LruCache<std::pair<Hash, std::uint32_t>, Block> blocks_;
 };
 

@@ -1,102 +1,150 @@
 #include "blobs/cache/cache_files.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <bit>
 #include <boost/scope/unique_fd.hpp>
-#include <map>
-#include <ranges>
+
+#include "base/hashing.h"
 
 namespace blobpool {
 namespace {
 
-using TagBytes = std::array<char, sizeof(CacheTag)>;
+namespace fs = std::filesystem;
+using boost::scope::unique_fd;
 
-constexpr char kBlockPresent = 1;
-constexpr std::uint64_t kStatBlockSize = 512;  // The unit of st_blocks.
+struct OwnedCachedFile : CachedFile {
+  unique_fd owner;
+};
 
-std::unexpected<std::error_code> get_last_error() {
-  return std::unexpected(std::error_code(errno, std::generic_category()));
+std::error_code get_last_error() { return {errno, std::generic_category()}; }
+
+unique_fd open_file(const fs::path& path, int flags) {
+  return unique_fd(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
-bool read_exactly(int descriptor, std::span<char> output, std::uint64_t offset) {
-  return ::pread(descriptor, output.data(), output.size(), static_cast<off_t>(offset)) ==
-         std::ssize(output);
+bool read_verified(int descriptor, std::uint64_t chunk_offset, const BlockRun& run,
+                   std::span<char> output) {
+  const auto offset = static_cast<off_t>(chunk_offset + run.get_range().offset);
+  return ::pread(descriptor, output.data(), output.size(), offset) == std::ssize(output) &&
+         run.verify_content({output.data(), output.size()});
 }
 
-bool write_exactly(int descriptor, std::string_view content, std::uint64_t offset) {
-  errno = ENOSPC;  // The cause of a short write, which sets no errno.
-  return ::pwrite(descriptor, content.data(), content.size(), static_cast<off_t>(offset)) ==
-         std::ssize(content);
+bool has_content(int descriptor, std::uint64_t file_size, std::span<const Chunk> chunks) {
+  std::uint64_t offset = 0;
+  for (const Chunk& chunk : chunks) {
+    const MutableBuffer buffer(get_block_size(chunk.size));
+    for (std::uint32_t index = 0; index < get_block_count(chunk.size); ++index) {
+      const BlockRun block{&chunk, index, 1};
+      if (!read_verified(descriptor, offset, block, {buffer.data(), block.get_range().length}))
+        return false;
+    }
+    offset += chunk.size;
+  }
+  return offset == file_size;
 }
 
-std::uint64_t get_marker_offset(const BlockRun& run) {
-  return std::uint64_t{run.chunk->size} + run.first_block;
+// Another link belongs to a writer, and a shared lock to a reader that does not verify.
+bool try_punch_hole(const fs::path& path, const CacheEntry& entry) {
+  const unique_fd file = open_file(path, O_WRONLY);
+  struct stat status{};
+  return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 && ::fstat(file.get(), &status) == 0 &&
+         status.st_nlink == 1 &&
+         ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                     static_cast<off_t>(entry.offset), entry.size) == 0;
 }
 
 }  // namespace
 
-std::filesystem::path CacheFiles::get_path(const Hash& hash) const {
-  const std::string name = hash.to_hex();
+CacheFileId compute_cache_file_id(std::span<const Chunk> chunks) {
+  CacheFileId id = 0;
+  for (const Chunk& chunk : chunks) id = compute_checksum(chunk.hash.get_view(), id);
+  return id;
+}
+
+fs::path CacheFiles::get_path(CacheFileId id) const {
+  const std::string name = fmt::format("{:016x}", id);
   return directory_ / name.substr(0, 2) / name;
 }
 
-std::vector<CacheFiles::FileUsage> CacheFiles::list_files() const {
-  namespace fs = std::filesystem;
-  std::multimap<std::time_t, FileUsage> files;
+std::vector<CacheRecord> CacheFiles::recover_records() const {
+  std::vector<CacheRecord> records = index_.read_records();
+  absl::flat_hash_map<std::string, CacheFileId> ids_by_path;
+  for (const auto& [hash, entry] : records)
+    ids_by_path.emplace(get_path(entry.file_id).native(), entry.file_id);
+  absl::flat_hash_set<CacheFileId> existing_ids;
   std::error_code error;
   for (fs::recursive_directory_iterator entry(directory_,
                                               fs::directory_options::skip_permission_denied, error);
        !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    const std::optional<Hash> hash = Hash::parse_hex(entry->path().filename().native());
-    struct stat status{};
-    const boost::scope::unique_fd file(::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (!hash || ::fstat(file.get(), &status) != 0) continue;
-    // A wrong tag belongs to no ref, so it only causes an eviction.
-    TagBytes tag{};
-    read_exactly(file.get(), tag, status.st_size - tag.size());
-    files.emplace(status.st_mtime, FileUsage{*hash, status.st_blocks * kStatBlockSize,
-                                             std::bit_cast<CacheTag>(tag)});
+    if (const auto id = ids_by_path.find(entry->path().native()); id != ids_by_path.end()) {
+      existing_ids.insert(id->second);
+    } else if (entry.depth() > 0) {
+      ::unlink(entry->path().c_str());
+    }
   }
-  return files | std::views::values | std::ranges::to<std::vector>();
+  std::erase_if(records,
+                [&](const auto& record) { return !existing_ids.contains(record.entry.file_id); });
+  index_.replace_records(records);
+  return records;
 }
 
-bool CacheFiles::read_blocks(const BlockRun& run, std::span<char> output) const {
-  const boost::scope::unique_fd file(
-      ::open(get_path(run.chunk->hash).c_str(), O_RDONLY | O_CLOEXEC));
-  std::string markers(run.block_count, '\0');
-  return file && read_exactly(file.get(), markers, get_marker_offset(run)) &&
-         markers == std::string(run.block_count, kBlockPresent) &&
-         read_exactly(file.get(), output, run.get_range().offset) &&
-         run.verify_content({output.data(), output.size()});
+bool CacheFiles::read_blocks(const CacheEntry& entry, const BlockRun& run,
+                             std::span<char> output) const {
+  return read_verified(open_file(get_path(entry.file_id), O_RDONLY).get(), entry.offset, run,
+                       output);
 }
 
-std::expected<std::uint64_t, std::error_code> CacheFiles::write_blocks(const BlockRun& run,
-                                                                       std::string_view content,
-                                                                       CacheTag tag) const {
-  const std::filesystem::path path = get_path(run.chunk->hash);
+// The record comes first, so that a crash leaves no bytes that an erasure would not find.
+std::error_code CacheFiles::write_blocks(const CacheRecord& record, std::uint64_t chunk_offset,
+                                         std::string_view content) const {
+  const fs::path path = get_path(record.entry.file_id);
   std::error_code error;
-  std::filesystem::create_directories(path.parent_path(), error);
-  if (error) return std::unexpected(error);
-  const boost::scope::unique_fd file(
-      ::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  const std::string markers(run.block_count, kBlockPresent);
-  const auto tag_bytes = std::bit_cast<TagBytes>(tag);
-  const std::uint64_t tag_offset =
-      std::uint64_t{run.chunk->size} + get_block_count(run.chunk->size);
-  struct stat status{};
-  if (!file || !write_exactly(file.get(), std::string_view(tag_bytes), tag_offset) ||
-      !write_exactly(file.get(), content, run.get_range().offset) ||
-      !write_exactly(file.get(), markers, get_marker_offset(run)) ||
-      ::fstat(file.get(), &status) != 0) {
+  fs::create_directories(path.parent_path(), error);
+  if (error) return error;
+  if (!index_.append_records({&record, 1})) return get_last_error();
+  errno = ENOSPC;  // The cause of a short write, which sets no errno.
+  const unique_fd file = open_file(path, O_WRONLY | O_CREAT);
+  const auto offset = static_cast<off_t>(record.entry.offset + chunk_offset);
+  if (!file || ::pwrite(file.get(), content.data(), content.size(), offset) != std::ssize(content))
     return get_last_error();
-  }
-  return status.st_blocks * kStatBlockSize;
+  return {};
 }
 
-void CacheFiles::remove_file(const Hash& hash) const { ::unlink(get_path(hash).c_str()); }
+std::error_code CacheFiles::link_file(const std::string& source,
+                                      std::span<const CacheRecord> records) const {
+  const fs::path path = get_path(records.front().entry.file_id);
+  std::error_code error;
+  fs::create_directories(path.parent_path(), error);
+  if (error) return error;
+  if (!index_.append_records(records)) return get_last_error();
+  ::unlink(path.c_str());
+  fs::create_hard_link(source, path, error);
+  return error;
+}
+
+void CacheFiles::remove_chunk(CacheRecord record, bool is_last_chunk) const {
+  const fs::path path = get_path(record.entry.file_id);
+  if (is_last_chunk || !try_punch_hole(path, record.entry)) ::unlink(path.c_str());
+  record.entry.block_mask = 0;
+  std::ignore = index_.append_records({&record, 1});
+}
+
+CacheFiles::VerifiedFile CacheFiles::open_complete_file(std::span<const Chunk> chunks,
+                                                        ChangeTime verified_time) const {
+  unique_fd file = open_file(get_path(compute_cache_file_id(chunks)), O_RDONLY);
+  const int descriptor = file.get();
+  struct stat status{};
+  if (::flock(descriptor, LOCK_SH | LOCK_NB) != 0 || ::fstat(descriptor, &status) != 0) return {};
+  const ChangeTime time = (std::chrono::seconds(status.st_ctim.tv_sec) +
+                           std::chrono::nanoseconds(status.st_ctim.tv_nsec))
+                              .count();
+  if (time != verified_time && !has_content(descriptor, status.st_size, chunks)) return {};
+  return {std::make_shared<OwnedCachedFile>(CachedFile{descriptor}, std::move(file)), time};
+}
 
 }  // namespace blobpool

@@ -5,41 +5,54 @@
 #include <system_error>
 #include <vector>
 
-#include "blobs/cache/cache_tag.h"
-#include "blobs/checksums.h"
+#include "blobpool/part_feed.h"
+#include "blobs/cache/cache_index.h"
 
 namespace blobpool {
 
+/// Returns the id of the cache file that is the concatenation of `chunks`.
+CacheFileId compute_cache_file_id(std::span<const Chunk> chunks);
+
 /// The files of the disk cache. Every call blocks on the disk. Thread-safe.
 ///
-/// Each chunk has one sparse file, named by its hash. Blocks lie at their offsets in the chunk, and
-/// after the chunk's end follows one byte per block, which is 1 once the block is written, and
-/// then the tag. Nothing is synchronized to the disk: every read is verified, so damage is a cache
-/// miss.
+/// A cache file is a sparse copy of one file of a part, and CacheIndex records which chunks it has.
+/// Nothing is synchronized to the disk: every read is verified, so damage is a cache miss.
 class CacheFiles {
  public:
-  struct FileUsage {
-    Hash hash;
-    std::uint64_t allocated_bytes = 0;
-    CacheTag tag = 0;
+  /// The st_ctim of a file, in nanoseconds.
+  using ChangeTime = std::int64_t;
+  struct VerifiedFile {
+    std::shared_ptr<const CachedFile> file;
+    ChangeTime change_time = 0;
   };
 
-  explicit CacheFiles(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit CacheFiles(std::filesystem::path directory)
+      : directory_(std::move(directory)), index_(directory_ / "index") {}
 
-  /// Least recently written first.
-  [[nodiscard]] std::vector<FileUsage> list_files() const;
+  [[nodiscard]] const CacheIndex& get_index() const { return index_; }
+  /// Returns the records whose file exists, oldest first, and removes the files without a record.
+  [[nodiscard]] std::vector<CacheRecord> recover_records() const;
+
   /// Returns false unless it has filled `output` with the verified content of `run`.
-  [[nodiscard]] bool read_blocks(const BlockRun& run, std::span<char> output) const;
-  /// Returns the bytes that the file then occupies.
-  [[nodiscard]] std::expected<std::uint64_t, std::error_code> write_blocks(const BlockRun& run,
-                                                                           std::string_view content,
-                                                                           CacheTag tag) const;
-  void remove_file(const Hash& hash) const;
+  [[nodiscard]] bool read_blocks(const CacheEntry& entry, const BlockRun& run,
+                                 std::span<char> output) const;
+  [[nodiscard]] std::error_code write_blocks(const CacheRecord& record, std::uint64_t chunk_offset,
+                                             std::string_view content) const;
+  /// Makes `source`, which consists of the chunks of `records`, their cache file.
+  [[nodiscard]] std::error_code link_file(const std::string& source,
+                                          std::span<const CacheRecord> records) const;
+  /// Frees the space of a chunk. That removes its whole file if `is_last_chunk`, or if the file is
+  /// in use outside the cache.
+  void remove_chunk(CacheRecord record, bool is_last_chunk) const;
+  /// Returns no file unless its content is `chunks`. It is read unless it has `verified_time`.
+  [[nodiscard]] VerifiedFile open_complete_file(std::span<const Chunk> chunks,
+                                                ChangeTime verified_time) const;
 
  private:
-  [[nodiscard]] std::filesystem::path get_path(const Hash& hash) const;
+  [[nodiscard]] std::filesystem::path get_path(CacheFileId id) const;
 
   std::filesystem::path directory_;
+  CacheIndex index_;
 };
 
 }  // namespace blobpool

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -20,30 +22,52 @@ class DiskCache {
   /// Returns the concatenated content of `runs`.
   Task<std::optional<Bytes>> read_blocks(std::vector<BlockRun> runs, CacheTag tag,
                                          Duration timeout = kCacheReadTimeout);
-  /// Writes verified content in the background, or drops it if the disk is not keeping up.
-  void add_blocks(const BlockRun& run, Bytes content, CacheTag tag);
+  /// Writes verified content in the background. Returns false if the disk is not keeping up. The
+  /// chunk of `run` is an element of `file_chunks`, unless those are empty.
+  bool add_blocks(const BlockRun& run, Bytes content, CacheTag tag,
+                  std::span<const Chunk> file_chunks = {});
 
-  [[nodiscard]] std::uint64_t get_allocated_bytes() const { return disk_usage_.get_used_units(); }
+  /// A local file that is the concatenation of `chunks`.
+  struct WrittenFile {
+    std::shared_ptr<const LocalFile> file;
+    std::vector<Chunk> chunks;
+  };
+  /// Turns `files` into cache files, without copying them. It does not wait for a slow disk.
+  Task<> adopt_files(std::vector<WrittenFile> files, CacheTag tag);
+  /// See PartHandle::open_cached_file().
+  Task<std::shared_ptr<const CachedFile>> open_complete_file(std::span<const Chunk> chunks,
+                                                             CacheTag tag);
+
+  [[nodiscard]] std::uint64_t get_allocated_bytes() const { return allocated_bytes_; }
 
   Task<> list_tags(CacheTags& tags);
   Task<> evict_tags(const CacheTags& tags);
 
  private:
-  /// One bit for each block of a chunk.
-  using BlockMask = std::uint32_t;
-  struct Entry {
-    BlockMask mask = 0;
-    CacheTag tag = 0;
-    Semaphore::Permit allocation;
+  struct FileState {
+    std::uint64_t chunk_count = 0;
+    /// Shared with a verification that outlasts its caller.
+    std::shared_ptr<std::atomic<CacheFiles::ChangeTime>> verified_time;
+  };
+  struct Removal {
+    CacheRecord record;
+    bool is_last_chunk = false;
   };
 
-  static BlockMask get_mask(const BlockRun& run);
   Task<> load_index();
   Task<> evict_for_free_space();
-  Task<> write_blocks(Chunk chunk, BlockRun run, Bytes content, CacheTag tag,
-                      Semaphore::Permit memory);
-  void index_file(const CacheFiles::FileUsage& usage, BlockMask mask, std::vector<Hash>& evicted);
-  Task<> remove_files(std::vector<Hash> hashes);
+  /// Marks the entry as used.
+  CacheEntry* find_entry(const Hash& hash);
+  void insert_entry(CacheRecord record);
+  void evict_entry(Hash hash);
+  void shrink_to(std::uint64_t max_cost);
+  std::optional<Semaphore::Permit> reserve_write_memory(std::uint64_t byte_count);
+  /// Runs `write` on the disk, and then adds the entries of `records`.
+  Task<> write_entries(std::vector<CacheRecord> records, std::function<std::error_code()> write,
+                       Semaphore::Permit memory = {});
+  /// Frees the space of the evicted entries.
+  Task<> apply_removals();
+  Task<> compact_index();
 
   BlobContext& context_;
   DiskQueue& disk_;
@@ -51,9 +75,14 @@ class DiskCache {
   std::shared_ptr<const CacheFiles> files_;
   bool is_enabled_;
   bool is_disk_full_ = false;
-  /// Counts the bytes of the entries, without a limit.
-  Semaphore disk_usage_;
-  LruCache<Hash, Entry> index_;
+  TimePoint start_time_ = context_.runtime.get_time();
+  /// Least recently used first.
+  absl::linked_hash_map<Hash, CacheEntry> entries_;
+  absl::flat_hash_map<CacheFileId, FileState> file_states_;
+  std::vector<Removal> removals_;
+  std::uint64_t allocated_bytes_ = 0;
+  std::uint64_t total_cost_ = 0;
+  std::uint64_t appended_record_count_ = 0;
   Future<std::monostate> is_index_loaded_;
   Semaphore write_memory_;
   Semaphore write_slots_;

@@ -41,12 +41,14 @@ std::optional<ByteChain> ExtentLoader::find_in_memory(const Extent& extent) {
     if (!blocks) return std::nullopt;
     content.append(*blocks);
   }
-  context_.statistics.cache_hit_bytes += extent.requested_range.length;
   return content.get_slice(extent.requested_range.offset, extent.requested_range.length);
 }
 
 Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
-  if (std::optional<ByteChain> cached = find_in_memory(extent)) co_return *std::move(cached);
+  if (std::optional<ByteChain> cached = find_in_memory(extent)) {
+    context_.statistics.cache_hit_bytes += cached->size();
+    co_return *std::move(cached);
+  }
   std::optional<Bytes> content = co_await disk_.read_blocks(extent.runs, extent.tag);
   const bool is_disk_hit = content.has_value();
   if (is_disk_hit) {
@@ -60,8 +62,9 @@ Task<Result<ByteChain>> ExtentLoader::load_extent(Extent extent) {
   const std::uint64_t max_cached_size =
       is_scanning ? kMaxPointReadSize : kMaxMemoryCachedExtentSize;
   for (const auto& [run, bytes] : split_content(extent, *content)) {
-    if (!is_disk_hit) disk_.add_blocks(run, bytes, extent.tag);
-    if (content->size() <= max_cached_size) blocks_.add_blocks(run, bytes, extent.tag);
+    if (!is_disk_hit) disk_.add_blocks(run, bytes, extent.tag, extent.file_chunks);
+    if (extent.fills_memory_cache && content->size() <= max_cached_size)
+      blocks_.add_blocks(run, bytes, extent.tag);
   }
   co_return content->get_slice(extent.requested_range.offset, extent.requested_range.length);
 }

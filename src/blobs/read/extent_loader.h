@@ -14,6 +14,7 @@ class ExtentLoader {
   ExtentLoader(BlobContext& context, BlockCache& blocks, DiskCache& disk)
       : context_(context), blocks_(blocks), disk_(disk) {}
 
+  /// Thread-safe.
   std::optional<ByteChain> find_in_memory(const Extent& extent);
   bool is_on_disk(const Extent& extent) { return disk_.may_have_blocks(extent.runs); }
   /// The manifest of `extent` must outlive the call.

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
-#include "blobs/read/extent_loader.h"
+#include "blobs/read/read_ahead.h"
 
 namespace blobpool {
 
@@ -18,25 +17,12 @@ class FileReader final : public ByteSource {
   void release_memory() override;
 
  private:
-  /// Shared with the task that loads it, which may outlive the reader.
-  struct Load {
-    Future<Result<ByteChain>> content;
-    Semaphore::Permit memory;
-    /// Begins with this load's extent.
-    ReadPlan plan;
-  };
-
   Task<Result<ByteChain>> read_extent();
-  Task<Status> start_first_load();
-  void start_read_ahead();
-  void start_load(std::uint64_t target_size, Semaphore::Permit memory);
   static Task<> release_when_idle(Runtime& runtime, std::weak_ptr<FileReader*> handle);
 
   BlobContext& context_;
-  ExtentLoader& loader_;
-  std::shared_ptr<const Manifest> manifest_;
-  ReadPlan plan_;
-  std::deque<std::shared_ptr<Load>> loads_;
+  ReadAhead read_ahead_;
+  ByteRange remaining_range_;
   std::size_t max_load_count_;
   /// The extent that is being returned, and the memory that accounts for it.
   Result<ByteChain> content_;

@@ -7,7 +7,7 @@
 namespace blobpool {
 
 ReadPlan::ReadPlan(const ManifestFile& file, ByteRange range, CacheTag tag)
-    : chunks_(file.chunks), remaining_bytes_(range.length), tag_(tag) {
+    : file_chunks_(file.chunks), chunks_(file.chunks), remaining_bytes_(range.length), tag_(tag) {
   BLOBPOOL_ASSERT(range.offset <= file.size && range.length <= file.size - range.offset);
   skip_bytes(range.offset);
 }
@@ -44,6 +44,7 @@ Extent ReadPlan::take_extent(std::uint64_t target_size) {
     skip_bytes(length);
   }
   extent.tag = tag_;
+  extent.file_chunks = file_chunks_;
   return extent;
 }
 

@@ -15,6 +15,10 @@ struct Extent {
   /// The bytes that the caller asked for, from the start of the extent.
   ByteRange requested_range;
   CacheTag tag = 0;
+  /// All chunks of the file. `runs` point into them.
+  std::span<const Chunk> file_chunks;
+  /// False if the caller has a memory cache of its own.
+  bool fills_memory_cache = true;
 };
 
 /// Divides a range of a file into extents. Copying it is cheap. `file` must outlive the plan and
@@ -31,6 +35,7 @@ class ReadPlan {
  private:
   void skip_bytes(std::uint64_t byte_count);
 
+  std::span<const Chunk> file_chunks_;
   std::span<const Chunk> chunks_;
   /// Inside `chunks_.front()`.
   std::uint64_t offset_ = 0;

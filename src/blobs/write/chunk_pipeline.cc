@@ -19,6 +19,12 @@ constexpr std::uint64_t kLargePartPackCount = kSmallPackCount + kLargePackFactor
 // A byte holds its memory for the whole PUT of its pack. While this many writers wait for memory,
 // all packs are small, which doubles the throughput of that memory.
 constexpr std::size_t kMinContendedWaiterCount = 3;
+// Packs of local chunks hold no memory, so only the part's latency limits them. A PUT ends before
+// the part does if it has at most a third of the remaining bytes (journal/written-file-cache.md).
+constexpr std::uint64_t kMaxLocalPackFactor = 11;
+constexpr std::uint64_t kRemainingSizeDivisor = 3;
+constexpr std::uint64_t kMaxPendingBatchCount = 8;
+constexpr std::size_t kMaxPendingUploadCount = 32;
 // Open packs are uploaded early if PUTs in progress hold less than this fraction of the budget.
 constexpr std::uint64_t kMinSendingDivisor = 2;
 // Between duplicates, a smaller chunk is copied: otherwise it would keep receive buffers allocated
@@ -41,10 +47,11 @@ ChunkPipeline::ChunkPipeline(BlobContext& context, Deduplicator& deduplicator,
       pin_(std::move(pin)),
       progress_(context.runtime) {}
 
-std::shared_ptr<const Chunk> ChunkPipeline::add_chunk(std::size_t file_index, ByteChain content,
+std::shared_ptr<const Chunk> ChunkPipeline::add_chunk(std::size_t file_index, ChunkContent content,
                                                       Semaphore::Permit memory) {
   auto chunk = std::make_shared<Chunk>();
-  batch_bytes_ += content.size();
+  batch_bytes_ += content.get_size();
+  has_local_chunks_ = has_local_chunks_ || content.file;
   batch_.push_back({chunk, file_index, std::move(content), std::move(memory)});
   // More than one chunk, because two are hashed at once.
   if (batch_bytes_ >= context_.options.chunk_size * 3UL / 2) start_batch();
@@ -58,14 +65,29 @@ void ChunkPipeline::start_batch() {
       shared_from_this(), process_batch(std::exchange(batch_, {}), started_batch_count_++)));
 }
 
-Task<> ChunkPipeline::process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index) {
-  std::vector<const Chunk*> chunks;
-  std::vector<ByteChain> contents;
+Task<Status> ChunkPipeline::wait_for_backlog() {
+  co_await progress_.wait_until([this] {
+    return !status_ || (started_batch_count_ - finished_batch_count_ < kMaxPendingBatchCount &&
+                        pending_upload_count_ < kMaxPendingUploadCount);
+  });
+  co_return status_;
+}
+
+Task<Status> ChunkPipeline::digest_batch(std::span<const PendingChunk> batch) {
   std::uint64_t byte_count = 0;
+  std::uint64_t local_byte_count = 0;
   for (const PendingChunk& pending : batch) {
-    contents.push_back(pending.content);
-    chunks.push_back(pending.chunk.get());
-    byte_count += pending.content.size();
+    byte_count += pending.content.get_size();
+    local_byte_count += pending.content.range.length;
+  }
+  std::optional<Semaphore::Permit> memory;
+  if (local_byte_count > 0) memory = co_await context_.hashing_memory.acquire(local_byte_count);
+  std::vector<ByteChain> contents;
+  for (const PendingChunk& pending : batch) {
+    const auto& [bytes, file, range] = pending.content;
+    contents.push_back(bytes);
+    if (!file) continue;
+    CO_ASSIGN_OR_RETURN(contents.back(), co_await file->read_range(range));
   }
   co_await context_.run_computation(byte_count, [&] {
     std::vector<Chunk> digested = digest_chunks(std::exchange(contents, {}));
@@ -73,6 +95,17 @@ Task<> ChunkPipeline::process_batch(std::vector<PendingChunk> batch, std::uint64
       *pending.chunk = std::move(chunk);
     }
   });
+  co_return Status();
+}
+
+Task<> ChunkPipeline::process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index) {
+  if (Status status = co_await digest_batch(batch); !status) {
+    record_status(std::move(status));
+    batch.clear();
+  }
+  std::vector<const Chunk*> chunks;
+  chunks.reserve(batch.size());
+  for (const PendingChunk& pending : batch) chunks.push_back(pending.chunk.get());
   const auto stored_locations = co_await deduplicator_.reuse_chunks(std::move(chunks), *pin_);
 
   co_await progress_.wait_until([&] { return finished_batch_count_ == batch_index; });
@@ -94,8 +127,9 @@ void ChunkPipeline::assign_location(PendingChunk pending,
     has_duplicate_ = has_duplicate_ || chunk.size >= ChunkBuffer::kMinSharedSize;
     return;
   }
-  if (has_duplicate_ && chunk.size < context_.options.chunk_size / kMaxCopiedChunkDivisor) {
-    pending.content = pending.content.copy_bytes();
+  if (has_duplicate_ && !pending.content.file &&
+      chunk.size < context_.options.chunk_size / kMaxCopiedChunkDivisor) {
+    pending.content.bytes = pending.content.bytes.copy_bytes();
   }
   has_lookup_miss_ = has_lookup_miss_ || deduplicator_.is_candidate(chunk.size);
   if (std::exchange(file_index_, pending.file_index) != file_index_) close_file_stream();
@@ -104,6 +138,15 @@ void ChunkPipeline::assign_location(PendingChunk pending,
 
 std::uint64_t ChunkPipeline::get_target_size() const {
   const std::uint64_t small_size = context_.options.pack_size;
+  if (final_target_size_) return *final_target_size_;
+  if (has_local_chunks_) {
+    // Without an estimate, as many bytes remain as have been written.
+    const std::uint64_t size =
+        expected_size_ > sealed_bytes_
+            ? small_size + ((expected_size_ - sealed_bytes_) / kRemainingSizeDivisor)
+            : (sealed_bytes_ - expected_size_) / kRemainingSizeDivisor;
+    return std::clamp(size, small_size, kMaxLocalPackFactor * small_size);
+  }
   if (context_.bulk_upload_memory.get_waiter_count() >= kMinContendedWaiterCount) return small_size;
   const bool is_large = sealed_bytes_ >= kSmallPackCount * small_size ||
                         expected_size_ >= kLargePartPackCount * small_size;
@@ -111,7 +154,7 @@ std::uint64_t ChunkPipeline::get_target_size() const {
 }
 
 void ChunkPipeline::append_to_stream(PackStream& stream, PendingChunk pending) {
-  stream.open_bytes += pending.content.size();
+  stream.open_bytes += pending.content.get_size();
   stream.chunks.push_back(std::move(pending));
   // The size is then within half a chunk of the target.
   if (stream.open_bytes + context_.options.chunk_size / 2 > get_target_size()) {
@@ -120,7 +163,8 @@ void ChunkPipeline::append_to_stream(PackStream& stream, PendingChunk pending) {
 }
 
 void ChunkPipeline::close_file_stream() {
-  if (file_stream_.sealed_bytes > 0 && file_stream_.open_bytes >= context_.options.pack_size / 2) {
+  const std::uint64_t size = has_local_chunks_ ? get_target_size() : context_.options.pack_size;
+  if (file_stream_.sealed_bytes > 0 && file_stream_.open_bytes >= size / 2) {
     seal_pack(file_stream_);
   }
   PackStream remainder = std::exchange(file_stream_, {});
@@ -133,10 +177,16 @@ Pack ChunkPipeline::take_pack(PackStream& stream) {
   Pack pack;
   for (PendingChunk& pending : std::exchange(stream.chunks, {})) {
     const Hash& hash = pending.chunk->hash;
-    locations_.at(hash).offset = pack.append_pack({std::move(pending.content),
-                                                   {hash},
-                                                   combine_block_checksums(*pending.chunk),
-                                                   std::move(pending.memory)});
+    Pack entry{.entry_hashes = {hash},
+               .crc32c = combine_block_checksums(*pending.chunk),
+               .memory = std::move(pending.memory)};
+    if (pending.content.file) {
+      entry.prefix_size = pending.content.get_size();
+      entry.prefix.push_back(std::move(pending.content));
+    } else {
+      entry.content = std::move(pending.content.bytes);
+    }
+    locations_.at(hash).offset = pack.append_pack(std::move(entry));
   }
   stream.sealed_bytes += std::exchange(stream.open_bytes, 0);
   return pack;
@@ -145,6 +195,23 @@ Pack ChunkPipeline::take_pack(PackStream& stream) {
 void ChunkPipeline::seal_pack(PackStream& stream) {
   if (stream.chunks.empty()) return;
   Pack pack = take_pack(stream);
+  sealed_bytes_ += pack.get_size();
+  if (pack.needs_loading()) {
+    ++loading_pack_count_;
+    context_.runtime.spawn(run_owned(shared_from_this(), load_and_upload(std::move(pack))));
+  } else {
+    start_upload(std::move(pack));
+  }
+}
+
+Task<> ChunkPipeline::load_and_upload(Pack pack) {
+  record_status(co_await pack.load_content());
+  if (status_) start_upload(std::move(pack));
+  --loading_pack_count_;
+  progress_.notify_all();
+}
+
+void ChunkPipeline::start_upload(Pack pack) {
   const BlobKey key{pin_->get_generation(), pack.compute_key_hash()};
   if (status_) record_status(pin_new_blob(*pin_, key));
   if (!status_) return;
@@ -153,13 +220,14 @@ void ChunkPipeline::seal_pack(PackStream& stream) {
     location.blob = key;
     location.blob_size = pack.get_size();
   }
-  sealed_bytes_ += pack.get_size();
   ++pending_upload_count_;
   context_.runtime.spawn(run_owned(shared_from_this(), send_pack(key, std::move(pack))));
 }
 
 Task<> ChunkPipeline::send_pack(BlobKey key, Pack pack) {
-  record_status(co_await upload_pack(context_, key, std::move(pack), {pin_}));
+  std::optional<Semaphore::Permit> slot;
+  if (!pack.prefix.empty()) slot = co_await context_.local_upload_slots.acquire(1);
+  if (!slot || status_) record_status(co_await upload_pack(context_, key, std::move(pack), {pin_}));
   --pending_upload_count_;
   progress_.notify_all();
 }
@@ -204,7 +272,18 @@ Task<> ChunkPipeline::finish_batches() {
   co_await progress_.wait_until([this] { return finished_batch_count_ == started_batch_count_; });
   // The last file's remainder joins the last pack, which has to be uploaded anyway.
   file_stream_.sealed_bytes = 0;
+  if (has_local_chunks_) {
+    // The writer now waits for the open packs, so large ones are divided into parallel PUTs.
+    final_target_size_ = std::max<std::uint64_t>(
+        context_.options.pack_size + context_.options.chunk_size,
+        (file_stream_.open_bytes + mixed_stream_.open_bytes) / kRemainingSizeDivisor);
+    PackStream open_stream = std::exchange(mixed_stream_, {});
+    for (PendingChunk& pending : open_stream.chunks)
+      append_to_stream(mixed_stream_, std::move(pending));
+  }
   close_file_stream();
+  final_target_size_.reset();
+  co_await progress_.wait_until([this] { return loading_pack_count_ == 0; });
 }
 
 Task<Status> ChunkPipeline::flush_chunks() {
@@ -216,7 +295,9 @@ Task<Status> ChunkPipeline::flush_chunks() {
 Task<Result<Pack>> ChunkPipeline::drain_chunks() {
   co_await finish_batches();
   CO_RETURN_IF_ERROR(status_);
-  co_return take_pack(mixed_stream_);
+  Pack pack = take_pack(mixed_stream_);
+  if (pack.needs_loading()) CO_RETURN_IF_ERROR(co_await pack.load_content());
+  co_return pack;
 }
 
 Task<Status> ChunkPipeline::wait_for_uploads() {

@@ -23,8 +23,10 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
 
   void set_expected_size(std::uint64_t byte_count) { expected_size_ = byte_count; }
   /// Returns the chunk's description, which drain_chunks() completes except for its location.
-  std::shared_ptr<const Chunk> add_chunk(std::size_t file_index, ByteChain content,
+  std::shared_ptr<const Chunk> add_chunk(std::size_t file_index, ChunkContent content,
                                          Semaphore::Permit memory);
+  /// Slows a writer of local chunks, which take no memory, to the speed of the uploads.
+  Task<Status> wait_for_backlog();
 
   /// While the writer waits for memory, its unfilled packs may be uploaded to prevent a deadlock.
   void set_blocked(bool is_blocked);
@@ -51,7 +53,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   struct PendingChunk {
     std::shared_ptr<Chunk> chunk;
     std::size_t file_index = 0;
-    ByteChain content;
+    ChunkContent content;
     Semaphore::Permit memory;
   };
   /// A sequence of packs whose size grows with the bytes that it has already sealed.
@@ -65,12 +67,15 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   /// Moves every chunk that is in no pack to the mixed stream.
   Task<> finish_batches();
   Task<> process_batch(std::vector<PendingChunk> batch, std::uint64_t batch_index);
+  Task<Status> digest_batch(std::span<const PendingChunk> batch);
   void assign_location(PendingChunk pending, const std::optional<ChunkLocation>& stored_location);
   [[nodiscard]] std::uint64_t get_target_size() const;
   void append_to_stream(PackStream& stream, PendingChunk pending);
   void close_file_stream();
   Pack take_pack(PackStream& stream);
   void seal_pack(PackStream& stream);
+  Task<> load_and_upload(Pack pack);
+  void start_upload(Pack pack);
   Task<> send_pack(BlobKey key, Pack pack);
   [[nodiscard]] bool has_unsealed_chunks() const;
   Task<> flush_packs_while_blocked();
@@ -92,10 +97,15 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   PackStream file_stream_;
   PackStream mixed_stream_;
   std::size_t pending_upload_count_ = 0;
+  /// The sealed packs that have no key yet.
+  std::size_t loading_pack_count_ = 0;
   /// Of the part, or zero if it is unknown.
   std::uint64_t expected_size_ = 0;
   /// Of all streams.
   std::uint64_t sealed_bytes_ = 0;
+  /// Replaces the target size while the open packs are being divided.
+  std::optional<std::uint64_t> final_target_size_;
+  bool has_local_chunks_ = false;
   bool has_lookup_miss_ = false;
   bool has_duplicate_ = false;
   bool is_blocked_ = false;

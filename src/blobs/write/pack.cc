@@ -9,10 +9,18 @@ namespace blobpool {
 namespace {
 
 Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
-  const std::uint64_t size = pack.content.size();
-  context.sending_bytes += size;
-  const absl::Cleanup end_sending = [&] { context.sending_bytes -= size; };
-  PutRequest request{.key = make_blob_key(key), .body = pack.content};
+  const std::uint64_t size = pack.get_size();
+  const std::uint64_t memory_size = pack.prefix.empty() ? size : pack.memory.get_units();
+  context.sending_bytes += memory_size;
+  const absl::Cleanup end_sending = [&] { context.sending_bytes -= memory_size; };
+  PutRequest request{.key = make_blob_key(key)};
+  if (pack.prefix.empty()) {
+    request.body = pack.content;
+  } else {
+    const auto contents = std::make_shared<std::vector<ChunkContent>>(pack.prefix);
+    contents->push_back({pack.content});
+    request.streamed_body = {size, [contents] { return make_content_stream(*contents); }};
+  }
   if (size <= kMaxSmallPackSize) {
     request.body_hash = key.hash;
   } else {
@@ -58,6 +66,11 @@ void replace_small_memory(BlobContext& context, Pack& pack) {
 std::uint32_t Pack::append_pack(Pack other) {
   const std::uint32_t offset = get_size();
   crc32c = concatenate_crc32c(crc32c, other.crc32c, other.get_size());
+  if (!other.prefix.empty()) {
+    prefix_size = offset + other.prefix_size;
+    if (!content.empty()) prefix.push_back({std::exchange(content, {})});
+    prefix.append_range(other.prefix);
+  }
   content.append(other.content);
   entry_hashes.append_range(other.entry_hashes);
   memory.merge(std::move(other.memory));
@@ -65,8 +78,17 @@ std::uint32_t Pack::append_pack(Pack other) {
   return offset;
 }
 
+Task<Status> Pack::load_content() {
+  prefix.push_back({content});
+  const std::shared_ptr<ByteSource> stream = make_content_stream(std::exchange(prefix, {}));
+  CO_ASSIGN_OR_RETURN(content, co_await read_all(*stream, get_size()));
+  prefix_size = 0;
+  co_return Status();
+}
+
 Hash Pack::compute_key_hash() const {
-  if (content.size() <= kMaxSmallPackSize) return compute_hash(content);
+  BLOBPOOL_ASSERT(!needs_loading());
+  if (get_size() <= kMaxSmallPackSize) return compute_hash(content);
   Hasher hasher;
   for (const Hash& entry_hash : entry_hashes) hasher.update(entry_hash.get_view());
   Hash hash = hasher.finish();
@@ -84,7 +106,7 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key) {
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
                          std::vector<std::shared_ptr<WritePin>> pins) {
   Runtime& runtime = context.runtime;
-  const std::uint64_t size = pack.content.size();
+  const std::uint64_t size = pack.get_size();
   const auto upload = std::make_shared<PackUpload>(
       key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime));
   for (const auto& pin : pins) pin->add_upload(upload);

@@ -7,6 +7,7 @@
 #include "blobs/write/chunk_buffer.h"
 #include "blobs/write/chunk_pipeline.h"
 #include "blobs/write/last_pack.h"
+#include "blobs/write/written_chunks.h"
 
 namespace blobpool {
 namespace {
@@ -48,6 +49,8 @@ class StreamingPartUploader final : public PartUploader {
     pipeline_->set_expected_size(byte_count);
   }
 
+  void enable_caching() override { written_chunks_.emplace(services_.blocks, services_.disk); }
+
   Status begin_file(std::string path) override {
     if (files_.size() == kMaxFilesPerPart) {
       return make_error(ErrorCode::too_large, "the part exceeds max_file_count={}",
@@ -77,6 +80,19 @@ class StreamingPartUploader final : public PartUploader {
       }
     }
     co_return Status();
+  }
+
+  Task<Status> append_local_chunk(std::shared_ptr<const LocalFile> file, ByteRange range) override {
+    CO_RETURN_IF_ERROR(check_writable());
+    end_chunk();
+    local_bytes_ += range.length;
+    context_.statistics.written_bytes += range.length;
+    const std::uint64_t chunk_size = context_.options.chunk_size;
+    for (std::uint64_t offset = range.offset; offset < range.get_end(); offset += chunk_size) {
+      CO_RETURN_IF_ERROR(check_chunk_count(1));
+      add_chunk({{}, file, {offset, std::min(chunk_size, range.get_end() - offset)}}, {});
+    }
+    co_return co_await pipeline_->wait_for_backlog();
   }
 
   Task<Status> append_stored_file(ManifestFile file, Generation evidence) override {
@@ -129,10 +145,7 @@ class StreamingPartUploader final : public PartUploader {
   void end_chunk() override {
     is_chunk_reserved_ = false;
     const std::size_t size = buffer_.get_size();
-    if (size == 0) return;
-    ++chunk_count_;
-    current_file_->push_back(
-        pipeline_->add_chunk(file_index_, buffer_.take_content(), bulk_memory_.split(size)));
+    if (size > 0) add_chunk({buffer_.take_content()}, bulk_memory_.split(size));
   }
 
   [[nodiscard]] bool has_file(std::string_view path) const override {
@@ -154,6 +167,11 @@ class StreamingPartUploader final : public PartUploader {
     last_pack_ = *std::move(packed);
     content_hash_ = compute_content_hash(last_pack_.manifest);
     written_bytes_ = byte_count;
+    for (const auto& [path, content] : files) {
+      if (!written_chunks_ || content.empty()) continue;
+      const Chunk& chunk = last_pack_.manifest.find_file(path)->chunks.front();
+      written_chunks_->add_chunk(std::make_shared<const Chunk>(chunk), {content});
+    }
     return true;
   }
 
@@ -176,6 +194,12 @@ class StreamingPartUploader final : public PartUploader {
                                           [&] { last_pack_.append_manifest(); });
       }
       CO_RETURN_IF_ERROR(co_await store_last_pack(part));
+    }
+    if (written_chunks_) {
+      std::erase_if(context_.staged_tags,
+                    [](const auto& staged) { return staged.second.expired(); });
+      context_.staged_tags.emplace_back(part.manifest->checksum, pin_);
+      co_await written_chunks_->fill_caches(*part.manifest);
     }
     CO_RETURN_IF_ERROR(co_await pipeline_->wait_for_uploads());
     CO_RETURN_IF_ERROR(pin_->check_lease());
@@ -207,6 +231,12 @@ class StreamingPartUploader final : public PartUploader {
     content_hash_ = co_await context_.run_computation(
         estimate_manifest_size(manifest), [&] { return compute_content_hash(manifest); });
     co_return small_memory;
+  }
+
+  void add_chunk(const ChunkContent& content, Semaphore::Permit memory) {
+    ++chunk_count_;
+    current_file_->push_back(pipeline_->add_chunk(file_index_, content, std::move(memory)));
+    if (written_chunks_) written_chunks_->add_chunk(current_file_->back(), content);
   }
 
   void select_file(ChunkList& file) {
@@ -293,8 +323,8 @@ class StreamingPartUploader final : public PartUploader {
 
   Task<bool> reuse_identical_part(UploadedPart& part) {
     if (pipeline_->has_sealed_pack()) co_return false;
-    const bool is_pool_wide =
-        !pipeline_->has_lookup_miss() && services_.deduplicator.is_candidate(written_bytes_);
+    const bool is_pool_wide = !pipeline_->has_lookup_miss() &&
+                              services_.deduplicator.is_candidate(written_bytes_ + local_bytes_);
     co_return co_await services_.deduplicator.reuse_part(part, is_pool_wide);
   }
 
@@ -335,6 +365,10 @@ class StreamingPartUploader final : public PartUploader {
   /// Counts the changes of `current_file_`.
   std::size_t file_index_ = 0;
   ChunkBuffer buffer_;
+  /// Set if the part is to be cached.
+  std::optional<WrittenChunks> written_chunks_;
+  std::uint64_t local_bytes_ = 0;
+  /// Without `local_bytes_`.
   std::uint64_t written_bytes_ = 0;
   /// The peak of `written_bytes_`, which release_memory() lowers.
   std::uint64_t reported_bytes_ = 0;

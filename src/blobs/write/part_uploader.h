@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "blobs/cache/disk_cache.h"
 #include "blobs/cache/manifest_cache.h"
 #include "blobs/deduplication/deduplicator.h"
 #include "blobs/write/pack_combiner.h"
@@ -14,6 +15,8 @@ struct UploadServices {
   Deduplicator& deduplicator;
   PackCombiner& combiner;
   ManifestCache& manifests;
+  BlockCache& blocks;
+  DiskCache& disk;
 };
 
 std::unique_ptr<PartUploader> make_part_uploader(UploadServices services,

@@ -40,11 +40,12 @@ bool is_metadata_file(const FileInfo& file) {
 
 /// Spares ClickHouse a round trip for each file, and a damaged part, which a refresh would skip.
 Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry) {
-  CO_ASSIGN_OR_RETURN(std::vector<ListedFile> files, co_await entry->list_files());
-  std::erase_if(
-      files, [](const ListedFile& file) { return file.content || !is_metadata_file(file.info); });
+  CO_ASSIGN_OR_RETURN(std::vector<FileInfo> files, co_await entry->list_files());
+  std::erase_if(files, [&](const FileInfo& file) {
+    return !is_metadata_file(file) || entry->find_cached_range(file.path, {0, file.size});
+  });
   const auto read_file = [&](std::size_t index) -> Task<Status> {
-    const FileInfo& file = files[index].info;
+    const FileInfo& file = files[index];
     CO_RETURN_IF_ERROR(co_await entry->read_file(file.path, {0, file.size}));
     co_return Status();
   };

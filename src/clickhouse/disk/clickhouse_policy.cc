@@ -4,6 +4,7 @@
 
 #include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/refusal.h"
+#include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_directory.h"
 #include "clickhouse/sql/definition_syntax.h"
 #include "clickhouse/sql/mutation_file.h"
@@ -33,6 +34,36 @@ filesystem::PolicyTraits ClickHousePolicy::make_traits() {
           .write_size_multiple = 4 * kKiB,
           // ClickHouse closes it before it takes the parts lock.
           .last_file_name = kChecksumsFile};
+}
+
+// A merged part is about as large as the active parts that it covers.
+std::uint64_t ClickHousePolicy::estimate_part_size(const Node& ref_root) const {
+  const StagingName staging = StagingName::parse(ref_root.name);
+  const std::optional<PartName> merged = PartName::parse(staging.part_name);
+  if (staging.origin != PartOrigin::merge || !merged) return 0;
+  std::vector<std::pair<PartName, std::uint64_t>> sources;
+  const std::string prefix = merged->partition + '_';
+  const auto& entries = ref_root.parent->children;
+  for (auto entry = entries.lower_bound(prefix);
+       entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    const auto& version = entry->second->version;
+    const PartInfo* info = version ? version->find_info() : nullptr;
+    const std::optional<PartName> part = PartName::parse(entry->first);
+    if (info != nullptr && part && merged->covers(*part))
+      sources.emplace_back(*part, info->byte_count);
+  }
+  // A part then precedes those that it covers.
+  std::ranges::sort(sources, {}, [](const auto& source) {
+    return std::pair(source.first.min_block, UINT64_MAX - source.first.max_block);
+  });
+  std::uint64_t size = 0;
+  std::uint64_t next_block = 0;
+  for (const auto& [part, byte_count] : sources) {
+    if (part.min_block < next_block) continue;
+    size += byte_count;
+    next_block = part.max_block + 1;
+  }
+  return size;
 }
 
 std::optional<std::string> ClickHousePolicy::find_table(const Node& directory,

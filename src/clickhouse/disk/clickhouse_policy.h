@@ -61,6 +61,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const override {
     return statements_.get_commit_trigger(staging);
   }
+  [[nodiscard]] std::uint64_t estimate_part_size(const Node& ref_root) const override;
 
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source) override {
     return statements_.observe_creation(node, thread, link_source);

@@ -11,14 +11,14 @@ Task<FileResult<ByteChain>> read_node(UploadContext& context, NodePointer node, 
                                       Caller caller) {
   if (node->is_directory()) co_return make_errno(EISDIR);
   FileStatus wait_status;
-  const auto wait_for_block = [&](Future<Result<ByteChain>> block,
+  const auto wait_for_fetch = [&](Future<Result<ByteChain>> content,
                                   TimePoint start_time) -> Task<bool> {
-    wait_status = co_await context.outages.wait_for_future(caller, start_time, block);
+    wait_status = co_await context.outages.wait_for_future(caller, start_time, content);
     co_return wait_status.has_value();
   };
   while (true) {
     Result<ByteChain> bytes = co_await context.contents.read_extents(
-        node->content->get_extents(range), std::ref(wait_for_block));
+        node->content->get_extents(range), std::ref(wait_for_fetch));
     CO_RETURN_IF_ERROR(wait_status);
     if (!bytes) context.outages.record_damage(caller, bytes.error());
     if (bytes || !node->retries_failed_reads)

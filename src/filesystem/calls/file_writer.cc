@@ -98,14 +98,13 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
     co_return to_status(co_await editor_.finish_applied_call(call, thread));
   if (offset + bytes.size() > kMaxFileSize) co_return make_errno(EFBIG);
   CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*file, offset, kMaxFileSize, thread));
-  std::shared_ptr<PartUpload> upload = get_upload(file->get_ref_root());
-  CO_ASSIGN_OR_RETURN(Extent extent, co_await uploads_.contents.spool.store_bytes(
-                                         upload->get_spool_account(), bytes));
+  CO_ASSIGN_OR_RETURN(StoredWrite write,
+                      co_await uploads_.contents.spool.store_write(file->content, offset, bytes));
   CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(file));
 
   Durability durability = editor_.invalidate_version(*file);
   FileContent& content = file->get_mutable_content();
-  content.write_extent(offset, std::move(extent));
+  content.apply_write(offset, std::move(write));
   file->metadata.modified_at = tree_.get_time();
   file->has_unflushed_writes = true;
   if (!file->is_linked()) co_return FileStatus();
@@ -114,7 +113,8 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   if (is_ref_root) {
     durability = std::max(durability, policy.observe_write(*file, offset, bytes.get_view()));
   }
-  upload = get_upload(file->get_ref_root());
+  const std::shared_ptr<PartUpload> upload = get_upload(file->get_ref_root());
+  upload->record_write(bytes.size());
   upload->stream_file(content,
                       !is_ref_root && bytes.size() <= kMaxUnsplitWriteSize &&
                           content.get_size() % policy.get_traits().write_size_multiple != 0);
@@ -150,7 +150,10 @@ Caller FileWriter::make_upload_caller(NodePointer ref_root, ThreadId thread) {
 }
 
 std::shared_ptr<PartUpload> FileWriter::get_upload(Node& ref_root) {
-  if (!ref_root.upload) ref_root.upload = std::make_shared<PartUpload>(uploads_);
+  if (!ref_root.upload) {
+    ref_root.upload = std::make_shared<PartUpload>(
+        uploads_, editor_.get_policy(ref_root).estimate_part_size(ref_root));
+  }
   return ref_root.upload;
 }
 

@@ -8,14 +8,17 @@ namespace {
 // Streaming less would save under a millisecond.
 constexpr std::uint64_t kMinStreamedTailSize = 64 * kKiB;
 constexpr std::uint64_t kMaxBacklogSize = 64 * kMiB;
-// After this, a stream uploads its unfilled pack, which frees the member's upload memory.
-constexpr Duration kIdleTimeout = 1s;
+
+/// Returns the spool file that has all of a piece, or null.
+const SpoolFile* find_spool_file(const std::vector<Extent>& extents) {
+  return extents.size() == 1 ? extents.front().get_source<SpoolFile>() : nullptr;
+}
 
 }  // namespace
 
 void PartUpload::stream_file(FileContent& content, bool is_complete) {
   if (has_stream_failed_ || is_finishing_ || !content.is_sequential() ||
-      spool_account_.written_bytes < kPieceSize) {
+      written_size_ < kPieceSize) {
     return;
   }
   StreamedPrefix& streamed = content.streamed;
@@ -66,40 +69,51 @@ Task<> PartUpload::run_stream() {
   progress_.notify_all();
 }
 
-Task<bool> PartUpload::wait_for_work() {
-  const auto has_work = [this] { return !pieces_.empty() || is_finishing_; };
-  const std::optional<Semaphore::Permit> slot = context_.idle_slots.try_acquire(1);
-  if (!slot) co_return has_work();
-  co_return co_await progress_.wait_until(has_work, context_.runtime.get_time() + kIdleTimeout);
+Task<Result<std::shared_ptr<PartWriter>>> PartUpload::begin_part() {
+  CO_ASSIGN_OR_RETURN(std::shared_ptr<PartWriter> writer, co_await context_.member.begin_part());
+  writer->enable_caching();
+  writer->set_expected_size(expected_size_);
+  co_return writer;
 }
 
-Task<Result<Semaphore::Permit>> PartUpload::reserve_buffer(PartWriter& writer) {
-  const std::uint64_t size = std::min(spool_account_.disk_bytes, kPieceSize);
-  if (size == 0) co_return Semaphore::Permit();
-  if (auto memory = context_.buffer_memory.try_acquire(size)) co_return *std::move(memory);
-  // The holders may be waiting for the memory of this writer's unfilled packs.
-  CO_RETURN_IF_ERROR(co_await writer.flush_chunks());
-  co_return (co_await context_.buffer_memory.acquire(size)).value();
+Task<Status> PartUpload::append_piece(PartWriter& writer, std::vector<Extent> extents) {
+  if (const SpoolFile* file = find_spool_file(extents))
+    co_return co_await writer.append_local_chunk(file->get_file(), extents.front().range);
+  std::uint64_t read_size = 0;
+  for (const Extent& extent : extents) {
+    if (extent.get_source<const MemoryBlock>() == nullptr) read_size += extent.range.length;
+  }
+  std::optional<Semaphore::Permit> memory = context_.buffer_memory.try_acquire(read_size);
+  if (!memory && read_size > 0) {
+    // The holders may be waiting for the memory of this writer's unfilled packs.
+    CO_RETURN_IF_ERROR(co_await writer.flush_chunks());
+    memory = co_await context_.buffer_memory.acquire(read_size);
+  }
+  CO_ASSIGN_OR_RETURN(const ByteChain bytes,
+                      co_await context_.contents.read_extents(std::move(extents)));
+  for (const Bytes& segment : bytes.get_segments())
+    CO_RETURN_IF_ERROR(co_await writer.append_bytes(segment));
+  co_return Status();
 }
 
 Task<Status> PartUpload::send_pieces() {
   if (!writer_) {
-    CO_ASSIGN_OR_RETURN(writer_, co_await context_.member.begin_part());
+    CO_ASSIGN_OR_RETURN(writer_, co_await begin_part());
   }
-  while (co_await wait_for_work()) {
-    if (pieces_.empty()) co_return Status();
-    CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await reserve_buffer(*writer_));
-    Piece piece = std::move(pieces_.front());
+  while (!pieces_.empty()) {
+    const Piece piece = std::move(pieces_.front());
     pieces_.pop_front();
-    CO_ASSIGN_OR_RETURN(const ByteChain bytes,
-                        co_await context_.contents.read_extents(std::move(piece.extents)));
-    CO_RETURN_IF_ERROR(co_await writer_->write_scratch_file(piece.scratch_id, bytes));
+    CO_RETURN_IF_ERROR(co_await writer_->write_scratch_file(piece.scratch_id, {}));
+    CO_RETURN_IF_ERROR(co_await append_piece(*writer_, piece.extents));
+    // An idle stream must hold none of the member's upload memory.
+    if (find_spool_file(piece.extents) == nullptr)
+      CO_RETURN_IF_ERROR(co_await writer_->flush_chunks());
     backlog_size_ -= piece.size;
     is_overdue_ = false;
     progress_time_ = context_.runtime.get_time();
     progress_.notify_all();
   }
-  co_return co_await writer_->flush_chunks();
+  co_return Status();
 }
 
 Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::finish(std::vector<PartFile> files) {
@@ -119,9 +133,8 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::write_part(
   std::shared_ptr<PartWriter> writer = std::exchange(writer_, nullptr);
   const bool has_scratch_files = writer != nullptr;
   if (!writer) {
-    CO_ASSIGN_OR_RETURN(writer, co_await context_.member.begin_part());
+    CO_ASSIGN_OR_RETURN(writer, co_await begin_part());
   }
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit memory, co_await reserve_buffer(*writer));
   // The GET of the manifest then brings the smallest files with it.
   std::ranges::stable_sort(files, std::greater(),
                            [](const PartFile& file) { return file.content->get_size(); });
@@ -135,6 +148,9 @@ Task<Result<std::shared_ptr<const StagedPart>>> PartUpload::write_part(
 Task<Status> PartUpload::write_file(PartWriter& writer, const PartFile& file, bool is_streamed) {
   // A commit of an earlier version may replace the extents of `file.content` meanwhile.
   const FileContent content = *file.content;
+  for (const Extent& extent : content.get_extent_map() | std::views::values) {
+    if (auto* spool_file = extent.get_source<SpoolFile>()) spool_file->seal_file();
+  }
   CO_RETURN_IF_ERROR(co_await writer.begin_file(file.path));
   std::uint64_t offset = 0;
   const StoredFile* prefix = content.find_stored_prefix();
@@ -149,11 +165,7 @@ Task<Status> PartUpload::write_file(PartWriter& writer, const PartFile& file, bo
     offset = prefix->size;
   }
   for (; offset < content.get_size(); offset += kPieceSize) {
-    CO_ASSIGN_OR_RETURN(const ByteChain bytes, co_await context_.contents.read_extents(
-                                                   content.get_extents({offset, kPieceSize})));
-    for (const Bytes& segment : bytes.get_segments()) {
-      CO_RETURN_IF_ERROR(co_await writer.append_bytes(segment));
-    }
+    CO_RETURN_IF_ERROR(co_await append_piece(writer, content.get_extents({offset, kPieceSize})));
   }
   co_return Status();
 }

@@ -20,11 +20,9 @@ struct UploadContext {
   Journal& journal;
   ContentStore& contents;
   OutageMonitor& outages;
-  /// Bounds the streams that hold the member's upload memory while they wait for their writers.
-  Semaphore idle_slots;
   /// Keeps the parts that are being staged below the member's limit of uploads.
   Semaphore staging_slots;
-  /// For the bytes that have been read from the spool, until the member's budget counts them.
+  /// For the pieces that are assembled from several extents, until the member's budget counts them.
   Semaphore buffer_memory;
   std::uint64_t upload_count = 0;
 };
@@ -40,10 +38,14 @@ struct PartFile {
 /// streamed, has changed since, or was lost in a failure.
 class PartUpload : public std::enable_shared_from_this<PartUpload> {
  public:
-  explicit PartUpload(UploadContext& context)
-      : context_(context), id_(++context.upload_count), progress_(context.runtime) {}
+  /// `expected_size` is zero if it is unknown.
+  explicit PartUpload(UploadContext& context, std::uint64_t expected_size = 0)
+      : context_(context),
+        id_(++context.upload_count),
+        expected_size_(expected_size),
+        progress_(context.runtime) {}
 
-  SpoolAccount& get_spool_account() { return spool_account_; }
+  void record_write(std::uint64_t byte_count) { written_size_ += byte_count; }
 
   /// Starts the upload of the file's new whole chunks, and of the rest too if `is_complete`.
   void stream_file(FileContent& content, bool is_complete);
@@ -66,16 +68,16 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
 
   void queue_piece(std::uint64_t scratch_id, const FileContent& content, ByteRange range);
   Task<> run_stream();
-  /// Returns false if the stream must give up its memory first.
-  Task<bool> wait_for_work();
   Task<Status> send_pieces();
-  Task<Result<Semaphore::Permit>> reserve_buffer(PartWriter& writer);
+  Task<Result<std::shared_ptr<PartWriter>>> begin_part();
+  Task<Status> append_piece(PartWriter& writer, std::vector<Extent> extents);
   Task<Result<std::shared_ptr<const StagedPart>>> write_part(std::vector<PartFile> files);
   Task<Status> write_file(PartWriter& writer, const PartFile& file, bool is_streamed);
 
   UploadContext& context_;
   std::uint64_t id_;
-  SpoolAccount spool_account_;
+  std::uint64_t expected_size_;
+  std::uint64_t written_size_ = 0;
   Condition progress_;
   std::shared_ptr<PartWriter> writer_;
   std::deque<Piece> pieces_;

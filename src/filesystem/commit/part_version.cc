@@ -61,10 +61,7 @@ void PartVersion::adopt_handle(std::shared_ptr<PartHandle> handle) {
   context_.journal.mark_changed(this);
   for (auto& [path, content] : new_content->files) {
     if (content->is_resident()) continue;
-    StoredFile file{stored_, std::move(path), content->get_size()};
-    if (const auto bytes = content->find_in_memory())
-      context_.contents.cache.add_file(file, *bytes);
-    *content = FileContent(std::move(file));
+    *content = FileContent(StoredFile{stored_, std::move(path), content->get_size()});
     context_.journal.mark_changed(content.get());
   }
 }

@@ -4,13 +4,7 @@ namespace blobpool::filesystem {
 
 FileContent::FileContent(StoredFile file) {
   const ByteRange range{0, file.size};
-  const auto stored = std::make_shared<const StoredFile>(std::move(file));
-  if (stored->size >= ColumnPredictor::kMinColumnSize) {
-    std::unique_ptr<ColumnPredictor>& columns = stored->part->columns;
-    if (!columns) columns = std::make_unique<ColumnPredictor>();
-    columns->add_file(stored);
-  }
-  write_extent(0, {stored, range});
+  write_extent(0, {std::make_shared<const StoredFile>(std::move(file)), range});
   is_sequential_ = size_ == 0;
 }
 
@@ -80,12 +74,19 @@ void FileContent::write_extent(std::uint64_t offset, Extent extent) {
   extents_.emplace(offset, std::move(extent));
 }
 
+void FileContent::apply_write(std::uint64_t offset, StoredWrite write) {
+  if (!write.copied_extents.empty() && write.copied_extents == get_extents({0, size_}))
+    extents_ = {{0, {write.extent.source, {0, size_}}}};
+  write_extent(offset, std::move(write.extent));
+}
+
 void FileContent::set_size(std::uint64_t size) {
   if (size == size_) return;
   split_extent(size);
   extents_.erase(extents_.lower_bound(size), extents_.end());
   size_ = size;
   is_sequential_ = size == 0;
+  if (size == 0) spool_cursor = {};
   streamed = {};
 }
 

@@ -9,7 +9,6 @@
 
 #include "base/concurrency.h"
 #include "blobpool/part_feed.h"
-#include "filesystem/content/column_predictor.h"
 
 namespace blobpool::filesystem {
 
@@ -19,8 +18,6 @@ class SpoolFile;
 /// nothing.
 struct StoredPart {
   std::shared_ptr<PartHandle> handle;
-  /// Null unless the part is loaded and has a large file.
-  std::unique_ptr<ColumnPredictor> columns;
 };
 
 struct StoredFile {
@@ -46,6 +43,20 @@ struct Extent {
     const auto* pointer = std::get_if<std::shared_ptr<Source>>(&source);
     return pointer == nullptr ? nullptr : pointer->get();
   }
+  friend bool operator==(const Extent&, const Extent&) = default;
+};
+
+struct StoredWrite {
+  Extent extent;
+  /// The file's first extents, if the source of `extent` begins with a copy of them.
+  std::vector<Extent> copied_extents;
+};
+
+/// Where the spool stores a file's next write.
+struct SpoolCursor {
+  std::weak_ptr<SpoolFile> file;
+  /// Since the file's last commit or truncation to zero.
+  std::uint64_t written_size = 0;
 };
 
 /// How much of a file a PartUpload has taken before the commit.
@@ -79,6 +90,7 @@ class FileContent {
   [[nodiscard]] bool is_sequential() const { return is_sequential_; }
 
   void write_extent(std::uint64_t offset, Extent extent);
+  void apply_write(std::uint64_t offset, StoredWrite write);
   void set_size(std::uint64_t size);
   /// Replaces the extents by a copy of `bytes`, their content, which a commit leaves in memory.
   void make_resident(const ByteChain& bytes);
@@ -87,6 +99,9 @@ class FileContent {
 
   /// A change resets what it invalidates.
   StreamedPrefix streamed;
+  mutable SpoolCursor spool_cursor;
+  /// An open has offered the bytes to the kernel's cache.
+  mutable bool was_prefetched = false;
 
  private:
   void split_extent(std::uint64_t offset);

@@ -6,11 +6,9 @@ namespace blobpool::filesystem {
 namespace {
 
 // A small insert then does not wait for the disk.
-constexpr std::uint64_t kMaxAccountMemorySize = 64 * kKiB;
+constexpr std::uint64_t kMaxMemoryFileSize = 64 * kKiB;
 // An extent, its block and their allocations.
 constexpr std::uint64_t kBlockOverhead = 256;
-constexpr std::uint64_t kMaxSharedAccountSize = 4 * kMiB;
-constexpr std::uint64_t kMaxSharedFileSize = 64 * kMiB;
 // The disk cache needs a fraction of this to notice a full disk, and to evict.
 constexpr Duration kFullDiskTimeout = 3s;
 constexpr Duration kFullDiskRetryInterval = 20ms;
@@ -22,25 +20,24 @@ std::string format_file_name(SpoolFileId id) { return fmt::format("{}{:016x}", k
 }  // namespace
 
 SpoolFile::SpoolFile(Spool& spool, SpoolFileId id)
-    : ScratchFile(*spool.disk_, spool.directory_, format_file_name(id)), spool_(spool), id_(id) {
-  allocate_range(spool.written_sizes_[id]);
+    : spool_(spool),
+      id_(id),
+      file_(std::make_shared<WrittenFile>(spool.disk_, spool.directory_ / format_file_name(id),
+                                          spool.list_segments(id))) {
+  spool.written_sizes_[id] = file_->get_size();
+  spool.disk_size_ += file_->get_size();
   spool.unclaimed_files_.erase(id);
 }
 
 SpoolFile::~SpoolFile() {
-  spool_.disk_size_ -= size_;
-  spool_.written_sizes_.erase(id_);
-  spool_.released_files_.push_back(spool_.directory_ / format_file_name(id_));
-}
-
-ByteRange SpoolFile::allocate_range(std::uint64_t length) {
-  spool_.disk_size_ += length;
-  return {std::exchange(size_, size_ + length), length};
+  spool_.disk_size_ -= file_->get_size();
+  spool_.erase_records(id_);
+  spool_.released_files_.push_back({file_->get_path(), file_});
 }
 
 Spool::~Spool() {
   if (are_files_kept_) return;
-  for (const std::filesystem::path& path : released_files_) ::unlink(path.c_str());
+  for (const ReleasedFile& released : released_files_) ::unlink(released.path.c_str());
 }
 
 Status Spool::check_saved_files(Journal& journal, const std::filesystem::path& directory) {
@@ -55,68 +52,93 @@ Status Spool::check_saved_files(Journal& journal, const std::filesystem::path& d
   return {};
 }
 
+std::vector<WrittenFile::Segment> Spool::list_segments(SpoolFileId id) const {
+  std::vector<WrittenFile::Segment> segments;
+  for (auto entry = segments_.get_map().lower_bound({id, 0});
+       entry != segments_.end() && entry->first.first == id; ++entry)
+    segments.push_back(entry->second);
+  return segments;
+}
+
+void Spool::erase_records(SpoolFileId id) {
+  written_sizes_.erase(id);
+  for (const auto& segment : list_segments(id))
+    segments_.erase(std::pair(id, segment.range.offset));
+}
+
 void Spool::release_unknown_files() {
-  for (const SpoolFileId id : std::exchange(unclaimed_files_, {})) written_sizes_.erase(id);
+  for (const SpoolFileId id : std::exchange(unclaimed_files_, {})) erase_records(id);
   const auto names = written_sizes_ | std::views::keys | std::views::transform(format_file_name) |
                      std::ranges::to<std::set>();
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory_, error)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with(kFilePrefix) && !names.contains(name)) released_files_.push_back(entry);
+    if (name.starts_with(kFilePrefix) && !names.contains(name))
+      released_files_.push_back({entry.path()});
   }
 }
 
 void Spool::remove_released_files() {
   if (are_files_kept_) return;
-  for (std::filesystem::path& path : std::exchange(released_files_, {}))
-    disk_->post_call([path = std::move(path)] { ::unlink(path.c_str()); });
+  std::vector<std::string> paths;
+  std::erase_if(released_files_, [&](const ReleasedFile& released) {
+    const bool is_unused = released.file.expired();
+    if (is_unused) paths.push_back(released.path);
+    return is_unused;
+  });
+  if (paths.empty()) return;
+  disk_->post_call([paths = std::move(paths)] {
+    for (const std::string& path : paths) ::unlink(path.c_str());
+  });
 }
 
-Task<FileResult<Extent>> Spool::store_bytes(SpoolAccount& account, Bytes bytes) {
-  const std::uint64_t size = bytes.size();
-  account.written_bytes += size;
-  if (account.written_bytes <= kMaxAccountMemorySize) {
-    if (auto memory = memory_.try_acquire(size + kBlockOverhead)) {
-      co_return Extent{std::make_shared<const MemoryBlock>(std::move(bytes), *std::move(memory)),
-                       {0, size}};
-    }
-  }
-  account.disk_bytes += size;
-  const bool is_small = account.written_bytes <= kMaxSharedAccountSize;
-  std::weak_ptr<SpoolFile>& current_file = is_small ? shared_file_ : account.file;
-  std::shared_ptr<SpoolFile> file = current_file.lock();
-  if (!file || (is_small && file->get_size() >= kMaxSharedFileSize)) {
-    file = std::make_shared<SpoolFile>(*this, SystemRandomGenerator().generate_bits());
-    current_file = file;
-  }
-  const ByteRange range = file->allocate_range(size);
-  const auto status = co_await write_range(*file, range.offset, std::move(bytes));
-  if (status) {
-    std::uint64_t& written_size = written_sizes_.at(file->get_id());
-    written_size = std::max(written_size, range.get_end());
-    co_return Extent{std::move(file), range};
-  }
-  log_event(LogLevel::error, "spool_write_failed", "directory={} error={}", directory_.native(),
-            status.error().message());
-  co_return make_errno(status.error().value());
+std::optional<StoredWrite> Spool::try_store_in_memory(const Bytes& bytes) {
+  auto memory = memory_.try_acquire(bytes.size() + kBlockOverhead);
+  if (!memory) return std::nullopt;
+  return StoredWrite{
+      {std::make_shared<const MemoryBlock>(bytes, *std::move(memory)), {0, bytes.size()}}};
 }
 
-Task<IoResult<void>> Spool::write_range(const SpoolFile& file, std::uint64_t offset, Bytes bytes) {
+Task<FileResult<StoredWrite>> Spool::store_write(std::shared_ptr<const FileContent> content,
+                                                 std::uint64_t offset, Bytes bytes) {
+  SpoolCursor& cursor = content->spool_cursor;
+  cursor.written_size += bytes.size();
+  std::shared_ptr<SpoolFile> file = cursor.file.lock();
+  if (!file && cursor.written_size <= kMaxMemoryFileSize) {
+    if (auto write = try_store_in_memory(bytes)) co_return *std::move(write);
+  }
+  StoredWrite write;
+  ByteChain output;
+  if (!file || file->is_sealed()) {
+    cursor.file = file =
+        std::make_shared<SpoolFile>(*this, SystemRandomGenerator().generate_bits());
+    // With the earlier bytes, the new file is a copy of `content`, and can become a cache file.
+    if (offset == content->get_size() && offset <= kMaxMemoryFileSize)
+      output = content->find_in_memory().value_or(ByteChain());
+    write.copied_extents = content->get_extents({0, output.size()});
+  }
+  output.append(bytes);
+  disk_size_ += output.size();
+  const ByteRange range = file->get_file()->allocate_range(output.size());
+  write.extent = {file, {range.get_end() - bytes.size(), bytes.size()}};
+
   const TimePoint deadline = runtime_.get_time() + kFullDiskTimeout;
   while (true) {
-    const IoResult<void> status = co_await file.write_bytes(offset, bytes);
-    if (status || status.error() != std::errc::no_space_on_device ||
-        runtime_.get_time() >= deadline)
-      co_return status;
+    const IoResult<void> status = co_await file->get_file()->write_bytes(range.offset, output);
+    if (status) break;
+    if (auto in_memory = try_store_in_memory(bytes)) co_return *std::move(in_memory);
+    if (status.error() != std::errc::no_space_on_device || runtime_.get_time() >= deadline) {
+      log_event(LogLevel::error, "spool_write_failed", "directory={} error={}", directory_.native(),
+                status.error().message());
+      co_return make_errno(status.error().value());
+    }
     co_await runtime_.sleep_for(kFullDiskRetryInterval);
   }
-}
-
-Task<Result<Bytes>> Spool::read_range(const SpoolFile& file, ByteRange range) {
-  auto bytes = co_await file.read_bytes(range);
-  if (bytes) co_return *std::move(bytes);
-  co_return make_error(ErrorCode::internal, "cannot read the spool in directory={}: {}",
-                       directory_.native(), bytes.error().message());
+  std::uint64_t& written_size = written_sizes_.at(file->get_id());
+  written_size = std::max(written_size, range.get_end());
+  for (const auto& segment : file->get_file()->list_segments(range))
+    segments_[{file->get_id(), segment.range.offset}] = segment;
+  co_return write;
 }
 
 }  // namespace blobpool::filesystem

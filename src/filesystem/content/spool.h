@@ -4,8 +4,8 @@
 #include <memory>
 #include <set>
 
-#include "base/scratch_file.h"
 #include "filesystem/content/file_content.h"
+#include "filesystem/content/written_file.h"
 #include "filesystem/journal/journaled_map.h"
 #include "filesystem/types.h"
 
@@ -14,8 +14,8 @@ namespace blobpool::filesystem {
 class Spool;
 using SpoolFileId = std::uint64_t;
 
-/// An append-only file. It is removed after the last extent that names it.
-class SpoolFile : public ScratchFile {
+/// A WrittenFile in the journal. It is removed after the last extent and upload that name it.
+class SpoolFile {
  public:
   SpoolFile(Spool& spool, SpoolFileId id);
   SpoolFile(const SpoolFile&) = delete;
@@ -23,26 +23,20 @@ class SpoolFile : public ScratchFile {
   ~SpoolFile();
 
   [[nodiscard]] SpoolFileId get_id() const { return id_; }
-  [[nodiscard]] std::uint64_t get_size() const { return size_; }
-  ByteRange allocate_range(std::uint64_t length);
+  [[nodiscard]] const std::shared_ptr<WrittenFile>& get_file() const { return file_; }
+  /// Later writes go to another file, because this one may become a cache file.
+  void seal_file() { is_sealed_ = true; }
+  [[nodiscard]] bool is_sealed() const { return is_sealed_; }
 
  private:
   Spool& spool_;
   SpoolFileId id_;
-  std::uint64_t size_ = 0;
+  std::shared_ptr<WrittenFile> file_;
+  bool is_sealed_ = file_->get_size() > 0;
 };
 
-/// The share of the spool that one part or file uses.
-struct SpoolAccount {
-  std::uint64_t written_bytes = 0;
-  /// Those of `written_bytes` that went to the disk.
-  std::uint64_t disk_bytes = 0;
-  std::weak_ptr<SpoolFile> file;
-};
-
-/// Keeps written bytes until their commit: the first of each part in memory, and so in the journal,
-/// and the others in named files. A writer never waits for memory, so a stalled one delays no
-/// other.
+/// Keeps written bytes until their commit: small files in memory, and so in the journal, and each
+/// other in a named file. A writer never waits for memory, so a stalled one delays no other.
 class Spool {
  public:
   Spool(Runtime& runtime, Journal& journal, std::shared_ptr<DiskQueue> disk,
@@ -51,7 +45,8 @@ class Spool {
         disk_(std::move(disk)),
         directory_(std::move(directory)),
         memory_(runtime, memory_limit),
-        written_sizes_(journal, kSectionName) {}
+        written_sizes_(journal, kSectionName),
+        segments_(journal, "spool_checksums") {}
   Spool(const Spool&) = delete;
   Spool& operator=(const Spool&) = delete;
   ~Spool();
@@ -65,8 +60,9 @@ class Spool {
   /// Leaves the files to the next process.
   void keep_files() { are_files_kept_ = true; }
 
-  Task<FileResult<Extent>> store_bytes(SpoolAccount& account, Bytes bytes);
-  Task<Result<Bytes>> read_range(const SpoolFile& file, ByteRange range);
+  /// Stores the bytes of a write to `content`, for FileContent::apply_write().
+  Task<FileResult<StoredWrite>> store_write(std::shared_ptr<const FileContent> content,
+                                            std::uint64_t offset, Bytes bytes);
 
   [[nodiscard]] std::uint64_t get_memory_size() const { return memory_.get_used_units(); }
   [[nodiscard]] std::uint64_t get_disk_size() const { return disk_size_; }
@@ -75,21 +71,28 @@ class Spool {
   friend class SpoolFile;
   static constexpr std::string_view kSectionName = "spool_files";
 
-  /// On a full disk, waits for the disk cache to yield its space.
-  Task<IoResult<void>> write_range(const SpoolFile& file, std::uint64_t offset, Bytes bytes);
+  struct ReleasedFile {
+    std::string path;
+    /// An upload may still read it.
+    std::weak_ptr<WrittenFile> file;
+  };
+
+  [[nodiscard]] std::vector<WrittenFile::Segment> list_segments(SpoolFileId id) const;
+  void erase_records(SpoolFileId id);
+  std::optional<StoredWrite> try_store_in_memory(const Bytes& bytes);
 
   Runtime& runtime_;
   std::shared_ptr<DiskQueue> disk_;
   std::filesystem::path directory_;
   Semaphore memory_;
   JournaledMap<SpoolFileId, std::uint64_t> written_sizes_;
+  /// By file and offset.
+  JournaledMap<std::pair<SpoolFileId, std::uint64_t>, WrittenFile::Segment> segments_;
   /// Those of the previous process that no extent has named yet.
   std::set<SpoolFileId> unclaimed_files_{std::from_range, written_sizes_ | std::views::keys};
-  std::vector<std::filesystem::path> released_files_;
+  std::vector<ReleasedFile> released_files_;
   bool are_files_kept_ = false;
   std::uint64_t disk_size_ = 0;
-  /// For small files, which would otherwise hold a descriptor each.
-  std::weak_ptr<SpoolFile> shared_file_;
 };
 
 }  // namespace blobpool::filesystem

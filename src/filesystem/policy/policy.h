@@ -154,6 +154,10 @@ class Policy {
   [[nodiscard]] virtual CommitTrigger get_commit_trigger(const Node& /*staging*/) const {
     return CommitTrigger::rename;
   }
+  /// The size that a ref root will have, or zero if it is unknown. It selects the sizes of packs.
+  [[nodiscard]] virtual std::uint64_t estimate_part_size(const Node& /*ref_root*/) const {
+    return 0;
+  }
 
   /// Called for a new ref root, and for every new hard link.
   virtual Durability observe_creation(Node& /*node*/, ThreadId /*thread*/,

@@ -20,17 +20,16 @@ struct PartListing {
   Bytes metadata_text;
 };
 
-Task<Result<PartListing>> read_listing(ReadCache& cache, std::shared_ptr<StoredPart> part) {
-  CO_ASSIGN_OR_RETURN(const std::vector<ListedFile> files, co_await part->handle->list_files());
+Task<Result<PartListing>> read_listing(std::shared_ptr<StoredPart> part) {
+  CO_ASSIGN_OR_RETURN(const std::vector<FileInfo> files, co_await part->handle->list_files());
   PartListing listing;
-  for (const auto& [file, content] : files) {
+  for (const FileInfo& file : files) {
     if (file.path == kMetadataFileName) {
       CO_ASSIGN_OR_RETURN(const ByteChain text,
                           co_await part->handle->read_file(file.path, {0, file.size}));
       listing.metadata_text = text.flatten();
       continue;
     }
-    if (content) cache.add_file({part, file.path, file.size}, *content);
     listing.files.push_back(file);
   }
   co_return listing;
@@ -38,10 +37,9 @@ Task<Result<PartListing>> read_listing(ReadCache& cache, std::shared_ptr<StoredP
 
 }  // namespace
 
-PartLoader::PartLoader(Runtime& runtime, Tree& tree, ReadCache& cache, std::uint64_t memory_limit)
+PartLoader::PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit)
     : runtime_(runtime),
       tree_(tree),
-      cache_(cache),
       max_node_count_(memory_limit / kMemoryPerNode),
       loaded_parts_(std::numeric_limits<std::uint64_t>::max()) {}
 
@@ -55,7 +53,7 @@ Task<FileStatus> PartLoader::load_part(NodePointer node) {
   }
   const std::shared_ptr<StoredPart> stored = part.version->get_stored_part();
   const Result<PartListing> listing = co_await retry_operation(
-      runtime_, {"mount_read_failed"}, [&] { return read_listing(cache_, stored); });
+      runtime_, {"mount_read_failed"}, [&] { return read_listing(stored); });
   if (!part.is_linked()) co_return make_errno(ESTALE);
   if (!listing) co_return make_errno(get_read_errno(listing.error()));
   if (part.is_loaded) co_return FileStatus();
@@ -122,7 +120,6 @@ void PartLoader::unload_part(Inode inode) {
   if (is_in_use) return;
   runtime_.record_probe("mount_part_unloaded");
   tree_.remove_children(*part);
-  part->version->get_stored_part()->columns.reset();
   part->is_loaded = false;
   part->mark_changed();
 }

@@ -9,7 +9,7 @@ namespace blobpool::filesystem {
 /// used parts. The kernel looks a path up again after the ESTALE of a removed node.
 class PartLoader {
  public:
-  PartLoader(Runtime& runtime, Tree& tree, ReadCache& cache, std::uint64_t memory_limit);
+  PartLoader(Runtime& runtime, Tree& tree, std::uint64_t memory_limit);
 
   /// Loads the ref root of `node`, and waits through outages. Fails with EIO if the part is
   /// damaged, and with ESTALE if it is removed meanwhile.
@@ -27,7 +27,6 @@ class PartLoader {
 
   Runtime& runtime_;
   Tree& tree_;
-  ReadCache& cache_;
   std::uint64_t max_node_count_;
   LruCache<Inode, std::monostate> loaded_parts_;
   std::size_t subtree_load_count_ = 0;

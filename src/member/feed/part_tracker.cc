@@ -17,7 +17,6 @@ namespace {
 // Evidence lasts for two grace windows, and most handles are released long before the next check.
 constexpr int kPinChecksPerGraceWindow = 4;
 constexpr Duration kMaxPinCheckInterval = 5s;
-constexpr Duration kEvictionTimeout = 5s;
 
 VisibleTransaction list_visible_changes(const auto& parts) {
   VisibleTransaction transaction;
@@ -111,33 +110,6 @@ class PartTracker::Feed final : public TableFeed {
     co_return co_await services_.runtime.call(restore());
   }
 
-  Task<Result<std::uint64_t>> poll_eviction_requests(std::uint64_t completed_count,
-                                                     Duration timeout) override {
-    const auto report_and_wait = [&]() -> Task<Result<std::uint64_t>> {
-      completed_eviction_count_ = completed_count;
-      evictions_changed_.notify_all();
-      co_await evictions_changed_.wait_until(
-          [&] { return requested_eviction_count_ > completed_count; },
-          services_.runtime.get_time() + timeout);
-      co_return requested_eviction_count_;
-    };
-    co_return co_await services_.runtime.call(report_and_wait());
-  }
-
-  Task<Status> evict_consumer_cache() {
-    if (!completed_eviction_count_) co_return Status();
-    const std::uint64_t request_count = ++requested_eviction_count_;
-    evictions_changed_.notify_all();
-    if (co_await evictions_changed_.wait_until(
-            [&] { return completed_eviction_count_ >= request_count; },
-            services_.runtime.get_time() + kEvictionTimeout)) {
-      co_return Status();
-    }
-    co_return make_error(ErrorCode::storage_unavailable,
-                         "the mount has not evicted its read cache within timeout={} s",
-                         to_seconds(kEvictionTimeout));
-  }
-
  private:
   [[nodiscard]] Status check_holder() const {
     if (services_.own_namespace.get_other_holder_count() == other_holder_count_) return {};
@@ -163,10 +135,6 @@ class PartTracker::Feed final : public TableFeed {
   std::shared_ptr<std::monostate> complete_feed_token_;
   std::uint64_t other_holder_count_;
   FeedBatch batch_;
-  std::uint64_t requested_eviction_count_ = 0;
-  /// Unset if the consumer has no cache.
-  std::optional<std::uint64_t> completed_eviction_count_;
-  Condition evictions_changed_{services_.runtime};
 };
 
 PartTracker::PartTracker(const CommitServices& services, TableFeedOptions options)
@@ -206,15 +174,6 @@ Task<Result<std::shared_ptr<TableFeed>>> PartTracker::open_feed(bool is_complete
   feed->add_transaction(list_visible_changes(parts_));
   feeds_.push_back(feed);
   co_return feed;
-}
-
-Task<Status> PartTracker::evict_consumer_caches() {
-  // A copy, because `feeds_` can change during a wait.
-  for (const std::weak_ptr<Feed>& weak_feed : std::vector(feeds_)) {
-    if (const std::shared_ptr<Feed> feed = weak_feed.lock())
-      CO_RETURN_IF_ERROR(co_await feed->evict_consumer_cache());
-  }
-  co_return Status();
 }
 
 std::set<std::string> PartTracker::list_held_tables() const {

@@ -20,8 +20,6 @@ class PartTracker {
   Task<Result<std::shared_ptr<TableFeed>>> open_feed(bool is_complete);
   /// Catches up if the namespace's state has been replaced. The member must be live.
   Task<Status> reconcile_with_state();
-  /// Returns once the feeds' consumers have emptied their caches.
-  Task<Status> evict_consumer_caches();
   /// The tables with a dropped part whose handle is still held.
   [[nodiscard]] std::set<std::string> list_held_tables() const;
 

@@ -7,12 +7,6 @@
 #include "member/runtime_pointer.h"
 
 namespace blobpool {
-namespace {
-
-// Covers the files that an engine reads when it loads a part.
-constexpr std::uint64_t kMaxListedContentSize = 16 * kKiB;
-
-}  // namespace
 
 Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
   const auto open_reader =
@@ -28,15 +22,12 @@ Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
   co_return co_await services_.runtime.call(open_reader());
 }
 
-Task<Result<std::vector<ListedFile>>> TrackedPart::list_files() {
-  const auto list = [self = shared_from_this()]() -> Task<Result<std::vector<ListedFile>>> {
+Task<Result<std::vector<FileInfo>>> TrackedPart::list_files() {
+  const auto list = [self = shared_from_this()]() -> Task<Result<std::vector<FileInfo>>> {
     CO_ASSIGN_OR_RETURN(const LoadedManifest loaded, co_await self->load_manifest());
-    std::vector<ListedFile> files;
+    std::vector<FileInfo> files;
     for (const ManifestFile& file : loaded.manifest->files) {
-      files.push_back({{file.path, file.size},
-                       file.size <= kMaxListedContentSize
-                           ? self->services_.blobs.find_cached_file(*loaded.manifest, file)
-                           : std::nullopt});
+      files.push_back({file.path, file.size});
     }
     co_return files;
   };
@@ -46,10 +37,28 @@ Task<Result<std::vector<ListedFile>>> TrackedPart::list_files() {
 Task<Result<ByteChain>> TrackedPart::read_file(std::string path, ByteRange range) {
   const auto read_range = [&, self = shared_from_this()]() -> Task<Result<ByteChain>> {
     CO_ASSIGN_OR_RETURN(const auto reader, co_await self->open_part());
-    CO_ASSIGN_OR_RETURN(const auto source, reader->read_file(path, range));
-    co_return co_await read_all(*source, range.length);
+    co_return co_await reader->read_range(path, range);
   };
   co_return co_await services_.runtime.call(read_range());
+}
+
+std::optional<ByteChain> TrackedPart::find_cached_range(std::string_view path, ByteRange range) {
+  const std::shared_ptr<const Manifest> manifest = last_manifest_.load().lock();
+  const ManifestFile* file = manifest ? manifest->find_file(path) : nullptr;
+  if (file == nullptr || range.offset > file->size || range.length > file->size - range.offset)
+    return std::nullopt;
+  return services_.blobs.find_cached_range(*manifest, *file, range);
+}
+
+Task<std::shared_ptr<const CachedFile>> TrackedPart::open_cached_file(std::string path) {
+  const auto open_file =
+      [&, self = shared_from_this()]() -> Task<Result<std::shared_ptr<const CachedFile>>> {
+    const auto manifest = services_.blobs.find_cached_manifest(manifest_id_);
+    const ManifestFile* file = manifest ? manifest->find_file(path) : nullptr;
+    if (file == nullptr) co_return nullptr;
+    co_return co_await services_.blobs.open_cached_file(*manifest, *file);
+  };
+  co_return (co_await services_.runtime.call(open_file())).value_or(nullptr);
 }
 
 Task<Result<std::shared_ptr<const StagedPart>>> TrackedPart::stage_part() {
@@ -70,7 +79,10 @@ Task<Result<LoadedManifest>> TrackedPart::load_manifest() {
   while (true) {
     const ManifestId id = manifest_id_;
     auto manifest = co_await services_.blobs.load_manifest(id);
-    if (manifest) co_return LoadedManifest{id, *std::move(manifest)};
+    if (manifest) {
+      last_manifest_ = *manifest;
+      co_return LoadedManifest{id, *std::move(manifest)};
+    }
     if (!has_error(manifest, ErrorCode::not_found)) co_return std::unexpected(manifest.error());
     if (id == manifest_id_) co_return std::unexpected(explain_missing_blob(manifest.error()));
   }

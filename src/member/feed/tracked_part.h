@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "blobpool/part_feed.h"
 #include "member/part_reader.h"
 
@@ -33,8 +35,10 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   [[nodiscard]] const std::string& get_table() const override { return *table_; }
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
   Task<Result<std::shared_ptr<const PartReader>>> open_part() override;
-  Task<Result<std::vector<ListedFile>>> list_files() override;
+  Task<Result<std::vector<FileInfo>>> list_files() override;
   Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override;
+  std::optional<ByteChain> find_cached_range(std::string_view path, ByteRange range) override;
+  Task<std::shared_ptr<const CachedFile>> open_cached_file(std::string path) override;
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
   [[nodiscard]] std::string save_state() const override;
 
@@ -81,6 +85,8 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   PartInfo info_;
   Version version_;
   ManifestId manifest_id_;
+  /// For the threads that cannot use the manifest cache.
+  std::atomic<std::weak_ptr<const Manifest>> last_manifest_;
   /// Null until the ref is dropped. Only this member must be destroyed on the runtime's executor.
   std::shared_ptr<DropState> drop_;
 };

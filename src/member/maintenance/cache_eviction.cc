@@ -41,19 +41,13 @@ Task<> evict_periodically(const MaintenanceContext& context) {
   }
 }
 
-Task<Status> evict_all_caches(const MaintenanceContext& context) {
-  CO_RETURN_IF_ERROR(co_await evict_dropped_parts(context));
-  // In this order, no consumer can refill its cache from the member's.
-  co_return co_await context.evict_consumer_caches();
-}
-
 }  // namespace
 
 CacheEviction::CacheEviction(const MaintenanceContext& context)
-    : standbys_(context, [&context] { return evict_all_caches(context); }) {
+    : standbys_(context, [&context] { return evict_dropped_parts(context); }) {
   context.members.serve_method<proto::EmptyRequest>(
       PeerMethod::evict_dropped_parts, [this, &context](auto) -> Task<Result<proto::EmptyReply>> {
-        CO_RETURN_IF_ERROR(co_await when_all(context.get_runtime(), evict_all_caches(context),
+        CO_RETURN_IF_ERROR(co_await when_all(context.get_runtime(), evict_dropped_parts(context),
                                              standbys_.evict_standby_caches()));
         co_return proto::EmptyReply();
       });

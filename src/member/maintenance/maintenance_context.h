@@ -18,8 +18,6 @@ struct MaintenanceContext {
   Collector& collector;
   MemberClient& members;
   CollectorTuning tuning;
-  /// Empties the caches that are filled from `blobs`, such as a mount's.
-  std::function<Task<Status>()> evict_consumer_caches;
 
   [[nodiscard]] Runtime& get_runtime() const { return pool.get_runtime(); }
 

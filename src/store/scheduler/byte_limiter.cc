@@ -8,11 +8,9 @@ namespace blobpool {
 
 ByteLimiter::Transfer ByteLimiter::start_transfer(std::uint64_t byte_count, TimePoint now) {
   refill_credits(now);
-  const auto size = static_cast<double>(byte_count);
-  const Transfer transfer{size, std::min(size, tuning_.byte_credits.max_count_per_transfer), now,
-                          in_flight_count_ == 0};
-  credit_count_ -= transfer.credit_count;
-  in_flight_count_ += transfer.credit_count;
+  const Transfer transfer{static_cast<double>(byte_count), now, in_flight_count_ == 0};
+  credit_count_ -= transfer.byte_count;
+  in_flight_count_ += transfer.byte_count;
   return transfer;
 }
 
@@ -38,8 +36,8 @@ void ByteLimiter::finish_transfer(const Transfer& transfer, AttemptOutcome outco
     is_bandwidth_limited_ = true;
     credit_factor = 0;
   }
-  credit_count_ += transfer.credit_count * credit_factor;
-  in_flight_count_ -= transfer.credit_count;
+  credit_count_ += transfer.byte_count * credit_factor;
+  in_flight_count_ -= transfer.byte_count;
   BLOBPOOL_ASSERT(in_flight_count_ >= 0);
   if (in_flight_count_ == 0) credit_count_ = std::max(credit_count_, 0.0);
 }

@@ -12,7 +12,6 @@ class ByteLimiter {
  public:
   struct Transfer {
     double byte_count = 0;
-    double credit_count = 0;
     TimePoint started_at;
     /// No other transfer was in flight at its start.
     bool is_alone = false;

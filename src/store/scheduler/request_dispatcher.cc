@@ -10,6 +10,11 @@ namespace {
 constexpr std::array<std::string_view, kRequestClassCount> kClassNames{
     "renewal", "metadata", "read", "upload", "background"};
 
+Duration get_max_timeout(const SchedulerTuning& tuning, std::uint64_t transfer_size) {
+  return std::max(tuning.attempts.max_timeout,
+                  from_seconds(static_cast<double>(transfer_size) / tuning.attempts.min_byte_rate));
+}
+
 }  // namespace
 
 /// The state that a call shares with its attempts.
@@ -94,9 +99,10 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, ObjectStore& store,
 RequestLimiter& RequestDispatcher::get_limiter(const DispatchedRequest& request,
                                                RequestClass request_class) {
   const std::size_t index = std::to_underlying(request_class);
+  const int size_class = (request.transfer_size > tuning_.max_small_transfer_size ? 1 : 0) +
+                         (request.transfer_size > tuning_.max_short_transfer_size ? 1 : 0);
   const auto [entry, is_new] = classes_[index].limiters.try_emplace(
-      {request.operation, request.transfer_size > tuning_.max_small_transfer_size}, runtime_,
-      tuning_, tuning_.class_limits[index]);
+      {request.operation, size_class}, runtime_, tuning_, tuning_.class_limits[index]);
   if (is_new) limiters_.push_back(&entry->second);
   return entry->second;
 }
@@ -123,7 +129,7 @@ Task<Status> RequestDispatcher::dispatch_request(DispatchedRequest request,
                          tuning_.attempts.max_queued_count);
   }
   if (options.deadline == kNoDeadline)
-    options.deadline = runtime_.get_time() + tuning_.attempts.max_timeout;
+    options.deadline = runtime_.get_time() + get_max_timeout(tuning_, request.transfer_size);
   const auto call = std::make_shared<Call>(*this, std::move(request), options);
   call->next_attempt_at = runtime_.get_time();
 
@@ -239,9 +245,7 @@ Task<> RequestDispatcher::run_attempt(std::shared_ptr<Call> call, RequestLimiter
   const Duration timeout =
       permit.is_bandwidth_assumed
           ? tuning_.attempts.parallel_transfer_timeout_factor * call->get_overdue_age()
-          : std::max(tuning_.attempts.max_timeout,
-                     from_seconds(static_cast<double>(call->request.transfer_size) /
-                                  tuning_.attempts.min_byte_rate));
+          : get_max_timeout(tuning_, call->request.transfer_size);
   const TimePoint deadline = std::min(call->options.deadline, sent_at + timeout);
   Status status = co_await call->request.send_attempt({call->options.request_class, deadline});
   --call->pending_count;
@@ -299,7 +303,7 @@ void RequestDispatcher::reset_after_stall() {
 void RequestDispatcher::restore_credits() {
   for (RequestClassState& state : classes_) {
     for (auto& [kind, limiter] : state.limiters) {
-      if (const bool is_large = kind.second; !is_large) limiter.restore_credits();
+      if (const int size_class = kind.second; size_class == 0) limiter.restore_credits();
     }
   }
 }

@@ -47,9 +47,9 @@ class RequestDispatcher {
 
  private:
   struct RequestClassState {
-    /// By operation, and whether the transfer is large. A store throttles or delays each kind
+    /// By operation and size class. A store throttles or delays each kind
     /// separately, so with shared credits a slow kind would starve the others.
-    std::map<std::pair<StoreOperation, bool>, RequestLimiter> limiters;
+    std::map<std::pair<StoreOperation, int>, RequestLimiter> limiters;
     RequestClassStatistics statistics;
 
     [[nodiscard]] std::size_t get_queued_count() const;

@@ -29,6 +29,8 @@ struct SchedulerTuning {
   double overdue_byte_rate = 9e6;
   /// Larger transfers have their own limiter, which also limits their bytes.
   std::uint64_t max_small_transfer_size = 512 * kKiB;
+  /// Still larger ones have a third, because they hold their credits for too long for an insert.
+  std::uint64_t max_short_transfer_size = 18 * kMiB;
   /// A late transfer that takes less than this multiple of a lone one is limited by its connection
   /// or by latency, not by a shared link, so more transfers raise the throughput.
   double max_uncongested_slowdown = 1.3;
@@ -63,12 +65,10 @@ struct SchedulerTuning {
   } credits;
 
   struct ByteCredits {
-    /// 4 GB/s at 250 ms per transfer.
-    double max_in_flight_count = kGiB;
+    /// 2 GB/s at the 1.5 s that the largest packs take.
+    double max_in_flight_count = 3 * kGiB;
     /// Bounds what is sent between a loss of bandwidth and its detection.
     double max_count = 256 * kMiB;
-    /// A larger transfer lasts longer, but its one connection takes no more bandwidth.
-    double max_count_per_transfer = 40 * kMiB;
     double count_after_stall = 64 * kMiB;
     /// Per second, while no transfer is in flight.
     double idle_refill_rate = 64 * kMiB;

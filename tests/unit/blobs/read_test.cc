@@ -1,7 +1,10 @@
+#include <sys/stat.h>
+
 #include <fstream>
 
 #include "base/concurrency.h"
 #include "blob_fixture.h"
+#include "blobs/cache/cache_files.h"
 
 namespace blobpool::testing {
 namespace {
@@ -137,9 +140,28 @@ class DiskCacheTest : public ReadTest {
   [[nodiscard]] std::vector<fs::path> list_cache_files() const {
     std::vector<fs::path> paths;
     for (const auto& entry : fs::recursive_directory_iterator(directory_)) {
-      if (entry.is_regular_file()) paths.push_back(entry.path());
+      if (entry.is_regular_file() && entry.path().parent_path() != directory_)
+        paths.push_back(entry.path());
     }
     return paths;
+  }
+
+  [[nodiscard]] std::uint64_t get_allocated_size() const {
+    std::uint64_t size = 0;
+    for (const fs::path& path : list_cache_files()) {
+      if (struct stat status{}; ::stat(path.c_str(), &status) == 0) size += status.st_blocks * 512;
+    }
+    return size;
+  }
+
+  std::shared_ptr<const CachedFile> open_cached_file(BlobStore& store) {
+    return fixture_.time.run(store.open_cached_file(*part_.manifest, part_.manifest->files[0]));
+  }
+
+  /// It does not load the manifest, whose GET would put the last chunk in the memory cache only.
+  void read_whole_file(BlobStore& store) {
+    EXPECT_TRUE(fixture_.time.run(store.read_range(part_.manifest, 0, whole_file_)));
+    fixture_.time.run_for(1s);
   }
 
   const fs::path directory_ =
@@ -156,23 +178,62 @@ TEST_F(DiskCacheTest, ServesOnlyWrittenBlocksAfterRestart) {
 
 TEST_F(DiskCacheTest, ReplacesDamagedAndTruncatedFiles) {
   count_gets(add_cached_store(), whole_file_);
-  const std::vector<fs::path> paths = list_cache_files();
-  std::fstream(paths[0], std::ios::in | std::ios::out | std::ios::binary) << "damage";
-  fs::resize_file(paths[1], 10);
-  fs::remove(paths[2]);
+  const fs::path path = list_cache_files().at(0);
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary) << "damage";
+  fs::resize_file(path, content_.size() - kChunkSize);
+  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 2);
+  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 0);
 
-  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 3);
+  fs::remove(path);
+  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), content_.size() / kChunkSize);
+  EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 0);
+}
+
+TEST_F(DiskCacheTest, RemovesTheFilesOfADamagedIndex) {
+  count_gets(add_cached_store(), whole_file_);
+  std::ofstream(directory_ / "index") << generate_content(1000, 2);
+  BlobStore& store = add_cached_store();
+  fixture_.time.run_for(1s);
+  EXPECT_TRUE(list_cache_files().empty());
+  EXPECT_GT(count_gets(store, whole_file_), 0);
   EXPECT_EQ(count_gets(add_cached_store(), whole_file_), 0);
 }
 
 TEST_F(DiskCacheTest, StaysWithinCacheSizeAlsoWhenItShrinksAtRestart) {
   count_gets(add_cached_store(kMiB), whole_file_);
-  EXPECT_GE(list_cache_files().size(), 3);
-  EXPECT_LE(list_cache_files().size(), 4);
+  EXPECT_GE(get_allocated_size(), 3 * kChunkSize);
+  EXPECT_LE(get_allocated_size(), kMiB);
 
   add_cached_store(kMiB / 2);
   fixture_.time.run_for(1s);
-  EXPECT_LE(list_cache_files().size(), 2);
+  EXPECT_LE(get_allocated_size(), kMiB / 2);
+}
+
+TEST_F(DiskCacheTest, OpensOnlyACompleteAndUndamagedFile) {
+  BlobStore& store = add_cached_store();
+  ASSERT_TRUE(fixture_.time.run(store.read_range(part_.manifest, 0, {kChunkSize, 1})));
+  fixture_.time.run_for(1s);
+  EXPECT_FALSE(open_cached_file(store));
+  read_whole_file(store);
+  EXPECT_TRUE(open_cached_file(store));
+  std::fstream(list_cache_files().at(0), std::ios::in | std::ios::out) << "damage";
+  BlobStore& restarted = add_cached_store();
+  fixture_.time.run_for(1s);
+  EXPECT_FALSE(open_cached_file(restarted));
+}
+
+TEST_F(DiskCacheTest, EvictionOfOneChunkDoesNotChangeAnOpenFile) {
+  BlobStore& store = add_cached_store(content_.size() + kChunkSize);
+  read_whole_file(store);
+  const std::shared_ptr<const CachedFile> file = open_cached_file(store);
+  ASSERT_TRUE(file);
+  ASSERT_TRUE(read_file(store, insert_part(store, {{"a", generate_content(kPackSize, 2)}}), "a"));
+  fixture_.time.run_for(1s);
+
+  EXPECT_FALSE(open_cached_file(store));
+  std::string content(content_.size(), '\0');
+  EXPECT_EQ(::pread(file->descriptor, content.data(), content.size(), 0), content.size());
+  EXPECT_TRUE(content == content_);
 }
 
 TEST_F(DiskCacheTest, ReadsSucceedWhenDirectoryIsUnusable) {
@@ -181,12 +242,15 @@ TEST_F(DiskCacheTest, ReadsSucceedWhenDirectoryIsUnusable) {
 }
 
 TEST_F(DiskCacheTest, ReadsSucceedAndFileIsRemovedWhenDiskIsFull) {
-  const std::string name = part_.manifest->files[0].chunks[0].hash.to_hex();
+  const std::string name =
+      fmt::format("{:016x}", compute_cache_file_id(part_.manifest->files[0].chunks));
   const fs::path path = directory_ / name.substr(0, 2) / name;
+  BlobStore& store = add_cached_store();
+  fixture_.time.run_for(1s);
   fs::create_directories(path.parent_path());
   fs::create_symlink("/dev/full", path);
 
-  EXPECT_EQ(count_gets(add_cached_store(), {0, 10}), 1);
+  EXPECT_EQ(count_gets(store, {0, 10}), 1);
   EXPECT_FALSE(fs::is_symlink(path));
 }
 

@@ -23,9 +23,7 @@ class NamedHandle final : public PartHandle {
   [[nodiscard]] const std::string& get_table() const override { return table_; }
   [[nodiscard]] const PartInfo& get_info() const override { return info_; }
   Task<Result<std::shared_ptr<const PartReader>>> open_part() override { co_return nullptr; }
-  Task<Result<std::vector<ListedFile>>> list_files() override {
-    co_return std::vector<ListedFile>();
-  }
+  Task<Result<std::vector<FileInfo>>> list_files() override { co_return std::vector<FileInfo>(); }
   Task<Result<ByteChain>> read_file(std::string /*path*/, ByteRange /*range*/) override {
     co_return ByteChain();
   }

@@ -94,7 +94,7 @@ TEST_F(RequestCountTest, ReadAtOffsetZeroFetchesFourMebibytesInOneRoundTrip) {
   MountedMember& reader = start_reader();
   EXPECT_TRUE(read_range(reader, "c0.bin", 0));
   fixture.time.run_for(500ms);
-  EXPECT_EQ(fixture.get_status(reader.process).statistics.blobs.read_bytes, 4 * kMiB);
+  EXPECT_EQ(fixture.get_status(reader.process).statistics.store.bytes_received / (256 * kKiB), 16);
   for (const std::uint64_t offset : {kMiB, 2 * kMiB, 3 * kMiB})
     EXPECT_FALSE(read_range(reader, "c0.bin", offset));
 }
@@ -109,7 +109,8 @@ TEST_F(RequestCountTest, InterleavedScansOfOneFileAreBothReadAhead) {
       wait_count += read_range(reader, "c0.bin", start + offset) ? 1 : 0;
   }
   EXPECT_LE(wait_count, 12);
-  EXPECT_EQ(fixture.get_status(reader.process).statistics.blobs.read_bytes, 2 * kScanSize);
+  EXPECT_EQ(fixture.get_status(reader.process).statistics.store.bytes_received / (256 * kKiB),
+            2 * kScanSize / (256 * kKiB));
 }
 
 }  // namespace
