@@ -49,3 +49,22 @@ def test_fenced_writer_keeps_writing_its_other_table(fleet, fault):
     old.member.client.promote("new", failback=True)
     assert list_ids(old, "moved") == moved_ids
     assert "mount_stopped" not in old.member.read_log()
+
+
+def test_attach_that_began_before_a_promotion_cannot_succeed(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "moved")
+    old.run_query("INSERT INTO d.moved VALUES (1)")
+    old.run_query("DETACH TABLE d.moved PERMANENTLY SYNC")
+    [flag_path] = old.mount_directory.glob(".clickhouse/store/*/*/moved.sql.detached")
+    old.pause()
+    new.member.client.promote("old")
+
+    # The last call of ATTACH TABLE, which takes ENOENT for success.
+    with pytest.raises(OSError, match="Read-only"):
+        flag_path.unlink()
+
+    old.resume()
+    wait_for_result(lambda: new.run_query("ATTACH TABLE IF NOT EXISTS d.moved"), [])
+    new.run_query("INSERT INTO d.moved VALUES (2)")
+    wait_for_result(lambda: list_ids(old, "moved"), [1, 2])

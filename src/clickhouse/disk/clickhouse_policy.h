@@ -46,7 +46,8 @@ class ClickHousePolicy final : public filesystem::Policy {
     return layout_.is_in_table_directory(directory);
   }
   [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
-    return swaps_.is_retention_enabled() && layout_.is_in_table_directory(ref_root);
+    return swaps_.is_retention_enabled() &&
+           (layout_.is_in_table_directory(ref_root) || ref_root.name.ends_with(".sql.detached"));
   }
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,

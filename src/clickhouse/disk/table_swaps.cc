@@ -24,6 +24,11 @@ std::vector<Node*> select_ref_roots(Node* directory, const auto& predicate) {
   return nodes;
 }
 
+void remove_retained_flag(Tree& tree, const Node& directory, const std::string& definition_name) {
+  Node* flag = directory.find_child(definition_name + ".detached");
+  if (flag != nullptr && flag->is_followed) tree.remove_node(*flag);
+}
+
 }  // namespace
 
 Node* TableSwaps::find_database_directory(std::string_view database) const {
@@ -96,7 +101,13 @@ void TableSwaps::release_table(std::string_view uuid) {
   }
 }
 
+void TableSwaps::release_detached_flag(const TableName& name) {
+  if (const Node* directory = find_database_directory(name.database))
+    remove_retained_flag(tree_, *directory, make_file_name(name.table));
+}
+
 void TableSwaps::remove_uncommitted_entries(const Node& definition) {
+  if (definition.is_linked()) remove_retained_flag(tree_, *definition.parent, definition.name);
   const auto is_uncommitted = [](const Node& node) {
     return !node.ref && !node.is_followed && !node.has_state<ObsoleteState>();
   };

@@ -50,6 +50,9 @@ class TableSwaps {
   [[nodiscard]] bool is_retention_enabled() const { return is_retention_enabled_; }
   /// Removes the entries of a demoted table that ClickHouse no longer uses.
   void release_table(std::string_view uuid);
+  /// Removes the retained flag of DETACH TABLE PERMANENTLY. Until then, it makes an ATTACH fail
+  /// that began before the handover, and would otherwise succeed on this server alone.
+  void release_detached_flag(const TableName& name);
   /// Removes what an earlier instance of a table has left uncommitted in its directory.
   void remove_uncommitted_entries(const Node& definition);
 

@@ -51,6 +51,10 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
                                                  TableName swap_name,
                                                  AttachFunction attach_replica) {
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
+  // It waits for a running ATTACH of the writable table.
+  if (uuid.empty()) CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(name));
+  CO_RETURN_IF_ERROR(
+      co_await context_.update_disk([&](TableSwaps& swaps) { swaps.release_detached_flag(name); }));
   if (uuid != tables_.at(name).definition.uuid) co_return false;
   // An INSERT that has resolved a Null table would find no view under the swap name.
   if (attach_replica && !is_null_table(text)) {
