@@ -20,9 +20,6 @@ from generated_sql.script import Script, Selection, generate_script
 from generated_sql.servers import start_fleet_servers
 from generated_sql.table_group import TableGroup
 
-# See "Open" in journal/generated-sql.md. scripts/check-generated-sql runs these too.
-FAULTS_WITH_OPEN_BUGS = ("promote_from_paused_writer",)
-
 
 def check_script(run_script, seed, faults, directory, excluded_pattern=None):
     script = generate_script(seed, Selection(dict.fromkeys(faults, 1), None, excluded_pattern))
@@ -34,7 +31,7 @@ def check_script(run_script, seed, faults, directory, excluded_pattern=None):
 
 @pytest.mark.fleet
 @pytest.mark.usefixtures("start_fleet")
-@pytest.mark.parametrize("fault", [name for name in FAULTS if name not in FAULTS_WITH_OPEN_BUGS])
+@pytest.mark.parametrize("fault", FAULTS)
 def test_script_keeps_every_promise(fault, tmp_path):
     check_script(run_on_pool, list(FAULTS).index(fault), [fault], tmp_path)
 

@@ -4,7 +4,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from generated_sql.availability import check_errors, check_outage_waits
+from generated_sql.availability import check_errors, check_outage_waits, classify_outage_waits
 from generated_sql.consistency import check_answers, check_insert_order, find_staleness
 from generated_sql.definitions import (
     FEATURES,
@@ -131,9 +131,19 @@ def test_statement_may_fail_only_in_a_fault_of_its_server(server, start_time, ex
     [(0, 14, None), (0, 16, "outage_wait"), (9, 40, "outage_wait"), (11, 40, None)],
 )
 def test_statement_must_end_within_10_seconds_of_an_outage(start_time, end_time, expected_check):
-    requests = [Request(start_time, end_time, "first", "INSERT")]
+    requests = [Request(start_time, end_time, "first", "SELECT")]
     with expect_violation(expected_check):
         check_outage_waits(History(requests=requests, outages=[Interval(5, 20)]))
+
+
+def test_only_an_unrefusable_statement_on_the_same_server_explains_a_wait():
+    requests = [
+        Request(4, 21, "first", "INSERT"),
+        Request(6, 21, "first", "SELECT"),
+        Request(6, 21, "second", "INSERT"),
+    ]
+    waits = classify_outage_waits(History(requests=requests, outages=[Interval(5, 20)]))
+    assert [kind for kind, _ in waits] == ["unrefusable", "queued", "unexplained"]
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import NamedTuple
 
+from generated_sql.availability import classify_outage_waits
 from generated_sql.faults import FAULTS, LOCAL_DISK_FAULTS
 from generated_sql.history import History, ViolationError
 from generated_sql.operations import OPERATIONS
@@ -73,7 +74,12 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
         answers=len(history.answers),
         failed_statements=sum(bool(request.error) for request in history.requests),
         faults=len(script.faults),
+        outages=len(history.outages),
     )
+    for kind, request in classify_outage_waits(history):
+        counts[f"{kind}_outage_waits"] += 1
+        counts["scripts_with_outage_waits"] = 1
+        report += f"\n  {kind} outage wait: {str(request)[:160]}"
     return Result(seed, sorted({violation.check for violation in violations}), report, counts)
 
 

@@ -1,6 +1,8 @@
 """Checks when statements fail, and how long they wait in an outage."""
 
 import re
+from collections.abc import Iterator
+from enum import StrEnum, auto
 
 from generated_sql.history import History, Interval, Request, ViolationError
 
@@ -12,6 +14,14 @@ _CONFLICT_ERRORS = re.compile(
 # These change ClickHouse's memory before their first call, so the mount cannot refuse them.
 _DROP_PATTERN = re.compile(r"DROP (TABLE|VIEW|DICTIONARY|DATABASE) |DETACH .* PERMANENTLY")
 _SET_TABLE_PATTERN = re.compile(r"CREATE [A-Z ]+ (\S+) .*ENGINE = (?:Set|Join)\b")
+
+
+class OutageWait(StrEnum):
+    # ClickHouse could not undo it after an error.
+    UNREFUSABLE = auto()
+    # It may need a lock that such a statement holds.
+    QUEUED = auto()
+    UNEXPLAINED = auto()
 
 
 def check_errors(history: History) -> None:
@@ -37,7 +47,8 @@ def _may_wait(history: History, request: Request, outage: Interval) -> bool:
     )
 
 
-def check_outage_waits(history: History) -> None:
+def classify_outage_waits(history: History) -> Iterator[tuple[OutageWait, Request]]:
+    """Yields each statement that waited over MAX_OUTAGE_WAIT_SECONDS in an outage."""
     for outage in history.outages:
         slow_requests = [
             request
@@ -45,16 +56,21 @@ def check_outage_waits(history: History) -> None:
             if min(request.end_time, outage.end_time) - max(request.start_time, outage.start_time)
             > MAX_OUTAGE_WAIT_SECONDS
         ]
-        # A waiting statement holds a lock that others on its server may need.
-        locked_servers = {
-            request.server for request in slow_requests if _may_wait(history, request, outage)
-        }
-        blocked_requests = [
-            str(request) for request in slow_requests if request.server not in locked_servers
-        ]
-        if blocked_requests:
-            summary = (
-                f"{len(blocked_requests)} statements waited over {MAX_OUTAGE_WAIT_SECONDS} s"
-                f" in the outage from {outage.format_times()}"
-            )
-            raise ViolationError("outage_wait", "\n".join([summary, *blocked_requests[:6]]))
+        blockers = [request for request in slow_requests if _may_wait(history, request, outage)]
+        for request in slow_requests:
+            if request in blockers:
+                yield OutageWait.UNREFUSABLE, request
+            elif any(blocker.server == request.server for blocker in blockers):
+                yield OutageWait.QUEUED, request
+            else:
+                yield OutageWait.UNEXPLAINED, request
+
+
+def check_outage_waits(history: History) -> None:
+    if requests := [
+        str(request)
+        for kind, request in classify_outage_waits(history)
+        if kind is OutageWait.UNEXPLAINED
+    ]:
+        summary = f"{len(requests)} statements waited over {MAX_OUTAGE_WAIT_SECONDS} s in an outage"
+        raise ViolationError("outage_wait", "\n".join([summary, *requests[:6]]))

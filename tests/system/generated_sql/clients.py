@@ -131,6 +131,7 @@ class Clients:
             disruptions = self._history.find_disruptions(server, answer.start_time)
             if not (
                 answer.is_table_unknown
+                and not answer.is_from_writer
                 and any(disruption.may_lack_tables for disruption in disruptions)
             ):
                 self._history.answers.append(answer)

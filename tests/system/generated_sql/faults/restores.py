@@ -32,7 +32,7 @@ def restore_snapshot(context: FaultContext) -> None:
         context.run_command("snapshot", "create", name, *server_arguments)
         states = {table: group.get_state(table) for table in [group.main, group.twin]}
     context.deployment.sleep(1)
-    with suspend_operations(group), context.disrupt_servers(group.writer, may_lack_tables=True):
+    with suspend_operations(group), context.disrupt_servers(group.writer):
         for table, state in states.items():
             if is_dropped:
                 dropped = remove_keys(group.get_state(table))
