@@ -345,6 +345,8 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
   // The kernel may have resolved the path from its cache, and now looks it up again.
   if (!node->is_linked()) co_return make_errno(ESTALE);
+  if (const Policy* policy = node->is_followed ? state_.policies.find_policy(*node) : nullptr)
+    CO_RETURN_IF_ERROR(policy->check_open(*node));
   state_.policies.observe_open(*node, thread);
   ++node->open_count;
   node->mark_changed();

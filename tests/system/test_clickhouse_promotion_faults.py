@@ -68,3 +68,21 @@ def test_attach_that_began_before_a_promotion_cannot_succeed(fleet):
     wait_for_result(lambda: new.run_query("ATTACH TABLE IF NOT EXISTS d.moved"), [])
     new.run_query("INSERT INTO d.moved VALUES (2)")
     wait_for_result(lambda: list_ids(old, "moved"), [1, 2])
+
+
+def test_old_writer_cannot_read_an_interrupted_insert_into_a_log_table(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    old.run_query("CREATE DATABASE d")
+    old.run_query("CREATE TABLE d.t (a UInt8, b UInt8) ENGINE = TinyLog SETTINGS disk = 'blobpool'")
+    old.run_query("INSERT INTO d.t VALUES (1, 1)")
+    [path] = old.mount_directory.glob(".clickhouse/store/*/*/a.bin")
+    with path.open("ab") as file:
+        file.write(path.read_bytes())
+    old.pause()
+    new.member.client.promote("old")
+
+    assert path.with_stem("b").read_bytes()
+    with pytest.raises(BlockingIOError):
+        path.read_bytes()
+    old.resume()
+    wait_for_result(lambda: old.run_query("SELECT * FROM d.t"), [[1, 1]])

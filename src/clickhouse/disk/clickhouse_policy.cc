@@ -181,6 +181,16 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
   return {.needs_probe = can_begin_statement && !statements_.has_open_statement(thread)};
 }
 
+// A Log table takes its files' new sizes before it stores them, and keeps them if that fails. So
+// after a handover it could show the rows of an INSERT that the new writer lacks.
+FileStatus ClickHousePolicy::check_open(const Node& file) const {
+  const Node* sizes = file.parent->find_child(kLogSizesFile);
+  if (sizes == nullptr || !file.name.ends_with(".bin")) return {};
+  const bool is_committed =
+      sizes->write_error == 0 && file.metadata.modified_at <= sizes->metadata.modified_at;
+  return is_committed ? FileStatus() : make_errno(EAGAIN);
+}
+
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
                                              ThreadId thread) {
   if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);

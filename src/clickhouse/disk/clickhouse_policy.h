@@ -49,6 +49,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return swaps_.is_retention_enabled() &&
            (layout_.is_in_table_directory(ref_root) || ref_root.name.ends_with(".sql.detached"));
   }
+  [[nodiscard]] FileStatus check_open(const Node& file) const override;
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,

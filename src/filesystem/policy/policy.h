@@ -147,6 +147,8 @@ class Policy {
                                                    std::string_view /*name*/, ThreadId /*thread*/) {
     return {};
   }
+  /// Fails if the engine could take uncommitted bytes of the followed `file` for committed.
+  [[nodiscard]] virtual FileStatus check_open(const Node& /*file*/) const { return {}; }
   /// Fails if the engine does not know what it would remove with `node`.
   [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
     return {};
