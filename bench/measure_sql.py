@@ -5,15 +5,18 @@ Every answer is verified, and every request to the store is counted.
 """
 
 import argparse
+import os
 import tempfile
 import time
-from contextlib import ExitStack
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from common.fleet import repeat_in_background
 from data_path.measurement import Report
 from database.arrivals import Operation, Sample, run_arrivals, time_operation
 from database.phases import SECONDS_PER_MONTH, measure_steady_state
+from database.remote_fleet import RemoteFleet, RemoteServer
 from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage
 from database.sustained_load import INSERT_SIZE, SustainedLoad
@@ -46,12 +49,28 @@ def start_closed_loop(
     stack.enter_context(repeat_in_background(run_client, 0.005, client_count * len(load.writers)))
 
 
-def measure_load(
-    load: SustainedLoad,
-    emulator: EmulatorControl,
-    groups: ProcessGroups,
-    options: argparse.Namespace,
+def measure_interval(
+    load: SustainedLoad, samples: list[Sample], emulator: EmulatorControl, seconds: float
 ) -> Report:
+    merged_row_count, insert_count = load.count_merged_rows(), load.insert_count
+    report = measure_steady_state(samples, emulator, seconds)
+    insert_count = max(1, load.insert_count - insert_count)
+    merged_row_count = load.count_merged_rows() - merged_row_count
+    bytes_per_second = insert_count * INSERT_SIZE / seconds
+    return {
+        "inserted_mb_per_s": bytes_per_second / 1e6,
+        "merges_per_row": merged_row_count / (insert_count * load.shape.row_count),
+        "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
+        **report,
+        "pending_merge_count": load.count_pending_merges(),
+        "active_part_count": load.sum_over_writers("SELECT countIf(active) FROM system.parts"),
+        "bucket_gb": emulator.get_statistics()["stored_bytes"] / 1e9,
+    }
+
+
+@contextmanager
+def run_load(load: SustainedLoad, options: argparse.Namespace) -> Iterator[list[Sample]]:
+    """The block starts after the warm-up."""
     samples: list[Sample] = []
     load.create_tables()
     with ExitStack() as stack:
@@ -64,21 +83,20 @@ def measure_load(
         rates = {"query": options.query_rate, "lag": LAG_PROBES_PER_SECOND if load.readers else 0}
         stack.enter_context(run_arrivals(reads, rates, samples))
         time.sleep(options.warm_up)
-        insert_count, merged_row_count = load.insert_count, load.count_merged_rows()
-        report = measure_cores(
-            groups, lambda: measure_steady_state(samples, emulator, options.duration)
-        )
-        insert_count = load.insert_count - insert_count
-        merged_row_count = load.count_merged_rows() - merged_row_count
-        report["pending_merge_count"] = load.count_pending_merges()
-        report["bucket_gb"] = emulator.get_statistics()["stored_bytes"] / 1e9
+        yield samples
     load.verify_recent_inserts()
-    bytes_per_second = insert_count * INSERT_SIZE / options.duration
-    return {
-        "inserted_mb_per_s": bytes_per_second / 1e6,
-        "merges_per_row": merged_row_count / (insert_count * load.shape.row_count),
-        "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
-    } | report
+
+
+def measure_remote_fleet(options: argparse.Namespace) -> None:
+    servers = [RemoteServer(urls, os.environ["BLOBPOOL_TOKEN"]) for urls in options.servers]
+    fleet = RemoteFleet(servers, options.writers)
+    emulator = EmulatorControl(options.emulator, os.environ["AWS_SECRET_ACCESS_KEY"])
+    [column_count] = options.columns or [10]
+    load = SustainedLoad(fleet.writers, fleet.readers, options.tables, column_count, options.ttl)
+    with fleet.monitor_readiness(), run_load(load, options) as samples:
+        for _ in range(options.intervals):
+            report = measure_interval(load, samples, emulator, options.duration)
+            print_report(f"until {time.time():.0f}", report | fleet.summarize_metrics())
 
 
 def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -> Report:
@@ -106,7 +124,10 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
                 writers.append(stack.enter_context(server))
         groups |= {"writer": writers, "reader": readers}
         load = SustainedLoad(writers, readers, options.tables, column_count, options.ttl)
-        return measure_load(load, cluster.emulator, groups, options)
+        samples = stack.enter_context(run_load(load, options))
+        return measure_cores(
+            groups, lambda: measure_interval(load, samples, cluster.emulator, options.duration)
+        )
 
 
 def main() -> None:
@@ -122,7 +143,18 @@ def main() -> None:
     parser.add_argument("--ttl", type=int, default=30, help="of a row, in seconds")
     parser.add_argument("--warm-up", type=float, default=40, help="in seconds")
     parser.add_argument("--duration", type=float, default=60, help="in seconds")
+    remote = parser.add_argument_group(
+        "separate machines", "The secrets are $AWS_SECRET_ACCESS_KEY and $BLOBPOOL_TOKEN."
+    )
+    remote.add_argument("--emulator", metavar="URL")
+    remote.add_argument("--servers", metavar="URL,MEMBER_URL", nargs="+", help="writers first")
+    remote.add_argument("--intervals", type=int, default=1, help="each of --duration")
     options = parser.parse_args()
+    if bool(options.emulator) != bool(options.servers):
+        parser.error("--emulator and --servers require each other")
+    if options.emulator:
+        measure_remote_fleet(options)
+        return
     for column_count in options.columns or [10, 100]:
         for kind in options.storage or STORAGE_KINDS:
             report = measure_storage(kind, column_count, options)

@@ -1,5 +1,6 @@
 """Inserts that are merged three times and then expire, and queries of the newest rows."""
 
+import itertools
 import random
 import threading
 import time
@@ -10,7 +11,7 @@ from dataclasses import dataclass
 from database.arrivals import make_zipf_weights
 from database.shapes import Shape, format_value
 from harness import map_in_parallel, wait_until
-from harness.clickhouse import ClickHouseClient
+from harness.clickhouse import ClickHouseClient, ClickHouseError
 
 INSERT_SIZE = 60_000_000
 # Fixed, so that every kind of storage does the same work for each inserted byte.
@@ -35,7 +36,10 @@ class Insert:
 
 
 class SustainedLoad:
-    """`readers` have every table. Without any, a table's writer is queried."""
+    """The writers take equal shares, and each one's tables have Zipf popularity.
+
+    `readers` have every table. Without any, a table's writer is queried.
+    """
 
     def __init__(
         self,
@@ -52,8 +56,9 @@ class SustainedLoad:
         self.shape = Shape(column_count, INSERT_SIZE // (4 * column_count))
         self.insert_count = 0
         self._ttl_seconds = ttl_seconds
-        self._weights = make_zipf_weights(table_count)
+        self._weights = make_zipf_weights(table_count // len(writers))
         self._generator = random.Random(1)
+        self._writer_indexes = itertools.cycle(range(len(writers)))
         self._lock = threading.Lock()
         self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
 
@@ -82,7 +87,8 @@ class SustainedLoad:
 
     def insert_part(self) -> None:
         with self._lock:
-            [table] = self._generator.choices(self.tables, cum_weights=self._weights)
+            [rank] = self._generator.choices(range(len(self._weights)), cum_weights=self._weights)
+            table = self.tables[rank * len(self.writers) + next(self._writer_indexes)]
             insert = Insert(table, table.next_id, time.monotonic())
             table.next_id += self.shape.row_count
         self.shape.insert_rows(table.writer, table.name, insert.first_id)
@@ -125,7 +131,15 @@ class SustainedLoad:
                 raise AssertionError(f"{insert} has expired before every server had it")
 
     def sum_over_writers(self, query: str) -> int:
-        return sum(map_in_parallel(lambda writer: int(writer.fetch_value(query)), self.writers))
+        """A writer that does not answer counts as 0."""
+
+        def fetch_value(writer: ClickHouseClient) -> int:
+            try:
+                return int(writer.run_query(query, timeout=5)[0][0])
+            except ClickHouseError:
+                return 0
+
+        return sum(map_in_parallel(fetch_value, self.writers))
 
     def count_merged_rows(self) -> int:
         return self.sum_over_writers(
