@@ -63,7 +63,6 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 | One of several concurrent mutations is lost. | 3043 |
 | A follower stays stale for over 30 s, and logs nothing. | 3658, narrowed to mutations |
 | A statement waits over 10 s in an outage. | 3025, 3027, 3047, 3241 |
-| After a promotion of all tables, the old writer cannot create a local table. | 3049 |
 
 ## Wrong guesses
 

@@ -31,7 +31,7 @@ def cut_off_machine(server: Server) -> Iterator[None]:
     finally:
         server.member.resume()
         server.resume()
-    wait_until(lambda: server.member.is_ready("read"), f"{server} is ready")
+    wait_until(lambda: server.member.is_ready("read"), f"{server} is ready", interval=1)
 
 
 def redirect_tables(traffic: Traffic, old: ClickHouseClient, new: ClickHouseClient) -> list[Table]:
@@ -73,6 +73,8 @@ def measure_lost_writer(traffic: Traffic, old: Server, new: Server) -> Report:
     with HAProxy([old, new], next(t.name for t in traffic.tables if t.writer is old)) as proxy:
         tables = redirect_tables(traffic, old, proxy.writer)
         old.member.wait_for_successor()
+        # As a load balancer would, until `old` is ready again.
+        readers, traffic.readers = traffic.readers, [s for s in traffic.readers if s is not old]
         with cut_off_machine(old):
             start_time = time.monotonic()
             end_times = map_in_parallel(
@@ -84,6 +86,7 @@ def measure_lost_writer(traffic: Traffic, old: Server, new: Server) -> Report:
             last_end_time = wait_for_insert(traffic, tables[-1])
             map_in_parallel(lambda table: traffic.insert_rows(table, SMALL_INSERT), tables)
         redirect_tables(traffic, proxy.writer, new)
+        traffic.readers = readers
     return {
         "table_count": len(tables),
         "busiest_tables_s": max(end_times) - start_time,
@@ -123,6 +126,8 @@ def measure_lost_reader(traffic: Traffic, servers: Sequence[Server], seconds: fl
         with cut_off_machine(servers[-1]):
             time.sleep(seconds)
         traffic.readers = readers
+        # The pending queries still need HAProxy.
+        time.sleep(seconds)
     report: Report = {}
     for index, prefix in enumerate(["before_", "after_"]):
         window_start = start_time + index * seconds

@@ -137,6 +137,11 @@ def test_tables_that_cannot_move_do_not_prevent_the_failover_of_others(servers):
     old.restart_with_member()
     old.run_query("INSERT INTO d.tied VALUES (1)")
     assert list_ids(old, "local") == [1]
+    for name in ("local", "local", "further"):
+        old.run_query(
+            f"CREATE {'OR REPLACE' * (name == 'local')} TABLE d.{name} (id UInt8) ENGINE = Memory"
+        )
+        assert list_ids(old, name) == []
 
 
 def test_readiness_follows_the_state_of_clickhouse(fleet):

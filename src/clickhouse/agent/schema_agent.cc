@@ -138,15 +138,18 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
 Status SchemaAgent::check_followed_tables() {
   const auto replicas = replicas_ | std::views::values;
   // Afterwards a new table only counts as a change, or else every reader would fail at once.
-  has_loaded_tables_ = has_loaded_tables_ || (has_listing_.is_ready() &&
-                                              std::ranges::none_of(replicas, &Replica::is_loading));
-  if (!has_loaded_tables_ || !catalog_.is_connected())
+  has_loaded_tables_ = catalog_.is_connected() && has_listing_.is_ready() &&
+                       (has_loaded_tables_ || std::ranges::none_of(replicas, &Replica::is_loading));
+  if (!has_loaded_tables_)
     return make_error(ErrorCode::not_mounted, "ClickHouse has not loaded the followed tables");
   Status status;
-  for (const Replica& replica : replicas) {
+  for (const auto& [name, replica] : replicas_) {
+    // A former writer's own table can be stale by any time.
+    const bool is_demoted =
+        handovers_.is_demoted(name) && !handovers_.is_suspending(make_pool_table_name(name));
     if (const auto& error = replica.get_error(); error && error->code == ErrorCode::conflict) {
       status = make_error(ErrorCode::conflict, "ClickHouse lacks a followed table");
-    } else if (replica.get_lag() > kMaxHealthyLag) {
+    } else if (is_demoted || replica.get_lag() > kMaxHealthyLag) {
       return make_error(ErrorCode::not_mounted, "a followed table is stale in ClickHouse");
     }
   }

@@ -68,9 +68,9 @@ Task<> ServerMonitor::probe_server() {
 
 Task<> ServerMonitor::publish_state() {
   while (true) {
+    const Status status = agent_.check_followed_tables();
     if (check_answering()) {
       // A name conflict lasts until an operator acts, and concerns only its table.
-      const Status status = agent_.check_followed_tables();
       const bool is_current = status || has_error(status, ErrorCode::conflict);
       engine_.set_state(is_current ? EngineState::current : EngineState::stale);
     } else if (answer_time_) {

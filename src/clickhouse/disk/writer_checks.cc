@@ -21,6 +21,31 @@ bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
 }
 
+/// Lets a member that has handed all names over still create, rename and replace its local tables.
+Task<Status> reclaim_name(Member& member, std::string table, bool is_pooled) {
+  const bool is_replacement = table.contains("._tmp_replace_");
+  if (is_pooled && !is_replacement) co_return Status();
+  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member.get_table_access(table));
+  if (access.is_writable) co_return Status();
+  std::string pattern = table;
+  std::ranges::replace_if(
+      pattern, [](char byte) { return std::string_view("*[\\").contains(byte); }, '?');
+  if (is_replacement) {
+    // The name has a hash of the replaced table's name and a random suffix. One handover covers all
+    // suffixes, and the writer of a pooled table of that name takes them back in the same way.
+    pattern = pattern.substr(0, pattern.rfind('_')) + "_*";
+  } else {
+    CO_ASSIGN_OR_RETURN(const TableAccess all_names, co_await member.get_table_access("*"));
+    if (all_names.is_writable) co_return Status();
+  }
+  CO_ASSIGN_OR_RETURN(
+      const Promotion preview,
+      co_await member.promote(access.writer,
+                              PromotionOptions{.table_pattern = pattern, .is_dry_run = true}));
+  if (preview.tables.empty()) CO_RETURN_IF_ERROR(co_await member.promote(access.writer, pattern));
+  co_return Status();
+}
+
 }  // namespace
 
 Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer directory,
@@ -29,6 +54,10 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
   std::map<std::string, std::string> new_names;
   if (const auto location = layout_.locate_definition(*directory, name, uuid);
       location && location->name.second == kDefinitionRef) {
+    const auto* state = std::get_if<DefinitionState>(&file->policy_state);
+    // After an error, the mount refuses the name.
+    std::ignore =
+        co_await reclaim_name(member_, location->name.first, state == nullptr || state->is_pooled);
     if (!is_table_definition(*file))
       co_return co_await check_view_source(file, location->name.first);
     new_names[file->ref->get_table()] = location->name.first;

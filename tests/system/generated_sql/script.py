@@ -45,6 +45,10 @@ class Script:
     # Whether the reader runs a query without a table from start to end.
     has_long_query: bool = False
 
+    @property
+    def has_failover(self) -> bool:
+        return any(name.startswith("failover_") for name in self.faults)
+
     def make_generator(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed}/{purpose}")
 
@@ -59,6 +63,12 @@ class Script:
         return "\n".join(lines)
 
 
+# What each long silence of a member becomes where the writers replace each other.
+_FAILOVER_FAULTS = {
+    "promote_from_killed_writer": "failover_after_kill",
+    "pause_member_past_lease": "failover_after_pause",
+    "promote_from_paused_writer": "failover_after_pause",
+}
 # It has no merges, which would rewrite the part that the fault "repack" waits for.
 _REPACKED_WORKLOAD = Workload(
     GroupDefinition(
@@ -93,6 +103,8 @@ def generate_script(seed: int, selection: Selection) -> Script:
     group_count, fault_count = generator.randint(2, 3), generator.randint(1, 3)
     workloads = [generate_workload(generator, index, selection) for index in range(group_count)]
     faults = [choose_option(generator, selection.fault_weights) for _ in range(fault_count)]
+    if any(name.startswith("failover_") for name in faults):
+        faults = [_FAILOVER_FAULTS.get(name, name) for name in faults]
     return Script(
         seed,
         latency="s3" if generator.random() < 0.6 else "none",

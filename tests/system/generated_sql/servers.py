@@ -61,10 +61,21 @@ def configure_row_policies(server: ClickHouse, script: Script) -> None:
     )
 
 
+def make_failover_arguments(name: str, script: Script) -> list[str]:
+    if not script.has_failover or name not in WRITERS:
+        return []
+    # The timeout is above the pauses of the other faults.
+    return ["--takeover-timeout", "4s", "--failover-for", *(set(WRITERS) - {name})]
+
+
 def start_fleet_servers(fleet: Fleet, script: Script) -> dict[str, Server]:
     """The writers follow each other, and the reader follows both."""
     servers = {
-        name: fleet.create_server(name, follow=[writer for writer in WRITERS if writer != name])
+        name: fleet.create_server(
+            name,
+            follow=[writer for writer in WRITERS if writer != name],
+            arguments=make_failover_arguments(name, script),
+        )
         for name in [*WRITERS, READER]
     }
     for name in WRITERS:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from generated_sql.faults import processes, store
 from generated_sql.faults.context import FaultContext
+from generated_sql.faults.failovers import fail_writer
 from generated_sql.faults.promotions import promote_writer
 from generated_sql.faults.repacking import repack_part
 from generated_sql.faults.restores import restore_snapshot
@@ -36,5 +37,11 @@ FAULTS = {
     "promote_from_paused_writer": FaultKind(partial(promote_writer, old_writer_state="paused"), 1),
     "repack": FaultKind(repack_part, 1),
     "restore_snapshot": FaultKind(restore_snapshot, 3),
+    "failover_after_pause": FaultKind(partial(fail_writer, cause="pause_machine"), 2),
+    "failover_after_kill": FaultKind(partial(fail_writer, cause="kill_machine"), 2),
+    "failover_of_clickhouse": FaultKind(partial(fail_writer, cause="kill_clickhouse"), 1),
+    "failover_interrupted": FaultKind(
+        partial(fail_writer, cause="kill_machine", kills_successor=True), 2
+    ),
 }
 LOCAL_DISK_FAULTS = ("kill_clickhouse", "pause_clickhouse")

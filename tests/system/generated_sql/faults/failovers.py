@@ -1,0 +1,56 @@
+"""Automatic failovers, after each of which the old writer returns."""
+
+import signal
+from typing import Literal
+
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS
+from generated_sql.faults.context import FaultContext
+from generated_sql.history import ViolationError
+
+Cause = Literal["pause_machine", "kill_machine", "kill_clickhouse"]
+
+
+def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = False) -> None:
+    [new_name] = set(WRITERS) - {context.writer}
+    old, new = context.get_server(context.writer), context.get_server(new_name)
+    groups = [g for g in context.groups if g.writer == old.name and not g.definition.is_local]
+    if not groups:
+        return
+    old.member.wait_for_successor()
+    start_count = new.member.read_log().count("failover_started")
+    with (
+        context.disrupt_servers(new.name, is_crash=True, may_lack_tables=kills_successor),
+        context.disrupt_servers(old.name, is_crash=True),
+    ):
+        context.record_event(f"{cause} of {old.name}")
+        for group in groups:
+            group.is_being_promoted = True
+        for process in [old] if cause == "kill_clickhouse" else [old.member, old]:
+            process.send_signal(signal.SIGSTOP if cause == "pause_machine" else signal.SIGKILL)
+        if kills_successor:
+            context.deployment.wait_until(
+                "failover", lambda: new.member.read_log().count("failover_started") == start_count
+            )
+            context.deployment.sleep(context.generator.uniform(0, 0.6))
+            context.record_event(f"kill {new.name} during the failover")
+            context.generator.choice([new.restart, new.restart_with_member])()
+        context.deployment.wait_until(
+            "failover",
+            lambda: [g.main for g in groups if not new.member.is_ready(f"write={g.main}")],
+            MAX_RECOVERY_SECONDS,
+        )
+        for group in groups:
+            group.writer, group.is_being_promoted = new.name, False
+        context.record_event(f"{new.name} is the writer, and {old.name} returns")
+        if cause == "pause_machine":
+            old.member.resume()
+            old.resume()
+        else:
+            # A server that starts as a follower of new tables lacks them until it is ready.
+            with context.deployment.record_disruption(old.name, may_lack_tables=True):
+                old.restart() if cause == "kill_clickhouse" else old.restart_with_member()
+                context.deployment.wait_until(
+                    "recovery", lambda: not old.member.is_ready("read"), MAX_RECOVERY_SECONDS
+                )
+        if tables := [g.main for g in groups if old.member.is_ready(f"write={g.main}")]:
+            raise ViolationError("two_writers", f"{old.name} is ready to write {tables}")
