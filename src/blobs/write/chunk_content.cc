@@ -5,8 +5,8 @@
 namespace blobpool {
 namespace {
 
-// It is still in the CPU cache when the socket copies it.
-constexpr std::uint64_t kMaxReadSize = 512 * kKiB;
+// Each read costs two thread switches, and each PUT holds one such buffer.
+constexpr std::uint64_t kMaxReadSize = kMiB;
 
 class ContentStream final : public ByteSource {
  public:

@@ -154,10 +154,12 @@ std::uint64_t ChunkPipeline::get_target_size() const {
 }
 
 void ChunkPipeline::append_to_stream(PackStream& stream, PendingChunk pending) {
+  const std::uint64_t chunk_size =
+      has_local_chunks_ ? pending.content.get_size() : context_.options.chunk_size;
   stream.open_bytes += pending.content.get_size();
   stream.chunks.push_back(std::move(pending));
   // The size is then within half a chunk of the target.
-  if (stream.open_bytes + context_.options.chunk_size / 2 > get_target_size()) {
+  if (stream.open_bytes + chunk_size / 2 > get_target_size()) {
     seal_pack(stream);
   }
 }
