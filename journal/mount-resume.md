@@ -47,10 +47,16 @@ and reports a difference as `journal_incomplete`.
 A call that has changed the tree leaves a record in its slot, so that its repetition only waits for the commit. An
 open's handle is the ID of its request. A commit in flight is found by its idempotency key.
 
+Generated SQL found that a view whose DROP was in flight at a kill stayed pinned until every older query had ended. The
+agent now marks a view before its DROP, and its successor asks `system.dropped_tables`.
+
 ## Refusal
 
 "The epoch has grown by one" would refuse the journal after a kill during a replay. The head instead has a lineage ID,
 which a holder keeps only if its predecessor had the same lock file. An older release drops the field, which also refuses.
+
+A kill during a promotion left the next process stuck: a swap copy with a forgotten name held the table's UUID on the new
+writer, and the old one could not attach its views. The journal lacks the swaps' progress, so it is refused while they run.
 
 ## Measurements
 

@@ -119,11 +119,14 @@ def test_agent_continues_with_its_views(fleet):
     wait_for_summary(reader, summarize_server(writer))
     uuid_query = "SELECT uuid FROM system.tables WHERE name = 'unchanged'"
     uuid = reader.fetch_value(uuid_query)
+    # It holds no table, and ends with the server.
+    long_query = "SELECT max(sleep(1)) FROM numbers(900) SETTINGS max_block_size = 1"
+    ThreadPoolExecutor().submit(reader.run_query, long_query)
 
     with ThreadPoolExecutor() as executor:
         scan = executor.submit(
             reader.fetch_value,
-            "SELECT sum(id + sleepEachRow(0.5)) FROM dropped.t SETTINGS max_threads = 1",
+            "SELECT sum(id + sleepEachRow(1.5)) FROM dropped.t SETTINGS max_threads = 1",
         )
         wait_for_rows(
             reader,
@@ -133,6 +136,11 @@ def test_agent_continues_with_its_views(fleet):
         reader.member.kill()
         run_statements(writer, "INSERT INTO d.changed VALUES (9)", "DROP DATABASE dropped SYNC")
         reader.member.restart(keep_mount=True)
+        wait_for_rows(
+            reader,
+            "SELECT count() > 0 FROM system.processes WHERE query_kind = 'Drop' AND elapsed > 0.5",
+            [[1]],
+        )
         reader.member.restart(keep_mount=True)
         assert scan.result() == 28
     wait_for_summary(reader, summarize_server(writer))
@@ -142,3 +150,35 @@ def test_agent_continues_with_its_views(fleet):
         lambda: len(list(reader.mount_directory.glob(".views/*/store/*/*"))) == 2,
         "only the current views remain",
     )
+
+
+@pytest.mark.parametrize("killed_name", ["old", "new"])
+def test_kill_during_swaps_needs_only_a_restart_of_clickhouse(fleet, killed_name):
+    old, new = fleet.start_servers({"old": ["new"], "new": ["old"]})
+    killed = {"old": old, "new": new}[killed_name]
+    tables = [f"d.t{index}" for index in range(30)]
+    old.run_query("CREATE DATABASE d")
+    for table in tables:
+        run_statements(
+            old,
+            f"CREATE TABLE {table} ORDER BY id AS SELECT 1 AS id",
+            f"CREATE TABLE {table}_copy ORDER BY id AS SELECT 1 AS id",
+            f"CREATE MATERIALIZED VIEW {table}_view TO {table}_copy AS SELECT id FROM {table}",
+        )
+    wait_for_summary(new, summarize_server(old))
+    uuid_query = "SELECT uuid FROM system.tables WHERE database = 'd' AND name LIKE 't%' ORDER BY 1"
+    uuids = killed.run_query(uuid_query)
+    arguments = ["promote", "--from", "old", "--server", new.member.url, "--retry-timeout", "60s"]
+    with ThreadPoolExecutor() as executor:
+        promotion = executor.submit(fleet.cluster.run_cli, *arguments)
+        wait_until(lambda: killed.run_query(uuid_query) != uuids, "a swap", interval=0.005)
+        killed.member.restart(keep_mount=True)
+        assert "mount_journal_refused" in killed.member.read_log()
+        killed.restart()
+        promotion.result()
+    for table in tables:
+        wait_for_rows(new, f"INSERT INTO {table} VALUES (2)", [])
+        assert new.fetch_value(f"SELECT sum(id) FROM {table}_copy") == 3
+    wait_for_summary(old, summarize_server(new))
+    for server in (old, new):
+        wait_for_rows(server, "SELECT database, name FROM system.tables WHERE name LIKE '.%'", [])

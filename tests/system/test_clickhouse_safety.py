@@ -13,8 +13,8 @@ from harness.clickhouse import ClickHouseError
 from pool_checks import get_blob_bytes
 
 
-def start_writer(fleet, settings="index_granularity = 8192"):
-    [writer] = fleet.start_servers({"writer": []})
+def start_writer(fleet, settings="index_granularity = 8192", arguments=()):
+    [writer] = fleet.start_servers({"writer": []}, arguments=arguments)
     run_statements(
         writer,
         "CREATE DATABASE d",
@@ -81,7 +81,7 @@ def test_status_reports_a_clickhouse_that_does_not_apply_changes(fleet):
 
 @pytest.mark.parametrize("stop_method", ["kill", "terminate"])
 def test_no_write_succeeds_without_the_mount(fleet, stop_method):
-    writer = start_writer(fleet)
+    writer = start_writer(fleet, arguments=["--mount-resume-timeout", "1s"])
     expected = summarize_table(writer, "d.t")
     getattr(writer.member, stop_method)()
     for statement in [

@@ -232,6 +232,18 @@ Task<Status> Catalog::drop_scratch_table(std::string table, TableKind kind) {
   co_return Status();
 }
 
+Task<bool> Catalog::has_drop_ended(std::string table, std::string uuid) {
+  // A DROP unlists its table before it queues it, so the queue is read afterwards.
+  if (co_await fetch_number(fmt::format("SELECT count() FROM system.processes WHERE query_kind = "
+                                        "'Drop' AND position(query, {}) > 0",
+                                        quote_string(table))) != 0) {
+    co_return false;
+  }
+  const Result<std::uint64_t> count = co_await fetch_number(
+      fmt::format("SELECT count() FROM system.dropped_tables WHERE uuid = {}", quote_string(uuid)));
+  co_return count == 0;
+}
+
 Task<Status> Catalog::refresh_tables(std::size_t shard) {
   return run_command("SYSTEM RESTART DISK " + make_view_disk_name(shard));
 }

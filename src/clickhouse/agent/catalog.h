@@ -77,6 +77,8 @@ class Catalog {
   Task<Status> detach_table(TableName name, TableKind kind);
   /// Returns once no query holds the table.
   Task<Status> drop_scratch_table(std::string table, TableKind kind);
+  /// Whether ClickHouse confirms that no query holds the dropped scratch `table`.
+  Task<bool> has_drop_ended(std::string table, std::string uuid);
 
   /// Makes the tables of `shard` load their new parts. It skips those that it finds broken.
   Task<Status> refresh_tables(std::size_t shard);

@@ -24,6 +24,8 @@ constexpr Duration kMinListedPartAge = 3s;
 
 /// An unlisted file in each view, for the member's next process.
 constexpr std::string_view kDescriptionFile = ".view";
+/// Another, which is added before the DROP of its table.
+constexpr std::string_view kDropFile = ".drop";
 struct ViewDescription {
   TableKind kind = TableKind::other;
   std::size_t shard = 0;
@@ -100,7 +102,9 @@ Task<Result<std::vector<InheritedView>>> Views::inherit_views() {
         views_.try_emplace(uuid, TableKind::file_table, 0, path.parent_path());
     if (inherited.empty() || inherited.back().uuid != uuid) inherited.push_back({uuid});
     if (is_new) retire_view(uuid);
-    if (!entry.part) {
+    if (path.filename() == kDropFile) {
+      view->second.dropped_table = entry.text;
+    } else if (!entry.part) {
       const auto description = decode_state<ViewDescription>(entry.text);
       view->second.kind = description.kind;
       view->second.shard = description.shard;
@@ -175,7 +179,10 @@ Task<Status> Views::collect_views(TimePoint horizon,
     }
     const auto table = tables.find(uuid);
     if (table == tables.end()) {
-      if (retirement->second < horizon) co_return co_await remove_view(uuid);
+      bool is_unused = retirement->second < horizon;
+      if (!is_unused && !views_.at(uuid).dropped_table.empty())
+        is_unused = co_await catalog_.has_drop_ended(views_.at(uuid).dropped_table, uuid);
+      if (is_unused) co_return co_await remove_view(uuid);
     } else if (table->second.is_detached || table->second.name.database != kScratchDatabase) {
       retirement->second = listing_time;
     } else {
@@ -191,8 +198,9 @@ Task<Status> Views::collect_views(TimePoint horizon,
 
 Task<> Views::drop_view(std::string uuid, std::string table, Future<bool> has_ended) {
   const View& view = views_.at(uuid);
-  Status status;
-  if (view.kind == TableKind::file_table) {
+  Status status = co_await host_.set_view_entries(
+      {{.path = fmt::format("{}/{}", view.path, kDropFile), .is_listed = false, .text = table}});
+  if (status && view.kind == TableKind::file_table) {
     // The DROP of a Log table ends only once it has removed the files, on a read-only disk too.
     status = co_await host_.set_view_entries({{.path = view.path, .is_removable = true}});
   }

@@ -69,6 +69,8 @@ class Views {
     /// When ClickHouse deactivated each part that is still in the directory.
     std::map<std::string, TimePoint> covered_parts;
     bool is_being_dropped = false;
+    /// The scratch table for which a previous process may have sent a DROP, or empty.
+    std::string dropped_table;
   };
 
   Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);

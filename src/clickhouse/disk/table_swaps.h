@@ -3,6 +3,7 @@
 #include <set>
 
 #include "clickhouse/disk/disk_layout.h"
+#include "filesystem/journal/previous_journal.h"
 
 namespace blobpool::clickhouse {
 
@@ -20,7 +21,8 @@ inline constexpr std::string_view kPromotionConstraint = "table_is_being_promote
 class TableSwaps {
  public:
   TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout)
-      : tree_(context.tree),
+      : resume_refusal_(context.journal, filesystem::kRefusalSection),
+        tree_(context.tree),
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
@@ -56,6 +58,9 @@ class TableSwaps {
   /// Removes what an earlier instance of a table has left uncommitted in its directory.
   void remove_uncommitted_entries(const Node& definition);
 
+  /// See kRefusalSection.
+  void set_resume_refusal(std::string_view reason) { resume_refusal_.get_mutable() = reason; }
+
   /// As in Policy.
   Task<FileStatus> prepare_rename(NodePointer file, NodePointer new_parent, std::string new_name);
 
@@ -68,6 +73,7 @@ class TableSwaps {
                                    std::string swap_name);
   Task<FileStatus> check_new_definition(NodePointer file, NodePointer replaced);
 
+  Journaled<std::string> resume_refusal_;
   Tree& tree_;
   RefIndex& refs_;
   ContentStore& contents_;

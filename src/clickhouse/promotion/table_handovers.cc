@@ -23,6 +23,22 @@ void TableHandovers::start(Member& member) {
   });
 }
 
+Task<> TableHandovers::block_resume() {
+  if (std::exchange(is_resume_blocked_, true)) co_return;
+  const auto is_swapping = [this] {
+    return !demoter_.is_idle() || promoter_.get_pending_count() > 0 || !suspending_tables_.empty();
+  };
+  while (is_swapping()) {
+    std::ignore = co_await context_.update_disk([](TableSwaps& swaps) {
+      swaps.set_resume_refusal("tables were being promoted, demoted or restored in ClickHouse");
+    });
+    while (is_swapping()) co_await context_.runtime.sleep_for(kPollInterval);
+    std::ignore =
+        co_await context_.update_disk([](TableSwaps& swaps) { swaps.set_resume_refusal(""); });
+  }
+  is_resume_blocked_ = false;
+}
+
 void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
   std::set<std::string> promoted_names;
   for (const VisibleChange& change : transaction) {
@@ -39,6 +55,7 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     Table& table = tables_[pool_table];
     if (table.definition && !table.is_own && change.is_own) promoted_names.insert(pool_table);
     if (table.is_own && !change.is_own) {
+      context_.runtime.spawn(block_resume());
       promoter_.cancel_table(table.name);
       demoter_.add_table(table.name, {table.definition, table.uuid});
     }
@@ -59,6 +76,7 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
 void TableHandovers::start_promotion(const std::vector<std::string>& pool_tables) {
   std::vector<TablePromoter::PromotedTable> tables;
   for (const std::string& pool_table : pool_tables) {
+    context_.runtime.spawn(block_resume());
     tables_.at(pool_table).is_promoted = true;
     tables.push_back(tables_.at(pool_table));
   }
@@ -181,6 +199,7 @@ Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& p
     demoter_.add_table(name, {change.part, ref->uuid});
   }
   suspending_tables_ = pool_tables;
+  context_.runtime.spawn(block_resume());
   update_replicas_(followed_refs);
   Status status;
   const auto is_loaded = [this](const auto& entry) {

@@ -64,6 +64,9 @@ class TableHandovers {
     bool is_promoted = false;
   };
 
+  /// Makes the next process refuse the journal until all swaps have ended, because their progress
+  /// is not in it.
+  Task<> block_resume();
   Task<Status> add_view_tables(std::set<std::string>& pool_tables);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);
@@ -73,6 +76,7 @@ class TableHandovers {
   TablePromoter promoter_;
   ReplicaUpdater update_replicas_;
   std::set<std::string> suspending_tables_;
+  bool is_resume_blocked_ = false;
   Member* member_ = nullptr;
   /// Those with a definition, by pool table.
   std::map<std::string, Table> tables_;
