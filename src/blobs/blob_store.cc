@@ -124,6 +124,15 @@ class PackingBlobStore final : public BlobStore {
     return manifests_.find_manifest(id);
   }
 
+  void add_manifest_file(const ManifestId& id) override {
+    if (const auto manifest = manifests_.find_manifest(id))
+      manifests_.get_files().add_manifest(id, *manifest);
+  }
+
+  void remove_manifest_file(const ManifestId& id) override {
+    manifests_.get_files().remove_manifest(id.checksum);
+  }
+
   Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag) override {
     return loader_.find_cached_chunk(std::move(chunk), tag);
   }
@@ -131,6 +140,7 @@ class PackingBlobStore final : public BlobStore {
   Task<CacheTags> list_cache_tags() override {
     CacheTags tags;
     co_await disk_.list_tags(tags);
+    co_await manifests_.get_files().list_tags(tags);
     blocks_.list_tags(tags);
     range_reader_.list_tags(tags);
     manifests_.list_tags(tags);
@@ -144,6 +154,7 @@ class PackingBlobStore final : public BlobStore {
     blocks_.evict_tags(tags);
     range_reader_.evict_tags(tags);
     manifests_.evict_tags(tags);
+    co_await manifests_.get_files().evict_tags(tags);
     co_await disk_.evict_tags(tags);
   }
 

@@ -81,6 +81,8 @@ struct BlobStoreOptions {
   std::uint64_t memory_limit = kGiB;
   /// The disk cache is off if either is empty or zero.
   std::filesystem::path cache_directory;
+  /// For BlobStore::add_manifest_file(), which does nothing if this is empty.
+  std::filesystem::path manifest_directory;
   std::uint64_t cache_size = 0;
   /// Sizes that tests and the simulator shrink. Zero selects the default.
   std::uint32_t chunk_size = 0;
@@ -138,6 +140,9 @@ class BlobStore : public ChunkLocator {
 
   /// Both read only the caches, for the repair of a damaged blob. `tag` is of the chunk's manifest.
   virtual std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) = 0;
+  /// Keeps a manifest that is in memory on the local disk, with its part's small files.
+  virtual void add_manifest_file(const ManifestId& id) = 0;
+  virtual void remove_manifest_file(const ManifestId& id) = 0;
   virtual Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag) = 0;
 
   virtual Task<CacheTags> list_cache_tags() = 0;

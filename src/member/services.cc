@@ -56,6 +56,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       runtime, pool->get_store(),
       {.memory_limit = MemoryShares(options.memory_limit).blobs / environment.tuning.memory_divisor,
        .cache_directory = has_disk ? options.state_directory / "cache" : "",
+       .manifest_directory = has_disk ? options.state_directory / "manifests" : "",
        .cache_size = options.cache_size,
        .chunk_size = environment.tuning.chunk_size,
        .pack_size = environment.tuning.pack_size,

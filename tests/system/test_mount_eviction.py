@@ -2,7 +2,11 @@
 
 import subprocess
 
+import pytest
+
+from clickhouse_checks import wait_for_rows
 from harness import wait_until
+from harness.clickhouse import ClickHouseError
 from mount_support import get_metric, read_files, sync_path, write_files
 
 # The mount of a member with the least memory limit has room for two such tables.
@@ -27,3 +31,23 @@ def test_working_directory_shows_the_changes_of_its_evicted_table(cluster):
         member.client.insert_part("a", "directory/new", {"f": b" new"})
         assert shell.communicate(b"\n")[0] == b"7 new"
     assert read_files(member.mount / "b") == FILES
+
+
+def test_clickhouse_starts_beside_evicted_tables_and_does_not_replace_their_parts(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(
+        1, 1, arguments=["--memory-limit", "64MiB"]
+    )
+    writer.run_query("CREATE DATABASE d")
+    writer.run_query("CREATE TABLE d.t ORDER BY id AS SELECT 7 AS id")
+    for table in "abc":
+        write_files(writer.mount_directory / table, FILES)
+    sync_path(writer.mount_directory)
+    writer.member.client.insert_part("d.foreign", "all_1_1_0", {"f": b"1"})
+    for server in (writer, reader):
+        server.restart_with_member()
+        wait_for_rows(server, "SELECT id FROM d.t", [[7]])
+    assert get_metric(writer.member, "mount_nodes") < len(FILES)
+    writer.run_query("CREATE TABLE d.foreign (id UInt8) ORDER BY id")
+    with pytest.raises(ClickHouseError, match="not permitted"):
+        writer.run_query("INSERT INTO d.foreign VALUES (1)")
+    assert writer.member.client.read_part("d.foreign", "all_1_1_0") == {"f": b"1"}

@@ -33,7 +33,11 @@ Task<ManifestCache::ManifestResult> ManifestCache::load_manifest(ManifestId id) 
   const Future<ManifestResult> load = entry->second;
   if (is_first_caller) {
     const absl::Cleanup end_load = [&] { pending_loads_.erase(id); };
-    load.set_value(co_await download_manifest(id));
+    if (std::optional<Manifest> manifest = co_await files_.read_manifest(id)) {
+      load.set_value(add_manifest(id, *std::move(manifest)));
+    } else {
+      load.set_value(co_await download_manifest(id));
+    }
   }
   co_await load.wait();
   co_return load.get_value();

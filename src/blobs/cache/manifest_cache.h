@@ -5,6 +5,7 @@
 
 #include "blobs/blob_context.h"
 #include "blobs/cache/block_cache.h"
+#include "blobs/cache/manifest_files.h"
 
 namespace blobpool {
 
@@ -24,6 +25,8 @@ class ManifestCache {
   /// Returns nullptr unless the manifest is cached.
   std::shared_ptr<const Manifest> find_manifest(const ManifestId& id);
 
+  ManifestFiles& get_files() { return files_; }
+
   void list_tags(CacheTags& tags) const;
   void evict_tags(const CacheTags& tags);
 
@@ -34,6 +37,7 @@ class ManifestCache {
 
   BlobContext& context_;
   BlockCache& blocks_;
+  ManifestFiles files_{context_, blocks_};
   LruCache<ManifestId, std::shared_ptr<const Manifest>> manifests_;
   std::map<ManifestId, Future<ManifestResult>> pending_loads_;
 };

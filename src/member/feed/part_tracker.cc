@@ -184,7 +184,25 @@ std::set<std::string> PartTracker::list_held_tables() const {
   return tables;
 }
 
+void PartTracker::update_manifest_files(const Transaction& transaction) {
+  absl::flat_hash_set<std::uint64_t> added_checksums;
+  const auto add_file = [&](const NamedRef& named) {
+    added_checksums.insert(named.ref.manifest.checksum);
+    if (services_.blobs.find_cached_manifest(named.ref.manifest) &&
+        is_engine_part(named.table, make_part_info(named.part, named.ref))) {
+      services_.blobs.add_manifest_file(named.ref.manifest);
+    }
+  };
+  for (const NamedRef& put : transaction.puts) add_file(put);
+  for (const Relocation& relocation : transaction.relocations) add_file(relocation.get_result());
+  for (const NamedRef& drop : transaction.drops) {
+    if (!added_checksums.contains(drop.ref.manifest.checksum) && !is_hidden_table(drop.table))
+      services_.blobs.remove_manifest_file(drop.ref.manifest);
+  }
+}
+
 void PartTracker::apply_transaction(const Transaction& transaction) {
+  update_manifest_files(transaction);
   ChangedNames changed;
   for (const NamedRef& drop : transaction.drops) {
     if (const PartPointer part = find_part(drop.get_name(), drop.ref.version))

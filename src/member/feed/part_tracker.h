@@ -73,6 +73,8 @@ class PartTracker {
   Status try_reconcile(RefReader& reader);
   void erase_part(const PartPointer& part);
   void apply_transaction(const Transaction& transaction);
+  /// An engine's next start loads the parts that it has written, without having listed them.
+  void update_manifest_files(const Transaction& transaction);
   [[nodiscard]] PartPointer find_part(const RefName& name, Version version) const;
   void put_part(const RefName& name, const Ref& ref, ChangedNames& changed);
   PartPointer add_part(const std::string& table, PartInfo info, const Ref& ref);

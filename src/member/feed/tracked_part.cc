@@ -25,6 +25,7 @@ Task<Result<std::shared_ptr<const PartReader>>> TrackedPart::open_part() {
 Task<Result<std::vector<FileInfo>>> TrackedPart::list_files() {
   const auto list = [self = shared_from_this()]() -> Task<Result<std::vector<FileInfo>>> {
     CO_ASSIGN_OR_RETURN(const LoadedManifest loaded, co_await self->load_manifest());
+    self->services_.blobs.add_manifest_file(loaded.id);
     std::vector<FileInfo> files;
     for (const ManifestFile& file : loaded.manifest->files) {
       files.push_back({file.path, file.size});

@@ -142,6 +142,43 @@ TEST_F(TableEvictionTest, DefinitionLoadsItsTableAndKeepsItLoaded) {
   EXPECT_EQ(count_nodes(), 3);
 }
 
+TEST_F(TableEvictionTest, LoadFailsInAnOutageAndSucceedsAfterIt) {
+  insert_part("a", "p");
+  restart_mount();
+  fixture.bucket.add_fault({.kind = FaultKind::throttle, .duration = 60s});
+  fixture.time.run_for(30s);
+  EXPECT_EQ(fixture.time.run(mount->find_path("a/p")).error_or(0), EAGAIN);
+  fixture.time.run_for(60s);
+  EXPECT_EQ(fixture.read_tree(*mount, "a"), kTable);
+}
+
+TEST_F(TableEvictionTest, RestoreChangesEvictedAndAbsentTables) {
+  for (const char* table : {"absent", "evicted"}) insert_part(table, "p");
+  Member& member = *mount->process.member;
+  ASSERT_TRUE(fixture.time.run(member.create_snapshot("s", "", "")));
+  ASSERT_TRUE(fixture.commit(mount->process, {DropOperation{"absent", "p"}}));
+  insert_part("evicted", "q");
+  run_call(mount->file_system->enter_directory(find_inode("evicted/q")));
+  wait_for_eviction();
+  ASSERT_TRUE(fixture.time.run(member.restore_snapshot("s", "")));
+  fixture.time.run_for(10ms);
+  for (const char* table : {"absent", "evicted"})
+    EXPECT_EQ(fixture.read_tree(*mount, table), kTable);
+}
+
+TEST_F(TableEvictionTest, PromotionMovesTheWriteAccessOfAnEvictedTable) {
+  insert_part("a", "p");
+  MountedMember& follower = fixture.start_mount("follower", {{"writer", "*"}});
+  EXPECT_EQ(fixture.time.run(follower.rename_path("a/p", "a/q")), make_errno(EROFS));
+  for (MountedMember* each : {mount, &follower})
+    run_call(each->file_system->enter_directory(fixture.time.run(each->find_path("a/p"))->inode));
+  wait_for_eviction();
+  ASSERT_TRUE(fixture.time.run(follower.process.member->promote("writer", "*")));
+  EXPECT_EQ(fixture.time.run(mount->rename_path("a/p", "a/r")), make_errno(EROFS));
+  run_call(follower.rename_path("a/p", "a/q"));
+  EXPECT_EQ(fixture.read_part(follower.process, "a", "q"), kPart);
+}
+
 TEST_F(TableEvictionTest, PublicFeedHasEveryTable) {
   insert_part("a", "p");
   restart_mount();
@@ -153,9 +190,9 @@ TEST_F(TableEvictionTest, PublicFeedHasEveryTable) {
   EXPECT_EQ(fixture.read_tree(*mount, "a").size(), 4);
 }
 
-TEST_F(TableEvictionTest, MountsMatchAModelThroughEvictionsAndRestarts) {
+TEST_F(TableEvictionTest, MountsMatchAModelThroughEvictionsLapsesAndRestarts) {
   MountedMember& follower = fixture.start_mount("follower", {{"writer", "*"}});
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(fixture.runtime.get_random().generate_bits());
   std::map<RefName, std::string> model;
   const auto generate_name = [&] {
     return RefName{fmt::format("t{}", random() % 6), fmt::format("p{}", random() % 2)};
@@ -176,6 +213,10 @@ TEST_F(TableEvictionTest, MountsMatchAModelThroughEvictionsAndRestarts) {
       ASSERT_TRUE(fixture.commit(mount->process, {DropOperation{name.first, name.second}}));
       model.erase(name);
     }
+    if (random() % 30 == 0) {
+      fixture.bucket.add_fault({.kind = FaultKind::lost_reply, .duration = 30s});
+      fixture.time.run_for(60s);
+    }
     if (random() % 20 == 0) resume_mount();
     if (random() % 40 == 0) restart_mount();
     fixture.time.run_for(10ms + (random() % 1500 * 1ms));
@@ -186,6 +227,7 @@ TEST_F(TableEvictionTest, MountsMatchAModelThroughEvictionsAndRestarts) {
       expected[ref.first + "/" + ref.second + "/f"] = content;
     }
     ASSERT_EQ(fixture.read_tree(*mount, ""), expected) << "step=" << step;
+    if (model.contains(name)) run_call(mount->file_system->enter_directory(find_inode(path)));
     fixture.time.run_for(5s);
     ASSERT_EQ(fixture.read_tree(follower, ""), expected) << "step=" << step;
   }
