@@ -55,11 +55,16 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
   if (const auto location = layout_.locate_definition(*directory, name, uuid);
       location && location->name.second == kDefinitionRef) {
     const auto* state = std::get_if<DefinitionState>(&file->policy_state);
+    const bool is_pooled = state == nullptr || state->is_pooled;
     // After an error, the mount refuses the name.
-    std::ignore =
-        co_await reclaim_name(member_, location->name.first, state == nullptr || state->is_pooled);
+    std::ignore = co_await reclaim_name(member_, location->name.first, is_pooled);
     if (!is_table_definition(*file))
       co_return co_await check_view_source(file, location->name.first);
+    // A local table has no followers, and a claim would briefly demote an own table of that name.
+    if (!is_pooled) {
+      const Result<TableAccess> access = co_await member_.get_table_access(location->name.first);
+      if (access && access->is_writable) co_return FileStatus();
+    }
     new_names[file->ref->get_table()] = location->name.first;
   } else if (const Node* database = layout_.find_uuid_directory(uuid)) {
     for (const auto& [file_name, child] : database->children) {
