@@ -113,7 +113,7 @@ def test_promotion_of_some_tables_leaves_the_others_with_their_writer(fleet):
         wait_for_summary(server, expected)
 
 
-@pytest.mark.parametrize("statement", ["DROP TABLE d.t SYNC", "RENAME TABLE d.t TO d.u"])
+@pytest.mark.parametrize("statement", ["DROP TABLE d.t SYNC", "RENAME DATABASE d TO e"])
 def test_table_that_a_user_removes_on_a_reader_returns(fleet, statement):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     create_table(writer, "d.t")

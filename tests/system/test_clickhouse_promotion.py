@@ -217,7 +217,9 @@ def test_failback_returns_only_the_tables_that_were_taken(fleet):
     create_tables(new, "after")
     command = ["promote", "--from", "new", "--failback", "--server", old.member.url]
     for _ in range(2):
-        assert fleet.cluster.run_cli(*command).stdout == "old now writes 1 table in place of new\n"
+        summary, *lines = fleet.cluster.run_cli(*command).stdout.splitlines()
+        assert summary == "old now writes 1 table in place of new"
+        assert [line.split(" stays with new")[0] for line in lines] == ["d.after", "d.before"]
 
     create_tables(old, "later_on_old")
     create_tables(new, "later_on_new")

@@ -23,6 +23,10 @@ constexpr std::string_view kDdlSettings =
     "SETTINGS check_table_dependencies = 0, check_referential_table_dependencies = 0, "
     "max_table_size_to_drop = 0";
 
+// Listing the tables of another engine can need a connection.
+constexpr std::string_view kAtomicDatabaseCondition =
+    "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')";
+
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
 }
@@ -112,8 +116,7 @@ Task<Result<std::map<std::string, Catalog::LocalTable>>> Catalog::list_local_tab
                       "FROM system.tables WHERE {0} AND {1} UNION ALL "
                       "SELECT uuid, hex(database), hex(table), 'detached' "
                       "FROM system.detached_tables WHERE {0} AND {1} FORMAT TSV",
-                      "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')",
-                      format_local_uuid_condition())));
+                      kAtomicDatabaseCondition, format_local_uuid_condition())));
   std::map<std::string, LocalTable> tables;
   for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
     const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
@@ -144,6 +147,33 @@ Task<Result<std::map<std::string, std::set<std::string>>>> Catalog::list_used_pa
     if (fields[1] != "-") names.insert(fields[1]);
   }
   co_return parts;
+}
+
+Task<Result<std::vector<TableName>>> Catalog::fetch_table_names(std::string query) {
+  CO_ASSIGN_OR_RETURN(const std::string output, co_await run_statement(query + " FORMAT TSV"));
+  std::vector<TableName> names;
+  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
+    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
+    TableName& name = names.emplace_back();
+    if (fields.size() != 2 || !absl::HexStringToBytes(fields[0], &name.database) ||
+        !absl::HexStringToBytes(fields[1], &name.table)) {
+      co_return make_reply_error(line);
+    }
+  }
+  co_return names;
+}
+
+Task<Result<std::vector<TableName>>> Catalog::list_tables(std::string_view condition) {
+  return fetch_table_names(
+      fmt::format("SELECT hex(database), hex(name) FROM system.tables WHERE {} AND ({})",
+                  kAtomicDatabaseCondition, condition));
+}
+
+Task<Result<std::vector<TableName>>> Catalog::list_views_on_followed_tables() {
+  return fetch_table_names(
+      fmt::format("SELECT hex(dependencies_database), hex(dependencies_table) FROM system.tables "
+                  "ARRAY JOIN dependencies_database, dependencies_table WHERE {} AND {}",
+                  kAtomicDatabaseCondition, format_local_uuid_condition()));
 }
 
 Task<Result<std::string>> Catalog::find_table_uuid(TableName name) {

@@ -49,6 +49,10 @@ class Catalog {
   }
   /// Returns the tables with a local UUID, by UUID. A table that is being moved can be missing.
   Task<Result<std::map<std::string, LocalTable>>> list_local_tables();
+  /// Returns the tables of Atomic databases whose rows in system.tables satisfy `condition`.
+  Task<Result<std::vector<TableName>>> list_tables(std::string_view condition);
+  /// Returns the materialized views, of any database, whose source has a local UUID.
+  Task<Result<std::vector<TableName>>> list_views_on_followed_tables();
   /// Returns an empty string if there is no such table.
   Task<Result<std::string>> find_table_uuid(TableName name);
   Task<Result<bool>> has_dependent_view(TableName name);
@@ -90,6 +94,8 @@ class Catalog {
   Task<Status> run_command(std::string statement);
   Task<Status> run_rename(std::string statement, TableName name);
   Task<Result<std::uint64_t>> fetch_number(std::string query);
+  /// `query` selects a database and a table, in hexadecimal.
+  Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);
 
   Runtime& runtime_;
   Connection& connection_;

@@ -129,6 +129,7 @@ std::vector<HealthProblem> SchemaAgent::list_problems() const {
   }
   if (std::optional<HealthProblem> problem = find_table_problem())
     problems.push_back(*std::move(problem));
+  if (view_problem_) problems.push_back(*view_problem_);
   if (retention_problem_) problems.push_back(*retention_problem_);
   if (auto problem = handovers_.get_promoter().find_problem(kMaxHealthyLag))
     problems.push_back(*std::move(problem));
@@ -241,7 +242,31 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
     replica.check_listing(tables, listing_time);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, tables, listing_time));
+  CO_RETURN_IF_ERROR(co_await update_view_problem());
   co_return co_await update_retention_problem();
+}
+
+// The mount refuses such a view, but does not see the definitions of a local database.
+Task<Status> SchemaAgent::update_view_problem() {
+  std::vector<TableName> views;
+  const bool was_idle = handovers_.is_idle();
+  if (!replicas_.empty()) {
+    CO_ASSIGN_OR_RETURN(views, co_await catalog_.list_views_on_followed_tables());
+  }
+  // A handover replaces a view and its source in separate statements.
+  if (!was_idle || !handovers_.is_idle()) {
+    std::erase_if(views, [this](const TableName& view) {
+      return view.table.starts_with('.') || handovers_.has_table(make_pool_table_name(view));
+    });
+  }
+  view_problem_.reset();
+  if (views.empty()) co_return Status();
+  view_problem_ = HealthProblem{
+      Severity::critical, "clickhouse_view_skipped",
+      fmt::format("inserts skip the materialized view={}, because another member writes its "
+                  "source table; create it there, and drop it here (view_count={})",
+                  views.front(), views.size())};
+  co_return Status();
 }
 
 Task<Status> SchemaAgent::update_retention_problem() {

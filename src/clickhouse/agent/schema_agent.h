@@ -52,6 +52,7 @@ class SchemaAgent {
   /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has
   /// released.
   Task<Status> audit_tables(TimePoint horizon);
+  Task<Status> update_view_problem();
   Task<Status> update_retention_problem();
   Task<Status> update_databases();
 
@@ -66,6 +67,7 @@ class SchemaAgent {
   Future<bool> has_listing_{runtime_};
   bool has_inherited_views_ = false;
   TimePoint last_audit_time_ = TimePoint::min();
+  std::optional<HealthProblem> view_problem_;
   std::optional<HealthProblem> retention_problem_;
   /// The end of the last successful maintenance.
   TimePoint last_check_time_ = runtime_.get_time();

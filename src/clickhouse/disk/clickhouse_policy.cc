@@ -24,6 +24,13 @@ bool is_alter_reverted_on_error(const Node& old_definition, const Node& new_defi
          (old_text == new_text || extract_structure(*old_text) != extract_structure(*new_text));
 }
 
+/// The agent moves a follower's table only into or out of the scratch database.
+bool is_followed_table_renamed(const Node& definition, const Node& new_parent) {
+  return definition.is_linked() && get_definition_uuid(definition).starts_with(kLocalUuidPrefix) &&
+         definition.name.ends_with(".sql") && new_parent.name != "metadata" &&
+         new_parent.name != kScratchDatabaseUuid && definition.parent->name != kScratchDatabaseUuid;
+}
+
 }  // namespace
 
 filesystem::PolicyTraits ClickHousePolicy::make_traits() {
@@ -195,6 +202,8 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
                                              ThreadId thread) {
   if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);
   RETURN_IF_ERROR(swaps_.check_not_frozen(directory));
+  if (name == kLogStagingSizesFile && swaps_.is_constrained(directory.name))
+    return make_errno(EROFS);
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
 }
@@ -249,6 +258,11 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
     // A promotion can have replaced the follower's definition meanwhile.
     if (!node->is_linked()) co_return make_errno(EBUSY);
+  }
+  if (is_definition && is_followed_table_renamed(*node, *new_parent)) {
+    co_return refuse_write(EROFS,
+                           "the RENAME or EXCHANGE of {} is refused: another member writes it",
+                           layout_.describe_definition(*node->parent, node->name));
   }
   if (is_definition) {
     CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name));

@@ -189,7 +189,7 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
   // ClickHouse creates its directories and symlinks again when it loads a table.
   if (ref_root.is_plain_directory() || ref_root.metadata.type == NodeType::symlink ||
       ref_root.name.ends_with(".tmp") || ref_root.name.starts_with("tmp_mutation_") ||
-      ref_root.name == "tmp_sizes.json" || ref_root.has_state<ObsoleteState>()) {
+      ref_root.name == kLogStagingSizesFile || ref_root.has_state<ObsoleteState>()) {
     return std::nullopt;
   }
   if (!ref_root.is_directory()) {

@@ -8,6 +8,7 @@ namespace blobpool::clickhouse {
 
 /// Log, TinyLog and StripeLog append to their files, and end an INSERT by replacing this one.
 inline constexpr std::string_view kLogSizesFile = "sizes.json";
+inline constexpr std::string_view kLogStagingSizesFile = "tmp_sizes.json";
 /// Set and Join write each INSERT's file here first. Without the directory they load no file.
 inline constexpr std::string_view kSetStagingDirectory = "tmp";
 

@@ -163,8 +163,9 @@ Task<FileStatus> TableSwaps::check_new_definition(NodePointer file, NodePointer 
     co_return make_errno(EEXIST);
   }
   if (text.contains(kPromotionConstraint)) co_return make_errno(EROFS);
-  if (!replaced || constrained_uuids_.erase(get_definition_uuid(*replaced)) == 0)
-    co_return FileStatus();
+  if (!replaced || !is_constrained(get_definition_uuid(*replaced))) co_return FileStatus();
+  if (classify_definition(text).kind != TableKind::merge_tree) co_return make_errno(EROFS);
+  set_constrained(get_definition_uuid(*replaced), false);
   CO_ASSIGN_OR_RETURN(const std::string stored_text,
                       co_await contents_.read_text(*replaced->content, kMaxStatementSize));
   co_return text == stored_text ? make_errno(filesystem::kRenameIsComplete) : FileStatus();

@@ -38,8 +38,12 @@ class TableSwaps {
   Status add_stub(const TableName& name, std::string text);
   /// Does nothing unless `name` has the stub of a writable table.
   void remove_stub(const TableName& name);
-  /// While it is set, the table's definition accepts only the removal of kPromotionConstraint.
+  /// While it is set, the table's definition accepts only the removal of kPromotionConstraint, and
+  /// a Log table accepts no INSERT.
   void set_constrained(const std::string& uuid, bool is_constrained);
+  [[nodiscard]] bool is_constrained(const std::string& uuid) const {
+    return constrained_uuids_.contains(uuid);
+  }
 
   /// These tables cannot publish or remove a part, so a follower's table can equal them.
   void set_frozen_uuids(std::set<std::string> uuids) { frozen_uuids_ = std::move(uuids); }

@@ -114,11 +114,22 @@ Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string t
   const std::string source = make_pool_table_name(*links->source);
   const Result<TableAccess> access = co_await member_.get_table_access(source);
   if (!access) co_return make_errno(EAGAIN);
-  if (access->is_writable) co_return FileStatus();
+  if (!access->is_writable) {
+    co_return refuse_write(EPERM,
+                           "the materialized view={} would never run, because member={} writes its "
+                           "source table={}; create it there",
+                           table, access->writer, source);
+  }
+  const Node* definition = refs_.find_node({source, std::string(kDefinitionRef)});
+  if (definition == nullptr || !definition->content) co_return FileStatus();
+  const auto content = definition->content;
+  CO_ASSIGN_OR_RETURN(const std::string source_text,
+                      co_await contents_.read_text(*content, kMaxStatementSize));
+  if (!is_pooled_join_table(source_text)) co_return FileStatus();
   co_return refuse_write(EPERM,
-                         "the materialized view={} would never run, because member={} writes its "
-                         "source table={}; create it there",
-                         table, access->writer, source);
+                         "the materialized view={} is refused: its source table={} is a Join "
+                         "table, which could then not be promoted; fill both from a Null table",
+                         table, source);
 }
 
 Task<FileStatus> WriterChecks::claim_name(std::string table, std::string new_name) {

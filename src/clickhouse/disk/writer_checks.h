@@ -12,6 +12,7 @@ class WriterChecks {
   WriterChecks(const filesystem::PolicyContext& context, const DiskLayout& layout,
                QueryRunner run_query)
       : member_(context.member),
+        refs_(context.refs),
         contents_(context.contents),
         layout_(layout),
         run_query_(std::move(run_query)) {}
@@ -29,6 +30,7 @@ class WriterChecks {
   Task<FileStatus> claim_name(std::string table, std::string new_name);
 
   Member& member_;
+  RefIndex& refs_;
   ContentStore& contents_;
   const DiskLayout& layout_;
   QueryRunner run_query_;

@@ -4,6 +4,22 @@
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
+namespace {
+
+constexpr std::size_t kRandomDigitCount = 16;
+// The names differ only in their count of leading zeros, so that a pattern matches both or neither.
+constexpr std::size_t kSwapDigitCount = 24;
+constexpr std::size_t kGuardDigitCount = kSwapDigitCount + 1;
+
+/// `name` ends in the random digits. The result resembles the name of an inner table, so that a
+/// Merge pattern such as "_[0-9]" matches neither.
+TableName format_swap_name(const TableName& name, std::size_t digit_count) {
+  return {name.database,
+          fmt::format("{}id.{:0>{}}", kSwapPrefix,
+                      name.table.substr(name.table.size() - kRandomDigitCount), digit_count)};
+}
+
+}  // namespace
 
 Task<Status> HandoverContext::update_disk(std::function<void(TableSwaps&)> function) const {
   co_return co_await host.call_policy(
@@ -24,11 +40,45 @@ Task<Status> HandoverContext::remove_stub(TableName name) const {
 }
 
 TableName HandoverContext::make_swap_name(const TableName& name, std::string_view text) const {
-  // A materialized view cannot leave the database of its inner table. Its name resembles that
-  // table's, so that a Merge pattern such as "_[0-9]" matches neither.
+  // A materialized view cannot leave the database of its inner table.
   const std::optional<ViewLinks> links = parse_view_links(text, name.database);
-  return {links && links->has_inner_table ? name.database : std::string(kScratchDatabase),
-          fmt::format("{}id.{:016x}", kSwapPrefix, runtime.get_random().generate_bits())};
+  return format_swap_name(
+      {links && links->has_inner_table ? name.database : std::string(kScratchDatabase),
+       fmt::format("{:0{}x}", runtime.get_random().generate_bits(), kRandomDigitCount)},
+      kSwapDigitCount);
+}
+
+Task<Status> HandoverContext::add_guard(TableName swap_name, std::string text) {
+  if (swap_name.database == kScratchDatabase) co_return Status();
+  CO_ASSIGN_OR_RETURN(const DefinitionSyntax syntax, DefinitionSyntax::parse(text));
+  // merge() has the columns of all its tables, also of those that a query skips.
+  std::string_view columns;
+  for (const DefinitionSyntax::Clause& clause : syntax.clauses) {
+    if (columns.empty() && clause.front().starts_with('(')) columns = clause.front();
+  }
+  // A scalar subquery fails during the planning, before a LIMIT can end the query.
+  co_return co_await statements.run_command(fmt::format(
+      "ATTACH VIEW IF NOT EXISTS {} UUID '{}' {} AS SELECT 1 WHERE (SELECT throwIf(1, 'The table "
+      "pattern matches a temporary copy of a materialized view; retry the query'))",
+      format_swap_name(swap_name, kGuardDigitCount), generate_local_uuid(runtime.get_random()),
+      columns));
+}
+
+Task<Status> HandoverContext::remove_guard(TableName swap_name) {
+  if (swap_name.database == kScratchDatabase) co_return Status();
+  co_return co_await statements.run_command(
+      fmt::format("DROP VIEW IF EXISTS {} SYNC", format_swap_name(swap_name, kGuardDigitCount)));
+}
+
+Task<Status> HandoverContext::remove_swap_table(TableName swap_name) {
+  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await catalog.find_table_uuid(swap_name));
+  if (!uuid.empty() && !is_local_uuid(uuid)) {
+    CO_RETURN_IF_ERROR(co_await statements.detach_table(swap_name));
+  } else if (!uuid.empty() && swap_name.database != kScratchDatabase) {
+    CO_RETURN_IF_ERROR(co_await catalog.rename_table(
+        swap_name, make_scratch_name(generate_local_uuid(runtime.get_random()))));
+  }
+  co_return co_await remove_guard(swap_name);
 }
 
 }  // namespace blobpool::clickhouse

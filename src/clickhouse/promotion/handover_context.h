@@ -18,6 +18,13 @@ struct HandoverContext {
   Task<Status> remove_stub(TableName name) const;
   /// Returns an unused name with which ClickHouse can exchange `name`, whose definition is `text`.
   [[nodiscard]] TableName make_swap_name(const TableName& name, std::string_view text) const;
+  /// A swap name outside the scratch database gives a view's rows a second name, which the pattern
+  /// of a Merge table can match. Its *guard* is a view of almost the same name that fails such a
+  /// query. Add it before the swap name is used. Both do nothing for any other swap name.
+  Task<Status> add_guard(TableName swap_name, std::string text);
+  Task<Status> remove_guard(TableName swap_name);
+  /// Detaches a writable table, or moves a follower's into the scratch database. Removes the guard.
+  Task<Status> remove_swap_table(TableName swap_name);
 
   Runtime& runtime;
   Catalog& catalog;

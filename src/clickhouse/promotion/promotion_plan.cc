@@ -5,15 +5,19 @@
 #include "base/errors.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/promotion/view_graph.h"
+#include "clickhouse/sql/view_links.h"
 #include "format/handover.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
-/// Adds the views whose source or target is local, or is in a database that is not in the pool.
+/// Adds the views whose source or target is local, or is in a database that is not in the pool, and
+/// those whose source cannot be exchanged.
 Task<Status> add_local_views(Member& member, const StoredDefinitions& definitions,
                              const ViewGraph& graph, LocalTables& local_tables) {
   for (const auto& [view, links] : graph.get_views()) {
+    if (definitions.contains(links.source) && is_pooled_join_table(definitions.at(links.source)))
+      local_tables.emplace(view, "it is a materialized view that reads a Join table");
     for (const std::string& table : {links.source, links.target}) {
       if (table.empty()) continue;
       bool is_pooled = !local_tables.contains(table);
@@ -67,7 +71,7 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   }
   options.excluded_tables.insert_range(local_tables | std::views::keys);
 
-  if (!graph.get_views().empty() && (options.table_pattern != "*" || options.is_failback)) {
+  if (options.is_failback || (!graph.get_views().empty() && options.table_pattern != "*")) {
     PromotionOptions dry_run = options;
     dry_run.is_dry_run = true;
     const Result<Promotion> result = co_await member.promote(old_writer, dry_run);
@@ -82,6 +86,14 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
     for (const std::string& table : tables) {
       if (definitions.contains(table) && !std::ranges::binary_search(preview.tables, table))
         options.included_tables.insert(table);
+    }
+    // The pool records no earlier name of a table.
+    for (const std::string& table : definitions | std::views::keys) {
+      if (!options.is_failback || !result || tables.contains(table) || table.ends_with(".*"))
+        continue;
+      local_tables.emplace(table,
+                           "it was created or renamed there; to move it, promote with --table and "
+                           "without --failback");
     }
   }
   std::erase_if(local_tables, [&](const auto& entry) {

@@ -69,6 +69,7 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
 
 Task<Status> TableDemoter::exchange_table(TableName name, std::string text, TableName swap_name,
                                           AttachFunction attach_replica) {
+  CO_RETURN_IF_ERROR(co_await context_.add_guard(swap_name, text));
   CO_RETURN_IF_ERROR(co_await context_.add_stub(name, std::move(text)));
   Status status = co_await attach_replica(swap_name);
   if (status) status = co_await context_.catalog.exchange_tables(name, swap_name);
@@ -81,7 +82,8 @@ Task<> TableDemoter::unload_table(TableName swap_name, std::string uuid) {
   std::ignore = co_await retry_operation(
       context_.runtime, make_endless_retry("clickhouse_detach_failed"), [&]() -> Task<Status> {
         co_await context_.catalog.wait_until_connected();
-        co_return co_await context_.statements.detach_table(swap_name);
+        CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(swap_name));
+        co_return co_await context_.remove_guard(swap_name);
       });
   std::ignore = co_await context_.update_disk([&](TableSwaps& swaps) {
     swaps.remove_stub(swap_name);

@@ -13,6 +13,7 @@ constexpr Duration kDemotionTimeout = 10s;
 // After ClickHouse's start, the agent needs a moment to connect.
 constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kListingInterval = 50ms;
 
 }  // namespace
 
@@ -25,14 +26,11 @@ void TableHandovers::start(Member& member) {
 
 Task<> TableHandovers::block_resume() {
   if (std::exchange(is_resume_blocked_, true)) co_return;
-  const auto is_swapping = [this] {
-    return !demoter_.is_idle() || promoter_.get_pending_count() > 0 || !suspending_tables_.empty();
-  };
-  while (is_swapping()) {
+  while (!is_idle()) {
     std::ignore = co_await context_.update_disk([](TableSwaps& swaps) {
       swaps.set_resume_refusal("tables were being promoted, demoted or restored in ClickHouse");
     });
-    while (is_swapping()) co_await context_.runtime.sleep_for(kPollInterval);
+    while (!is_idle()) co_await context_.runtime.sleep_for(kPollInterval);
     std::ignore =
         co_await context_.update_disk([](TableSwaps& swaps) { swaps.set_resume_refusal(""); });
   }
@@ -129,11 +127,25 @@ Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::str
       status = make_error(ErrorCode::outcome_unknown, "the agent lacks table={}", pool_table);
     }
     start_promotion(undetected_tables);
-    if (status) co_return true;
+    if (status) break;
     if (!context_.catalog.is_connected() && context_.runtime.get_time() >= connection_deadline)
       co_return false;
     if (context_.runtime.get_time() >= deadline) co_return std::unexpected(status.error());
     co_await context_.runtime.sleep_for(kPollInterval);
+  }
+  co_await wait_for_replaced_tables(deadline);
+  co_return true;
+}
+
+// A replaced dictionary would fail the DROP of its source, and a guard a query of a Merge table.
+Task<> TableHandovers::wait_for_replaced_tables(TimePoint deadline) {
+  const std::string condition = fmt::format(
+      "if(database = '{}', notEmpty(loading_dependencies_table), startsWith(name, '{}'))",
+      kScratchDatabase, kSwapPrefix);
+  while (context_.catalog.is_connected() && context_.runtime.get_time() < deadline) {
+    const auto names = co_await context_.catalog.list_tables(condition);
+    if (!names || names->empty()) break;
+    co_await context_.runtime.sleep_for(kListingInterval);
   }
 }
 

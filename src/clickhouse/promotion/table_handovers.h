@@ -50,6 +50,12 @@ class TableHandovers {
   [[nodiscard]] Result<std::string> find_writable_uuid(const std::string& pool_table) const;
   [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }
 
+  [[nodiscard]] bool is_idle() const {
+    return demoter_.is_idle() && promoter_.is_idle() && suspending_tables_.empty();
+  }
+  [[nodiscard]] bool has_table(const std::string& pool_table) const {
+    return tables_.contains(pool_table);
+  }
   [[nodiscard]] bool is_own_table(const std::string& pool_table) const {
     return tables_.contains(pool_table) && tables_.at(pool_table).is_own;
   }
@@ -67,6 +73,7 @@ class TableHandovers {
   /// Makes the next process refuse the journal until all swaps have ended, because their progress
   /// is not in it.
   Task<> block_resume();
+  Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Status> add_view_tables(std::set<std::string>& pool_tables);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);

@@ -25,6 +25,27 @@ Result<std::string> add_constraint(std::string text) {
   return text;
 }
 
+/// What keeps a view's source from accepting an INSERT before the view is attached.
+enum class InsertBarrier : std::uint8_t {
+  /// kPromotionConstraint, which only a MergeTree table can drop.
+  constraint,
+  /// The mount refuses the sizes file of a Log table.
+  mount,
+  /// The follower's table is detached last, so the name is absent for a moment.
+  follower_table,
+  /// The table refuses or forwards inserts, as the follower's does.
+  none,
+};
+
+InsertBarrier select_insert_barrier(std::string_view text) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
+  if (!syntax || syntax->engine == "Null" || syntax->engine == "Set" || syntax->engine == "Join")
+    return InsertBarrier::follower_table;
+  const TableKind kind = classify_definition(*syntax).kind;
+  if (kind == TableKind::merge_tree) return InsertBarrier::constraint;
+  return kind == TableKind::file_table ? InsertBarrier::mount : InsertBarrier::none;
+}
+
 }  // namespace
 
 void TablePromoter::start_promotion(Member& member, std::vector<PromotedTable> tables) {
@@ -36,7 +57,9 @@ void TablePromoter::start_promotion(Member& member, std::vector<PromotedTable> t
     tables_[pool_table] = new_tables[pool_table] =
         std::make_shared<Table>(std::move(table), context_.runtime.get_time());
   }
-  if (!new_tables.empty()) context_.runtime.spawn(promote_tables(std::move(new_tables)));
+  if (new_tables.empty()) return;
+  ++running_promotion_count_;
+  context_.runtime.spawn(promote_tables(std::move(new_tables)));
 }
 
 void TablePromoter::cancel_table(const TableName& name) {
@@ -87,6 +110,7 @@ Task<> TablePromoter::promote_tables(Tables tables) {
                                            co_await promote_group(graph, tables, groups[index]);
                                            co_return Status();
                                          });
+  --running_promotion_count_;
 }
 
 Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables,
@@ -98,18 +122,23 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
   std::vector<std::pair<Step, Table*>> source_steps;
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
-    const bool is_source =
-        (graph.has_dependent_view(name) || table.has_attached_view) && !table.is_detached;
-    table.is_constrained =
-        is_source && classify_definition(table.text).kind == TableKind::merge_tree;
+    const bool is_source = (graph.has_dependent_view(name) || graph.has_view_on_alias(name) ||
+                            table.has_attached_view) &&
+                           !table.is_detached;
+    const InsertBarrier barrier =
+        is_source ? select_insert_barrier(table.text) : InsertBarrier::none;
+    table.is_constrained = barrier == InsertBarrier::constraint || barrier == InsertBarrier::mount;
     if (graph.get_views().contains(name)) {
       view_steps.emplace_back(&TablePromoter::exchange_table, &table);
-    } else if (table.is_detached || (is_source && !table.is_constrained)) {
-      // Other engines cannot drop a constraint, so the follower's table refuses the inserts.
+    } else if (table.is_detached || barrier == InsertBarrier::follower_table) {
       source_steps.emplace_back(&TablePromoter::attach_table, &table);
     } else {
       steps.emplace_back(&TablePromoter::exchange_table, &table);
-      if (is_source) source_steps.emplace_back(&TablePromoter::drop_constraint, &table);
+      if (!table.is_constrained) continue;
+      // Such an INSERT reads the views before it reaches the barrier.
+      if (barrier == InsertBarrier::mount || graph.has_view_on_alias(name))
+        source_steps.emplace_back(&TablePromoter::check_earlier_inserts, &table);
+      source_steps.emplace_back(&TablePromoter::drop_constraint, &table);
     }
   }
   // No table is exchanged after a view that reads it, because that can move the view to another.
@@ -231,10 +260,13 @@ Task<Status> TablePromoter::exchange_table(Table& table) {
   std::string text =
       absl::StrReplaceAll(table.text, {{classify_definition(table.text).uuid, table.uuid}});
   if (table.is_constrained) {
-    CO_ASSIGN_OR_RETURN(text, add_constraint(text));
+    if (select_insert_barrier(text) == InsertBarrier::constraint) {
+      CO_ASSIGN_OR_RETURN(text, add_constraint(text));
+    }
     CO_RETURN_IF_ERROR(co_await context_.update_disk(
         [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, true); }));
   }
+  CO_RETURN_IF_ERROR(co_await context_.add_guard(table.swap_name, table.text));
   CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
   CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
   co_return co_await catalog_.exchange_tables(table.name, table.swap_name);
@@ -250,23 +282,35 @@ Task<Status> TablePromoter::attach_table(Table& table) {
   co_return co_await context_.statements.attach_table(table.name);
 }
 
+Task<Status> TablePromoter::check_earlier_inserts(Table& table) {
+  CO_ASSIGN_OR_RETURN(const std::vector<RunningQuery> queries, co_await catalog_.list_queries());
+  std::set<std::string> ids;
+  for (const RunningQuery& query : queries) {
+    if (query.is_insert && (!table.earlier_inserts || table.earlier_inserts->contains(query.id)))
+      ids.insert(query.id);
+  }
+  table.earlier_inserts = ids;
+  if (ids.empty()) co_return Status();
+  co_return make_error(ErrorCode::overloaded,
+                       "it waits for the INSERT with query_id={:?}, which could skip its views",
+                       *ids.begin());
+}
+
 Task<Status> TablePromoter::drop_constraint(Table& table) {
   if (table.view_uuid.empty()) co_return co_await attach_table(table);
+  if (select_insert_barrier(table.text) == InsertBarrier::mount) {
+    co_return co_await context_.update_disk(
+        [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, false); });
+  }
   co_return co_await context_.statements.run_command(
       fmt::format("ALTER TABLE {} DROP CONSTRAINT IF EXISTS {}", table.name, kPromotionConstraint));
 }
 
 Task<Status> TablePromoter::remove_swap_table(Table& table) {
-  const bool is_in_scratch_database = table.swap_name.database == kScratchDatabase;
-  if (table.is_cancelled || !is_in_scratch_database) {
-    CO_ASSIGN_OR_RETURN(const std::string uuid, co_await catalog_.find_table_uuid(table.swap_name));
-    if (is_local_uuid(uuid) && !is_in_scratch_database) {
-      CO_RETURN_IF_ERROR(co_await catalog_.rename_table(
-          table.swap_name, make_scratch_name(generate_local_uuid(context_.runtime.get_random()))));
-    } else if (!uuid.empty() && uuid == table.uuid) {
-      CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(table.swap_name));
-    }
-  }
+  // It was cancelled before its first step.
+  if (table.swap_name.table.empty()) co_return Status();
+  if (table.is_cancelled || table.swap_name.database != kScratchDatabase)
+    CO_RETURN_IF_ERROR(co_await context_.remove_swap_table(table.swap_name));
   co_return co_await context_.update_disk([&](TableSwaps& swaps) {
     swaps.remove_stub(table.swap_name);
     swaps.set_constrained(table.uuid, false);

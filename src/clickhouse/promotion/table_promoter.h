@@ -40,6 +40,8 @@ class TablePromoter {
     return cancelled_names_.contains(name);
   }
 
+  /// True once every table is promoted, and its swap table has left the user's database.
+  [[nodiscard]] bool is_idle() const { return running_promotion_count_ == 0; }
   [[nodiscard]] std::size_t get_pending_count() const { return tables_.size(); }
   /// Fails with a transient error, which names the cause, while `pool_table` is not writable yet.
   [[nodiscard]] Status check_promoted(const std::string& pool_table) const;
@@ -53,8 +55,10 @@ class TablePromoter {
     TableName swap_name;
     /// The follower's table, until that is retired.
     std::string view_uuid;
-    /// It is loaded with kPromotionConstraint.
+    /// It refuses inserts until its views are attached.
     bool is_constrained = false;
+    /// The IDs of the INSERTs that may have missed one of its views.
+    std::optional<std::set<std::string>> earlier_inserts;
     bool has_attached_view = false;
     bool is_cancelled = false;
     std::optional<Error> error;
@@ -77,6 +81,7 @@ class TablePromoter {
   Task<Result<bool>> prepare_load(Table& table);
   Task<Status> exchange_table(Table& table);
   Task<Status> attach_table(Table& table);
+  Task<Status> check_earlier_inserts(Table& table);
   Task<Status> drop_constraint(Table& table);
   Task<Status> remove_swap_table(Table& table);
 
@@ -86,6 +91,7 @@ class TablePromoter {
   UpdateProbe is_replica_updating_;
   Member* member_ = nullptr;
   Tables tables_;
+  std::size_t running_promotion_count_ = 0;
   std::multiset<TableName> cancelled_names_;
   // More would delay the first tables, and finish the last ones no sooner.
   Semaphore step_slots_{context_.runtime, 32};

@@ -1,5 +1,7 @@
 #include "clickhouse/promotion/view_graph.h"
 
+#include <algorithm>
+
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/sql/view_links.h"
 
@@ -7,8 +9,10 @@ namespace blobpool::clickhouse {
 
 void ViewGraph::add_definition(const std::string& table, std::string_view statement) {
   const std::string database = unescape_file_name(table.substr(0, table.find('.')));
-  if (const auto target = parse_alias_target(statement, database))
+  if (const auto target = parse_alias_target(statement, database)) {
     connect_tables(table, make_pool_table_name(*target));
+    aliases_by_target_[make_pool_table_name(*target)].push_back(table);
+  }
   const auto parsed = parse_view_links(statement, database);
   if (!parsed) return;
   const Links links{parsed->source ? make_pool_table_name(*parsed->source) : "",
@@ -18,6 +22,13 @@ void ViewGraph::add_definition(const std::string& table, std::string_view statem
   if (parsed->source) views_by_source_[links.source].push_back(table);
   if (parsed->source) connect_tables(table, links.source);
   connect_tables(table, links.target);
+}
+
+bool ViewGraph::has_view_on_alias(const std::string& table) const {
+  return aliases_by_target_.contains(table) &&
+         std::ranges::any_of(aliases_by_target_.at(table), [this](const std::string& alias) {
+           return has_dependent_view(alias);
+         });
 }
 
 void ViewGraph::connect_tables(const std::string& table, const std::string& neighbor) {

@@ -28,6 +28,7 @@ class ViewGraph {
   [[nodiscard]] bool has_dependent_view(const std::string& table) const {
     return views_by_source_.contains(table);
   }
+  [[nodiscard]] bool has_view_on_alias(const std::string& table) const;
   /// Returns `tables`, each after those to which its inserts flow.
   [[nodiscard]] std::vector<std::string> sort_targets_first(
       const std::set<std::string>& tables) const;
@@ -40,6 +41,7 @@ class ViewGraph {
   std::map<std::string, Links> views_;
   std::map<std::string, std::vector<std::string>> neighbors_;
   std::map<std::string, std::vector<std::string>> views_by_source_;
+  std::map<std::string, std::vector<std::string>> aliases_by_target_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <map>
 
-#include "clickhouse/sql/definition_syntax.h"
+#include "clickhouse/sql/classifier.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -76,6 +76,12 @@ std::optional<ViewLinks> parse_view_links(std::string_view statement, std::strin
     links.refresh_table = {links.target.database, absl::StrCat(kRefreshTablePrefix, syntax->uuid)};
   }
   return links;
+}
+
+bool is_pooled_join_table(std::string_view statement) {
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(statement);
+  return syntax && syntax->engine == "Join" &&
+         classify_definition(*syntax).placement == Placement::pool;
 }
 
 std::optional<TableName> parse_alias_target(std::string_view statement, std::string_view database) {

@@ -22,6 +22,10 @@ struct ViewLinks {
 
 /// Returns nullopt unless `statement`, a `.sql` file of `database`, defines a materialized view.
 std::optional<ViewLinks> parse_view_links(std::string_view statement, std::string_view database);
+/// A Join table keeps the rows of an INSERT that the mount refuses, and cannot drop a constraint.
+/// As a view's source it would have to be absent during a promotion, and merge() would lack its
+/// rows.
+bool is_pooled_join_table(std::string_view statement);
 /// Returns nullopt unless `statement`, as above, defines an `Alias` table.
 std::optional<TableName> parse_alias_target(std::string_view statement, std::string_view database);
 /// Adds `database` to an `Alias` table's target if that has none, so that the table can be loaded

@@ -34,6 +34,11 @@ def list_sources(group: TableGroup, server: str) -> list[tuple[str, str]]:
     for kind in group.definition.views:
         arguments = "(min_id = 0)" if kind == "parameterized" else ""
         sources.append((group.main, group.definition.get_name(kind) + arguments))
+    if group.definition.materialized_view == "inner":
+        # As a pattern for all tables would, it matches any hidden table that ClickHouse lacks.
+        copy = group.definition.get_name("copy")
+        database, table = copy.split(".")
+        sources.append((copy, f"merge('{database}', '^{table}$|^[.][^it]')"))
     return sources[:1] if group.is_refused else sources
 
 
@@ -83,7 +88,19 @@ class Clients:
         start_thread = self._deployment.start_thread
         start_thread(self._dispatch_operations, group, workload, random.Random(seed))
         for server in list_servers(group):
-            start_thread(self._send_queries, group, server, random.Random(f"{seed}/{server}"))
+            sources = [*list_sources(group, server), (group.main, group.main)]
+            generator = random.Random(f"{seed}/{server}")
+            start_thread(
+                self._send_queries, group, server, sources, generator, MEAN_QUERY_INTERVAL_SECONDS
+            )
+
+    def start_pattern_clients(self, group: TableGroup, server: str) -> None:
+        """Sends queries of table patterns without a pause, since an exchange takes milliseconds."""
+        sources = [entry for entry in list_sources(group, server) if "merge" in entry[1]]
+        if sources:
+            self._deployment.start_thread(
+                self._send_queries, group, server, sources, random.Random(0), 0
+            )
 
     def stop_clients(self) -> None:
         self._is_stopped.set()
@@ -119,9 +136,15 @@ class Clients:
             if group.claims.acquire_claim(claim, CLAIM_TIMEOUT_SECONDS, client_count):
                 self._deployment.start_thread(run_operation, kind, context, claim)
 
-    def _send_queries(self, group: TableGroup, server: str, generator: random.Random) -> None:
-        sources = [*list_sources(group, server), (group.main, group.main)]
-        while self._wait_for_next_request(generator, MEAN_QUERY_INTERVAL_SECONDS):
+    def _send_queries(
+        self,
+        group: TableGroup,
+        server: str,
+        sources: list[tuple[str, str]],
+        generator: random.Random,
+        mean_interval_seconds: float,
+    ) -> None:
+        while self._wait_for_next_request(generator, mean_interval_seconds):
             try:
                 answer = fetch_answer(group, server, *generator.choice(sources))
             except ClickHouseError:

@@ -216,7 +216,10 @@ def generate_definition(generator: random.Random, index: int) -> GroupDefinition
         setting = "allow_deprecated_syntax_for_merge_tree = 1"
         return GroupDefinition(prefix, engine, Storage(Placement.POOLED_OR_REFUSED, setting))
     if engine in FILE_ENGINES:
-        return GroupDefinition(prefix, engine, choose_option(generator, FILE_STORAGES))
+        storage = choose_option(generator, FILE_STORAGES)
+        if engine.endswith("Log") and generator.random() < 0.4:
+            return GroupDefinition(prefix, engine, storage, (), ("merge",), "to")
+        return GroupDefinition(prefix, engine, storage)
     storage = choose_option(generator, MERGE_TREE_STORAGES if index else POOLED_STORAGES)
     features = tuple(name for name in FEATURES if generator.random() < FEATURES[name])
     if engine.startswith(("Summing", "Aggregating", "Coalescing")):

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from generated_sql.clients import Clients
 from generated_sql.deployment import WRITERS
 from generated_sql.faults.context import FaultContext
 from generated_sql.history import ViolationError
@@ -26,13 +27,19 @@ def promote_writer(
         ),
     ):
         context.record_event(f"{' '.join(arguments)}, whose member is {old_writer_state}")
+        clients = Clients(context.deployment)
         for group in pooled_groups:
             group.is_being_promoted = True
+            for server in WRITERS if old_writer_state == "live" else [new_name]:
+                clients.start_pattern_clients(group, server)
         if old_writer_state == "killed":
             old_server.member.kill()
         elif old_writer_state == "paused":
             old_server.member.pause()
-        output = context.run_command(*arguments, "--retry-timeout", "60s")
+        try:
+            output = context.run_command(*arguments, "--retry-timeout", "60s")
+        finally:
+            clients.stop_clients()
         if "restart ClickHouse" in output:
             raise ViolationError("promotion_needs_restart", output)
         for group in pooled_groups:

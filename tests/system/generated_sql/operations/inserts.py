@@ -35,8 +35,9 @@ def make_insert(context: Context, row_count: int | None = None) -> tuple[str, St
 
 def insert_batches(context: Context) -> None:
     statement, changes = make_insert(context)
-    is_partitioned = context.group.definition.is_merge_tree
-    guarantee = Guarantee.PER_PART if is_partitioned else Guarantee.ATOMIC
+    definition = context.group.definition
+    has_several_commits = definition.is_merge_tree or definition.has_copy
+    guarantee = Guarantee.PER_PART if has_several_commits else Guarantee.ATOMIC
     context.group.apply_once([statement], changes, guarantee)
 
 
