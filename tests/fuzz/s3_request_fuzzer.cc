@@ -56,9 +56,11 @@ http::ClientRequest parse_header(std::string_view text) {
 Task<> execute_requests(std::string_view input) {
   emulator::Storage storage({});
   const emulator::RequestPlan plan;
+  emulator::RemoteBodies no_remote_bodies;
   emulator::StorageBackend backend(
       storage, plan,
-      {.admit_upload = [](std::uint64_t) -> Task<s3::Reply<>> { co_return s3::Reply<>(); }});
+      {.admit_upload = [](std::uint64_t) -> Task<s3::Reply<>> { co_return s3::Reply<>(); }},
+      no_remote_bodies);
   s3::Service service(s3::EtagMode::md5);
   const s3::SecretLookup find_secret = [](const std::string&) { return kSecretKey; };
   std::ignore = co_await backend.create_bucket("bucket");
