@@ -1,42 +1,59 @@
-# The memory and time of a large namespace
+# The memory and the start of a member with many refs
 
-The target is a cold load of 2.7 million refs in 10 s, 1,000 requests and 300 bytes per ref. Requests
-were never a problem: about 100. Memory was: `bench/measure_cold_load.py` first showed 472 to 1,052
-resident bytes per ref, and a new follower of the same refs peaked at 2,718 MiB, above the 2 GiB
-limit. All runs shared the machine with builds, so the times are noisy. The memory is not.
+The mission's pool has 2.7 million refs, and one ClickHouse server can load about 100,000 of them. All runs shared
+the machine with builds, so trust the memory and the counts more than the times.
 
-| Step | Commit | Refs | Load | Bytes per ref | Peak of a new follower |
-|---|---|---|---|---|---|
-| B-tree of `std::string` and `Ref`, with a collector in the process | | 2.1 M | 3.7 to 5.8 s | 472 to 1,052 | 2,718 MiB |
-| Resynchronize in steps of whole tables | 3facaf7 | 2.1 M | | | 1,826 MiB |
-| `std::map`, names copied instead of moved, no collector | ef08f1c | 2.7 M | 7.1 to 7.3 s | 330 to 339 | 2,434 MiB |
-| One packed allocation per part | 3bce608 | 2.1 M | 7.5 to 7.7 s | 321 to 334 | 2,052 MiB |
-| Bounded decoding, and memory released afterwards | ece7e28 | 2.7 M | 9.2 to 9.7 s | 207 to 212 | 1,312 MiB |
-| Apply the log to the checkpoint, instead of merging the two | 462d94c | 2.7 M | 5.7 to 6.2 s | 209 to 220 | 1,591 MiB |
+## A mount's refs
 
-## Wrong guesses
+The namespace keeps its refs in the bucket, behind a cache. A mount still had a handle, a node and journal records for
+every ref: 3 GB outside the limit. Its start read them all in one step of the member's thread, during which the
+benchmark's `/readyz` request timed out, even with a fifth of the refs.
 
-- *The table is the problem.* Packing it took a ref from 270 to 186 live bytes, and resident memory
-  hardly moved. `malloc_stats` showed 185 MB in use, and 263 MB in the arenas of eight workers that
-  had each decoded shards.
-- *`malloc_trim` returns that.* It does not shrink the top of a thread's arena. Only the trim threshold
-  does, and glibc raises that threshold to twice the largest freed block.
-- *A B-tree is compact.* With 192-byte entries its nodes hold three, and it takes more than `std::map`.
-  With the 8-byte packed entries it is compact again.
-
-The three parts of the fifth step, on 977,000 refs:
-
-| Change | Bytes per ref | Peak |
+| `bench/measure_mount.py ref_memory`: 2.7 million refs, an empty disk | Time | Peak |
 |---|---|---|
-| None | 412 | 644 MiB |
-| Fixed `malloc` thresholds | 378 | 573 MiB |
-| Also at most 3 decoded objects, instead of 32 | 345 | 449 MiB |
-| Also unmap the buffer pool's idle buffers after the load | 234 | 429 MiB |
+| Start without a mount | 1.06 s | 139 MiB |
+| Start with a mount | 1.08 s | 140 MiB |
+| Then a listing of all 1,500 tables | 73 s | 547 MiB, and a journal of 32 MiB |
+| The same with a fifth of the tables | 12 s | 382 MiB, and 38 MiB |
 
-jemalloc was tried through `LD_PRELOAD`, crashed at startup, and was not pursued: the library must
-also behave under the allocator of a program that embeds it.
+The unit of eviction is a table. The feed has a set of *evicted* tables, and tracks everything else, so a new table needs
+no load, and a member whose refs fit behaves as before, in an outage too. These designs lost on paper:
 
-## Left alone
+| Design | Why not |
+|---|---|
+| Look single refs up on demand | `readdir`, `rmdir` and ClickHouse's block numbers need a whole directory, without a suspension. |
+| Evict ClickHouse's tables too | ClickHouse and the agent load them all, and ClickHouse takes 12 to 90 KB per part. A directory's UUID is known only from its refs. Followed tables on a member without an agent are the case that this leaves unbounded. |
+| Track only the engine's refs of an evicted table | The agent could see a definition before the parts that preceded it. A definition instead makes the feed reconcile, which yields one transaction. |
+| Refuse an eviction while any handle is held | One hard link would keep a table loaded. The feed keeps only the held handles, and still pins and relocates them. |
+| Remove every node | The kernel repeats a lookup after `ESTALE`, but has no path for a working directory. `chdir` sends `access(X_OK)`, so exactly those directories stay. |
 
-A new follower relinks about 75,000 refs a second, so 2.7 million take 36 s. Its profile is flat:
-each ref is loaded, compared, queued, encoded and folded into a checkpoint. It happens once per member.
+## A start with 100,000 parts
+
+ClickHouse reads ten small files of each part. They come with the GET of the manifest, and neither reached the disk.
+A file per part now has both. It is not an entry of the disk cache, because a writer at 500 MB/s replaces that
+cache in 20 s, and a manifest is read only at the next start. The part's drop removes the file.
+
+| `bench/measure_clickhouse.py --scenario warm_start` | GETs | Start | Member's CPU | Local disk |
+|---|---|---|---|---|
+| 10,000 parts, before | 10,470 | 15.1 s | 14.3 s | 5.2 s |
+| 10,000 parts, with manifest files | 22 | 10.8 s | 14.7 s | 1.6 s |
+
+The wrong guess was that the GETs take the time. The mount's one thread does: 0.7 ms per part, much of it in the kernel.
+
+| Calls per part | Cause | What would remove them |
+|---|---|---|
+| 20 | `open` and `release` | No-open mode, but pins, `ESTALE` and the reader guard depend on opens |
+| 8 | Two listings, each with a `getattr` | Nothing: the kernel caches only a listing that was read to its end |
+| 5 | The search for orphaned parts: 512 lookups per table, on the view disks | `search_orphaned_parts_disks = 'none'`, which would change local tables too |
+| 4 | Lookups of three absent files | Negative entries would save one |
+
+## Before the refs moved to the bucket
+
+A namespace was once wholly in memory, at 472 to 1,052 resident bytes per ref. One packed allocation per part (3bce608)
+and bounded decoding (ece7e28) took that to 210. What was learned about the allocator:
+
+- Packing took a ref from 270 to 186 live bytes, and resident memory hardly moved: 263 MB were in the arenas of eight workers.
+- `malloc_trim` does not shrink the top of a thread's arena, and glibc raises its trim threshold to twice the largest freed block.
+- A B-tree of 192-byte entries takes more than `std::map`. With 8-byte entries it is compact.
+- On 977,000 refs, fixed thresholds gave 412 to 378 bytes per ref, three decoded objects instead of 32 gave 345, and
+  unmapping the pool's idle buffers gave 234.

@@ -25,6 +25,7 @@ def measure_warm_start(fleet: Fleet, scale: float) -> dict[str, Report]:
 
     def measure_variant(variant: StorageVariant) -> Report:
         server = variant.server
+        server.start_timeout = START_TIMEOUT_SECONDS
 
         def fill_table(index: int) -> None:
             SHAPE.create_table(server, f"d.t{index}", TABLE_CLAUSES)
@@ -38,7 +39,6 @@ def measure_warm_start(fleet: Fleet, scale: float) -> dict[str, Report]:
         wait_until(
             lambda: server.fetch_value(query) == table_count * SHAPE.row_count,
             "every table is loaded",
-            timeout=START_TIMEOUT_SECONDS,
         )
         report = {
             "seconds": time.monotonic() - start_time,

@@ -78,6 +78,7 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         ServerProcess.__init__(self, directory.with_name(f"{directory.name}.log"))
         ClickHouseClient.__init__(self, self.url)
         self.directory = directory
+        self.start_timeout = 90.0
         (directory / "config.d").mkdir(parents=True, exist_ok=True)
         (directory / "config.xml").write_text(_BASE_CONFIGURATION)
         (directory / "users.d").mkdir(exist_ok=True)
@@ -108,7 +109,7 @@ class ClickHouse(ServerProcess, ClickHouseClient):
         """Kills the process if it is running, starts it, and waits until its tables are loaded."""
         self.kill()
         self.start()
-        self.wait_until_listening()
+        self.wait_until_listening(self.start_timeout)
 
 
 def summarize_table(server: ClickHouseClient, table: str) -> list[int]:

@@ -136,12 +136,12 @@ class ServerProcess:
     def wait_for_exit(self, timeout: float = 60) -> int:
         return self._runs[-1].wait(timeout)
 
-    def wait_until_listening(self) -> None:
+    def wait_until_listening(self, timeout: float = 90) -> None:
         def is_listening() -> bool:
             self.require_running()
             return self.port.is_listening()
 
-        wait_until(is_listening, f"{self.log_path.stem} listens", interval=0.01)
+        wait_until(is_listening, f"{self.log_path.stem} listens", timeout=timeout, interval=0.01)
 
     def require_running(self) -> None:
         if not self.is_running():
