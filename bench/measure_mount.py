@@ -2,11 +2,13 @@
 
 import argparse
 import os
+import shutil
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import psutil
 from common.fleet import sum_metric
 from data_path.measurement import Report, get_peak_memory_mib
 from database.reports import print_report, sum_cpu_seconds
@@ -19,6 +21,8 @@ from harness.clickhouse_fleet import Fleet
 
 MIB = 1 << 20
 COLUMN_COUNT = 100
+PART_MIB = 60
+PART_FILE_COUNT = 10
 MERGE_TIMEOUT_SECONDS = 1800
 
 
@@ -46,6 +50,63 @@ def measure_large_part(directory: Path, scale: float) -> Report:
             "rename_seconds": rename_seconds,
             "peak_memory_mib": get_peak_memory_mib(writer),
         }
+
+
+def transfer_parts(table: Path, part_count: int) -> None:
+    """Writes and drops `part_count` parts, and verifies every second one after its commit."""
+    block, buffer = bytearray(os.urandom(MIB)), bytearray(MIB)
+    for part_index in range(part_count):
+        staging, part = table / "tmp_p", table / f"p{part_index}"
+        staging.mkdir(parents=True)
+        prefixes = {
+            f"c{index}.bin": [os.urandom(16) for _ in range(PART_MIB // PART_FILE_COUNT)]
+            for index in range(PART_FILE_COUNT)
+        }
+        for name, file_prefixes in prefixes.items():
+            with (staging / name).open("wb", buffering=0) as stream:
+                for prefix in file_prefixes:
+                    block[:16] = prefix
+                    stream.write(block)
+        staging.rename(part)
+        for name, file_prefixes in prefixes.items() if part_index % 2 == 0 else ():
+            with (part / name).open("rb", buffering=0) as stream:
+                for prefix in file_prefixes:
+                    block[:16] = prefix
+                    if stream.readinto(buffer) != MIB or buffer != block:
+                        raise AssertionError(f"file={part / name} differs from the written bytes")
+        shutil.rmtree(part.rename(table / "delete_tmp_p"))
+
+
+def measure_throughput(directory: Path, scale: float) -> Report:
+    """32 threads write 20 GB in parts of 60 MiB, and read half of the bytes back, as merges do."""
+    thread_count, part_count = 32, 2 * max(1, round(5 * scale))
+    arguments = ["--sample-prefix", BLOB_PREFIX, "--etag", "random"]
+    with Cluster(directory, latency="s3", emulator_arguments=arguments) as cluster:
+        writer = cluster.start_member("writer", mount=True, arguments=["--memory-limit", "4GiB"])
+        start_time, start_cpu_seconds = time.monotonic(), sum_cpu_seconds([writer])
+        map_in_parallel(
+            lambda index: transfer_parts(writer.mount / f"t{index}", part_count),
+            range(thread_count),
+            thread_count=thread_count,
+        )
+        seconds = time.monotonic() - start_time
+        gigabytes = thread_count * part_count * PART_MIB * MIB / 1e9
+        return {
+            "write_gigabytes_per_second": gigabytes / seconds,
+            "read_gigabytes_per_second": gigabytes / 2 / seconds,
+            "cpu_s_per_written_gigabyte": (sum_cpu_seconds([writer]) - start_cpu_seconds)
+            / gigabytes,
+            "mount_thread_s_per_written_gigabyte": get_mount_thread_seconds(writer.pid) / gigabytes,
+            "peak_memory_mib": get_peak_memory_mib(writer),
+        }
+
+
+def get_mount_thread_seconds(pid: int) -> float:
+    return sum(
+        float(thread.user_time + thread.system_time)
+        for thread in psutil.Process(pid).threads()
+        if Path(f"/proc/{pid}/task/{thread.id}/comm").read_text().startswith("mount")
+    )
 
 
 def measure_large_merge(directory: Path, scale: float) -> Report:
@@ -126,6 +187,7 @@ def measure_ref_memory(directory: Path, scale: float) -> Report:
 
 SCENARIOS = {
     "ref_memory": measure_ref_memory,
+    "throughput": measure_throughput,
     "large_part": measure_large_part,
     "large_merge": measure_large_merge,
     "small_files": measure_small_files,

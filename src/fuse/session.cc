@@ -31,7 +31,10 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
                  SupervisedMount& mount, std::optional<uid_t> other_user)
     : mount_(mount),
       context_{runtime, file_system, options, *mount.find_connection(), nullptr, other_user},
-      device_(runtime.get_executor(), context_.connection.get_device()) {
+      device_(runtime.get_executor(), context_.connection.get_device()),
+      receivers_(runtime.get_executor(), context_.connection.get_device(),
+                 context_.connection.get_slots(), std::bind_front(&Session::dispatch_request, this),
+                 std::bind_front(&Session::finish_burst, this)) {
   const int device = context_.connection.get_device();
   context_.session = session_.get();
   context_.reply_writer = std::make_unique<ReplyWriter>(
@@ -72,28 +75,34 @@ Task<> Session::run_periodic_checks() {
     co_await context_.runtime.sleep_for(kCheckInterval);
     context_.pending_calls.release_killed_callers(context_.connection.get_device(), time);
     context_.connection.get_slots().release_idle_memory();
-    if (device_.is_open()) mount_.ensure_supervisor();
+    if (is_receiving_) mount_.ensure_supervisor();
   }
 }
 
 Task<> Session::wait_until_idle() {
   const TimePoint deadline = context_.runtime.get_time() + kIdleTimeout;
   for (bool is_idle = false; !is_idle && context_.runtime.get_time() < deadline;) {
-    is_idle = !context_.reply_writer->has_queued_requests();
+    is_idle = device_.is_open() && !context_.reply_writer->has_queued_requests();
     co_await context_.runtime.sleep_for(kPollInterval);
   }
 }
 
+// A request that is received but not dispatched stays in its slot, because no later read reuses it.
 void Session::stop_receiving() {
+  is_receiving_ = false;
+  receivers_.stop_threads();
   if (device_.is_open()) device_.release();
 }
 
 void Session::receive_request() {
-  if (!device_.is_open()) return;
+  if (!is_receiving_) return;
   const auto request = context_.connection.get_slots().receive_request();
   if (request) dispatch_request(*request);
-  // ENOENT is a request that was interrupted before its read.
-  if (request || request.error() == ENOENT || request.error() == EINTR) {
+  if (request && is_large_request(**request) && context_.reply_writer->has_queued_requests()) {
+    device_.release();
+    receivers_.start_burst();
+  } else if (request || request.error() == ENOENT || request.error() == EINTR) {
+    // ENOENT is a request that was interrupted before its read.
     asio::post(device_.get_executor(), std::bind_front(&Session::receive_request, this));
   } else if (request.error() == EAGAIN) {
     device_.async_wait(asio::posix::descriptor_base::wait_read,
@@ -109,7 +118,14 @@ void Session::receive_request() {
   }
 }
 
+void Session::finish_burst() {
+  if (!is_receiving_) return;
+  device_.assign(context_.connection.get_device());
+  receive_request();
+}
+
 void Session::dispatch_request(RequestPointer request) {
+  if (!is_receiving_) return;
   const std::span<char> bytes = request->bytes;
   const bool is_first = !request->is_repeated &&
                         reinterpret_cast<const fuse_in_header*>(bytes.data())->opcode == FUSE_INIT;

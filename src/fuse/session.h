@@ -3,13 +3,15 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <memory>
 
+#include "fuse/receiver_pool.h"
 #include "fuse/request_handlers.h"
 #include "fuse/transport/supervised_mount.h"
 
 namespace blobpool::fuse {
 
 /// A connection to the kernel, which the runtime's own thread reads. A call that need not wait is
-/// then executed without a thread switch, and one that waits holds no thread.
+/// then executed without a thread switch, and one that waits holds no thread. While large writes
+/// would saturate that thread, a ReceiverPool reads instead.
 ///
 /// Destroy it only after the runtime's tasks have ended.
 class Session {
@@ -38,6 +40,7 @@ class Session {
 
  private:
   void receive_request();
+  void finish_burst();
   void dispatch_request(RequestPointer request);
   Task<> confirm_resume(std::vector<std::weak_ptr<const Request>> repeated_requests);
   Task<> run_periodic_checks();
@@ -45,7 +48,10 @@ class Session {
   SupervisedMount& mount_;
   RequestContext context_;
   SessionPointer session_ = make_session("rw", make_request_handlers(), &context_);
+  /// Open only while the runtime's thread reads it, so that no other request wakes that thread.
   asio::posix::stream_descriptor device_;
+  bool is_receiving_ = true;
+  ReceiverPool receivers_;
   Status status_;
 };
 

@@ -1,0 +1,84 @@
+#include "fuse/receiver_pool.h"
+
+#include <sys/epoll.h>
+
+#include <boost/asio/post.hpp>
+
+#include "base/file_descriptor.h"
+
+namespace blobpool::fuse {
+namespace {
+
+using std::chrono::steady_clock;
+
+// Each copies about 3 GB/s.
+constexpr std::size_t kThreadCount = 4;
+// Below one large request in this time, the copies take under a tenth of one thread.
+constexpr std::chrono::milliseconds kBurstTimeout{4};
+
+}  // namespace
+
+std::vector<RequestPointer> RequestSequencer::finish_read(ReadId read, RequestPointer request) {
+  active_reads_.erase(read);
+  if (request) {
+    const std::uint64_t id = request->id;
+    held_requests_.emplace(id, HeldRequest{std::move(request), next_read_});
+  }
+  const ReadId oldest_read = active_reads_.empty() ? next_read_ : *active_reads_.begin();
+  std::vector<RequestPointer> requests;
+  while (!held_requests_.empty() && held_requests_.begin()->second.first_later_read <= oldest_read)
+    requests.push_back(held_requests_.extract(held_requests_.begin()).mapped().request);
+  return requests;
+}
+
+ReceiverPool::ReceiverPool(Executor executor, int device, RequestSlots& slots,
+                           std::function<void(RequestPointer)> dispatch_request,
+                           std::function<void()> finish_burst)
+    : executor_(std::move(executor)),
+      device_(device),
+      slots_(slots),
+      dispatch_request_(std::move(dispatch_request)),
+      finish_burst_(std::move(finish_burst)),
+      threads_(kThreadCount, "receiver") {}
+
+void ReceiverPool::start_burst() {
+  burst_deadline_ = steady_clock::now() + kBurstTimeout;
+  is_burst_active_ = true;
+  active_thread_count_ = kThreadCount;
+  for (std::size_t index = 0; index < kThreadCount; ++index)
+    asio::post(threads_.get_next_executor(), [this] { receive_requests(); });
+}
+
+void ReceiverPool::stop_threads() {
+  is_burst_active_ = false;
+  threads_.stop();
+}
+
+void ReceiverPool::receive_requests() {
+  // Unlike poll(), this wakes only one thread for each request.
+  const FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{.events = EPOLLIN | EPOLLEXCLUSIVE};
+  bool can_receive = ::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, device_, &event) == 0;
+  while (can_receive && is_burst_active_) can_receive = receive_request(epoll.get());
+  is_burst_active_ = false;
+  if (--active_thread_count_ == 0) asio::post(executor_, finish_burst_);
+}
+
+bool ReceiverPool::receive_request(int epoll) {
+  std::unique_lock lock(sequencer_mutex_);
+  const RequestSequencer::ReadId read = sequencer_.begin_read();
+  lock.unlock();
+  const auto request = slots_.receive_request();
+  lock.lock();
+  for (RequestPointer& ready : sequencer_.finish_read(read, request.value_or(nullptr)))
+    asio::post(executor_, std::bind_front(std::cref(dispatch_request_), std::move(ready)));
+  lock.unlock();
+
+  if (request && is_large_request(**request)) burst_deadline_ = steady_clock::now() + kBurstTimeout;
+  if (steady_clock::now() >= burst_deadline_.load()) return false;
+  if (request) return true;
+  epoll_event event{};
+  return request.error() == EAGAIN && ::epoll_wait(epoll, &event, 1, kBurstTimeout.count()) >= 0;
+}
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/io_threads.h"
+#include "fuse/transport/request_slots.h"
+
+namespace blobpool::fuse {
+
+/// Whether the kernel's copy of `request` costs more than a thread switch.
+inline bool is_large_request(const Request& request) { return request.bytes.size() > 128 * kKiB; }
+
+/// Restores the order of the kernel's queue after concurrent reads. A close does not wait for its
+/// RELEASE, so only that order puts it before the caller's next call. Not thread-safe.
+class RequestSequencer {
+ public:
+  using ReadId = std::uint64_t;
+
+  /// Call it before each read of the device.
+  ReadId begin_read() { return *active_reads_.insert(next_read_++).first; }
+  /// `request` is null if the read has failed. Returns, in order, the requests that no active read
+  /// can precede.
+  std::vector<RequestPointer> finish_read(ReadId read, RequestPointer request);
+
+ private:
+  struct HeldRequest {
+    RequestPointer request;
+    /// The reads from this one on began after the request had left the kernel's queue.
+    ReadId first_later_read = 0;
+  };
+
+  ReadId next_read_ = 0;
+  std::set<ReadId> active_reads_;
+  /// By Request::id, which ascends in the kernel's queue.
+  std::multimap<std::uint64_t, HeldRequest> held_requests_;
+};
+
+/// Reads the device on several threads during a burst of large writes, whose bytes the kernel
+/// copies on the thread that reads.
+class ReceiverPool {
+ public:
+  /// Both functions run on `executor`. `finish_burst` follows the last request of each burst.
+  ReceiverPool(Executor executor, int device, RequestSlots& slots,
+               std::function<void(RequestPointer)> dispatch_request,
+               std::function<void()> finish_burst);
+
+  /// The burst ends at a pause in the large requests, or at an error of the device. Nothing else
+  /// may read the device until `finish_burst` runs.
+  void start_burst();
+  /// Returns once no thread reads the device.
+  void stop_threads();
+
+ private:
+  void receive_requests();
+  /// Returns false once the burst has ended.
+  bool receive_request(int epoll);
+
+  const Executor executor_;
+  const int device_;
+  RequestSlots& slots_;
+  const std::function<void(RequestPointer)> dispatch_request_;
+  const std::function<void()> finish_burst_;
+  std::atomic<bool> is_burst_active_ = false;
+  std::atomic<std::size_t> active_thread_count_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> burst_deadline_;
+  std::mutex sequencer_mutex_;
+  RequestSequencer sequencer_;
+  IoThreads threads_;
+};
+
+}  // namespace blobpool::fuse

@@ -1,0 +1,1 @@
+blobpool_add_unit_test(fuse blobpool_fuse)
