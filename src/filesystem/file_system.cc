@@ -363,19 +363,6 @@ std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
   return file->part->handle->find_cached_range(file->path, {0, file->size});
 }
 
-Task<std::shared_ptr<const CachedFile>> FileSystem::open_cached_file(Inode inode) {
-  const NodePointer node = state_.open_nodes.at(inode);
-  const StoredFile* file = node->content->find_stored_prefix();
-  if (node->open_count > 1 || file == nullptr || file->size != node->content->get_size() ||
-      file->size <= kMaxPrefetchedFileSize) {
-    co_return nullptr;
-  }
-  const auto extents = node->content->get_extent_map();
-  auto cached_file = co_await file->part->handle->open_cached_file(file->path);
-  if (node->open_count > 1 || extents != node->content->get_extent_map()) co_return nullptr;
-  co_return cached_file;
-}
-
 Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   co_return co_await read_node(uploads_, node, range,

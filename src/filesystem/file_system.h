@@ -85,8 +85,6 @@ class FileSystem {
   Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range, ThreadId thread = 0);
   /// Returns all of a small committed file that is open once, if that needs no wait.
   std::optional<ByteChain> take_prefetched_file(Inode inode);
-  /// Returns the cache file with the content of a large committed file that is open once, or null.
-  Task<std::shared_ptr<const CachedFile>> open_cached_file(Inode inode);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0,
                               CallId call = {}) {
     return files_.write_file(inode, offset, std::move(bytes), thread, call);

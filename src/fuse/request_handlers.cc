@@ -1,7 +1,5 @@
 #include "fuse/request_handlers.h"
 
-#include <sys/ioctl.h>
-
 #include <climits>
 #include <cstdio>
 
@@ -20,7 +18,6 @@ using filesystem::OpenMode;
 constexpr unsigned kMaxBackgroundRequestCount = 4096;
 // The kernel copies a reply during the call, which above this size is worth a thread switch.
 constexpr std::size_t kMaxInlineReplySize = 64 * kKiB;
-constexpr auto kCloseBackingFile = _IOW(229, 2, std::uint32_t);
 
 filesystem::ThreadId get_thread(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
 
@@ -35,7 +32,6 @@ void configure_connection(void* /*context*/, fuse_conn_info* connection) {
   fuse_unset_feature_flag(connection, FUSE_CAP_AUTO_INVAL_DATA);
   fuse_set_feature_flag(connection, FUSE_CAP_PARALLEL_DIROPS);
   fuse_set_feature_flag(connection, FUSE_CAP_CACHE_SYMLINKS);
-  fuse_set_feature_flag(connection, FUSE_CAP_PASSTHROUGH);
 }
 
 /// Of the request that is being dispatched.
@@ -64,14 +60,6 @@ void close_handle(RequestContext& context, std::uint64_t id) {
   const auto handle = context.handles.extract(id);
   if (!handle) return;
   context.listings.erase(id);
-  const auto backing = context.backing_files.find(handle.mapped().inode);
-  if (backing != context.backing_files.end() && backing->second.handles.erase(id) > 0 &&
-      backing->second.handles.empty()) {
-    const int backing_id = backing->second.id;
-    context.backing_files.erase(backing);
-    context.file_system.get_journal().flush();
-    ::ioctl(context.connection.get_device(), kCloseBackingFile, &backing_id);
-  }
   context.reader_guard.remove_reader(handle.mapped().reader);
   context.file_system.close_node(handle.mapped().inode, handle.mapped().mode);
 }
@@ -80,7 +68,7 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
                 bool is_created) {
   RequestContext& context = get_context(request);
   if (is_created) context.handles[file.fh] = {status.inode, OpenMode::write};
-  file.keep_cache = file.backing_id == 0 ? 1 : 0;
+  file.keep_cache = 1;
   file.noflush = is_created && context.file_system.find_completed_directory(status.inode) ? 0 : 1;
   // A new file then costs no copy in the page cache.
   file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0 ? 1 : 0;
@@ -109,27 +97,11 @@ filesystem::FileResult<pid_t> protect_reader(fuse_req_t request, const NodeStatu
   return 0;
 }
 
-/// Returns 0 if the reads of `handle` must come to this process.
-Task<int> attach_backing_file(fuse_req_t request, fuse_ino_t inode, std::uint64_t handle) {
-  RequestContext& context = get_context(request);
-  if (!context.backing_files.contains(inode)) {
-    const auto file = co_await context.file_system.open_cached_file(inode);
-    const int id = file ? fuse_passthrough_open(request, file->descriptor) : 0;
-    if (id <= 0) co_return 0;
-    context.backing_files[inode].id = id;
-  }
-  BackingFile& backing = context.backing_files.at(inode);
-  backing.handles.insert(handle);
-  co_return backing.id;
-}
-
 Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info file) {
   FileSystem& file_system = get_file_system(request);
   const bool is_truncated = (file.flags & O_TRUNC) != 0;
   const OpenMode mode = is_truncated ? OpenMode::write : get_open_mode(file);
   RequestContext& context = get_context(request);
-  if (mode == OpenMode::write && context.backing_files.contains(inode))
-    co_return filesystem::make_errno(ETXTBSY);
   auto status = co_await open_handle(request, file.fh, {inode, mode});
   if (status && is_truncated) {
     status = co_await file_system.set_attributes(inode, {.size = 0, .is_open_for_writing = true},
@@ -143,8 +115,6 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
   if (!status) close_handle(context, file.fh);
   CO_RETURN_IF_ERROR(status);
   if (mode == OpenMode::read) fill_page_cache(context, inode);
-  if (mode == OpenMode::read && status->is_stable)
-    file.backing_id = co_await attach_backing_file(request, inode, file.fh);
   reply_open(request, *status, file, /*is_created=*/false);
   co_return FileStatus();
 }

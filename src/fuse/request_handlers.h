@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "filesystem/file_system.h"
 #include "fuse/libfuse.h"
@@ -24,12 +23,6 @@ struct FileHandle {
   pid_t reader = 0;
 };
 
-/// The kernel requires the same one for all concurrent opens of an inode.
-struct BackingFile {
-  int id = 0;
-  std::set<std::uint64_t> handles;
-};
-
 /// The user data of a session. Everything runs on the runtime's thread.
 struct RequestContext {
   Runtime& runtime;
@@ -50,8 +43,6 @@ struct RequestContext {
   filesystem::JournaledMap<std::uint64_t, FileHandle> handles{file_system.get_journal(), "handles"};
   filesystem::JournaledMap<std::uint64_t, std::vector<filesystem::DirectoryEntry>> listings{
       file_system.get_journal(), "listings"};
-  filesystem::JournaledMap<filesystem::Inode, BackingFile> backing_files{file_system.get_journal(),
-                                                                         "backing_files"};
 };
 
 /// Each handler starts the corresponding call of FileSystem, and replies when that returns.

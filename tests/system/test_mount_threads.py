@@ -1,9 +1,10 @@
-"""Concurrent large writes, whose requests the mount receives on several threads."""
+"""Large writes and reads, whose bytes are not copied on the mount's thread."""
 
 import random
 from pathlib import Path
 
-from harness import map_in_parallel
+from harness import map_in_parallel, wait_until
+from mount_support import publish_part
 
 CONTENT = random.Random(1).randbytes(2 << 20)
 
@@ -30,3 +31,14 @@ def test_rename_commits_a_file_that_was_closed_just_before(cluster):
 
     map_in_parallel(write_table, "abcdefgh", thread_count=8)
     assert get_received_byte_count(writer) > len(CONTENT)
+
+
+def test_cache_file_that_is_damaged_after_an_open_is_not_served(cluster):
+    writer = cluster.start_member("writer", mount=True)
+    publish_part(writer.mount / "t", "p", {"a": CONTENT})
+    [cache_file] = wait_until(
+        lambda: list(writer.state_directory.glob("cache/*/*")), "the file is in the disk cache"
+    )
+    with (writer.mount / "t/p/a").open("rb") as stream:
+        cache_file.write_bytes(bytes(len(CONTENT)))
+        assert stream.read() == CONTENT
