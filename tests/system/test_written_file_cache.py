@@ -81,6 +81,21 @@ def test_written_part_is_read_without_a_download_also_after_a_restart(member):
     assert count_read_requests(member) == 1  # The manifest, with the tiny file.
 
 
+def test_merge_of_fresh_parts_downloads_nothing(fleet):
+    [server] = fleet.start_servers({"writer": []})
+    columns = ", ".join(f"c{index} UInt64 DEFAULT rand64({index})" for index in range(20))
+    server.run_query(f"CREATE TABLE t (id UInt64, {columns}) ORDER BY id")
+    for _ in range(3):
+        server.run_query("INSERT INTO t (id) SELECT rand64() FROM numbers(100000)")
+    checksum_query = "SELECT count(), sum(cityHash64(*)) FROM t"
+    expected = server.run_query(checksum_query)
+
+    server.run_query("OPTIMIZE TABLE t FINAL")
+
+    assert server.run_query(checksum_query) == expected
+    assert count_read_requests(server.member) == 0
+
+
 def test_parts_of_sizes_around_each_threshold_are_stored(member):
     sizes = [limit + excess for limit in [64 << 10, 256 << 10, 4 * MIB] for excess in [-200, 0, 1]]
     parts = {f"p{size}": {"a": random.Random(size).randbytes(size)} for size in sizes}
