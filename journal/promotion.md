@@ -120,6 +120,21 @@ A `Null` table cannot drop a constraint, so it is attached after its views, and 
 table took the attached views along, and lost every insert. A view is demoted before its inner table, which it otherwise fails to find
 (`TABLE_UUID_MISMATCH`). A restore takes the same two steps, after the mount has frozen the table's parts.
 
+Log tables first took the `Null` table's way, and `merge()` lacked their rows in 10 of 243 answers. They now take the second option.
+A `Join` table can take none, because it keeps the rows of a refused `INSERT` in memory, so its view is refused.
+
+A view with an inner table cannot leave its database, so `merge(db, '')` also read its swap copy (36 of 2,769 mixed queries).
+
+| Option | Result |
+|---|---|
+| `DETACH` and `ATTACH` | The pattern misses the view instead. |
+| A row policy on the swap name | Needs access management, and a ClickHouse that moves policies with a rename would hide the view. |
+| Promote it as a view with `TO` | `DROP` would leave the inner table, and the first writer's view still needs a copy. |
+| A view of almost the same name that throws (chosen) | Such a query fails for a moment. |
+
+Clients that queried `Merge` tables without a pause then kept a promotion pending for over 60 s: such a query takes the database's mutex again
+while it holds a table, so it cannot end during a hold. A handover cancels them after 20 consecutive timeouts. A follower's reload does not.
+
 `bench/measure_clickhouse_promotion.py`, on the `s3` profile and 32 cores with a load average of 100 to 190:
 
 | Tables | Longest interval between inserts into the busiest table | The command |

@@ -150,6 +150,28 @@ def test_inserts_and_patterns_fail_until_the_view_is_exchanged(servers, source):
     wait_for_rows(new, "SELECT count() FROM merge('d', '')", [[6]])
 
 
+def test_continuous_pattern_queries_do_not_starve_a_promotion(servers):
+    old, new = servers
+    old.run_query("INSERT INTO d.target VALUES (1)")
+    wait_for_summary(new, summarize_server(old))
+    # It holds a table for most of its time, and then lists the database.
+    query = (
+        "SELECT _table FROM d.target WHERE NOT (SELECT sleep(0.1))"
+        " UNION ALL SELECT _table FROM merge('d', '')"
+    )
+
+    def check_read():
+        with suppress_error("QUERY_WAS_CANCELLED"):
+            assert new.run_query(query) == [["target"]] * 2
+
+    with (
+        repeat_in_background(*[check_read] * 6),
+        new.member.make_client(retry_timeout=45) as client,
+    ):
+        client.promote("old")
+    new.run_query("INSERT INTO d.target VALUES (2)")
+
+
 def test_view_on_a_join_table_is_refused_or_stays(servers):
     old, new = servers
     create_tables(old, "other")

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "clickhouse/configuration.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/table_swaps.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
@@ -231,22 +232,25 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
   co_return status;
 }
 
-Task<Status> Catalog::run_rename(std::string statement, TableName name) {
+Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name) {
+  const bool is_handover =
+      name.table.starts_with(kSwapPrefix) || scratch_name.table.starts_with(kSwapPrefix);
   const Status status =
-      co_await rename_barrier_.run_statement(std::move(statement), std::move(name));
+      co_await rename_barrier_.run_statement(std::move(statement), std::move(name), is_handover);
   if (!status && status.error().is_transient()) is_connected_ = false;
   co_return status;
 }
 
 Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name) {
   return run_rename(fmt::format("EXCHANGE TABLES {} AND {} {}", name, scratch_name, kDdlSettings),
-                    name);
+                    name, scratch_name);
 }
 
 Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {
   CO_RETURN_IF_ERROR(co_await create_database(scratch_name.database));
-  const Status status = co_await run_rename(
-      fmt::format("RENAME TABLE {} TO {} {}", name, scratch_name, kDdlSettings), name);
+  const Status status =
+      co_await run_rename(fmt::format("RENAME TABLE {} TO {} {}", name, scratch_name, kDdlSettings),
+                          name, scratch_name);
   if (!status) existing_databases_.erase(scratch_name.database);
   co_return status;
 }

@@ -92,7 +92,7 @@ class Catalog {
   /// Takes none of the statement slots.
   Task<Result<std::string>> send_statement(std::string statement);
   Task<Status> run_command(std::string statement);
-  Task<Status> run_rename(std::string statement, TableName name);
+  Task<Status> run_rename(std::string statement, TableName name, TableName scratch_name);
   Task<Result<std::uint64_t>> fetch_number(std::string query);
   /// `query` selects a database and a table, in hexadecimal.
   Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);

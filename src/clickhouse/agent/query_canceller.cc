@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "base/log.h"
+#include "clickhouse/agent/running_queries.h"
 #include "clickhouse/sql/sql.h"
 
 namespace blobpool::clickhouse {
@@ -93,19 +94,7 @@ Task<Result<ServerActivity>> QueryCanceller::fetch_activity() {
 
 Task<Status> QueryCanceller::cancel_queries(const std::set<std::string>& query_ids) {
   if (query_ids.empty()) co_return Status();
-  const std::string condition =
-      fmt::format("NOT is_cancelled AND query_id IN ({})",
-                  fmt::join(query_ids | std::views::transform(quote_string), ", "));
-  CO_RETURN_IF_ERROR(
-      co_await connection_.run_statement(fmt::format("KILL QUERY WHERE {} ASYNC", condition)));
-  // Without the privilege, KILL QUERY can skip other users' queries and succeed.
-  CO_ASSIGN_OR_RETURN(const std::string remaining_ids,
-                      co_await connection_.run_statement(fmt::format(
-                          "SELECT query_id FROM system.processes WHERE {} FORMAT TSV", condition)));
-  if (!remaining_ids.empty()) {
-    co_return make_error(ErrorCode::internal, "KILL QUERY has not cancelled query_id={:?}",
-                         remaining_ids);
-  }
+  CO_RETURN_IF_ERROR(co_await kill_queries(connection_, query_ids));
   log_event(LogLevel::warning, "clickhouse_queries_cancelled",
             "the store has not served query_ids={}", fmt::join(query_ids, ","));
   co_return Status();

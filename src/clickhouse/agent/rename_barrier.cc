@@ -1,5 +1,7 @@
 #include "clickhouse/agent/rename_barrier.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <functional>
 #include <ranges>
@@ -21,14 +23,16 @@ constexpr int kPauseToHoldRatio = 2;
 // While other tables wait, a table's first holds end at once if a query conflicts. Repeating such a
 // hold is cheaper than locating the query, unless the table always has one.
 constexpr int kMaxShortHoldCount = 6;
+constexpr int kMaxHandoverTimeoutCount = 20;
 constexpr Duration kListingInterval = 100ms;
 constexpr Duration kUsageInterval = 1s;
 constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
 
-Task<Status> RenameBarrier::run_statement(std::string statement, TableName table) {
-  Request request{std::move(statement), std::move(table), runtime_.get_time()};
+Task<Status> RenameBarrier::run_statement(std::string statement, TableName table,
+                                          bool is_handover) {
+  Request request{std::move(statement), std::move(table), runtime_.get_time(), is_handover};
   std::uint64_t ticket = next_ticket_++;
   while (true) {
     waiting_tickets_.insert(ticket);
@@ -82,7 +86,8 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
 }
 
 Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
-  const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_tickets_.empty();
+  const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_tickets_.empty() ||
+                        is_starved_handover(request);
   log_event(LogLevel::debug, "clickhouse_statement", "{}", request.statement);
   const Future<Result<std::string>> output(runtime_);
   runtime_.spawn([this, output, statement = request.statement]() -> Task<> {
@@ -131,7 +136,10 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may
       return !earlier_ids.contains(query.id) || !request.usage.can_read_name(query) ||
              (query.phase == QueryPhase::resolving && first_lookup_ids.contains(query.id));
     });
-    if (conflicts.empty()) co_return true;
+    if (conflicts.empty()) {
+      timeout_count_ = 0;
+      co_return true;
+    }
     conflicts_[request.table] = std::ranges::max(conflicts, {}, &RunningQuery::age);
     if (!may_wait) co_return false;
     if (std::ranges::count(conflicts, QueryPhase::resolving, &RunningQuery::phase) ==
@@ -144,12 +152,28 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may
       CO_ASSIGN_OR_RETURN(auto ids, co_await compare_stacks(conflicts));
       first_lookup_ids.merge(ids);
     } else if (listing_time_ > deadline) {
-      co_return false;
+      ++timeout_count_;
+      if (!is_starved_handover(request)) co_return false;
+      co_return co_await cancel_queries(request.table, std::move(conflicts));
     } else {
       co_await runtime_.sleep_for(std::min(max_age, kRetryDelay));
     }
     CO_RETURN_IF_ERROR(co_await update_queries());
   }
+}
+
+bool RenameBarrier::is_starved_handover(const Request& request) const {
+  return request.is_handover && timeout_count_ > kMaxHandoverTimeoutCount;
+}
+
+Task<bool> RenameBarrier::cancel_queries(TableName table, std::vector<RunningQuery> queries) {
+  if (std::ranges::any_of(queries, &RunningQuery::is_insert)) co_return false;
+  const auto ids = queries | std::views::transform(&RunningQuery::id) | std::ranges::to<std::set>();
+  const Status status = co_await kill_queries(connection_, ids);
+  log_event(LogLevel::warning,
+            status ? "clickhouse_queries_cancelled" : "clickhouse_promotion_delayed",
+            "query_ids={} block the handover of table={}", fmt::join(ids, ","), table);
+  co_return status.has_value();
 }
 
 Task<Result<std::set<std::string>>> RenameBarrier::compare_stacks(

@@ -24,8 +24,11 @@ class RenameBarrier {
   RenameBarrier(Runtime& runtime, Connection& connection, filesystem::ViewHost& host)
       : runtime_(runtime), connection_(connection), host_(host) {}
 
-  /// Runs `statement`, which moves `table` into the scratch database.
-  Task<Status> run_statement(std::string statement, TableName table);
+  /// Runs `statement`, which moves `table` into the scratch database. A query that takes the mutex
+  /// several times, as one of a Merge table does, cannot end during a hold. If such queries leave
+  /// no gap, a statement that `is_handover` cancels them, because its table has no writer
+  /// meanwhile.
+  Task<Status> run_statement(std::string statement, TableName table, bool is_handover);
 
   /// Returns the query for which a statement on `table` was last postponed, or nullptr.
   [[nodiscard]] const RunningQuery* find_conflict(const TableName& table) const;
@@ -35,6 +38,7 @@ class RenameBarrier {
     std::string statement;
     TableName table;
     TimePoint start_time;
+    bool is_handover = false;
     TableUsage usage;
     TimePoint usage_time = TimePoint::min();
     int hold_count = 0;
@@ -45,6 +49,9 @@ class RenameBarrier {
   Task<Result<bool>> run_held_statement(Request& request);
   /// Requires that the rename is held. Unless `may_wait`, it makes only one listing.
   Task<Result<bool>> drain_queries(const Request& request, bool may_wait);
+  [[nodiscard]] bool is_starved_handover(const Request& request) const;
+  /// Returns false if one of `queries` is an INSERT, or cannot be cancelled.
+  Task<bool> cancel_queries(TableName table, std::vector<RunningQuery> queries);
   /// Returns the IDs of those `queries` that wait in their first lookup.
   Task<Result<std::set<std::string>>> compare_stacks(std::vector<RunningQuery> queries);
   void start_probes(const TableName& table, const std::vector<RunningQuery>& queries);
@@ -57,6 +64,8 @@ class RenameBarrier {
   std::set<std::uint64_t> waiting_tickets_;
   std::uint64_t next_ticket_ = 0;
   bool has_running_request_ = false;
+  /// The holds that have timed out since the last one without a conflict.
+  int timeout_count_ = 0;
   Condition request_ended_{runtime_};
   std::size_t running_probe_count_ = 0;
   Condition probe_ended_{runtime_};

@@ -5,9 +5,11 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <span>
 
 #include "base/errors.h"
@@ -117,6 +119,23 @@ Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connect
       queries.push_back(describe_query(process));
   }
   co_return queries;
+}
+
+Task<Status> kill_queries(Connection& connection, std::set<std::string> query_ids) {
+  const std::string condition =
+      fmt::format("NOT is_cancelled AND query_id IN ({})",
+                  fmt::join(query_ids | std::views::transform(quote_string), ", "));
+  CO_RETURN_IF_ERROR(
+      co_await connection.run_statement(fmt::format("KILL QUERY WHERE {} ASYNC", condition)));
+  // Without the privilege, KILL QUERY can skip other users' queries and succeed.
+  CO_ASSIGN_OR_RETURN(const std::string remaining_ids,
+                      co_await connection.run_statement(fmt::format(
+                          "SELECT query_id FROM system.processes WHERE {} FORMAT TSV", condition)));
+  if (!remaining_ids.empty()) {
+    co_return make_error(ErrorCode::internal, "KILL QUERY has not cancelled query_id={:?}",
+                         remaining_ids);
+  }
+  co_return Status();
 }
 
 }  // namespace blobpool::clickhouse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,5 +37,7 @@ Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connect
 
 /// Selects the rows of system.processes for the member's statements that start with `prefix`.
 std::string format_own_statement_condition(std::string_view prefix);
+/// Succeeds once each has ended or is marked as cancelled. Requires at least one ID.
+Task<Status> kill_queries(Connection& connection, std::set<std::string> query_ids);
 
 }  // namespace blobpool::clickhouse

@@ -72,8 +72,13 @@ TableUsage::TableUsage(std::string table, std::vector<NamedQuery> named_queries)
   for (std::size_t searched_count = 0; searched_count < names_.size();) {
     const auto new_names = std::span(names_).subspan(std::exchange(searched_count, names_.size())) |
                            std::ranges::to<std::vector>();
+    // The empty name is that of a policy for any table. ClickHouse stores each table's name with
+    // its database, so a materialized view without a dot reads only the inserted block.
+    std::vector<std::string> nonempty_names = new_names;
+    std::erase(nonempty_names, "");
     std::erase_if(named_queries, [&](const NamedQuery& query) {
-      if (!can_refer_to(query.text, new_names)) return false;
+      const bool reads_table = !query.is_materialized_view || query.text.contains('.');
+      if (!can_refer_to(query.text, reads_table ? new_names : nonempty_names)) return false;
       has_materialized_view_ = has_materialized_view_ || query.is_materialized_view;
       has_iterative_view_ = has_iterative_view_ || is_iterative(query.text);
       names_.push_back(query.name);

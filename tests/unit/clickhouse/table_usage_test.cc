@@ -34,5 +34,15 @@ TEST(TableUsageTest, ExecutingQueryConflictsIfItPlansAgain) {
   EXPECT_TRUE(can_read_name({}, "SELECT 1", kPhase));
 }
 
+TEST(TableUsageTest, PolicyForAnyTableConcernsOnlyMaterializedViewsThatReadOne) {
+  const auto has_insert_conflict = [](const char* view_text) {
+    return can_read_name({"t", {NamedQuery(), {"v", view_text, true}}}, "INSERT INTO s",
+                         QueryPhase::executing);
+  };
+  EXPECT_FALSE(has_insert_conflict("SELECT id"));
+  EXPECT_TRUE(has_insert_conflict("SELECT id WHERE id IN (d.u)"));
+  EXPECT_TRUE(has_insert_conflict("SELECT id CROSS JOIN merge('d', 'u')"));
+}
+
 }  // namespace
 }  // namespace blobpool::clickhouse
