@@ -81,6 +81,9 @@ def alter_tables(context: Context, command: str, columns: tuple[str, ...]) -> No
 
 def alter_on_follower(context: Context) -> None:
     group = context.group
+    # A server on a local disk has no follower.
+    if READER not in group.deployment.servers:
+        return
     statement = f"ALTER TABLE {group.definition.get_name('merge')} MODIFY COLUMN value UInt8"
     if group.deployment.send_statement(READER, statement, "Code:|no answer") is not None:
         raise ViolationError("follower_write", f"the reader has acknowledged {statement}")
