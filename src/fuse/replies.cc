@@ -3,13 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
+#include "fuse/receiver_pool.h"
+
 namespace blobpool::fuse {
 namespace {
 
 constexpr double kStableCacheSeconds = 86'400;
 constexpr std::uint64_t kSectorSize = 512;
-// A smaller write would waste over an eighth of the receive buffer.
-constexpr std::size_t kMinSharedSize = kMaxTransferSize / 8 * 7;
 constexpr std::size_t kMaxSegmentCount = 256;
 
 // A call on an open file can come from the kernel itself, and its open was checked.
@@ -49,7 +49,9 @@ Task<> run_call(fuse_req_t request, PendingCalls::CallId id, std::string_view ca
 }  // namespace
 
 Bytes take_request_bytes(fuse_req_t request, std::string_view data) {
-  if (data.size() >= kMinSharedSize) return {get_context(request).request, data};
+  const RequestPointer& received = get_context(request).request;
+  if (is_large_request(*received)) return {received, data};
+  // The spool may keep a small write in memory, where it must not occupy a slot.
   const MutableBuffer copy(data.size());
   std::ranges::copy(data, copy.data());
   return copy.share_range(0, data.size());

@@ -126,7 +126,9 @@ Task<FileResult<StoredWrite>> Spool::store_write(std::shared_ptr<const FileConte
   while (true) {
     const IoResult<void> status = co_await file->get_file()->write_bytes(range.offset, output);
     if (status) break;
-    if (auto in_memory = try_store_in_memory(bytes)) co_return *std::move(in_memory);
+    // The copy frees the caller's buffer, which may be far larger than `bytes`.
+    if (auto in_memory = try_store_in_memory(Bytes(std::string(bytes.get_view()))))
+      co_return *std::move(in_memory);
     if (status.error() != std::errc::no_space_on_device || runtime_.get_time() >= deadline) {
       log_event(LogLevel::error, "spool_write_failed", "directory={} error={}", directory_.native(),
                 status.error().message());
