@@ -82,7 +82,11 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
             fleet.create_server(
                 name,
                 follow=[other for other in writer_names if other != name],
-                arguments=["--cache-size", "1GiB", "--memory-limit", options.memory_limit]
+                arguments=[
+                    *("--cache-size", "1GiB"),
+                    *("--cache-group", options.cache_group),
+                    *("--memory-limit", options.memory_limit),
+                ]
                 + ["--failover-for", "writer-0"] * (name == "reader-0"),
             )
             for name in names
@@ -131,6 +135,7 @@ def main() -> None:
         "--direct", action="store_true", help="run the writers alone, on cached `s3` disks"
     )
     parser.add_argument("--memory-limit", default="4GiB", help="of each member")
+    parser.add_argument("--cache-group", default="default", help="`none` disables peer reads")
     parser.add_argument("--emulator", metavar="URL")
     parser.add_argument("--servers", metavar="URL", nargs="+", help="the writers come first")
     options = parser.parse_args()

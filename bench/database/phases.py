@@ -7,7 +7,7 @@ from data_path.measurement import Report
 from database.arrivals import Sample, summarize_samples
 from database.shapes import Shape
 from database.traffic import LARGE_INSERT, SMALL_INSERT, Table, Traffic
-from harness import EmulatorControl, map_in_parallel, wait_until
+from harness import BLOB_PREFIX, EmulatorControl, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
 
 SECONDS_PER_MONTH = 30 * 24 * 3600
@@ -29,12 +29,15 @@ def measure_steady_state(
 ) -> Report:
     """The load must be running."""
     initial, start_time = emulator.get_statistics(), time.monotonic()
+    initial_blob_gets = emulator.get_statistics(BLOB_PREFIX)["requests"]["GET"]
     time.sleep(seconds)
+    final_blob_gets = emulator.get_statistics(BLOB_PREFIX)["requests"]["GET"]
     final = emulator.get_statistics()
     report: Report = {
         "usd_per_month": (final["cost_usd"] - initial["cost_usd"]) / seconds * SECONDS_PER_MONTH,
         "uploaded_mb_per_s": (final["bytes_received"] - initial["bytes_received"]) / seconds / 1e6,
         "downloaded_mb_per_s": (final["bytes_sent"] - initial["bytes_sent"]) / seconds / 1e6,
+        "blob_gets_per_s": (final_blob_gets - initial_blob_gets) / seconds,
     }
     for method in ["PUT", "GET"]:
         request_count = final["requests"][method] - initial["requests"][method]

@@ -8,12 +8,12 @@ namespace blobpool {
 namespace {
 
 constexpr std::uint64_t kUnitCount = 320;
-constexpr std::uint64_t kBlobUnits = 180;
+constexpr std::uint64_t kBlobUnits = 190;
 // 102 MiB by default: the indexes of 35 million refs, or the leaves of one million.
 constexpr std::uint64_t kRefCacheUnits = 16;
-constexpr std::uint64_t kClientUnits = 100;
+constexpr std::uint64_t kClientUnits = 90;
 // Of kClientUnits.
-constexpr std::uint64_t kMountUnits = 75;
+constexpr std::uint64_t kMountUnits = 65;
 constexpr std::uint64_t kBudgetedUnits = kBlobUnits + kRefCacheUnits + kClientUnits;
 static_assert(kBudgetedUnits <= kUnitCount);
 

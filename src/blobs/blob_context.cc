@@ -22,16 +22,17 @@ BlobStoreOptions apply_default_sizes(BlobStoreOptions options) {
 
 }  // namespace
 
-// Of 1,152 MiB, 576 MiB sustain 1.2 GB/s of uploads at 0.5 s per pack, and 192 MiB hold the
+// Of 1,216 MiB, 576 MiB sustain 1.2 GB/s of uploads at 0.5 s per pack, and 192 MiB hold the
 // read-ahead for more than 1 GB/s.
 MemoryBudget::MemoryBudget(std::uint64_t memory_limit)
-    : bulk_uploads(memory_limit / 18 * 9),
-      small_uploads(memory_limit / 18),
-      reads(memory_limit / 18 * 3),
-      disk_writes(memory_limit / 18),
-      block_cache(memory_limit / 18 * 2),
-      manifest_cache(memory_limit / 18),
-      chunk_index(memory_limit / 18) {}
+    : bulk_uploads(memory_limit / 19 * 9),
+      small_uploads(memory_limit / 19),
+      reads(memory_limit / 19 * 3),
+      peer_reads(memory_limit / 19),
+      disk_writes(memory_limit / 19),
+      block_cache(memory_limit / 19 * 2),
+      manifest_cache(memory_limit / 19),
+      chunk_index(memory_limit / 19) {}
 
 BlobContext::BlobContext(Runtime& owner, ObjectStore& object_store, BlobStoreOptions store_options)
     : runtime(owner),

@@ -16,6 +16,8 @@ struct MemoryBudget {
   /// For the first bytes of each upload, so that a small part never waits behind large ones.
   std::uint64_t small_uploads;
   std::uint64_t reads;
+  /// For the blocks that the member loads for its cache group.
+  std::uint64_t peer_reads;
   std::uint64_t disk_writes;
   std::uint64_t block_cache;
   std::uint64_t manifest_cache;

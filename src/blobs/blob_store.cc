@@ -4,6 +4,7 @@
 
 #include "blobs/read/file_reader.h"
 #include "blobs/read/range_reader.h"
+#include "blobs/sharing/manifest_item.h"
 #include "blobs/write/part_rewrite.h"
 #include "blobs/write/part_uploader.h"
 
@@ -22,9 +23,10 @@ class PackingBlobStore final : public BlobStore {
   PackingBlobStore(Runtime& runtime, ObjectStore& store, BlobStoreOptions options)
       : context_(runtime, store, std::move(options)),
         blocks_(context_.budget.block_cache),
-        manifests_(context_, blocks_),
         disk_(context_),
-        loader_(context_, blocks_, disk_),
+        shared_loader_(context_, blocks_, disk_),
+        manifests_(context_, blocks_, shared_loader_),
+        loader_(context_, blocks_, disk_, shared_loader_),
         deduplicator_(context_, manifests_, context_.options.chunk_locators),
         repack_deduplicator_(context_, manifests_, {}),
         combiner_(context_, /*can_defer_uploads=*/true),
@@ -137,12 +139,25 @@ class PackingBlobStore final : public BlobStore {
     return loader_.find_cached_chunk(std::move(chunk), tag);
   }
 
+  Task<Result<std::optional<ByteChain>>> serve_item(CacheItem item, bool is_cache_only,
+                                                    TimePoint deadline) override {
+    if (item.manifest && !shared_loader_.has_load(item)) {
+      if (const auto manifest = manifests_.find_manifest(*item.manifest)) {
+        const std::optional<Bytes> content =
+            co_await rebuild_manifest_item(context_.runtime, blocks_, *item.manifest, manifest);
+        if (content) co_return ByteChain(*content);
+      }
+    }
+    co_return co_await shared_loader_.serve_item(std::move(item), is_cache_only, deadline);
+  }
+
   Task<CacheTags> list_cache_tags() override {
     CacheTags tags;
     co_await disk_.list_tags(tags);
     co_await manifests_.get_files().list_tags(tags);
     blocks_.list_tags(tags);
     range_reader_.list_tags(tags);
+    shared_loader_.list_tags(tags);
     manifests_.list_tags(tags);
     for (const auto& [tag, pin] : context_.staged_tags) {
       if (!pin.expired()) tags.erase(tag);
@@ -153,6 +168,7 @@ class PackingBlobStore final : public BlobStore {
   Task<> evict_cache_tags(CacheTags tags) override {
     blocks_.evict_tags(tags);
     range_reader_.evict_tags(tags);
+    shared_loader_.evict_tags(tags);
     manifests_.evict_tags(tags);
     co_await manifests_.get_files().evict_tags(tags);
     co_await disk_.evict_tags(tags);
@@ -170,8 +186,9 @@ class PackingBlobStore final : public BlobStore {
  private:
   BlobContext context_;
   BlockCache blocks_;
-  ManifestCache manifests_;
   DiskCache disk_;
+  SharedLoader shared_loader_;
+  ManifestCache manifests_;
   ExtentLoader loader_;
   RangeReader range_reader_{context_, loader_};
   Deduplicator deduplicator_;

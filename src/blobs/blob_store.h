@@ -15,6 +15,7 @@
 #include "blobs/cache/cache_tag.h"
 #include "blobs/deduplication/chunk_locator.h"
 #include "blobs/read/fetch.h"
+#include "blobs/sharing/cache_peers.h"
 #include "blobs/write/write_pin.h"
 #include "format/manifest.h"
 #include "store/object_store.h"
@@ -94,6 +95,8 @@ struct BlobStoreOptions {
   std::function<std::optional<Bytes>(const BlobKey&)> find_carried_blob;
   /// Asked in order for the chunks that this member's own recent parts lack. Not owned.
   std::vector<ChunkLocator*> chunk_locators;
+  /// Asked before the store, unless it is null. Not owned.
+  CachePeers* cache_peers = nullptr;
   /// For the disk cache. Close it when the runtime stops.
   std::shared_ptr<DiskQueue> disk = std::make_shared<DiskQueue>();
 };
@@ -144,6 +147,11 @@ class BlobStore : public ChunkLocator {
   virtual void add_manifest_file(const ManifestId& id) = 0;
   virtual void remove_manifest_file(const ManifestId& id) = 0;
   virtual Task<std::optional<ByteChain>> find_cached_chunk(Chunk chunk, CacheTag tag) = 0;
+
+  /// Returns an item for a peer, or nullopt if it is still loading at `deadline`. With
+  /// `is_cache_only`, an item that is not cached is `not_found`.
+  virtual Task<Result<std::optional<ByteChain>>> serve_item(CacheItem item, bool is_cache_only,
+                                                            TimePoint deadline) = 0;
 
   virtual Task<CacheTags> list_cache_tags() = 0;
   /// Returns once no entry with one of `tags` is in memory or on the disk.

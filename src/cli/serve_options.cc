@@ -90,6 +90,11 @@ void add_member_options(CLI::App& command, ServeArguments& arguments) {
   add_duration_option(command, "--mount-resume-timeout", arguments.daemon.mount_resume_timeout,
                       "How long the mount's calls wait for the member's next process");
   add_size_option(command, "--cache-size", member.cache_size, "The size of the disk cache");
+  command
+      .add_option("--cache-group", member.cache_group,
+                  "Members of one group read from each other's caches; `none` turns that off")
+      ->type_name("NAME")
+      ->capture_default_str();
   add_size_option(command, "--memory-limit", member.memory_limit, "Memory for buffers and caches");
   command
       .add_option("--failover-for", member.failover_members,

@@ -42,6 +42,7 @@ std::string_view get_member_state_name(MemberState state) {
 
 Status check_member_options(const MemberOptions& options) {
   RETURN_IF_ERROR(check_member_name(options.name));
+  RETURN_IF_ERROR(check_name("cache group", options.cache_group));
   if (options.memory_limit < kMinMemoryLimit) {
     return make_error(ErrorCode::invalid_argument, "memory_limit={} is below the minimum of {} MiB",
                       options.memory_limit, kMinMemoryLimit / kMiB);
@@ -143,6 +144,8 @@ MemberStatus MemberCore::describe_status() const {
   }
   status.is_gc_leader = services_->collector->is_leader();
   status.statistics.blobs = services_->blobs->get_statistics();
+  status.statistics.replication.peer_cache.peer_count =
+      services_->cache_group.count_available_peers();
   return status;
 }
 

@@ -3,6 +3,7 @@
 #include "base/memory_shares.h"
 #include "member/feed/part_tracker.h"
 #include "member/maintenance/member_maintenance.h"
+#include "replication/cache/cache_server.h"
 #include "replication/handover/failure_detector.h"
 #include "replication/peer/batch_status.h"
 #include "replication/proof/proof_server.h"
@@ -45,7 +46,11 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
       collector(
           Collector::create(*pool, *member_client,
                             {options.name, options.is_gc_enabled, environment.tuning.collector})),
-      peer_chunk_locator(*pool, channel, options.name, options.advertised_url) {
+      peer_chunk_locator(*pool, channel, options.name, options.advertised_url),
+      cache_group(runtime, channel, own_namespace, follower, options,
+                  [this] { return blobs->get_statistics().written_bytes; }),
+      cache_client(runtime, channel, cache_group, follower.get_fresh_parts(),
+                   replication_statistics.peer_cache) {
   pool->set_batch_status_client(make_batch_status_client(runtime, channel, &own_namespace));
   const auto find_carried_blob = [this](const BlobKey& key) {
     return own_namespace.get_memory().get_deferred_uploads().find_blob(key).or_else(
@@ -62,6 +67,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
        .pack_size = environment.tuning.pack_size,
        .find_carried_blob = find_carried_blob,
        .chunk_locators = {&peer_chunk_locator, &collector->get_chunk_locator()},
+       .cache_peers = &cache_client,
        .disk = environment.disk});
   request_services = std::make_unique<const CommitServices>(
       PartServices{
@@ -69,6 +75,7 @@ Services::Services(std::unique_ptr<Pool> opened_pool, const MemberEnvironment& e
           *blobs},
       prover, replication_statistics);
   peer_chunk_locator.serve_chunks(*blobs);
+  serve_cache_items(runtime, channel, cache_group, *blobs, replication_statistics.peer_cache);
   serve_proofs(runtime, channel, own_namespace);
   channel.set_identity([this] {
     if (!own_namespace.has_mounted()) return PeerIdentity();

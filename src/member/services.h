@@ -7,6 +7,7 @@
 #include "member/create_member.h"
 #include "member/request_services.h"
 #include "refs/namespace.h"
+#include "replication/cache/cache_client.h"
 #include "replication/follow/follower.h"
 #include "replication/follow/position_tracker.h"
 #include "replication/handover/promoter.h"
@@ -37,6 +38,8 @@ struct Services {
   std::shared_ptr<MemberClient> member_client;
   std::unique_ptr<Collector> collector;
   PeerChunkLocator peer_chunk_locator;
+  CacheGroup cache_group;
+  CacheClient cache_client;
   std::unique_ptr<BlobStore> blobs;
   std::shared_ptr<MemberMaintenance> maintenance;
   std::unique_ptr<const CommitServices> request_services;

@@ -67,6 +67,12 @@ def start_with_tables(fleet):
     return writer, reader
 
 
+def start_without_peer_reads(fleet):
+    """Otherwise the other server's cache would answer during the outage."""
+    follows = {"writer": [], "reader": ["writer"]}
+    return fleet.start_servers(follows, arguments=["--cache-group", "none"])
+
+
 def expect_failure(server, statement, pattern=TRANSIENT_ERROR):
     start_time = time.monotonic()
     with pytest.raises(ClickHouseError, match=pattern) as error:
@@ -189,7 +195,7 @@ def test_short_fault_is_invisible(fleet):
 @pytest.mark.parametrize("key_prefix", ["", BLOB_PREFIX], ids=["all_keys", "blobs"])
 @pytest.mark.parametrize("fault", ["throttle", "stall"])
 def test_uncached_queries_fail(fleet, fault, key_prefix):
-    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer, reader = start_without_peer_reads(fleet)
     writer.run_query("CREATE DATABASE d")
     columns = ", ".join(f"rand64({index}) AS c{index}" for index in range(50))
     tables = {"d.wide": 0, "d.prewarmed": 0, "d.compact": 1 << 30}
@@ -244,7 +250,7 @@ def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
 @pytest.mark.fleet
 @pytest.mark.parametrize("fault", ["throttle", "stall"])
 def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
-    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer, reader = start_without_peer_reads(fleet)
     writer.run_query("CREATE DATABASE d")
     for table in TABLES[:4]:
         writer.run_query(

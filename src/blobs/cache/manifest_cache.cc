@@ -5,11 +5,6 @@
 namespace blobpool {
 namespace {
 
-// If at most this much precedes a manifest in its blob, the same GET fetches it. That takes 1.5 ms
-// longer, and saves a GET for each file of a small part.
-constexpr std::uint32_t kMaxPrefetchSize = 128 * kKiB;
-// Otherwise it fetches this much. A writer that knows its files' sizes puts the smallest there.
-constexpr std::uint32_t kTailPrefetchSize = 32 * kKiB;
 // The allocator's overhead for a vector or a string, or a cache entry's own size.
 constexpr std::uint64_t kAllocationOverhead = 32;
 constexpr std::uint64_t kEntryOverhead = 256;
@@ -51,17 +46,16 @@ std::shared_ptr<const Manifest> ManifestCache::add_manifest(const ManifestId& id
 }
 
 Task<ManifestCache::ManifestResult> ManifestCache::download_manifest(ManifestId id) {
-  const std::uint32_t prefix_size = id.offset <= kMaxPrefetchSize ? id.offset : kTailPrefetchSize;
-  const ByteRange range{id.offset - prefix_size, std::uint64_t{prefix_size} + id.length};
-  co_return co_await context_.read_blob_range(
-      id.blob, range, [&](Bytes content) -> Task<ManifestResult> {
-        CO_ASSIGN_OR_RETURN(Manifest decoded, co_await context_.run_computation(id.length, [&] {
-          return decode_manifest(id, content.get_slice(prefix_size));
-        }));
-        std::shared_ptr<const Manifest> manifest = add_manifest(id, std::move(decoded));
-        if (prefix_size > 0) cache_local_chunks(*manifest, id.blob, range.offset, content);
-        co_return manifest;
-      });
+  const CacheItem item = CacheItem::describe_manifest(id);
+  CO_ASSIGN_OR_RETURN(const ByteChain chain, co_await shared_loader_.fetch_item(item));
+  const Bytes content = chain.flatten();
+  const std::uint64_t offset = item.get_blob_range().offset;
+  CO_ASSIGN_OR_RETURN(Manifest decoded, co_await context_.run_computation(id.length, [&] {
+    return decode_manifest(id, content.get_slice(id.offset - offset));
+  }));
+  std::shared_ptr<const Manifest> manifest = add_manifest(id, std::move(decoded));
+  if (offset < id.offset) cache_local_chunks(*manifest, id.blob, offset, content);
+  co_return manifest;
 }
 
 void ManifestCache::cache_local_chunks(const Manifest& manifest, const BlobKey& blob,

@@ -6,6 +6,7 @@
 #include "blobs/blob_context.h"
 #include "blobs/cache/block_cache.h"
 #include "blobs/cache/manifest_files.h"
+#include "blobs/sharing/shared_loader.h"
 
 namespace blobpool {
 
@@ -17,8 +18,11 @@ class ManifestCache {
  public:
   using ManifestResult = Result<std::shared_ptr<const Manifest>>;
 
-  ManifestCache(BlobContext& context, BlockCache& blocks)
-      : context_(context), blocks_(blocks), manifests_(context.budget.manifest_cache) {}
+  ManifestCache(BlobContext& context, BlockCache& blocks, SharedLoader& shared_loader)
+      : context_(context),
+        blocks_(blocks),
+        shared_loader_(shared_loader),
+        manifests_(context.budget.manifest_cache) {}
 
   Task<ManifestResult> load_manifest(ManifestId id);
   std::shared_ptr<const Manifest> add_manifest(const ManifestId& id, Manifest decoded);
@@ -38,6 +42,7 @@ class ManifestCache {
   BlobContext& context_;
   BlockCache& blocks_;
   ManifestFiles files_{context_, blocks_};
+  SharedLoader& shared_loader_;
   LruCache<ManifestId, std::shared_ptr<const Manifest>> manifests_;
   std::map<ManifestId, Future<ManifestResult>> pending_loads_;
 };

@@ -10,8 +10,6 @@ constexpr std::uint64_t kMaxMemoryCachedExtentSize = kMiB;
 // So do extents above one block, while the concurrent loads exceed this fraction of the cache.
 constexpr std::uint64_t kMaxPointReadSize = 256 * kKiB;
 constexpr std::uint64_t kScanLoadDivisor = 16;
-// A checksum is this many times faster than the hashing for which run_computation() is tuned.
-constexpr std::uint64_t kChecksumSpeedFactor = 16;
 // For a repair, the disk may have the only copy.
 constexpr Duration kRepairReadTimeout = 10s;
 
@@ -81,7 +79,25 @@ Task<std::optional<ByteChain>> ExtentLoader::find_cached_chunk(Chunk chunk, Cach
   co_return content;
 }
 
+Task<Result<Bytes>> ExtentLoader::fetch_from_group(const Extent& extent) {
+  std::vector<ByteChain> pieces(extent.runs.size());
+  CO_RETURN_IF_ERROR(co_await run_in_parallel(
+      context_.runtime, pieces.size(), pieces.size(), [&](std::size_t index) -> Task<Status> {
+        const CacheItem item = CacheItem::describe_blocks(extent.runs[index], extent.tag);
+        CO_ASSIGN_OR_RETURN(pieces[index], co_await shared_loader_.fetch_item(item));
+        co_return Status();
+      }));
+  ByteChain content;
+  for (const ByteChain& piece : pieces) content.append(piece);
+  if (content.get_segments().size() == 1) co_return content.flatten();
+  co_return co_await context_.run_computation(content.size() / kChecksumSpeedFactor,
+                                              [&] { return content.flatten(); });
+}
+
 Task<Result<Bytes>> ExtentLoader::download_extent(const Extent& extent) {
+  if (shared_loader_.may_ask_peers(extent.blob, extent.tag)) {
+    co_return co_await fetch_from_group(extent);
+  }
   const auto verify_content = [&](Bytes content) -> Task<Result<Bytes>> {
     if (context_.runtime.is_enforced(SafetyRule::verify_reads)) {
       CO_RETURN_IF_ERROR(co_await context_.run_computation(

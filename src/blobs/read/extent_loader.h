@@ -4,15 +4,17 @@
 #include "blobs/cache/block_cache.h"
 #include "blobs/cache/disk_cache.h"
 #include "blobs/read/read_plan.h"
+#include "blobs/sharing/shared_loader.h"
 
 namespace blobpool {
 
-/// Loads verified extents from the memory cache, the disk cache or the bucket, and fills the
-/// caches. Each function returns only the extent's requested bytes.
+/// Loads verified extents from the memory cache, the disk cache, a peer or the bucket, and fills
+/// the caches. Each function returns only the extent's requested bytes.
 class ExtentLoader {
  public:
-  ExtentLoader(BlobContext& context, BlockCache& blocks, DiskCache& disk)
-      : context_(context), blocks_(blocks), disk_(disk) {}
+  ExtentLoader(BlobContext& context, BlockCache& blocks, DiskCache& disk,
+               SharedLoader& shared_loader)
+      : context_(context), blocks_(blocks), disk_(disk), shared_loader_(shared_loader) {}
 
   /// Thread-safe.
   std::optional<ByteChain> find_in_memory(const Extent& extent);
@@ -24,10 +26,13 @@ class ExtentLoader {
 
  private:
   Task<Result<Bytes>> download_extent(const Extent& extent);
+  /// Requests each run separately, because each chunk has its own owner.
+  Task<Result<Bytes>> fetch_from_group(const Extent& extent);
 
   BlobContext& context_;
   BlockCache& blocks_;
   DiskCache& disk_;
+  SharedLoader& shared_loader_;
 };
 
 }  // namespace blobpool

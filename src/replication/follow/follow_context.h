@@ -5,6 +5,7 @@
 
 #include "blobpool/statistics.h"
 #include "refs/namespace.h"
+#include "replication/follow/fresh_parts.h"
 #include "replication/follow/source_blobs.h"
 #include "replication/peer/peer_channel.h"
 
@@ -23,6 +24,7 @@ struct FollowContext {
   PeerChannel& channel;
   NamespaceMemory& memory;
   SourceBlobs& source_blobs;
+  FreshParts& fresh_parts;
   /// Limits the sources that are in memory whole, by get_scan_size().
   Semaphore& source_copies;
   ReplicationStatistics& statistics;

@@ -34,6 +34,7 @@ Follower::Follower(Pool& pool, PeerChannel& channel, Namespace& own_namespace,
                channel,
                own_namespace.get_memory(),
                source_blobs_,
+               fresh_parts_,
                source_copies_,
                statistics,
                std::bind_front(&Follower::observe_retirement, this)} {

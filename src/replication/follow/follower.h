@@ -32,6 +32,7 @@ class Follower {
            ReplicationStatistics& statistics);
 
   [[nodiscard]] const SourceBlobs& get_source_blobs() const { return source_blobs_; }
+  [[nodiscard]] const FreshParts& get_fresh_parts() const { return fresh_parts_; }
   [[nodiscard]] const std::string& get_own_name() const { return own_name_; }
   [[nodiscard]] TableWriters get_table_writers() const {
     return {get_summary(), pool_.get_cached_state(), own_name_};
@@ -109,6 +110,7 @@ class Follower {
   std::optional<std::vector<FollowRule>> configured_rules_;
   FollowRuleStore rule_store_;
   SourceBlobs source_blobs_;
+  FreshParts fresh_parts_;
   Semaphore source_copies_;
   FollowContext context_;
   std::map<NamespaceId, std::shared_ptr<SourceFollower>> sources_;

@@ -124,6 +124,7 @@ Task<Status> SourceFollower::poll_peer() {
   for (std::string& content : *reply.mutable_batches()) {
     const Bytes encoded(std::move(content));
     CO_ASSIGN_OR_RETURN(Batch batch, decode_batch(encoded));
+    context_.fresh_parts.add_batch(batch);
     CO_RETURN_IF_ERROR(co_await applier_.apply_batch(std::move(batch), encoded));
   }
   // A holder has resolved every batch of an earlier write, and sends those that are confirmed.

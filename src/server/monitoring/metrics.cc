@@ -124,7 +124,23 @@ void add_blob_metrics(FamilyBuilder& metrics, const BlobStatistics& blobs) {
   metrics.add_sample("disk_cache_bytes", "The size of the disk cache.", blobs.disk_cache_bytes);
 }
 
+void add_peer_cache_metrics(FamilyBuilder& metrics, const PeerCacheStatistics& cache) {
+  metrics.add_sample("cache_peers", "Available other members of the cache group.",
+                     cache.peer_count);
+  metrics.add_sample("peer_cache_received_bytes_total", "Bytes that were read from peers.",
+                     cache.received_bytes);
+  metrics.add_sample("peer_cache_sent_bytes_total", "Bytes that were served to peers.",
+                     cache.sent_bytes);
+  metrics.add_sample("peer_cache_hedges_total",
+                     "Reads that went to the store because a peer was slow.", cache.hedge_count);
+  metrics.add_sample("peer_cache_failures_total", "Reads that a peer did not answer.",
+                     cache.failure_count);
+  metrics.add_sample("peer_cache_corrupt_replies_total",
+                     "Replies of peers that had a wrong checksum.", cache.corrupt_reply_count);
+}
+
 void add_replication_metrics(FamilyBuilder& metrics, const ReplicationStatistics& replication) {
+  add_peer_cache_metrics(metrics, replication.peer_cache);
   metrics.add_samples("replica_lag_seconds",
                       "Time since the member last knew that it had all of the source's changes.",
                       replication.sources, &FollowStatistics::lag, "source",

@@ -1,0 +1,165 @@
+"""Measures reads from the caches of other members, with the `s3` latency profile.
+
+Each scenario runs on a new pool, once for each --cache-group.
+"""
+
+import argparse
+import random
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from pathlib import Path
+
+from common.fleet import sum_metric
+from data_path.measurement import Report, run_closed_loop, run_open_loop, summarize_latencies
+from data_path.synthetic import MIB, StreamingClient, SyntheticFile
+from database.reports import print_report, sum_cpu_seconds
+from database.shapes import Shape, format_value
+from database.storage_variants import time_call
+
+from harness import BLOB_PREFIX, Cluster, Member, map_in_parallel, wait_until
+from harness.clickhouse_fleet import Fleet, Server
+
+# Two of the intervals in which members join their group.
+JOIN_SECONDS = 4
+RANGE_SIZE = 200_000
+COLUMNS = {f"c{index}.bin": SyntheticFile(str(index), 30 * MIB) for index in range(3)}
+
+
+def start_members(cluster: Cluster, reader_count: int, group: str) -> tuple[Member, list[Member]]:
+    """Returns a writer and readers that have a part with COLUMNS."""
+    (writer,), readers = cluster.start_fleet(1, reader_count, arguments=["--cache-group", group])
+    StreamingClient(writer.url).insert_part("part", COLUMNS)
+    time.sleep(JOIN_SECONDS)
+    return writer, readers
+
+
+def read_columns(reader: Member) -> None:
+    StreamingClient(reader.url).verify_part("part", COLUMNS)
+
+
+def measure_traffic(cluster: Cluster, function: Callable[[], object]) -> Report:
+    """The first of the cluster's members is the writer."""
+
+    def read_counters() -> Report:
+        statistics = cluster.emulator.get_statistics(BLOB_PREFIX)
+        sent_bytes = [sum_metric(one, "peer_cache_sent_bytes_total") for one in cluster.members]
+        return {
+            "gets": statistics["requests"]["GET"],
+            "store_mb": statistics["bytes_sent"] / 1e6,
+            "writer_mb": sent_bytes[0] / 1e6,
+            "readers_mb": sum(sent_bytes[1:]) / 1e6,
+            "hedges": sum(sum_metric(one, "peer_cache_hedges_total") for one in cluster.members),
+            "member_cpu_s": sum_cpu_seconds(cluster.members),
+        }
+
+    initial = read_counters()
+    report = {"seconds": time_call(function)}
+    return report | {name: value - initial[name] for name, value in read_counters().items()}
+
+
+def measure_scans(cluster: Cluster, reader_count: int, group: str, *, is_fresh: bool) -> Report:
+    """Every reader reads the same 94 MB at once. A part is fresh while its writer has it cached."""
+    writer, readers = start_members(cluster, reader_count, group)
+    if not is_fresh:
+        writer.terminate()
+        writer.restart(empty_disk=True)
+        time.sleep(JOIN_SECONDS)
+    return measure_traffic(cluster, lambda: map_in_parallel(read_columns, readers))
+
+
+def measure_new_reader(cluster: Cluster, reader_count: int, group: str) -> Report:
+    """A reader with an empty disk starts, and reads what another has read."""
+    writer, readers = start_members(cluster, reader_count, group)
+    read_columns(readers[0])
+    start_time = time.monotonic()
+    reader = cluster.start_member("new", follow=[writer.name], arguments=["--cache-group", group])
+    latencies = run_closed_loop(make_range_reader([reader]), 200, 1)
+    read_columns(reader)
+    return summarize_latencies(latencies) | {"warm_s": time.monotonic() - start_time}
+
+
+def make_range_reader(readers: Sequence[Member]) -> Callable[[int], None]:
+    clients = [StreamingClient(reader.url) for reader in readers]
+
+    def read_range(seed: int) -> None:
+        generator = random.Random(seed)
+        path, file = generator.choice(list(COLUMNS.items()))
+        offset = generator.randrange(file.size - RANGE_SIZE)
+        generator.choice(clients).verify_range("part", path, file, offset, RANGE_SIZE)
+
+    return read_range
+
+
+def measure_ranges(
+    cluster: Cluster, reader_count: int, group: str, *, fault: Callable[[Member], object]
+) -> Report:
+    """Readers read 500 ranges a second that another has read. That one gets `fault` after 1 s."""
+    _, (peer, *readers) = start_members(cluster, reader_count, group)
+    read_columns(peer)
+    timer = threading.Timer(1, fault, [peer])
+    timer.start()
+    latencies = run_open_loop(make_range_reader(readers), 2000, 500)
+    timer.join()
+    return summarize_latencies(latencies) | {"max_ms": 1e3 * max(latencies)}
+
+
+def measure_queries(cluster: Cluster, reader_count: int, group: str) -> Report:
+    """Every reader's ClickHouse reads the same 3 of 10 columns of a merged part."""
+    shape, insert_count = Shape(10, 1_500_000), 5
+    is_right = " AND ".join(f"c{index} = {format_value(index)}" for index in (1, 2))
+
+    def verify_rows(reader: Server) -> None:
+        row_count = reader.fetch_value(f"SELECT countIf({is_right}) FROM d.t")
+        if row_count != insert_count * shape.row_count:
+            raise AssertionError(f"{reader} has {row_count=}")
+
+    with Fleet(cluster) as fleet:
+        follows: dict[str, list[str]] = {"writer": []}
+        follows |= {f"reader-{index}": ["writer"] for index in range(reader_count)}
+        writer, *readers = fleet.start_servers(follows, arguments=["--cache-group", group])
+        writer.run_query("CREATE DATABASE d")
+        shape.create_table(writer, "d.t")
+        for index in range(insert_count):
+            shape.insert_rows(writer, "d.t", index * shape.row_count)
+        writer.run_query("OPTIMIZE TABLE d.t FINAL")
+        query = "SELECT max(rows) FROM system.parts WHERE database = 'd' AND active"
+        wait_until(
+            lambda: all(
+                one.fetch_value(query) == insert_count * shape.row_count for one in readers
+            ),
+            "every reader has the merged part",
+        )
+        return measure_traffic(cluster, lambda: map_in_parallel(verify_rows, readers))
+
+
+SCENARIOS: dict[str, Callable[[Cluster, int, str], Report]] = {
+    "query": measure_queries,
+    "fresh-scan": partial(measure_scans, is_fresh=True),
+    "cold-scan": partial(measure_scans, is_fresh=False),
+    "new-reader": measure_new_reader,
+    "ranges": partial(measure_ranges, fault=lambda _: None),
+    "killed-peer": partial(measure_ranges, fault=Member.kill),
+    "paused-peer": partial(measure_ranges, fault=Member.pause),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", nargs="*", choices=list(SCENARIOS), help="default: all")
+    parser.add_argument("--readers", type=int, default=20)
+    parser.add_argument("--cache-group", action="append", help="default: `none` and `default`")
+    options = parser.parse_args()
+    for name in options.scenario or SCENARIOS:
+        for group in options.cache_group or ["none", "default"]:
+            with (
+                tempfile.TemporaryDirectory() as directory,
+                Cluster(Path(directory), latency="s3") as cluster,
+            ):
+                print_report(f"{name} {group}", SCENARIOS[name](cluster, options.readers, group))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,125 @@
+#include "replication/cache/cache_client.h"
+
+#include "base/computation.h"
+#include "base/log.h"
+#include "replication/cache/item_request.h"
+
+namespace blobpool {
+namespace {
+
+// A peer that is silent for this long is overdue. A GET of one chunk takes as long.
+constexpr Duration kHedgeDelay = kMaxItemReplyDelay + 50ms;
+// In bytes per second. Concurrent replies share the member's link, which extends that delay.
+constexpr double kExpectedTransferRate = 512 * kMiB;
+// For a peer that keeps asking for a repetition. An owner needs up to the p99.9 of a GET, and a
+// writer one read of its disk.
+constexpr Duration kOwnerTimeout = 500ms;
+constexpr Duration kWriterTimeout = 100ms;
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kCorruptPeerSuspension = 60s;
+
+}  // namespace
+
+struct CacheClient::Fetch {
+  ItemRequest request;
+  std::shared_ptr<CachePeer> peer;
+  Condition has_changed;
+  /// When the pending request to the peer becomes overdue.
+  TimePoint hedge_time = kNoDeadline;
+  bool is_overdue = false;
+  bool is_polling = true;
+  /// The first content, or the store's error.
+  std::optional<Result<Bytes>> result;
+
+  void set_result(Result<Bytes> content) {
+    if (!result) result = std::move(content);
+    has_changed.notify_all();
+  }
+};
+
+Task<Result<Bytes>> CacheClient::fetch_item(CacheItem item, Requester requester,
+                                            StoreReader read_store) {
+  if (!item.writer) item.writer = fresh_parts_.find_writer(item.tag);
+  std::shared_ptr<CachePeer> peer;
+  if (requester == Requester::reader) {
+    peer = group_.find_owner(item.get_placement_key());
+  } else if (item.writer) {
+    peer = group_.find_peer(*item.writer);
+  }
+  if (!peer) co_return co_await read_store(std::move(item));
+
+  const auto fetch = std::make_shared<Fetch>(
+      ItemRequest{std::move(item), peer->identity.instance_id, requester == Requester::owner}, peer,
+      Condition(runtime_));
+  const std::uint64_t size = fetch->request.item.get_blob_range().length;
+  pending_bytes_ += size;
+  runtime_.spawn(poll_peer(fetch));
+  while (fetch->is_polling && runtime_.get_time() < fetch->hedge_time) {
+    co_await fetch->has_changed.wait(fetch->hedge_time);
+  }
+  pending_bytes_ -= size;
+  if (fetch->is_polling) {
+    runtime_.record_probe("peer_read_hedged");
+    fetch->is_overdue = true;
+    ++peer->overdue_request_count;
+    ++statistics_.hedge_count;
+  }
+  if (!fetch->result) {
+    runtime_.spawn([fetch, read_store]() -> Task<> {
+      fetch->set_result(co_await read_store(fetch->request.item));
+    });
+    co_await fetch->has_changed.wait_until([&] { return fetch->result.has_value(); });
+  }
+  co_return fetch->result.value();
+}
+
+Task<> CacheClient::poll_peer(std::shared_ptr<Fetch> fetch) {
+  const TimePoint deadline =
+      runtime_.get_time() + (fetch->request.is_cache_only ? kWriterTimeout : kOwnerTimeout);
+  Result<Bytes> content;
+  while (content && content->empty() && !fetch->is_overdue) {
+    if (runtime_.get_time() >= deadline) {
+      ++statistics_.hedge_count;
+      break;
+    }
+    content = co_await request_item(*fetch);
+  }
+  if (content && !content->empty()) {
+    runtime_.record_probe(fetch->request.is_cache_only ? "read_from_writer" : "read_from_owner");
+    statistics_.received_bytes += content->size();
+    fetch->set_result(std::move(content));
+  }
+  if (fetch->is_overdue) --fetch->peer->overdue_request_count;
+  fetch->is_polling = false;
+  fetch->has_changed.notify_all();
+}
+
+Task<Result<Bytes>> CacheClient::request_item(Fetch& fetch) {
+  const TimePoint now = runtime_.get_time();
+  fetch.hedge_time =
+      now + kHedgeDelay + from_seconds(static_cast<double>(pending_bytes_) / kExpectedTransferRate);
+  fetch.has_changed.notify_all();
+  Result<Bytes> content =
+      co_await channel_.call_peer(fetch.peer->address, PeerMethod::read_cache_item,
+                                  encode_item_request(fetch.request), now + kRequestTimeout);
+  fetch.hedge_time = kNoDeadline;
+  if (!content && !has_error(content, ErrorCode::not_found)) {
+    runtime_.record_probe("peer_read_failed");
+    log_event(LogLevel::debug, "peer_read_failed", "{}", content.error());
+    ++statistics_.failure_count;
+    group_.suspend_peer(*fetch.peer);
+  }
+  if (!content || content->empty()) co_return content;
+
+  const Status verified =
+      co_await run_computation(runtime_, content->size() / kChecksumSpeedFactor,
+                               [&] { return fetch.request.item.verify_content(*content); });
+  if (verified) co_return content;
+  log_event(LogLevel::warning, "peer_reply_corrupt", "peer={}: {}", fetch.peer->address,
+            verified.error());
+  ++statistics_.corrupt_reply_count;
+  group_.suspend_peer(*fetch.peer, kCorruptPeerSuspension);
+  co_return std::unexpected(verified.error());
+}
+
+}  // namespace blobpool

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "blobs/sharing/cache_peers.h"
+#include "replication/cache/cache_group.h"
+
+namespace blobpool {
+
+/// Requests items from the cache group, and hedges each request with a read from the store. Use it
+/// from the runtime's executor.
+class CacheClient final : public CachePeers {
+ public:
+  CacheClient(Runtime& runtime, PeerChannel& channel, const CacheGroup& group,
+              const FreshParts& fresh_parts, PeerCacheStatistics& statistics)
+      : runtime_(runtime),
+        channel_(channel),
+        group_(group),
+        fresh_parts_(fresh_parts),
+        statistics_(statistics) {}
+
+  [[nodiscard]] bool has_peers() const override { return group_.count_available_peers() > 0; }
+  [[nodiscard]] bool is_owner(const CacheItem& item) const override {
+    return !group_.find_owner(item.get_placement_key());
+  }
+  Task<Result<Bytes>> fetch_item(CacheItem item, Requester requester,
+                                 StoreReader read_store) override;
+
+ private:
+  struct Fetch;
+
+  Task<> poll_peer(std::shared_ptr<Fetch> fetch);
+  /// Returns verified content, or empty bytes if the request should be repeated.
+  Task<Result<Bytes>> request_item(Fetch& fetch);
+
+  Runtime& runtime_;
+  PeerChannel& channel_;
+  const CacheGroup& group_;
+  const FreshParts& fresh_parts_;
+  PeerCacheStatistics& statistics_;
+  /// Of the items that only a peer is being asked for.
+  std::uint64_t pending_bytes_ = 0;
+};
+
+}  // namespace blobpool
