@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "blobpool/table_feed.h"
+#include "member/feed/column_warmer.h"
 #include "member/feed/current_definitions.h"
 
 namespace blobpool {
@@ -29,6 +30,7 @@ class PartTracker {
   void add_changed_part(std::shared_ptr<PartHandle> part) {
     changed_parts_.push_back(std::move(part));
   }
+  ColumnWarmer& get_column_warmer() { return column_warmer_; }
 
  private:
   class Feed;
@@ -88,6 +90,7 @@ class PartTracker {
   const CommitServices& services_;
   TableFeedOptions options_;
   /// Of an evicted table, only those whose handles may still be held.
+  ColumnWarmer column_warmer_{services_.runtime, services_.blobs};
   absl::btree_multiset<PartPointer, NameOrder> parts_;
   std::set<std::string> evicted_tables_;
   /// Evicted tables that have become an engine's. The next reconciliation loads them, so that the
