@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "blobpool/table_feed.h"
-#include "member/feed/column_warmer.h"
 #include "member/feed/current_definitions.h"
 
 namespace blobpool {
@@ -30,7 +29,6 @@ class PartTracker {
   void add_changed_part(std::shared_ptr<PartHandle> part) {
     changed_parts_.push_back(std::move(part));
   }
-  ColumnWarmer& get_column_warmer() { return column_warmer_; }
 
  private:
   class Feed;
@@ -90,7 +88,6 @@ class PartTracker {
   const CommitServices& services_;
   TableFeedOptions options_;
   /// Of an evicted table, only those whose handles may still be held.
-  ColumnWarmer column_warmer_{services_.runtime, services_.blobs};
   absl::btree_multiset<PartPointer, NameOrder> parts_;
   std::set<std::string> evicted_tables_;
   /// Evicted tables that have become an engine's. The next reconciliation loads them, so that the

@@ -26,10 +26,6 @@ Task<Result<std::vector<FileInfo>>> TrackedPart::list_files() {
   const auto list = [self = shared_from_this()]() -> Task<Result<std::vector<FileInfo>>> {
     CO_ASSIGN_OR_RETURN(const LoadedManifest loaded, co_await self->load_manifest());
     self->services_.blobs.add_manifest_file(loaded.id);
-    if (!self->is_own &&
-        self->services_.follower.get_fresh_parts().find_writer(loaded.id.checksum)) {
-      co_await self->tracker_.get_column_warmer().warm_part(*self->table_, loaded.manifest);
-    }
     std::vector<FileInfo> files;
     for (const ManifestFile& file : loaded.manifest->files) {
       files.push_back({file.path, file.size});
@@ -42,7 +38,6 @@ Task<Result<std::vector<FileInfo>>> TrackedPart::list_files() {
 Task<Result<ByteChain>> TrackedPart::read_file(std::string path, ByteRange range) {
   const auto read_range = [&, self = shared_from_this()]() -> Task<Result<ByteChain>> {
     CO_ASSIGN_OR_RETURN(const auto reader, co_await self->open_part());
-    tracker_.get_column_warmer().record_read(*table_, path);
     co_return co_await reader->read_range(path, range);
   };
   co_return co_await services_.runtime.call(read_range());
