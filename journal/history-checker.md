@@ -80,7 +80,7 @@ and a store clock 3 hours ahead.
 
 ## The runs before the last fixes
 
-All on `s3-strict`. [Testing](../docs/testing.md#results) has the later ones.
+All on `s3-strict`.
 
 | Commit | Setup | Faults | Acknowledged writes | Reads | Violations | Worst recovery |
 |---|---|---|---|---|---|---|
@@ -98,3 +98,26 @@ equalled the model, so the zeros had not been stored.
 At 350a6be, seeds 502 and 505 passed. Seed 503 violated `EXPLICIT_REPLIES` once, and 504 `EXPLICIT_ERRORS`, each
 just after a refused empty PUT. afb15da fixed that, and all four were repeated. In 330 kills of a ClickHouse's member,
 the watchdog killed ClickHouse 114 times.
+
+## The runs after those fixes
+
+At 78ced4b, on `s3-strict` with a TTL of 5 s, every planned fault fired and no check was violated. Recovery times include the checker's delay.
+
+| Setup | Faults | Writes (acknowledged) | Reads | Worst recovery |
+|---|---|---|---|---|
+| 24 members and a standby on 25 machines of 1 core, seed 505 | 24 | 13,545 (11,049) | 146,931 | 9.6 s |
+| 24 members on 8 cores, `applied`, seed 502 | 32 | 12,531 (8,871) | 142,547 | 8.6 s |
+| 24 members on 8 cores, `arrival`, seed 503 | 32 | 12,528 (9,459) | 138,164 | 8.2 s |
+| 8 members, TLS, takeover timeout, seed 504 | 33 | 10,712 (7,476) | 62,340 | 7.3 s |
+
+Seed 505 had three partitions, one of them one-way, and power losses of a writer, a reader, and all members with the store.
+The ClickHouse history, with 8 cores per seed, had no violation either:
+
+| Commit | Seeds | Faults | Checked answers |
+|---|---|---|---|
+| 78ced4b | 555, 566 | 56, of every kind | 121,458 |
+| 78ced4b | 537, 538 | 110 kills of a member | 207,553 |
+| 350a6be | 511, 512, 519, 522 | 112, of every kind | 350,580 |
+| 350a6be | 531 to 536 | 330 kills of a member | 583,719 |
+
+The simulator passed the seeds 9,200,000 to 9,299,999, and the next 20,000 with `--incident earlier_head_restored`.

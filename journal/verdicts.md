@@ -14,7 +14,7 @@ runs on real processes broke promises 1 and 2:
 ## Decision
 
 Readers show only confirmed batches, and the write that ends an epoch records a
-[verdict](../docs/leases.md#verdicts). These details were decided by reasoning and by
+[verdict](../src/refs/README.md#verdicts). These details were decided by reasoning and by
 `spec/verdict.pml` and `spec/lease.pml`. The rejected options were not built.
 
 | Question | Chosen | Rejected |

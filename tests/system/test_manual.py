@@ -40,6 +40,8 @@ def list_commands_and_flags(*command):
 
 def test_relative_links_and_anchors_resolve():
     pages = [*MANUAL_PAGES, *ROOT_DIRECTORY.glob("*.md"), *ROOT_DIRECTORY.glob("journal/*.md")]
+    for directory in ("bench", "spec", "src", "tests"):
+        pages += (ROOT_DIRECTORY / directory).rglob("README.md")
     links = [
         (page, link)
         for page in pages
