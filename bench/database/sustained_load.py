@@ -16,6 +16,8 @@ from harness.clickhouse import ClickHouseClient, ClickHouseError
 INSERT_SIZE = 60_000_000
 # Fixed, so that every kind of storage does the same work for each inserted byte.
 PARTS_PER_MERGE, MERGE_PASS_COUNT = 3, 3
+# A merge interleaves runs of this length. A concatenation would deduplicate against its sources.
+STRIPE_ROW_COUNT = 10_000
 QUERY_ROW_COUNT = 100_000
 QUERY_COLUMN_INDEXES = (1, 2, 3)
 RECENT_INSERTS_PER_WRITER = 8
@@ -54,6 +56,7 @@ class SustainedLoad:
             Table(f"d.t{index}", writers[index % len(writers)]) for index in range(table_count)
         ]
         self.shape = Shape(column_count, INSERT_SIZE // (4 * column_count))
+        self._stripe = f"intDiv(id % {self.shape.row_count}, {STRIPE_ROW_COUNT})"
         self.insert_count = 0
         self._ttl_seconds = ttl_seconds
         self._weights = make_zipf_weights(table_count // len(writers))
@@ -65,7 +68,7 @@ class SustainedLoad:
     def create_tables(self) -> None:
         partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
         definition = f"""({self.shape.format_columns()}, time DateTime MATERIALIZED now())
-            PARTITION BY intDiv(id, {partition_row_count}) ORDER BY id
+            PARTITION BY intDiv(id, {partition_row_count}) ORDER BY ({self._stripe}, id)
             TTL time + INTERVAL {self._ttl_seconds} SECOND
             SETTINGS ttl_only_drop_parts = 1, merge_with_ttl_timeout = 1, old_parts_lifetime = 0,
               cleanup_delay_period = 1, cleanup_delay_period_random_add = 1,
@@ -162,9 +165,14 @@ class SustainedLoad:
         self, server: ClickHouseClient, insert: Insert, first_id: int, row_count: int
     ) -> int:
         is_right = " AND ".join(f"c{one} = {format_value(one)}" for one in QUERY_COLUMN_INDEXES)
+        first_stripe, last_stripe = (
+            one % self.shape.row_count // STRIPE_ROW_COUNT
+            for one in (first_id, first_id + row_count - 1)
+        )
         [[count, right_count]] = server.run_query(
             f"SELECT count(), countIf({is_right}) FROM {insert.table.name}"
             f" WHERE id >= {first_id} AND id < {first_id + row_count}"
+            f" AND {self._stripe} BETWEEN {first_stripe} AND {last_stripe}"
         )
         may_be_absent = server is not insert.table.writer or self._may_have_expired(insert)
         if right_count != count or count not in (row_count, 0 if may_be_absent else row_count):
