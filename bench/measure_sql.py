@@ -63,7 +63,7 @@ def measure_interval(
         "usd_per_tb": report["usd_per_month"] / SECONDS_PER_MONTH / bytes_per_second * 1e12,
         **report,
         "pending_merge_count": load.count_pending_merges(),
-        "active_part_count": load.sum_over_writers("SELECT countIf(active) FROM system.parts"),
+        "active_part_count": load.count_active_parts(),
         "bucket_gb": emulator.get_statistics()["stored_bytes"] / 1e9,
     }
 

@@ -51,12 +51,12 @@ class RoutedWriter(ClickHouseClient):
 
 
 class RemoteFleet:
-    """Each writer's successor is the next writer. Writer N first has the table d.tN."""
+    """Writers 2N and 2N + 1 replace each other. Writer N first has the table d.tN."""
 
     def __init__(self, servers: Sequence[RemoteServer], writer_count: int) -> None:
         self.servers = servers
         self.writers = [
-            RoutedWriter(f"d.t{index}", [servers[index], servers[(index + 1) % writer_count]])
+            RoutedWriter(f"d.t{index}", [servers[index], servers[index ^ 1]])
             for index in range(writer_count)
         ]
         self.readers = servers[writer_count:]

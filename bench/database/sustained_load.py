@@ -18,8 +18,10 @@ INSERT_SIZE = 60_000_000
 PARTS_PER_MERGE, MERGE_PASS_COUNT = 3, 3
 # A merge interleaves runs of this length. A concatenation would deduplicate against its sources.
 STRIPE_ROW_COUNT = 10_000
+MAX_PARTITION_COUNT = 100_000
 QUERY_ROW_COUNT = 100_000
 QUERY_COLUMN_INDEXES = (1, 2, 3)
+IS_OWN_ACTIVE_PART = "active AND NOT startsWith(disk_name, 'blobpool_view')"
 RECENT_INSERTS_PER_WRITER = 8
 
 
@@ -52,10 +54,14 @@ class SustainedLoad:
         ttl_seconds: int,
     ) -> None:
         self.writers, self.readers = writers, readers
-        self.tables = [
-            Table(f"d.t{index}", writers[index % len(writers)]) for index in range(table_count)
-        ]
         self.shape = Shape(column_count, INSERT_SIZE // (4 * column_count))
+        self._partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
+        # Tables with equal ids would deduplicate against each other.
+        ids_per_table = self._partition_row_count * MAX_PARTITION_COUNT
+        self.tables = [
+            Table(f"d.t{index}", writers[index % len(writers)], index * ids_per_table)
+            for index in range(table_count)
+        ]
         self._stripe = f"intDiv(id % {self.shape.row_count}, {STRIPE_ROW_COUNT})"
         self.insert_count = 0
         self._ttl_seconds = ttl_seconds
@@ -66,9 +72,8 @@ class SustainedLoad:
         self._recent_inserts: deque[Insert] = deque(maxlen=RECENT_INSERTS_PER_WRITER * len(writers))
 
     def create_tables(self) -> None:
-        partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
         definition = f"""({self.shape.format_columns()}, time DateTime MATERIALIZED now())
-            PARTITION BY intDiv(id, {partition_row_count}) ORDER BY ({self._stripe}, id)
+            PARTITION BY intDiv(id, {self._partition_row_count}) ORDER BY ({self._stripe}, id)
             TTL time + INTERVAL {self._ttl_seconds} SECOND
             SETTINGS ttl_only_drop_parts = 1, merge_with_ttl_timeout = 1, old_parts_lifetime = 0,
               cleanup_delay_period = 1, cleanup_delay_period_random_add = 1,
@@ -149,12 +154,16 @@ class SustainedLoad:
             "SELECT sum(value) FROM system.events WHERE event = 'MergedRows'"
         )
 
+    def count_active_parts(self) -> int:
+        return self.sum_over_writers(f"SELECT countIf({IS_OWN_ACTIVE_PART}) FROM system.parts")
+
     def count_pending_merges(self) -> int:
         """Includes the running ones."""
         return self.sum_over_writers(
             "SELECT sum(merge_count)"
             f" FROM (SELECT intDiv(count(), {PARTS_PER_MERGE}) AS merge_count"
-            " FROM system.parts WHERE active AND rows > 0 GROUP BY table, partition, level)"
+            f" FROM system.parts WHERE {IS_OWN_ACTIVE_PART} AND rows > 0"
+            " GROUP BY table, partition, level)"
         )
 
     def _may_have_expired(self, insert: Insert) -> bool:
