@@ -37,6 +37,7 @@ cache in 20 s, and a manifest is read only at the next start. The part's drop re
 |---|---|---|---|---|
 | 10,000 parts, before | 10,470 | 15.1 s | 14.3 s | 5.2 s |
 | 10,000 parts, with manifest files | 22 | 10.8 s | 14.7 s | 1.6 s |
+| 100,000 parts, with manifest files, at a load average of 250 on 32 cores | Under 250 | 233 s | 168 s | Not run |
 
 The wrong guess was that the GETs take the time. The mount's one thread does: 0.7 ms per part, much of it in the kernel.
 
