@@ -54,8 +54,15 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   std::vector<Hash> renamed_inserts;
   std::set<std::string> renamed_merges;
   bool has_new_files = false;
+  const bool is_first = !has_refs();
   for (const RefChange& change : changes) {
     const PartInfo& info = change.ref.handle->get_info();
+    if (change.is_dropped) {
+      initial_staged_parts_.erase(info.name);
+    } else if (is_first &&
+               (info.name.starts_with("tmp_insert_") || info.name.starts_with("tmp_mut_"))) {
+      initial_staged_parts_.insert(info.name);
+    }
     if (info.name.starts_with("tmp_insert_")) {
       if (change.is_dropped) renamed_inserts.push_back(info.content_hash);
     } else if (info.name.starts_with("tmp_merge_")) {

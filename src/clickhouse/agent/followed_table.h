@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -57,6 +58,8 @@ class FollowedTable {
   [[nodiscard]] bool has_refs() const { return !ref_counts_by_uuid_.empty(); }
   /// The count of active parts once the steps have been loaded. Requires not needs_reload().
   [[nodiscard]] std::size_t get_active_part_count() const { return active_parts_.size(); }
+  /// Whether a part that had a staging name in the first transaction still has it.
+  [[nodiscard]] bool has_initial_staged_parts() const { return !initial_staged_parts_.empty(); }
   /// Several writers have a table of this name.
   [[nodiscard]] bool is_conflicted() const;
 
@@ -96,6 +99,7 @@ class FollowedTable {
   std::map<std::string, TableRef> data_files_;
   std::vector<std::shared_ptr<PartHandle>> published_files_;
   std::map<std::string, std::size_t> ref_counts_by_uuid_;
+  std::set<std::string> initial_staged_parts_;
 
   bool needs_reload_ = true;
   // The remaining members are valid unless `needs_reload_`.

@@ -27,12 +27,14 @@ constexpr int kMaxHandoverTimeoutCount = 20;
 constexpr Duration kListingInterval = 100ms;
 constexpr Duration kUsageInterval = 1s;
 constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kReportInterval = 10s;
 
 }  // namespace
 
 Task<Status> RenameBarrier::run_statement(std::string statement, TableName table,
                                           bool is_handover) {
   Request request{std::move(statement), std::move(table), runtime_.get_time(), is_handover};
+  TimePoint next_report_time = request.start_time + kReportInterval;
   std::uint64_t ticket = next_ticket_++;
   while (true) {
     waiting_tickets_.insert(ticket);
@@ -47,6 +49,12 @@ Task<Status> RenameBarrier::run_statement(std::string statement, TableName table
     if (request.hold_count == previous_hold_count || request.hold_count >= kMaxShortHoldCount)
       ticket = next_ticket_++;
     if (is_done && !*is_done) {
+      if (const RunningQuery* query = find_conflict(request.table);
+          query != nullptr && runtime_.get_time() >= next_report_time) {
+        next_report_time = runtime_.get_time() + kReportInterval;
+        log_event(LogLevel::warning, "clickhouse_table_not_current", "table={} waits for {}",
+                  request.table, *query);
+      }
       co_await runtime_.sleep_for(kRetryDelay);
       continue;
     }

@@ -82,6 +82,9 @@ Task<> Replica::run_update() {
 Task<Status> Replica::reload_table() {
   // ClickHouse has the table, so no view needs to wait for it.
   if (context_.handovers.is_demoted(name_)) end_first_attempt();
+  // The writable table can show parts whose rename only the new writer will commit.
+  while (context_.handovers.is_demoted(name_) && source_.has_initial_staged_parts())
+    co_await context_.runtime.sleep_for(20ms);
   if (renamed_view_name_) CO_RETURN_IF_ERROR(co_await hide_view(*renamed_view_name_));
   renamed_view_name_.reset();
   const bool is_conflicted = source_.is_conflicted();

@@ -112,6 +112,15 @@ TEST_F(FollowedTableTest, EachPartOfABacklogIsReportedOnceForPrefetching) {
   EXPECT_EQ(join_names(table_.take_step().later_parts), "b_5_5_0");
 }
 
+TEST_F(FollowedTableTest, OnlyTheFirstTransactionsStagedPartsDelayADemotion) {
+  table_ = FollowedTable();
+  apply_changes("+a_1_1_0 +tmp_insert_a_7_7_0 +tmp_mut_a_1_1_0_2");
+  apply_changes("-tmp_insert_a_7_7_0 +a_3_3_0 +tmp_insert_a_8_8_0");
+  EXPECT_TRUE(table_.has_initial_staged_parts());
+  apply_changes("-tmp_mut_a_1_1_0_2 +a_1_1_0_2");
+  EXPECT_FALSE(table_.has_initial_staged_parts());
+}
+
 TEST_F(FollowedTableTest, OtherRefsChangeNothing) {
   apply_changes("+tmp_insert_a_3_3_0 +detached/a_1_1_0 +format_version.txt +tmp_mutation_3.txt");
   EXPECT_FALSE(table_.has_changes());
