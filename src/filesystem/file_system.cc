@@ -151,8 +151,8 @@ void FileSystem::suspend() {
 }
 
 Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> tables) {
-  if (tables) CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
   state_.access.invalidate_tables();
+  if (tables) CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
   for (const auto& [inode, node] : state_.open_nodes) files_.flush_writes(*node);
   const auto table_set =
       tables.transform([](auto& names) { return std::set(std::from_range, names); });

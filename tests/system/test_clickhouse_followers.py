@@ -113,13 +113,17 @@ def test_promotion_of_some_tables_leaves_the_others_with_their_writer(fleet):
         wait_for_summary(server, expected)
 
 
-@pytest.mark.parametrize("statement", ["DROP TABLE d.t SYNC", "RENAME DATABASE d TO e"])
+@pytest.mark.parametrize("statement", ["DROP DATABASE d SYNC", "RENAME DATABASE d TO e"])
 def test_table_that_a_user_removes_on_a_reader_returns(fleet, statement):
     [writer], [reader] = fleet.start_writers_and_readers(1, 1)
     create_table(writer, "d.t")
     wait_for_row_count(reader, "d.t", 10)
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
+        reader.run_query("DROP TABLE d.t SYNC")
+    writer.run_query("INSERT INTO d.t SELECT * FROM d.t")
+    wait_for_row_count(reader, "d.t", 20)
     reader.run_query(statement)
-    wait_for_row_count(reader, "d.t", 10)
+    wait_for_row_count(reader, "d.t", 20)
     assert reader.run_query(LIST_TABLES) == [["t"]]
     assert summarize_table(reader, "d.t") == summarize_table(writer, "d.t")
 

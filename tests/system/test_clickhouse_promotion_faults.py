@@ -86,3 +86,26 @@ def test_old_writer_cannot_read_an_interrupted_insert_into_a_log_table(fleet):
         path.read_bytes()
     old.resume()
     wait_for_result(lambda: old.run_query("SELECT * FROM d.t"), [[1, 1]])
+
+
+def test_local_tables_that_are_created_during_a_promotion_stay(start_fleet):
+    fleet = start_fleet(latency="s3")
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "moved")
+    names = (f"local_{index}" for index in itertools.count())
+    created_names = []
+
+    def create_local_table():
+        name = next(names)
+        with contextlib.suppress(ClickHouseError):
+            old.run_query(f"CREATE TABLE d.{name} (id UInt8) ORDER BY id SETTINGS disk = 'default'")
+            created_names.append(name)
+
+    arguments = ["promote", "--from", "old", "--server", new.member.url]
+    with repeat_in_background(create_local_table):
+        wait_until(lambda: created_names, "a local table exists")
+        fleet.cluster.run_cli(*arguments, "--retry-timeout", "2s", check=False)
+    fleet.cluster.run_cli(*arguments)
+
+    old.restart_with_member()
+    assert set(created_names) <= {name for [name] in old.run_query("SHOW TABLES FROM d")}

@@ -3,12 +3,10 @@
 #include <memory>
 #include <string>
 
+#include "clickhouse/sql/sql.h"
 #include "http/client.h"
 
 namespace blobpool::clickhouse {
-
-/// Identifies the statements of the member in system.processes.
-inline constexpr std::string_view kOwnStatementPrefix = "/* blobpool */ ";
 
 struct ConnectionOptions {
   /// ClickHouse's HTTP interface: http://HOST:PORT or https://HOST:PORT.

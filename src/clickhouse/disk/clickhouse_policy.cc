@@ -259,6 +259,8 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     // A promotion can have replaced the follower's definition meanwhile.
     if (!node->is_linked()) co_return make_errno(EBUSY);
   }
+  if (new_parent->name == "metadata_dropped")
+    CO_RETURN_IF_ERROR(co_await writer_checks_.check_drop(node, thread));
   if (is_definition && is_followed_table_renamed(*node, *new_parent)) {
     co_return refuse_write(EROFS,
                            "the RENAME or EXCHANGE of {} is refused: another member writes it",

@@ -7,6 +7,7 @@
 #include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/sql/view_links.h"
+#include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -78,7 +79,43 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
   co_return FileStatus();
 }
 
+Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
+  if (!get_definition_uuid(*file).starts_with(kLocalUuidPrefix) || !file->is_linked() ||
+      file->parent->name == kScratchDatabaseUuid) {
+    co_return FileStatus();
+  }
+  const std::string subject = layout_.describe_definition(*file->parent, file->name);
+  // DROP DATABASE makes the same calls.
+  if (!co_await fetch_is_table_drop(run_query_, thread)) co_return FileStatus();
+  co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
+}
+
+Task<Status> WriterChecks::check_local_tables() {
+  std::map<std::string, NodePointer> definitions;
+  tree_.get_root().find_child(kClickHouseDisk)->visit_subtree([&](Node& node) {
+    const auto* state = std::get_if<DefinitionState>(&node.policy_state);
+    if (state != nullptr && !state->is_pooled && !node.is_followed) {
+      const std::optional<RefLocation> location = layout_.locate_ref(node);
+      if (location && location->name.second == kDefinitionRef)
+        definitions[location->name.first] = node.shared_from_this();
+    }
+    return node.is_plain_directory();
+  });
+  for (const auto& [table, file] : definitions) {
+    CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
+    const bool is_own = access.writer.empty() ||
+                        access.writer == absl::StripPrefix(private_table_, kPrivateTablePrefix);
+    if (access.is_writable || !is_own) continue;
+    const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
+    if (!text || classify_definition(*text).placement != Placement::pool)
+      co_return make_error(ErrorCode::overloaded, "the handover includes the local table={}",
+                           table);
+  }
+  co_return Status();
+}
+
 Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
+  CO_RETURN_IF_ERROR(co_await check_local_tables());
   if (!run_query_) co_return Status();
   // A writer whose ClickHouse is down must be replaceable.
   const std::string output =

@@ -13,6 +13,8 @@ class WriterChecks {
                QueryRunner run_query)
       : member_(context.member),
         refs_(context.refs),
+        tree_(context.tree),
+        private_table_(context.private_table),
         contents_(context.contents),
         layout_(layout),
         run_query_(std::move(run_query)) {}
@@ -24,13 +26,21 @@ class WriterChecks {
   /// Fails with `conflict` if ClickHouse reports a materialized view that reads one of `tables`,
   /// but is not among them. The pool does not know the views of local databases.
   Task<Status> check_handover(std::vector<std::string> tables);
+  /// Call it before `thread` drops the definition `file`. It refuses a user's DROP TABLE of a
+  /// followed table, which the agent would undo.
+  Task<FileStatus> check_drop(NodePointer file, ThreadId thread);
 
  private:
+  /// Fails with a transient error if a handover includes a local table, because that was created or
+  /// renamed after the promotion had listed them.
+  Task<Status> check_local_tables();
   Task<FileStatus> check_view_source(NodePointer file, std::string table);
   Task<FileStatus> claim_name(std::string table, std::string new_name);
 
   Member& member_;
   RefIndex& refs_;
+  Tree& tree_;
+  std::string private_table_;
   ContentStore& contents_;
   const DiskLayout& layout_;
   QueryRunner run_query_;

@@ -10,6 +10,9 @@
 
 namespace blobpool::clickhouse {
 
+/// Identifies the statements of the member in system.processes.
+inline constexpr std::string_view kOwnStatementPrefix = "/* blobpool */ ";
+
 /// Both accept any bytes.
 std::string quote_identifier(std::string_view name);
 std::string quote_string(std::string_view text);

@@ -23,6 +23,15 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
   co_return is_replace ? CopyCommand::replace_partition : CopyCommand::attach_partition;
 }
 
+Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread) {
+  if (!run_query) co_return false;
+  const Result<std::string> output = co_await run_query(fmt::format(
+      "SELECT match(formatQuery(query), '^DROP (TABLE|VIEW)') FROM "
+      "system.processes WHERE has(thread_ids, {}) AND NOT startsWith(query, {}) FORMAT TSV",
+      thread, quote_string(kOwnStatementPrefix)));
+  co_return output && *output == "1";
+}
+
 Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,
                                      std::uint64_t number) {
   // A failed statement can leave its file. It has ended if only the later mutation is running.

@@ -19,6 +19,9 @@ enum class CopyCommand : std::uint8_t { unknown, attach_partition, replace_parti
 /// Asks ClickHouse which of them `thread` is running.
 Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::ThreadId thread);
 
+/// Asks ClickHouse whether `thread` is running a user's DROP of a table or view.
+Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread);
+
 /// Asks ClickHouse whether it has registered that mutation, or has ended the statement that would.
 /// Call it while a later mutation waits. Returns false if it does not answer.
 Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,
