@@ -55,14 +55,15 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 
 ## Open
 
-| Fault | Seeds, at 1dfad14 |
+The counts are of about 500 scripts with every fault, seven at once on 8 cores.
+
+| Fault | Scripts |
 |---|---|
-| A writer shows a cancelled statement, which a kill or a promotion then takes back. | 3213, 3345, 3371, 3386 |
-| The same for an `INSERT` into a `StripeLog` table; not compared with a local disk. | 3248 |
-| A `RENAME` of a `StripeLog` table is acknowledged while PUTs are refused, and the table is absent after a kill. | 3338 |
-| One of several concurrent mutations is lost. | 3043 |
-| A follower stays stale for over 30 s, and logs nothing. | 3658, narrowed to mutations |
-| A statement waits over 10 s in an outage. | 3025, 3027, 3047, 3241 |
+| A statement waits over 10 s in an outage, because its commit was in flight or it cannot be refused, and others queue behind it. The output lists and counts them. | Not a failure |
+| On saturated cores, queries postpone a follower's reload for over 30 s. Each of the barrier's statements then takes about 1 s. | 0; 4 of about 80 when narrowed to mutations |
+| 0.3 and 1.5 MB of blobs remain 60 s after every table is dropped. | 2 |
+| A table on the pool's disk in a local database keeps its refs. ClickHouse had been killed during its `DROP`. | 1 |
+| After a restore and a `TRUNCATE`, an `INSERT` into a `StripeLog` table fails with `ENOENT`. | 1 |
 
 ## Wrong guesses
 
