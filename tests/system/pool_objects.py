@@ -1,6 +1,7 @@
 """Direct access to the objects of a test's pool, to damage or restore them."""
 
 import json
+from contextlib import suppress
 
 from harness import BLOB_PREFIX, BUCKET, POOL_PREFIX, wait_until
 
@@ -11,6 +12,18 @@ def read_object(cluster, key):
 
 def write_object(cluster, key, content):
     cluster.store.make_s3_client().put_object(Bucket=BUCKET, Key=key, Body=content)
+
+
+def copy_live_pool(source, target):
+    """Lists again until no key is new, since a copied head may name an object that was unlisted."""
+    reader, writer = source.store.make_s3_client(), target.store.make_s3_client()
+    copied_keys = set()
+    while keys := source.store.list_objects("pool/", client=reader).keys() - copied_keys:
+        for key in keys:
+            with suppress(reader.exceptions.NoSuchKey):  # The collector has deleted it.
+                content = reader.get_object(Bucket=BUCKET, Key=key)["Body"].read()
+                writer.put_object(Bucket=BUCKET, Key=key, Body=content)
+        copied_keys |= keys
 
 
 def delete_object(cluster, key):

@@ -110,7 +110,7 @@ def test_call_that_waits_for_the_store_is_reported(fleet):
     """Without an agent, nothing ends a read in ClickHouse's directories."""
     [server] = fleet.start_servers({"writer": []}, has_agent=False)
     server.run_query("CREATE TABLE t ORDER BY () AS SELECT randomString(1024) FROM numbers(1024)")
-    server.restart_with_member()
+    server.restart_with_member(empty_disk=True)
     [path] = server.mount_directory.glob(".clickhouse/store/*/*/all_*/data.bin")
     with ThreadPoolExecutor() as executor:
         with fleet.cluster.emulator.inject_fault("throttle", key_prefix=BLOB_PREFIX):

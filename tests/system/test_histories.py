@@ -7,7 +7,7 @@ import pytest
 from blobpool import Relink, TransientError
 from harness import make_part_files, wait_until
 from pool_checks import assert_members_hold, collect_dead_blobs, list_all_parts, wait_for_parts
-from pool_objects import get_head_key, read_object, write_object
+from pool_objects import copy_live_pool, get_head_key, read_object, write_object
 
 
 def insert_part(member, table, part, seed=None, **options):
@@ -65,8 +65,7 @@ def test_members_of_a_copy_on_another_store_never_use_the_original(start_cluster
     writer = original.start_member("writer")
     writer.client.insert_part("t", "first", make_part_files("first", size=1_000_000))
     wait_until(lambda: original.store.list_objects("pool/blobs/"), "the blob is stored")
-    for key in original.store.list_objects("pool/"):
-        write_object(copy, key, read_object(original, key))
+    copy_live_pool(original, copy)
     copied_member = copy.start_member("other", follow=["writer"])
     files = make_part_files("shared", size=1_000_000)
 
