@@ -381,3 +381,32 @@ where ClickHouse alone takes one, and it takes them in each wave of ClickHouse's
 | Through a follower's gateway | 557-636 | 1,201-1,269 |
 
 Through the gateway, the lag is that of ClickHouse's refresh interval of 1 s.
+
+## ceph/s3-tests
+
+`s3tests/functional/test_s3.py` of [ceph/s3-tests](https://github.com/ceph/s3-tests) at `8f0ae7b` has
+835 cases. By their names, 602 are about features outside the subset: encryption (139), ACLs, policies
+and ownership (130), bucket logging (112), form uploads and CORS (56), lifecycle (51), versioning (48),
+Object Lock (39), tagging (12), object attributes (10) and Ceph's extensions (5).
+
+The other 233 were run on release 0.1.0, which lacked checksums of whole multipart objects, tags and
+`partNumber`:
+
+| Result | Emulator | Gateway |
+|---|---|---|
+| Pass | 205 | 196 |
+| Skipped by the suite | 1 | 1 |
+| Expect what Amazon S3 refuses: `If-Match: *` or `If-None-Match: ETAG` on a write, a delete by size or time, or success of a conditional delete of an absent key | 12 | 12 |
+| Need the checksum of a whole multipart object | 7 | 7 |
+| Use an ACL on the way | 3 | 3 |
+| Marked as failing on Ceph too: `object_read_unreadable`, `object_set_get_unicode_metadata` | 2 | 2 |
+| Expect a request id, an unencoded `Prefix` in a URL-encoded listing, or a Complete that names one part twice | 3 | 3 |
+| Expect an unknown bucket to be an error | | 5 |
+| Expect the write that finishes last to win | | 3 |
+| Expect a bucket's creation time | | 1 |
+
+Of the 27 cases of `test_headers.py` without Signature Version 2, both pass 18. Two of the others use
+ACLs, and seven are marked as failing on Ceph too.
+
+To repeat a run, put the server's address and key into a copy of the suite's `s3tests.conf.SAMPLE`,
+with the same key for every user, and run `S3TEST_CONF=FILE pytest s3tests/functional/test_s3.py`.
