@@ -8,6 +8,7 @@ from blobpool import ConflictError
 from clickhouse_checks import wait_for_rows
 from clickhouse_tables import create_tables
 from harness import make_part_files, map_in_parallel, wait_until
+from mount_support import publish_part
 from pool_checks import assert_members_hold, get_blob_bytes, wait_for_parts
 from pool_objects import read_object
 
@@ -163,3 +164,17 @@ def test_erasure_names_a_follower_whose_clickhouse_is_down(fleet):
     result = fleet.cluster.run_cli("gc", "--erase", "--server", writer.member.url, check=False)
     assert "ClickHouse of member=reader still holds dropped parts" in result.stderr
     assert "member=writer" not in result.stderr
+
+
+def test_directory_that_was_committed_empty_retains_no_blob(start_cluster):
+    cluster = start_cluster(lease_ttl="5s", gc_grace="1s")
+    member = cluster.start_member("writer", mount=True, arguments=["--no-gc"])
+    (member.mount / "t").mkdir()
+    wait_for_parts(member, {(".mount.writer", "t/")})
+    for part in ["30", "31"]:
+        publish_part(member.mount / "t", part, FILES_BY_PART["t", part])
+    member.client.drop_part("t", "30")
+
+    member.client.collect_garbage(erase=True)
+
+    assert not is_in_bucket(cluster)

@@ -116,6 +116,8 @@ void TreeCommitter::add_update(Node& node, RefUpdates& updates) {
   const bool has_same_name = node.ref && location && node.ref->get_name() == location->name;
   if (node.ref && !has_same_name) updates[node.ref->get_name()] = std::nullopt;
   if (!location) {
+    // The handle of a dropped marker would retain its blob, for which an erasure waits.
+    if (node.ref && node.is_plain_directory()) node.version.reset();
     state_.refs.unbind_ref(node);
     return;
   }
