@@ -119,6 +119,9 @@ def test_faults_of_cache_files_under_load_change_no_answer(member, damage_file):
         while not all(future.done() for future in futures):
             for path in set(list_cache_files(member)) - damaged_paths:
                 with suppress(FileNotFoundError):
+                    # Until its commit, a written file is a second link, and the only copy.
+                    if damage_file in (flip_byte, truncate_file) and path.stat().st_nlink > 1:
+                        continue
                     damage_file(path)
                     damaged_paths.add(path)
         for future in futures:
