@@ -143,7 +143,8 @@ def pause_collection(cluster, request_index, run_successor):
     )
     command = [BIN_DIRECTORY / "blobpool", "gc", *cluster.pool_arguments]
     environment = make_environment(cluster.store.get_credentials(access_key))
-    with subprocess.Popen(command, env=environment) as leader:
+    # The kernel sends SIGHUP to a group with a paused process if it becomes orphaned.
+    with subprocess.Popen(command, env=environment, start_new_session=True) as leader:
 
         def is_stalled():
             return emulator.get_statistics()["fault_count"] > fault_count
