@@ -97,6 +97,7 @@ def test_erase_empties_the_disk_cache_of_a_standby_and_ignores_a_killed_one(star
     assert is_on_disk(first, b"livelive")
 
 
+@pytest.mark.long
 def test_dropped_bytes_leave_by_default_and_live_ones_stay_cached(start_cluster):
     cluster, writer, (reader, _) = start_members_with_shared_packs(start_cluster, "--no-gc")
     fill_cache(reader)

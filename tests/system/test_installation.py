@@ -52,6 +52,7 @@ def test_archive_runs_the_demo_without_the_toolchain(tmp_path):
     assert "/ 0 bytes in blobs" in output
 
 
+@pytest.mark.long
 def test_example_embeds_a_member_through_find_package(cluster, tmp_path):
     cmake, prefix, build_directory = (
         TOOLCHAIN / "bin/cmake",

@@ -201,6 +201,7 @@ def source_directory(tmp_path):
     return tmp_path / "source"
 
 
+@pytest.mark.long
 def test_aws_cli(endpoints, source_directory, require_tool):
     root = f"s3://{BUCKET}"
 
