@@ -53,7 +53,9 @@ def measure_interval(
     load: SustainedLoad, samples: list[Sample], emulator: EmulatorControl, seconds: float
 ) -> Report:
     merged_row_count, insert_count = load.count_merged_rows(), load.insert_count
+    start_time = time.monotonic()
     report = measure_steady_state(samples, emulator, seconds)
+    seconds = time.monotonic() - start_time
     insert_count = max(1, load.insert_count - insert_count)
     merged_row_count = load.count_merged_rows() - merged_row_count
     bytes_per_second = insert_count * INSERT_SIZE / seconds

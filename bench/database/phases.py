@@ -29,10 +29,11 @@ def measure_steady_state(
 ) -> Report:
     """The load must be running."""
     initial, start_time = emulator.get_statistics(), time.monotonic()
+    first_sample_index = len(samples)
     initial_blob_gets = emulator.get_statistics(BLOB_PREFIX)["requests"]["GET"]
     time.sleep(seconds)
     final_blob_gets = emulator.get_statistics(BLOB_PREFIX)["requests"]["GET"]
-    final = emulator.get_statistics()
+    final, seconds = emulator.get_statistics(), time.monotonic() - start_time
     report: Report = {
         "usd_per_month": (final["cost_usd"] - initial["cost_usd"]) / seconds * SECONDS_PER_MONTH,
         "uploaded_mb_per_s": (final["bytes_received"] - initial["bytes_received"]) / seconds / 1e6,
@@ -42,7 +43,7 @@ def measure_steady_state(
     for method in ["PUT", "GET"]:
         request_count = final["requests"][method] - initial["requests"][method]
         report[f"{method.lower()}s_per_s"] = request_count / seconds
-    return report | summarize_samples([one for one in samples if one.start_time >= start_time])
+    return report | summarize_samples(samples[first_sample_index:])
 
 
 def measure_readiness(traffic: Traffic) -> Report:
