@@ -7,9 +7,11 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 
-from data_path.measurement import Report, run_closed_loop, summarize_latencies
+from data_path.measurement import Report, summarize_latencies
 
 from database.cache_scenarios import measure_cached_queries, measure_fresh_merge
+from database.commits import COMMIT_SCENARIOS
+from database.reports import Reports
 from database.shapes import SHAPES, Shape
 from database.storage_variants import StorageVariant, start_variants, suspend_latency, time_call
 from database.warm_start import measure_warm_start
@@ -17,9 +19,6 @@ from harness import BUCKET, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouse, format_s3_settings
 from harness.clickhouse_fleet import Fleet, Server
 from harness.s3_endpoint import S3Endpoint
-
-Reports = dict[str, Report]
-"""By variant."""
 
 # Long enough for the requests that follow an acknowledgement, which count towards its insert.
 SETTLING_SECONDS = 0.5
@@ -55,24 +54,6 @@ def measure_inserts(fleet: Fleet, scale: float, shape: Shape, insert_count: int)
             lambda variant: shape.verify_rows(variant.server, "d.t", insert_count + 1), variants
         )
     return reports
-
-
-def measure_concurrent_inserts(fleet: Fleet, scale: float) -> Reports:
-    shape, client_count = SHAPES["44kb"], 16
-
-    def measure_variant(variant: StorageVariant) -> Report:
-        insert_count = round((64 if variant.name == "s3_plain_rewritable" else 1000) * scale)
-        shape.create_table(variant.server, "d.t")
-
-        def insert_rows(index: int) -> None:
-            shape.insert_rows(variant.server, "d.t", index * shape.row_count)
-
-        seconds = time_call(run_closed_loop, insert_rows, insert_count, client_count)
-        shape.verify_rows(variant.server, "d.t", insert_count)
-        return {"inserts_per_second": insert_count / seconds}
-
-    with start_variants(fleet, *WRITABLE_VARIANTS) as variants:
-        return {variant.name: measure_variant(variant) for variant in variants}
 
 
 def measure_queries(fleet: Fleet, scale: float) -> Reports:
@@ -194,9 +175,9 @@ SCENARIOS: dict[str, Callable[[Fleet, float], Reports]] = {
     "insert_44kb": functools.partial(measure_inserts, shape=SHAPES["44kb"], insert_count=200),
     "insert_2mb": functools.partial(measure_inserts, shape=SHAPES["2mb"], insert_count=200),
     "insert_39mb": functools.partial(measure_inserts, shape=SHAPES["39mb"], insert_count=60),
-    "concurrent_inserts": measure_concurrent_inserts,
     "merge_100_columns": functools.partial(measure_fresh_merge, shape=Shape(100, 150_000)),
     "merge_10_columns": functools.partial(measure_fresh_merge, shape=Shape(10, 1_500_000)),
+    **COMMIT_SCENARIOS,
     "queries": measure_queries,
     "cached_queries": measure_cached_queries,
     "replica_lag": measure_replica_lag,

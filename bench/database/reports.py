@@ -8,6 +8,8 @@ from data_path.measurement import Report
 
 from harness import ServerProcess
 
+Reports = dict[str, Report]
+"""By variant."""
 ProcessGroups = dict[str, Sequence[ServerProcess]]
 
 
