@@ -79,3 +79,35 @@ def test_part_with_damaged_marks_is_not_skipped(fleet, servers):
     assert has_reported_error()
     write_object(cluster, key, blobs[key])
     wait_for_rows(reader, query, [[1], [2], [3]])
+
+
+def test_dropped_and_expired_partitions_need_no_reload(servers):
+    writer, reader = servers
+    run_statements(
+        writer,
+        "ALTER TABLE d.t MODIFY TTL toDate('2100-01-01') - 40000 * (day = 0)",
+        "ALTER TABLE d.t MODIFY SETTING ttl_only_drop_parts = 1, old_parts_lifetime = 0",
+        "SYSTEM STOP MERGES d.t",
+        *["INSERT INTO d.t SELECT number + 1, number FROM numbers(4)"] * 3,
+    )
+    query = "SELECT count(), min(day), max(day), min(id) FROM d.t"
+    wait_for_rows(reader, query, [[12, 0, 3, 1]])
+    fetch_uuid = "SELECT uuid FROM system.tables WHERE name = 't'"
+    uuid = reader.fetch_value(fetch_uuid)
+    run_statements(
+        writer,
+        "ALTER TABLE d.t DROP PARTITION 3",
+        "SYSTEM START MERGES d.t",
+        "OPTIMIZE TABLE d.t PARTITION 0 FINAL",
+    )
+
+    def has_removed_empty_parts():
+        writer.run_query("SYSTEM START CLEANUP")
+        return not writer.run_query("SELECT name FROM system.parts WHERE rows = 0")
+
+    wait_until(has_removed_empty_parts, "the writer has no empty part")
+    writer.run_query("INSERT INTO d.t VALUES (9, 1)")
+    wait_for_rows(reader, query, [[7, 1, 2, 2]])
+    writer.run_query("INSERT INTO d.t VALUES (9, 3)")
+    wait_for_rows(reader, "SELECT id FROM d.t WHERE day = 3", [[9]])
+    assert reader.fetch_value(fetch_uuid) == uuid

@@ -14,19 +14,29 @@ namespace blobpool::clickhouse {
 namespace {
 
 // Beyond these, one reload catches up sooner than the refreshes, and fewer dropped parts are
-// pinned.
-constexpr std::size_t kMaxStepCount = 16;
+// pinned. A refresh costs about as much as the load of a part.
+constexpr std::size_t kMinStepLimit = 16;
+constexpr std::size_t kMaxStepLimit = 128;
 constexpr std::size_t kMaxPartsPerStep = 64;
 
 // ClickHouse keeps each part that a refresh has covered in memory, until the table is dropped.
 constexpr std::size_t kMaxCoveredPartCount = 1000;
 
+// A retained part is pinned, so a table has at most this many, or this share of its parts.
+constexpr std::size_t kMinRetainedPartLimit = 16;
+constexpr std::size_t kPartsPerRetainedPart = 8;
+
 /// In the order in which the parts of one transaction are loaded.
-enum class Origin : std::uint8_t { insert, merge, mutation, other };
+enum class Origin : std::uint8_t { insert, merge, mutation };
 
 bool is_data_file_name(std::string_view name) {
   return !name.contains('/') &&
          (name == kLogSizesFile || name.ends_with(".bin") || name.ends_with(".mrk"));
+}
+
+bool overlaps(const PartName& part, const PartName& other) {
+  return part.partition == other.partition && part.min_block <= other.max_block &&
+         other.min_block <= part.max_block;
 }
 
 }  // namespace
@@ -88,7 +98,7 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
   // transaction may be of one statement. Such a part was the last, because its statement waited for
   // this commit.
   std::vector<std::tuple<Origin, std::uint64_t, PartName>> ordered_parts;
-  std::size_t other_part_count = 0;
+  std::vector<PartName> other_parts;
   for (const PartName& part : added_parts) {
     const PartInfo& info = parts_.at(part).handle->get_info();
     if (renamed_merges.contains("tmp_merge_" + info.name)) {
@@ -98,17 +108,75 @@ void FollowedTable::apply_transaction(std::span<const RefChange> changes) {
     } else if (is_mutation_result(part)) {
       ordered_parts.emplace_back(Origin::mutation, part.mutation, part);
     } else {
-      ordered_parts.emplace_back(Origin::other, other_part_count++, part);
+      other_parts.push_back(part);
     }
   }
-  if (is_conflicted() || other_part_count > 1) require_reload();
+  if (is_conflicted()) require_reload();
   std::ranges::sort(ordered_parts);
   for (const auto& [origin, order, part] : ordered_parts) {
     add_step(part, origin == Origin::mutation ? part.mutation : 0);
   }
-  for (const PartName& part : dropped_parts) {
-    if (active_parts_.contains(part)) require_reload();
+  if (other_parts.size() == 1) add_step(other_parts.front(), /*mutation=*/0);
+  if (other_parts.size() > 1) add_covering_step(other_parts);
+  for (const PartName& part : dropped_parts) drop_part(part);
+  check_limits();
+}
+
+void FollowedTable::check_limits() {
+  const std::size_t part_count = active_parts_.size();
+  if (steps_.size() > std::clamp(part_count, kMinStepLimit, kMaxStepLimit) ||
+      covered_part_count_ > std::max(kMaxCoveredPartCount, 2 * part_count) ||
+      retained_parts_.size() >
+          std::max(kMinRetainedPartLimit, part_count / kPartsPerRetainedPart)) {
+    require_reload();
   }
+}
+
+bool FollowedTable::overlaps_retained_part(const PartName& part) const {
+  const auto next = retained_parts_.lower_bound(part);
+  return (next != retained_parts_.end() && overlaps(*next, part)) ||
+         (next != retained_parts_.begin() && overlaps(*std::prev(next), part));
+}
+
+void FollowedTable::add_covering_step(std::span<const PartName> parts) {
+  if (needs_reload_) return;
+  RefreshStep step{.added_parts = {parts_.at(parts.front()).handle}};
+  PartName range = parts.front();
+  for (const PartName& part : parts) {
+    const auto covered_parts = remove_covered_parts(part);
+    if (part.partition != range.partition || covered_parts.empty()) return require_reload();
+    step.covered_parts.append_range(covered_parts);
+    step.presumed_empty_parts.push_back(parts_.at(part).handle);
+    range = {range.partition, std::min(range.min_block, part.min_block),
+             std::max(range.max_block, part.max_block), std::max(range.level, part.level + 1),
+             std::max(range.mutation, part.mutation)};
+  }
+  const auto remaining = active_parts_.lower_bound({range.partition, range.min_block});
+  if ((remaining != active_parts_.end() && overlaps(remaining->first, range)) ||
+      overlaps_retained_part(range) || range.partition.starts_with("patch-")) {
+    return require_reload();
+  }
+  step.covering_name =
+      fmt::format("{}_{}_{}_{}", range.partition, range.min_block, range.max_block, range.level);
+  if (range.mutation != 0) step.covering_name += fmt::format("_{}", range.mutation);
+  retained_parts_.insert(range);
+  covered_part_count_ += step.covered_parts.size();
+  steps_.push_back({.step = std::move(step)});
+}
+
+void FollowedTable::drop_part(const PartName& part) {
+  const auto active = active_parts_.extract(part);
+  if (!active && !overlaps_retained_part(part)) return;
+  // The writer shows the parts that it has covered again.
+  for (auto other = parts_.lower_bound({part.partition, part.min_block});
+       other != parts_.end() && overlaps(other->first, part); ++other) {
+    if (part.covers(other->first)) return require_reload();
+  }
+  if (!active) return;
+  retained_parts_.insert(part);
+  // The test must precede the steps for this transaction's added parts.
+  if (steps_.empty()) steps_.emplace_back();
+  steps_.front().step.presumed_empty_parts.push_back(active.mapped());
 }
 
 bool FollowedTable::is_truncation(const RefChange& change) const {
@@ -129,21 +197,28 @@ void FollowedTable::publish_data_files() {
 void FollowedTable::require_reload() {
   needs_reload_ = true;
   active_parts_.clear();
+  retained_parts_.clear();
   steps_.clear();
   covered_part_count_ = 0;
 }
 
 std::optional<std::vector<std::shared_ptr<PartHandle>>> FollowedTable::activate_part(
     const PartName& part) {
-  auto other = active_parts_.lower_bound({part.partition, part.min_block});
+  const auto other = active_parts_.lower_bound({part.partition, part.min_block});
   if (other != active_parts_.begin() && std::prev(other)->first.covers(part)) return std::nullopt;
   if (other != active_parts_.end() && other->first.covers(part)) return std::nullopt;
+  std::vector<std::shared_ptr<PartHandle>> covered_parts = remove_covered_parts(part);
+  active_parts_.emplace(part, parts_.at(part).handle);
+  return covered_parts;
+}
+
+std::vector<std::shared_ptr<PartHandle>> FollowedTable::remove_covered_parts(const PartName& part) {
+  auto other = active_parts_.lower_bound({part.partition, part.min_block});
   std::vector<std::shared_ptr<PartHandle>> covered_parts;
   while (other != active_parts_.end() && part.covers(other->first)) {
     covered_parts.push_back(other->second);
     other = active_parts_.erase(other);
   }
-  active_parts_.emplace(part, parts_.at(part).handle);
   return covered_parts;
 }
 
@@ -155,8 +230,7 @@ bool FollowedTable::is_mutation_result(const PartName& part) const {
 
 void FollowedTable::add_step(const PartName& part, std::uint64_t mutation) {
   if (active_parts_.contains(part) || part.get_data_version() < omitted_mutation_ ||
-      steps_.size() == kMaxStepCount ||
-      covered_part_count_ > std::max(kMaxCoveredPartCount, 2 * active_parts_.size())) {
+      overlaps_retained_part(part)) {
     require_reload();
   }
   if (needs_reload_) return;

@@ -41,12 +41,19 @@ struct RefreshStep {
   std::vector<std::shared_ptr<PartHandle>> covered_parts;
   /// The parts that later steps will add. Each is reported once.
   std::vector<std::shared_ptr<PartHandle>> later_parts;
+  /// Unless all of these have no rows, this step and the later ones are invalid.
+  std::vector<std::shared_ptr<PartHandle>> presumed_empty_parts;
+  /// If set, the only added part is loaded under this name.
+  std::string covering_name;
 };
 
 /// A writer's table, and the changes that the local ClickHouse has yet to load.
 ///
 /// A refresh only adds parts, one at a time, and each replaces the parts that it covers. A change
 /// that cannot be cut into such steps, each ending in a state that the writer had, needs a reload.
+///
+/// The writer removes rows by covering them with empty parts, which it then drops. ClickHouse
+/// *retains* those here until the next reload.
 class FollowedTable {
  public:
   /// Applies this table's share of one transaction.
@@ -57,7 +64,9 @@ class FollowedTable {
   [[nodiscard]] bool has_changes() const { return needs_reload_ || !steps_.empty(); }
   [[nodiscard]] bool has_refs() const { return !ref_counts_by_uuid_.empty(); }
   /// The count of active parts once the steps have been loaded. Requires not needs_reload().
-  [[nodiscard]] std::size_t get_active_part_count() const { return active_parts_.size(); }
+  [[nodiscard]] std::size_t get_active_part_count() const {
+    return active_parts_.size() + retained_parts_.size();
+  }
   /// Whether a part that had a staging name in the first transaction still has it.
   [[nodiscard]] bool has_initial_staged_parts() const { return !initial_staged_parts_.empty(); }
   /// Several writers have a table of this name.
@@ -86,6 +95,13 @@ class FollowedTable {
   void publish_data_files();
   /// Returns the parts that `part` covers, or nullopt if it is covered itself.
   std::optional<std::vector<std::shared_ptr<PartHandle>>> activate_part(const PartName& part);
+  std::vector<std::shared_ptr<PartHandle>> remove_covered_parts(const PartName& part);
+  [[nodiscard]] bool overlaps_retained_part(const PartName& part) const;
+  /// Requires a reload if that is cheaper than further steps, or frees much memory.
+  void check_limits();
+  /// Loads the empty parts of one statement as a single part, which makes them atomic.
+  void add_covering_step(std::span<const PartName> parts);
+  void drop_part(const PartName& part);
   /// Whether `part` differs from an active part only in its higher mutation.
   [[nodiscard]] bool is_mutation_result(const PartName& part) const;
   /// `mutation` is the one that has produced `part`, or 0.
@@ -105,6 +121,8 @@ class FollowedTable {
   // The remaining members are valid unless `needs_reload_`.
   /// ClickHouse's parts after the last step.
   std::map<PartName, std::shared_ptr<PartHandle>> active_parts_;
+  /// Its other active parts. They are empty, and no two parts overlap.
+  std::set<PartName> retained_parts_;
   std::deque<PendingStep> steps_;
   /// Since the last snapshot.
   std::size_t covered_part_count_ = 0;

@@ -42,4 +42,10 @@ Task<Status> prefetch_granule_marks(std::shared_ptr<PartHandle> part) {
   co_return Status();
 }
 
+Task<Result<bool>> is_empty_part(std::shared_ptr<PartHandle> part) {
+  CO_ASSIGN_OR_RETURN(const auto reader, co_await part->open_part());
+  CO_ASSIGN_OR_RETURN(const std::string row_count, co_await read_text(*reader, "count.txt"));
+  co_return row_count == "0";
+}
+
 }  // namespace blobpool::clickhouse

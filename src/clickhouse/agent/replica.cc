@@ -1,6 +1,7 @@
 #include "clickhouse/agent/replica.h"
 
 #include "base/log.h"
+#include "clickhouse/agent/part_metadata.h"
 
 namespace blobpool::clickhouse {
 
@@ -64,7 +65,7 @@ Task<> Replica::run_update() {
       // If the missing part is unreadable, queries must fail rather than lack its rows.
       if (is_incomplete_ && (status || co_await remove_table())) is_incomplete_ = false;
     } else {
-      status = co_await context_.views.apply_step(view_uuid_, source_.take_step());
+      status = co_await apply_step(source_.take_step());
     }
     if (status || !status.error().is_transient()) end_first_attempt();
     if (status) {
@@ -77,6 +78,19 @@ Task<> Replica::run_update() {
   }
   is_updating_ = false;
   update_end_time_ = context_.runtime.get_time();
+}
+
+Task<Status> Replica::apply_step(RefreshStep step) {
+  std::set<Hash> tested_hashes;
+  for (const std::shared_ptr<PartHandle>& part : step.presumed_empty_parts) {
+    if (!tested_hashes.insert(part->get_info().content_hash).second) continue;
+    // A dropped part may be unreadable, and a reload does not need it.
+    if (!(co_await is_empty_part(part)).value_or(false)) {
+      source_.require_reload();
+      co_return Status();
+    }
+  }
+  co_return co_await context_.views.apply_step(view_uuid_, std::move(step));
 }
 
 Task<Status> Replica::reload_table() {

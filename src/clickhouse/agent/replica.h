@@ -53,6 +53,7 @@ class Replica {
 
  private:
   Task<> run_update();
+  Task<Status> apply_step(RefreshStep step);
   Task<Status> reload_table();
   /// Whether ClickHouse has loaded exactly `snapshot` from `view`.
   [[nodiscard]] bool is_view_current(const InheritedView& view,

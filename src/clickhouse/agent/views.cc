@@ -145,11 +145,17 @@ Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
       std::ignore = co_await prefetch_entries(parts);
     });
   }
+  if (step.added_parts.empty()) co_return Status();
   CO_RETURN_IF_ERROR(co_await prefetch_entries(step.added_parts));
   BLOBPOOL_ASSERT(!retirement_times_.contains(uuid));
   View& view = views_.at(uuid);
   const auto lock = co_await shard_mutexes_[view.shard].acquire(1);
-  CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
+  if (step.covering_name.empty()) {
+    CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
+  } else {
+    CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
+        {{view.path + "/" + step.covering_name, step.added_parts.front()}}));
+  }
   CO_RETURN_IF_ERROR(co_await catalog_.refresh_tables(view.shard));
   for (const auto& part : step.covered_parts) {
     view.covered_parts[part->get_info().name] = runtime_.get_time();

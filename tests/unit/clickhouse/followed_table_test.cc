@@ -56,7 +56,8 @@ class FollowedTableTest : public ::testing::Test {
     table_.apply_transaction(changes);
   }
 
-  /// Returns "reload: ENTRIES", "removed", or each step as "[ADDED / COVERED]".
+  /// Returns "reload: ENTRIES", "removed", or each step as "[ADDED / COVERED]", after
+  /// "(PRESUMED_EMPTY)".
   std::string take_update() {
     if (table_.needs_reload()) {
       const std::optional<TableSnapshot> snapshot = table_.take_snapshot();
@@ -65,8 +66,12 @@ class FollowedTableTest : public ::testing::Test {
     std::string text;
     while (table_.has_changes()) {
       const RefreshStep step = table_.take_step();
-      text +=
-          fmt::format("[{} / {}]", join_names(step.added_parts), join_names(step.covered_parts));
+      if (!step.presumed_empty_parts.empty())
+        text += fmt::format("({})", join_names(step.presumed_empty_parts));
+      text += fmt::format(
+          "[{} / {}]",
+          step.covering_name.empty() ? join_names(step.added_parts) : step.covering_name,
+          join_names(step.covered_parts));
     }
     return text;
   }
@@ -131,9 +136,42 @@ TEST_F(FollowedTableTest, StatementWithSeveralPartsNeedsReload) {
   EXPECT_EQ(take_update(), "reload: a_1_1_1 b_2_2_1");
 }
 
-TEST_F(FollowedTableTest, DropWithoutCoveringPartNeedsReload) {
-  apply_changes("-a_1_1_0");
-  EXPECT_EQ(take_update(), "reload: b_2_2_0");
+TEST_F(FollowedTableTest, DroppedPartIsTestedBeforeItsTransactionIsShown) {
+  apply_changes("+a_3_3_0 -a_1_1_0");
+  EXPECT_EQ(take_update(), "(a_1_1_0)[a_3_3_0 / ]");
+  EXPECT_EQ(table_.get_active_part_count(), 3);
+  table_.require_reload();
+  EXPECT_EQ(take_update(), "reload: a_3_3_0 b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, DropOfPartitionIsOneRefresh) {
+  apply_changes("+a_3_3_0");
+  take_update();
+  apply_changes("+a_1_1_1 +a_3_3_1 -a_1_1_0 -a_3_3_0");
+  apply_changes("-a_1_1_1 -a_3_3_1 +a_4_4_0");
+  EXPECT_EQ(take_update(), "(a_1_1_1 a_3_3_1)[a_1_3_2 / a_1_1_0 a_3_3_0][a_4_4_0 / ]");
+  EXPECT_EQ(table_.get_active_part_count(), 3);
+  // A restarted writer uses the block numbers again.
+  apply_changes("+a_3_3_0");
+  EXPECT_EQ(take_update(), "reload: a_3_3_0 a_4_4_0 b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, CoveringRangeMustNotIncludeAnotherPart) {
+  for (const char* changes : {"+a_3_3_0", "+a_4_4_0", "+a_1_1_1 +a_4_4_1"}) apply_changes(changes);
+  EXPECT_EQ(take_update(), "reload: a_1_1_1 a_3_3_0 a_4_4_1 b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, DropThatUncoversAPartNeedsReload) {
+  for (const char* changes : {"+a_1_1_1", "-a_1_1_1"}) apply_changes(changes);
+  EXPECT_EQ(take_update(), "reload: a_1_1_0 b_2_2_0");
+}
+
+TEST_F(FollowedTableTest, ReloadBoundsTheRetainedParts) {
+  for (int block = 3; block < 100; ++block) {
+    for (const char sign : {'+', '-'}) apply_changes(fmt::format("{0}c_{1}_{1}_0", sign, block));
+    take_update();
+    EXPECT_LE(table_.get_active_part_count(), 2 + 16);
+  }
 }
 
 TEST_F(FollowedTableTest, LongBacklogBecomesReload) {
@@ -167,6 +205,8 @@ TEST_F(FollowedTableTest, PartsOfReplacePartitionAppearWithTheDropOfTheOldOnes) 
   table_.require_reload();
   EXPECT_EQ(take_update(), "reload: a_1_1_0 b_2_2_0");
   apply_changes("+a_4_4_0 -a_1_1_0");
+  EXPECT_EQ(take_update(), "(a_1_1_0)[a_4_4_0 / ]");
+  table_.require_reload();  // As for any presumed empty part that has rows.
   EXPECT_EQ(take_update(), "reload: a_4_4_0 b_2_2_0");
 }
 
