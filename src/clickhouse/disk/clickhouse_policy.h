@@ -60,6 +60,10 @@ class ClickHousePolicy final : public filesystem::Policy {
     return loads_.check_definition_read(node, thread);
   }
   [[nodiscard]] filesystem::StallKind get_upload_stall_kind(const Node& ref_root) const override;
+  [[nodiscard]] std::vector<NodePointer> list_staged_successors(const Node& staging,
+                                                                ThreadId thread) const override {
+    return statements_.list_staged_successors(staging, thread);
+  }
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const override {
     return statements_.get_commit_trigger(staging);
   }

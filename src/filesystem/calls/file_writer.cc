@@ -190,25 +190,54 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
 
 // The upload comes before the transaction, so a large part delays no other.
 Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread) {
-  const TimePoint start_time =
-      staging->upload ? staging->upload->get_progress_time() : uploads_.runtime.get_time();
-  std::shared_ptr<PartVersion> version = get_current_version(uploads_, *staging);
-  const PartVersion::Staging upload = version->prepare_commit();
-  Caller caller = make_upload_caller(staging, thread);
-  CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, start_time, upload));
-  if (!upload.get_value()) co_return make_errno(EIO);
-  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
-  if (staging->version != version || staging->role != DirectoryRole::staging) {
+  if (const auto durable = durable_successors_.extract(staging->inode);
+      durable && staging->is_committed_early && durable.mapped().lock() == staging->version) {
     co_return FileStatus();
   }
-  last_early_commit_time_.get_mutable() =
-      std::max(*last_early_commit_time_ + 1ns, tree_.get_time());
-  staging->metadata.modified_at = *last_early_commit_time_;
-  staging->is_committed_early = true;
-  tree_.mark_dirty(*staging);
-  // No reader shows the directory before its rename, so this commit can be reverted.
+  struct StagedDirectory {
+    NodePointer node;
+    TimePoint progress_time;
+    std::shared_ptr<PartVersion> version;
+    PartVersion::Staging upload;
+  };
+  std::vector<StagedDirectory> directories;
+  std::vector nodes{staging};
+  nodes.append_range(editor_.get_policy(*staging).list_staged_successors(*staging, thread));
+  for (const NodePointer& node : nodes) {
+    const TimePoint progress_time =
+        node->upload ? node->upload->get_progress_time() : uploads_.runtime.get_time();
+    const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
+    directories.emplace_back(node, progress_time, version, version->prepare_commit());
+  }
+  Caller caller = make_upload_caller(staging, thread);
+  for (const StagedDirectory& directory : directories) {
+    CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, directory.progress_time,
+                                                                 directory.upload));
+    if (!directory.upload.get_value()) co_return make_errno(EIO);
+  }
+  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(staging));
+  const auto has_changed = [](const StagedDirectory& directory) {
+    return directory.node->version != directory.version ||
+           directory.node->role != DirectoryRole::staging;
+  };
+  directories.erase(std::ranges::find_if(directories, has_changed), directories.end());
+  if (directories.empty()) co_return FileStatus();
+  for (const StagedDirectory& directory : directories) {
+    last_early_commit_time_.get_mutable() =
+        std::max(*last_early_commit_time_ + 1ns, tree_.get_time());
+    directory.node->metadata.modified_at = *last_early_commit_time_;
+    directory.node->is_committed_early = true;
+    tree_.mark_dirty(*directory.node);
+  }
+  // No reader shows a directory before its rename, so this commit can be reverted.
   const FileStatus status = co_await editor_.get_commit_gate().commit_changes(std::move(caller));
-  if (!status && std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
+  std::erase_if(durable_successors_, [](const auto& entry) { return entry.second.expired(); });
+  for (const StagedDirectory& directory : directories) {
+    Node& node = *directory.node;
+    if (!status && std::exchange(node.is_committed_early, false)) tree_.mark_dirty(node);
+    if (status && &node != staging.get() && node.is_committed_early)
+      durable_successors_[node.inode] = directory.version;
+  }
   co_return status;
 }
 

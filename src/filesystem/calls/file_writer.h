@@ -27,7 +27,8 @@ class FileWriter {
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,
                              CallId call);
   std::shared_ptr<PartUpload> get_upload(Node& ref_root);
-  /// Commits the directory under its staging name, with a later time than the previous one.
+  /// Commits the directory and its successors under their staging names, each with a later time
+  /// than the previous one.
   Task<FileStatus> commit_staging(NodePointer staging, ThreadId thread);
   Caller make_upload_caller(NodePointer ref_root, ThreadId thread);
 
@@ -36,6 +37,8 @@ class FileWriter {
   Tree& tree_ = state_.tree;
   TreeEditor& editor_;
   Journaled<FileTime> last_early_commit_time_{uploads_.journal, "last_early_commit"};
+  /// The successors that are durable, until their own commit trigger.
+  std::map<Inode, std::weak_ptr<PartVersion>> durable_successors_;
 };
 
 }  // namespace blobpool::filesystem

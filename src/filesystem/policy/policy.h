@@ -153,6 +153,12 @@ class Policy {
   [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
     return {};
   }
+  /// The complete staging directories that share the early commit of `staging`, which `thread` has
+  /// triggered. The engine will publish them after it, in this order.
+  [[nodiscard]] virtual std::vector<NodePointer> list_staged_successors(const Node& /*staging*/,
+                                                                        ThreadId /*thread*/) const {
+    return {};
+  }
   [[nodiscard]] virtual CommitTrigger get_commit_trigger(const Node& /*staging*/) const {
     return CommitTrigger::rename;
   }

@@ -28,10 +28,19 @@ bool is_result_of_running_mutation(const Node& part) {
 
 }  // namespace
 
+void InsertOrder::add_insert(const Node& insert) {
+  tables_[insert.parent->inode].unpublished.insert(get_commit_time(insert));
+}
+
+void InsertOrder::observe_removal(const Node& insert) {
+  tables_[insert.parent->inode].unpublished.erase(get_commit_time(insert));
+  changed_.notify_all();
+}
+
 Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
   const Inode directory = insert->parent->inode;
   const filesystem::FileTime time = get_commit_time(*insert);
-  tables_[directory].unpublished.insert(time);
+  add_insert(*insert);
   const auto get_first = [&] {
     const auto table = tables_.find(directory);
     return table == tables_.end() || table->second.unpublished.empty()
@@ -50,8 +59,7 @@ Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
 Durability InsertOrder::observe_publication(const Node& insert) {
   Table& table = tables_[insert.parent->inode];
   const filesystem::FileTime time = get_commit_time(insert);
-  table.unpublished.erase(time);
-  changed_.notify_all();
+  observe_removal(insert);
   table.last_published = std::max(table.last_published, time);
   return to_durability(time < table.last_published);
 }

@@ -13,11 +13,14 @@ class InsertOrder {
   InsertOrder(Runtime& runtime, Journal& journal)
       : runtime_(runtime), changed_(runtime), tables_(journal, "insert_order") {}
 
+  /// Makes later inserts wait for a committed one.
+  void add_insert(const Node& insert);
   /// Delays the reply to a committed insert until ClickHouse has numbered the earlier ones. This
   /// only saves commits, so it has a timeout.
   Task<> wait_for_predecessors(NodePointer insert);
   /// Returns the durability of the rename of a committed insert.
   Durability observe_publication(const Node& insert);
+  void observe_removal(const Node& insert);
   void reset_table(const Node& directory) { tables_.erase(directory.inode); }
 
  private:

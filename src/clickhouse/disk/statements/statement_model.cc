@@ -39,6 +39,17 @@ filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging
              : rename;
 }
 
+std::vector<NodePointer> StatementModel::list_staged_successors(const Node& staging,
+                                                                ThreadId thread) const {
+  std::vector<NodePointer> parts = staged_inserts_.list_successors(staging, thread);
+  const auto end = std::ranges::find_if(parts, [&](const NodePointer& part) {
+    return get_commit_trigger(*part) != filesystem::CommitTrigger::sync || part->write_error != 0 ||
+           part->is_committed_early;
+  });
+  parts.erase(end, parts.end());
+  return parts;
+}
+
 // Recovery renumbers the part. The block number of a patch part is in its data, and a deduplication
 // log names the part.
 bool StatementModel::can_commit_insert_early(const Node& directory, std::string_view name) const {
@@ -66,6 +77,7 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
     engine_.record_thread(thread);
   }
   if (is_new_mutation(node)) mutations_.observe_creation(*node.parent, thread);
+  if (staging.origin == PartOrigin::insert) staged_inserts_.add_insert(node, thread);
   if (staging.is_derived()) {
     const PartName name = PartName::parse(staging.part_name).value();
     partitions_.release_covered_parts(*node.parent, name);
@@ -85,6 +97,7 @@ Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
         ref_root.role == DirectoryRole::part && node.name == "metadata_version.txt";
     return is_last_call ? get_default_durability(ref_root) : Durability::deferred;
   }
+  staged_inserts_.remove_insert(ref_root);
   if (ref_root.is_plain_directory()) reset_table(ref_root);
   if (rewrites_.observe_removal(ref_root)) return Durability::immediate;
   if (FileTableRewrites::is_data_file(ref_root) && engine_.has_thread(thread)) {
@@ -158,6 +171,7 @@ Durability StatementModel::observe_rename(const CompletedRename& rename) {
   Node& node = rename.node;
   if (node.is_plain_directory()) return Durability::immediate;
   if (node.is_directory()) {
+    staged_inserts_.remove_insert(node);
     return node.role == DirectoryRole::part ? observe_part_rename(rename)
                                             : observe_part_removal(rename);
   }
@@ -230,6 +244,7 @@ Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
   Node& part = rename.node;
   const Node& directory = *part.parent;
   partitions_.release_part(part);
+  if (rename.was_committed_early && part.ref) inserts_.observe_removal(part);
   const bool is_successor = part.has_state<filesystem::SuccessorState>();
   if (std::holds_alternative<ObsoleteState>(std::exchange(part.policy_state, {})))
     return Durability::deferred;
@@ -254,6 +269,8 @@ Task<> StatementModel::prepare_reply(NodePointer node) {
     replacements_.observe_reply(*node);
   } else if (node->is_committed_early && node->ref &&
              StagingName::parse(node->name).origin == PartOrigin::insert) {
+    for (const NodePointer& successor : staged_inserts_.list_committed_successors(*node))
+      inserts_.add_insert(*successor);
     co_await inserts_.wait_for_predecessors(node);
   } else if (is_new_mutation(*node)) {
     co_await mutations_.acquire_lock(node);

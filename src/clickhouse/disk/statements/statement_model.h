@@ -7,6 +7,7 @@
 #include "clickhouse/disk/statements/mutation_order.h"
 #include "clickhouse/disk/statements/partition_statements.h"
 #include "clickhouse/disk/statements/replacements.h"
+#include "clickhouse/disk/statements/staged_inserts.h"
 
 namespace blobpool::clickhouse {
 
@@ -38,6 +39,8 @@ class StatementModel {
 
   // These implement the hooks of Policy.
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
+  [[nodiscard]] std::vector<NodePointer> list_staged_successors(const Node& staging,
+                                                                ThreadId thread) const;
   [[nodiscard]] bool can_commit_insert_early(const Node& directory, std::string_view name) const;
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source);
   Durability observe_removal(Node& node, ThreadId thread);
@@ -75,6 +78,7 @@ class StatementModel {
   Replacements replacements_;
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
   FileTableRewrites rewrites_{journal_, groups_};
+  StagedInserts staged_inserts_;
   InsertOrder inserts_{runtime_, journal_};
   MutationOrder mutations_;
 };
