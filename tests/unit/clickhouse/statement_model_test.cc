@@ -301,6 +301,14 @@ TEST_F(StatementModelTest, RecoveryKeepsTheOrderOfAcknowledgedInserts) {
   }
 }
 
+TEST_F(StatementModelTest, InsertWithTruncatedChecksumsIsNotRecovered) {
+  const std::string path = make_table_path("tmp_insert_1_1_1_0");
+  run(mount->write_directory(path, {{"checksums.txt", std::string(4 * kKiB, 'x')}}));
+  run(mount->sync_path(path));
+  crash_and_restart();
+  EXPECT_TRUE(list_refs().empty());
+}
+
 TEST_F(StatementModelTest, MergeIsDurableBeforeItsRename) {
   insert_parts({"1_1_1_0", "1_2_2_0"});
   stage_part("tmp_merge_1_1_2_1");

@@ -7,6 +7,8 @@ namespace {
 
 /// ClickHouse reads it first when it loads a MergeTree table, and at no other time.
 constexpr std::string_view kFormatVersionFile = "format_version.txt";
+/// Of every write to kChecksumsFile but the last.
+constexpr std::uint64_t kChecksumsWriteSize = 4 * kKiB;
 
 /// DETACH copies each part and then covers it. A copy of a covered part has no later call.
 bool is_copy_of_active_part(const Node& node) {
@@ -27,7 +29,9 @@ Durability StatementModel::get_default_durability(const Node& ref_root) const {
 filesystem::CommitTrigger StatementModel::get_commit_trigger(const Node& staging) const {
   using enum filesystem::CommitTrigger;
   const Node* checksums = staging.find_child(kChecksumsFile);
-  if (checksums == nullptr || checksums->is_directory() || checksums->content->get_size() == 0) {
+  // A kill closes the file too, perhaps between two of its writes.
+  if (checksums == nullptr || checksums->is_directory() ||
+      checksums->content->get_size() % kChecksumsWriteSize == 0) {
     return rename;
   }
   const PartOrigin origin = StagingName::parse(staging.name).origin;
