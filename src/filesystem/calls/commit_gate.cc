@@ -19,9 +19,16 @@ Task<FileStatus> CommitGate::commit_changes(Caller caller) {
   co_return co_await wait_until_durable(caller);
 }
 
-Task<FileStatus> CommitGate::wait_until_durable(const Caller& caller) {
+Task<FileStatus> CommitGate::join_next_commit(Caller caller) {
+  end_statement(caller.thread);
+  co_await committer_.wait_until_sealed();
+  co_return co_await wait_until_durable(caller, /*is_background=*/true);
+}
+
+Task<FileStatus> CommitGate::wait_until_durable(const Caller& caller, bool is_background) {
   CO_RETURN_IF_ERROR(co_await outages_.wait_until(caller, runtime_.get_time() - log_.get_lag(),
-                                                  log_.get_commit_condition(), log_.add_waiter()));
+                                                  log_.get_commit_condition(),
+                                                  log_.add_waiter(is_background)));
   co_return log_.get_status() ? FileStatus() : make_errno(EIO);
 }
 

@@ -17,11 +17,13 @@ class CommitGate {
   Task<FileStatus> check_store(StoreCheck check, Caller caller);
   /// Commits the changes so far. They stay queued if the wait ends in an outage.
   Task<FileStatus> commit_changes(Caller caller);
+  /// The same for background work. It starts no commit, behind which a statement would queue.
+  Task<FileStatus> join_next_commit(Caller caller);
   /// The next statement of `thread` probes the store again.
   void end_statement(ThreadId thread) { admitted_threads_.erase(thread); }
 
  private:
-  Task<FileStatus> wait_until_durable(const Caller& caller);
+  Task<FileStatus> wait_until_durable(const Caller& caller, bool is_background = false);
 
   Runtime& runtime_;
   OutageMonitor& outages_;

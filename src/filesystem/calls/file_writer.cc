@@ -209,7 +209,7 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
     const std::shared_ptr<PartVersion> version = get_current_version(uploads_, *node);
     directories.emplace_back(node, progress_time, version, version->prepare_commit());
   }
-  Caller caller = make_upload_caller(staging, thread);
+  const Caller caller = make_upload_caller(staging, thread);
   for (const StagedDirectory& directory : directories) {
     CO_RETURN_IF_ERROR(co_await uploads_.outages.wait_for_future(caller, directory.progress_time,
                                                                  directory.upload));
@@ -229,8 +229,12 @@ Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread
     directory.node->is_committed_early = true;
     tree_.mark_dirty(*directory.node);
   }
+  CommitGate& gate = editor_.get_commit_gate();
+  const bool is_merge = staging->is_linked() && editor_.get_policy(*staging).get_commit_trigger(
+                                                    *staging) == CommitTrigger::time_change;
+  Task<FileStatus> commit = is_merge ? gate.join_next_commit(caller) : gate.commit_changes(caller);
   // No reader shows a directory before its rename, so this commit can be reverted.
-  const FileStatus status = co_await editor_.get_commit_gate().commit_changes(std::move(caller));
+  const FileStatus status = co_await std::move(commit);
   std::erase_if(durable_successors_, [](const auto& entry) { return entry.second.expired(); });
   for (const StagedDirectory& directory : directories) {
     Node& node = *directory.node;

@@ -68,9 +68,9 @@ Task<Status> CommitLog::wait_until_durable() {
   co_return status_;
 }
 
-std::function<bool()> CommitLog::add_waiter() {
+std::function<bool()> CommitLog::add_waiter(bool is_background) {
   const std::uint64_t count = committed_count_ + transactions_.size();
-  if (!transactions_.empty()) {
+  if (!transactions_.empty() && !is_background) {
     ++transactions_.back().waiter_count;
     window_.record_arrival(runtime_.get_time());
   }

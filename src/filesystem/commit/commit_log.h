@@ -54,8 +54,9 @@ class CommitLog {
   void append_transaction(RefUpdates updates);
   /// Returns once every appended transaction is durable, or the log has failed.
   Task<Status> wait_until_durable();
-  /// Returns the predicate of that wait, for get_commit_condition().
-  std::function<bool()> add_waiter();
+  /// Returns the predicate of that wait, for get_commit_condition(). The commit window expects no
+  /// further call from a background waiter.
+  std::function<bool()> add_waiter(bool is_background = false);
   Condition& get_commit_condition() { return committed_; }
 
   /// Ends the log permanently. Only the first error is kept.

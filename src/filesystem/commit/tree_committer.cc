@@ -78,6 +78,7 @@ void TreeCommitter::seal_transaction() {
   }
   feed_.expect_updates(updates);
   log_.append_transaction(std::move(updates));
+  sealed_.notify_all();
 }
 
 void TreeCommitter::split_large_parts() {

@@ -15,6 +15,8 @@ class TreeCommitter {
   Task<FileStatus> commit_changes();
   /// The same without the wait.
   void seal_transaction();
+  /// Returns after the next seal_transaction(). Requires a dirty node, for which the timer seals.
+  Task<> wait_until_sealed() { co_await sealed_.wait(); }
   /// Ensures that a transaction is pending, whose commit shows that the store accepts writes.
   void append_probe();
 
@@ -28,6 +30,7 @@ class TreeCommitter {
   TreeState& state_;
   FeedApplier& feed_;
   CommitLog& log_;
+  Condition sealed_{context_.runtime};
 };
 
 }  // namespace blobpool::filesystem
