@@ -43,8 +43,12 @@ and `system.parts.refcount` tells that of a part. The oldest query's age remains
 ## Work per change
 
 A mutation costs one reload, for its entry, and then refreshes: at most two loads of each part. With a reload
-per transaction, a mutation of 100 parts loaded each 8 times. `DROP PARTITION` and `ALTER` still reload. A refresh could apply the first as one
-empty part that covers the partition. ClickHouse refuses the second on a read-only disk.
+per transaction, a mutation of 100 parts loaded each 8 times. A new definition, as of `ADD COLUMN`, still costs one reload:
+ClickHouse refuses `ALTER` on a read-only disk.
+
+`DROP PARTITION` covers each part with an empty one, and a refresh would activate those one by one. So the view shows one of them
+under a name that spans them all: one load. The writer then drops its empty parts, also those that a TTL has left, and no refresh removes a part.
+The follower retains them instead, up to 16 or an eighth of its parts. It reloads if a dropped part has rows, or a new part overlaps a retained one.
 
 A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
 1,000 covered parts, or twice its active parts if that is more.
