@@ -125,7 +125,7 @@ def test_rules_conflicts_and_statistics_span_the_processes(start_peers):
 
 def test_bodies_stay_in_the_receiver_and_are_freed(start_peers):
     receiver, other = start_peers()
-    if b"libasan" in (maps := Path(f"/proc/{receiver.pid}/maps").read_bytes()) or b"tsan" in maps:
+    if b"__sanitizer_" in Path(f"/proc/{receiver.pid}/exe").read_bytes():
         pytest.skip("a sanitizer retains freed memory")
     client, other_client = receiver.make_s3_client(), other.make_s3_client()
     keys = [f"key-{index}" for index in range(24)]
