@@ -63,7 +63,6 @@ The counts are of about 500 scripts with every fault, seven at once on 8 cores.
 | On saturated cores, queries postpone a follower's reload for over 30 s. Each of the barrier's statements then takes about 1 s. | 0; 4 of about 80 when narrowed to mutations |
 | 0.3 and 1.5 MB of blobs remain 60 s after every table is dropped. | 2 |
 | A table on the pool's disk in a local database keeps its refs. ClickHouse had been killed during its `DROP`. | 1 |
-| After a restore and a `TRUNCATE`, an `INSERT` into a `StripeLog` table fails with `ENOENT`. | 1 |
 
 ## Wrong guesses
 

@@ -274,3 +274,17 @@ def test_follower_keeps_an_insert_that_the_snapshot_has_under_its_staging_name(f
             assert not restore.done() or restore.result()
     assert min(observed_counts) == row_count
     check_tables(servers, t=row_count)
+
+
+@pytest.mark.parametrize("engine", ["StripeLog", "Set"])
+def test_file_table_that_is_restored_empty_accepts_inserts(fleet, engine):
+    [writer] = fleet.start_servers({"writer": []})
+    server_arguments = ["--server", writer.member.url]
+    writer.run_query("CREATE DATABASE d")
+    writer.run_query(f"CREATE TABLE d.t (id UInt8) ENGINE = {engine} SETTINGS disk = 'blobpool'")
+    writer.run_query("TRUNCATE TABLE d.t")
+    fleet.cluster.run_cli("snapshot", "create", "empty", *server_arguments)
+    writer.run_query("INSERT INTO d.t VALUES (1)")
+    fleet.cluster.run_cli("snapshot", "restore", "empty", "--table", "d.t", *server_arguments)
+    writer.run_query("INSERT INTO d.t VALUES (2)")
+    assert writer.run_query("SELECT 1 IN d.t, 2 IN d.t") == [[0, 1]]

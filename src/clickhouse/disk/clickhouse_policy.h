@@ -43,7 +43,8 @@ class ClickHousePolicy final : public filesystem::Policy {
 
   [[nodiscard]] DirectoryRole get_directory_role(const Path& path) const override;
   [[nodiscard]] bool is_implied_directory(const Node& directory) const override {
-    return layout_.is_in_table_directory(directory);
+    // An empty Log table has no file, and does not create its directory again.
+    return layout_.is_in_table_directory(directory) && !layout_.is_pooled_table(directory);
   }
   [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
     return swaps_.is_retention_enabled() &&
