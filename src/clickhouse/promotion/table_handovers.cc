@@ -200,6 +200,10 @@ Task<Status> TableHandovers::suspend_tables(std::set<std::string>& pool_tables,
 Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& pool_tables) {
   CO_ASSIGN_OR_RETURN(const VisibleTransaction own_refs, co_await list_own_refs(pool_tables));
   VisibleTransaction followed_refs = own_refs;
+  // A frozen table publishes no part, so its replica must not wait for that.
+  std::erase_if(followed_refs, [](const VisibleChange& change) {
+    return change.part->get_info().name.starts_with("tmp_");
+  });
   std::map<TableName, std::string> uuids;
   for (VisibleChange& change : followed_refs) {
     change.is_own = false;
