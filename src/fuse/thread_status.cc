@@ -15,6 +15,7 @@ ThreadStatus read_thread_status(pid_t thread) {
   std::ifstream file(fmt::format("/proc/{}/status", thread));
   ThreadStatus status;
   std::uint64_t signals = 0;
+  std::uint64_t process_signals = 0;
   char state = 0;
   for (std::string key; file >> key;
        file.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
@@ -23,12 +24,14 @@ ThreadStatus read_thread_status(pid_t thread) {
     if (key == "Uid:") file >> std::dec >> status.user;
     while (key == "NSpid:" && file.peek() == '\t') file >> std::dec >> status.namespace_thread;
     if (key == "SigPnd:") file >> std::hex >> signals;
+    if (key == "ShdPnd:") file >> std::hex >> process_signals;
   }
   // /proc can hide another user's threads.
   status.has_exited = state == 'Z' || (status.process == 0 && thread > 0 &&
                                        ::kill(thread, 0) != 0 && errno == ESRCH);
-  // The kernel turns every fatal signal into a SIGKILL for each thread of the process.
-  status.has_fatal_signal = (signals & (1U << (SIGKILL - 1U))) != 0;
+  // The kernel turns every fatal signal into a SIGKILL for each thread of the process. The last
+  // thread has consumed its own when it closes the files, but that of the process stays pending.
+  status.has_fatal_signal = ((signals | process_signals) & (1U << (SIGKILL - 1U))) != 0;
 
   return status;
 }

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -182,3 +183,18 @@ def test_kill_during_swaps_needs_only_a_restart_of_clickhouse(fleet, killed_name
     wait_for_summary(old, summarize_server(new))
     for server in (old, new):
         wait_for_rows(server, "SELECT database, name FROM system.tables WHERE name LIKE '.%'", [])
+
+
+def test_killed_client_exits_while_its_close_waits_for_the_member(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    writer.run_query("CREATE DATABASE d")
+    writer.run_query("CREATE TABLE d.t (id UInt8) ENGINE = MergeTree ORDER BY id")
+    [[directory]] = writer.run_query("SELECT data_paths[1] FROM system.tables WHERE name = 't'")
+    # Of a part's files, only this one's close is a synchronous request.
+    script = 'mkdir "$0" && exec 3>"$0/checksums.txt" && echo && read -r line'
+    command = ["sh", "-c", script, f"{directory}/tmp_insert_all_1_1_0"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        assert client.stdout.readline()
+        writer.member.kill()
+        client.kill()
+        client.wait(timeout=20)
