@@ -6,6 +6,7 @@ import pytest
 
 from browser import Browser
 from harness import BLOB_PREFIX, BUCKET, make_part_files, wait_until
+from pool_checks import wait_for_parts
 
 
 @pytest.fixture
@@ -80,7 +81,9 @@ def test_first_screen_names_dead_and_lagging_members(start_cluster, browser):
 
     # Without the source's process and its head, a follower cannot know that it is current.
     source = cluster.start_member("source")
+    source.client.insert_part("t", "p", make_part_files("p"))
     cluster.run_cli("follow", "add", "source", "--server", lagging.url)
+    wait_for_parts(lagging, {("t", "p")})  # One that has never caught up is unhealthy.
     source_id = writer.client.request_json("GET", "/v1/members")["members"][3]["namespace_id"]
     with cluster.emulator.inject_fault(
         "throttle", access_key=lagging.access_key, key_prefix=f"pool/heads/{source_id}"
