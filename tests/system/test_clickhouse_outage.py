@@ -67,12 +67,6 @@ def start_with_tables(fleet):
     return writer, reader
 
 
-def start_without_peer_reads(fleet):
-    """Otherwise the other server's cache would answer during the outage."""
-    follows = {"writer": [], "reader": ["writer"]}
-    return fleet.start_servers(follows, arguments=["--cache-group", "none"])
-
-
 def expect_failure(server, statement, pattern=TRANSIENT_ERROR):
     start_time = time.monotonic()
     with pytest.raises(ClickHouseError, match=pattern) as error:
@@ -195,7 +189,7 @@ def test_short_fault_is_invisible(fleet):
 @pytest.mark.parametrize("key_prefix", ["", BLOB_PREFIX], ids=["all_keys", "blobs"])
 @pytest.mark.parametrize("fault", ["throttle", "stall"])
 def test_uncached_queries_fail(fleet, fault, key_prefix):
-    writer, reader = start_without_peer_reads(fleet)
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
     writer.run_query("CREATE DATABASE d")
     columns = ", ".join(f"rand64({index}) AS c{index}" for index in range(50))
     tables = {"d.wide": 0, "d.prewarmed": 0, "d.compact": 1 << 30}
@@ -205,6 +199,9 @@ def test_uncached_queries_fail(fleet, fault, key_prefix):
             f" SELECT {columns} FROM numbers(100000)"
         )
         wait_for_rows(reader, f"SELECT count() FROM {table}", [[100000]])
+    # Otherwise the writer's cache would answer during the outage.
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
     reader.run_query("SYSTEM PREWARM MARK CACHE d.prewarmed")
     queries = [f"SELECT sum(cityHash64(*)) FROM {table}" for table in tables]
     kind, rule = FAULTS[fault]
@@ -250,7 +247,7 @@ def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
 @pytest.mark.fleet
 @pytest.mark.parametrize("fault", ["throttle", "stall"])
 def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
-    writer, reader = start_without_peer_reads(fleet)
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
     writer.run_query("CREATE DATABASE d")
     for table in TABLES[:4]:
         writer.run_query(
@@ -259,6 +256,8 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
             " AS SELECT rand64() AS id, rand64(1) AS value FROM numbers(200000)"
         )
     run_statements(writer, "DETACH TABLE d.t0 PERMANENTLY", "ALTER TABLE d.t1 DETACH PARTITION ()")
+    # Otherwise the reader's cache would answer during the outage.
+    reader.member.kill()
     writer.stop_with_member()
     writer.restart_with_member(empty_disk=True)
     statements = [
@@ -274,6 +273,7 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
         run_concurrently(functools.partial(expect_failure, pattern="Code: "), writer, statements)
         # It waits until the mutation has stopped, and needs no blob itself.
         writer.run_query("TRUNCATE TABLE d.t3", timeout=60)
+    reader.restart_with_member()
     for statement in statements:
         wait_for_rows(writer, statement, [])
     assert writer.fetch_value("SELECT countIf(value != 0) FROM merge(d, '^t')") == 600000

@@ -114,6 +114,18 @@ def test_failed_statement_keeps_the_guarantee_of_a_local_disk(
 
 
 @pytest.mark.parametrize(
+    ("applied_count", "expected_check"),
+    [(1, "failed_statement"), (2, None), (3, "failed_statement")],
+)
+def test_failed_log_insert_with_a_view_is_atomic_in_each_table(applied_count, expected_check):
+    keys = [Key(table, 0, batch_id) for table in ("main", "copy") for batch_id in (1, 2)]
+    insert = Operation(0, 1, "INSERT", dict.fromkeys(keys, ROWS))
+    actual = dict.fromkeys(keys[:applied_count], ROWS)
+    with expect_violation(expected_check):
+        check_outcome(insert, Guarantee.PER_TABLE, {}, actual, has_crashed=True)
+
+
+@pytest.mark.parametrize(
     ("server", "start_time", "expected_check"),
     [("first", 4, None), ("first", 6, "unexpected_error"), ("reader", 4, "unexpected_error")],
 )
@@ -136,14 +148,21 @@ def test_statement_must_end_within_10_seconds_of_an_outage(start_time, end_time,
         check_outage_waits(History(requests=requests, outages=[Interval(5, 20)]))
 
 
-def test_only_an_unrefusable_statement_on_the_same_server_explains_a_wait():
-    requests = [
-        Request(4, 21, "first", "INSERT"),
-        Request(6, 21, "first", "SELECT"),
-        Request(6, 21, "second", "INSERT"),
-    ]
+@pytest.mark.parametrize(
+    ("blocker", "server", "statement", "expected_kind"),
+    [
+        ("INSERT INTO d.g0_main", "first", "SELECT * FROM d.g0_copy", "queued"),
+        ("INSERT INTO d.g0_main", "first", "SELECT * FROM d.g1_main", "unexplained"),
+        ("INSERT INTO d.g0_main", "second", "INSERT INTO d.g0_main", "unexplained"),
+        ("DROP TABLE d.g0_main", "first", "SELECT * FROM d.g1_main", "queued"),
+    ],
+)
+def test_only_an_unrefusable_statement_with_a_shared_lock_explains_a_wait(
+    blocker, server, statement, expected_kind
+):
+    requests = [Request(4, 21, "first", blocker), Request(6, 21, server, statement)]
     waits = classify_outage_waits(History(requests=requests, outages=[Interval(5, 20)]))
-    assert [kind for kind, _ in waits] == ["unrefusable", "queued", "unexplained"]
+    assert [kind for kind, _ in waits] == ["unrefusable", expected_kind]
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,10 @@ _CONFLICT_ERRORS = re.compile(
 # These change ClickHouse's memory before their first call, so the mount cannot refuse them.
 _DROP_PATTERN = re.compile(r"DROP (TABLE|VIEW|DICTIONARY|DATABASE) |DETACH .* PERMANENTLY")
 _SET_TABLE_PATTERN = re.compile(r"CREATE [A-Z ]+ (\S+) .*ENGINE = (?:Set|Join)\b")
+_DATA_STATEMENT_PATTERN = re.compile(
+    r"INSERT |OPTIMIZE |UPDATE |DELETE |ALTER TABLE \S+ (UPDATE|DELETE|[A-Z]+ PART(ITION)?) "
+)
+_GROUP_PATTERN = re.compile(r"(?<![a-z])g\d+")
 
 
 class OutageWait(StrEnum):
@@ -47,6 +51,14 @@ def _may_wait(history: History, request: Request, outage: Interval) -> bool:
     )
 
 
+def _may_share_lock(blocker: Request, request: Request) -> bool:
+    """A statement on rows or parts locks only tables of its group. Others can lock a database."""
+    if blocker.server != request.server:
+        return False
+    groups = [set(_GROUP_PATTERN.findall(each.statement)) for each in (blocker, request)]
+    return not _DATA_STATEMENT_PATTERN.match(blocker.statement) or bool(groups[0] & groups[1])
+
+
 def classify_outage_waits(history: History) -> Iterator[tuple[OutageWait, Request]]:
     """Yields each statement that waited over MAX_OUTAGE_WAIT_SECONDS in an outage."""
     for outage in history.outages:
@@ -60,7 +72,7 @@ def classify_outage_waits(history: History) -> Iterator[tuple[OutageWait, Reques
         for request in slow_requests:
             if request in blockers:
                 yield OutageWait.UNREFUSABLE, request
-            elif any(blocker.server == request.server for blocker in blockers):
+            elif any(_may_share_lock(blocker, request) for blocker in blockers):
                 yield OutageWait.QUEUED, request
             else:
                 yield OutageWait.UNEXPLAINED, request

@@ -8,6 +8,8 @@ from generated_sql.history import Operation, State, ViolationError
 class Guarantee(Enum):
     # Queries see it whole or not at all, after a crash too.
     ATOMIC = auto()
+    # An insert with a materialized view: it is atomic in each table.
+    PER_TABLE = auto()
     # It renames several parts under one lock. Only a crash can interrupt that, and it removes no
     # row until it has added all of its rows.
     ATOMIC_UNLESS_CRASHED = auto()
@@ -18,7 +20,7 @@ class Guarantee(Enum):
 
     @property
     def is_atomic_for_queries(self) -> bool:
-        return self in (Guarantee.ATOMIC, Guarantee.ATOMIC_UNLESS_CRASHED)
+        return self in (Guarantee.ATOMIC, Guarantee.PER_TABLE, Guarantee.ATOMIC_UNLESS_CRASHED)
 
 
 def check_outcome(
@@ -39,6 +41,9 @@ def check_outcome(
             message = f"{key} is {value}, neither {before.get(key)} nor {expected}, after"
             raise ViolationError("failed_statement", f"{message}\n{operation}")
     if not applied_keys or not omitted_keys or guarantee is Guarantee.PER_PART:
+        return
+    partial_tables = {key.table for key in applied_keys} & {key.table for key in omitted_keys}
+    if guarantee is Guarantee.PER_TABLE and not partial_tables:
         return
     if guarantee is Guarantee.ATOMIC_UNLESS_CRASHED and has_crashed:
         has_removed_rows = any(operation.changes[key] is None for key in applied_keys)

@@ -35,9 +35,8 @@ def make_insert(context: Context, row_count: int | None = None) -> tuple[str, St
 
 def insert_batches(context: Context) -> None:
     statement, changes = make_insert(context)
-    definition = context.group.definition
-    has_several_commits = definition.is_merge_tree or definition.has_copy
-    guarantee = Guarantee.PER_PART if has_several_commits else Guarantee.ATOMIC
+    is_partitioned = context.group.definition.is_merge_tree
+    guarantee = Guarantee.PER_PART if is_partitioned else Guarantee.PER_TABLE
     context.group.apply_once([statement], changes, guarantee)
 
 
