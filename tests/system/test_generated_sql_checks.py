@@ -12,6 +12,7 @@ from generated_sql.definitions import (
     MERGE_TREE_ENGINES,
     MERGE_TREE_STORAGES,
 )
+from generated_sql.deployment import Deployment
 from generated_sql.faults import FAULTS
 from generated_sql.history import (
     Answer,
@@ -28,6 +29,7 @@ from generated_sql.operations import OPERATIONS
 from generated_sql.outcomes import Guarantee, check_outcome
 from generated_sql.rows import parse_summary
 from generated_sql.script import Selection, generate_script
+from generated_sql.table_group import TableGroup
 
 ROWS, UPDATED_ROWS = Batch(10, 10), Batch(10, 70)
 
@@ -198,3 +200,18 @@ def test_seeds_are_reproducible_and_cover_every_option():
     assert {name for definition in definitions for name in definition.features} >= set(FEATURES)
     assert {definition.engine for definition in definitions} >= {*MERGE_TREE_ENGINES, *FILE_ENGINES}
     assert {definition.storage for definition in definitions} >= set(MERGE_TREE_STORAGES)
+
+
+def test_failover_awaits_the_twin_table_only_while_the_main_table_may_be_absent():
+    definition = generate_script(1, Selection({"kill_member": 1})).workloads[0].definition
+    group = TableGroup(Deployment({}, History()), definition, "first")
+    created, dropped = {Key(group.main): ("filler",)}, {Key(group.main): None}
+    for changes, expected_while_pending, expected_after_commit in [
+        (created, group.twin, group.main),
+        ({Key(group.main, 0, 1): None, Key(group.twin): None}, group.main, group.main),
+        (dropped, group.twin, group.twin),
+    ]:
+        operation = group.begin_operation("statement", changes)
+        assert group.find_existing_table() == expected_while_pending
+        group.commit_operation(operation)
+        assert group.find_existing_table() == expected_after_commit

@@ -65,6 +65,16 @@ class TableGroup:
         with self._mutex:
             return {key: value for key, value in self._state.items() if key.table in tables}
 
+    def find_existing_table(self) -> str:
+        """Returns `main`, or `twin` while a DROP, RENAME or DETACH may have removed `main`."""
+        key = Key(self.main)
+        values = [
+            operation.changes[key]
+            for operation in self._history.operations
+            if operation.end_time == math.inf and key in operation.changes
+        ]
+        return self.main if all(values) and key in self.get_state(self.main) else self.twin
+
     def get_columns(self, table: str) -> tuple[str, ...]:
         columns = self.get_state(table)[Key(table)]
         assert columns and not isinstance(columns, Batch)

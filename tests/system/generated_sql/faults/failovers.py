@@ -36,7 +36,11 @@ def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = 
             context.generator.choice([new.restart, new.restart_with_member])()
         context.deployment.wait_until(
             "failover",
-            lambda: [g.main for g in groups if not new.member.is_ready(f"write={g.main}")],
+            lambda: [
+                table
+                for group in groups
+                if not new.member.is_ready(f"write={(table := group.find_existing_table())}")
+            ],
             MAX_RECOVERY_SECONDS,
         )
         for group in groups:
