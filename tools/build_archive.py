@@ -93,6 +93,13 @@ def stage_demo(prefix: Path) -> None:
 
 def stage_documents(prefix: Path) -> None:
     shutil.copytree(ROOT_DIRECTORY / "docs", prefix / "docs")
+    # The manual links to these.
+    for directory in ("bench", "spec", "src", "tests"):
+        for pattern in ("README.md", "*/README.md", "*/*/README.md"):
+            for path in (ROOT_DIRECTORY / directory).glob(pattern):
+                target_directory = prefix / path.parent.relative_to(ROOT_DIRECTORY)
+                target_directory.mkdir(parents=True, exist_ok=True)
+                shutil.copy(path, target_directory)
     for name in ("README.md", "CHANGELOG.md", "LICENSE"):
         shutil.copy(ROOT_DIRECTORY / name, prefix)
     for name in (
