@@ -27,7 +27,7 @@ with a second read-ahead and a polling protocol for erasure.
   139, 125, 87, 58, 39, 24 and 11 MB. Without a size, a pack takes a third of the bytes so far.
 - **The cache finds and evicts chunks, but stores whole files.** A log of 64-byte records maps a chunk's hash to a
   file and an offset. A written file enters by a hard link, and a reader fills a sparse file of the same name. An
-  eviction punches a hole, or unlinks the file if a writer's link or a reader's `flock` shows that it is in use.
+  eviction punches a hole, or unlinks the file if a writer's link shows that it is in use.
 - **One `ReadAhead`** serves streams, which know their range, and the mount's range reads, which infer it. The latter
   skip what is on the disk, so a cached point query reads only its blocks.
 - **Column predictions have a budget**, which right ones refill.

@@ -9,13 +9,6 @@
 
 namespace blobpool {
 
-/// A file of the disk cache with exactly the content of a part's file.
-struct CachedFile {
-  /// Read-only, and closed with this object. No eviction changes the file while this descriptor, a
-  /// duplicate, or the kernel's reference to it is open.
-  int descriptor = -1;
-};
-
 /// One version of a part. While the handle, or a reader from it, lives, the part stays readable
 /// through its drop, rename and repacking. Only a lapse can end that, a grace window after the drop
 /// at the earliest. Thread-safe.
@@ -34,11 +27,6 @@ class PartHandle {
   virtual std::optional<ByteChain> find_cached_range(std::string_view /*path*/,
                                                      ByteRange /*range*/) {
     return std::nullopt;
-  }
-  /// Returns null unless the disk cache has the whole file, and has verified it since its last
-  /// change. Reads through the descriptor are not verified again.
-  virtual Task<std::shared_ptr<const CachedFile>> open_cached_file(std::string /*path*/) {
-    co_return nullptr;
   }
   /// Returns the content for an InsertOperation, without uploading anything.
   virtual Task<Result<std::shared_ptr<const StagedPart>>> stage_part() = 0;

@@ -106,11 +106,6 @@ class PackingBlobStore final : public BlobStore {
     return range_reader_.read_range(std::move(manifest), file_index, range);
   }
 
-  Task<std::shared_ptr<const CachedFile>> open_cached_file(const Manifest& manifest,
-                                                           const ManifestFile& file) override {
-    return disk_.open_complete_file(file.chunks, manifest.checksum);
-  }
-
   std::optional<ByteChain> find_cached_range(const Manifest& manifest, const ManifestFile& file,
                                              ByteRange range) override {
     ByteChain content;

@@ -137,9 +137,6 @@ class BlobStore : public ChunkLocator {
   /// See PartReader::read_range().
   virtual Task<Result<ByteChain>> read_range(std::shared_ptr<const Manifest> manifest,
                                              std::size_t file_index, ByteRange range) = 0;
-  /// See PartHandle::open_cached_file().
-  virtual Task<std::shared_ptr<const CachedFile>> open_cached_file(const Manifest& manifest,
-                                                                   const ManifestFile& file) = 0;
 
   /// Both read only the caches, for the repair of a damaged blob. `tag` is of the chunk's manifest.
   virtual std::shared_ptr<const Manifest> find_cached_manifest(const ManifestId& id) = 0;

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -16,10 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using boost::scope::unique_fd;
-
-struct OwnedCachedFile : CachedFile {
-  unique_fd owner;
-};
 
 std::error_code get_last_error() { return {errno, std::generic_category()}; }
 
@@ -34,26 +29,11 @@ bool read_verified(int descriptor, std::uint64_t chunk_offset, const BlockRun& r
          run.verify_content({output.data(), output.size()});
 }
 
-bool has_content(int descriptor, std::uint64_t file_size, std::span<const Chunk> chunks) {
-  std::uint64_t offset = 0;
-  for (const Chunk& chunk : chunks) {
-    const MutableBuffer buffer(get_block_size(chunk.size));
-    for (std::uint32_t index = 0; index < get_block_count(chunk.size); ++index) {
-      const BlockRun block{&chunk, index, 1};
-      if (!read_verified(descriptor, offset, block, {buffer.data(), block.get_range().length}))
-        return false;
-    }
-    offset += chunk.size;
-  }
-  return offset == file_size;
-}
-
-// Another link belongs to a writer, and a shared lock to a reader that does not verify.
+// Another link belongs to a writer.
 bool try_punch_hole(const fs::path& path, const CacheEntry& entry) {
   const unique_fd file = open_file(path, O_WRONLY);
   struct stat status{};
-  return ::flock(file.get(), LOCK_EX | LOCK_NB) == 0 && ::fstat(file.get(), &status) == 0 &&
-         status.st_nlink == 1 &&
+  return ::fstat(file.get(), &status) == 0 && status.st_nlink == 1 &&
          ::fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                      static_cast<off_t>(entry.offset), entry.size) == 0;
 }
@@ -132,19 +112,6 @@ void CacheFiles::remove_chunk(CacheRecord record, bool is_last_chunk) const {
   if (is_last_chunk || !try_punch_hole(path, record.entry)) ::unlink(path.c_str());
   record.entry.block_mask = 0;
   std::ignore = index_.append_records({&record, 1});
-}
-
-CacheFiles::VerifiedFile CacheFiles::open_complete_file(std::span<const Chunk> chunks,
-                                                        ChangeTime verified_time) const {
-  unique_fd file = open_file(get_path(compute_cache_file_id(chunks)), O_RDONLY);
-  const int descriptor = file.get();
-  struct stat status{};
-  if (::flock(descriptor, LOCK_SH | LOCK_NB) != 0 || ::fstat(descriptor, &status) != 0) return {};
-  const ChangeTime time = (std::chrono::seconds(status.st_ctim.tv_sec) +
-                           std::chrono::nanoseconds(status.st_ctim.tv_nsec))
-                              .count();
-  if (time != verified_time && !has_content(descriptor, status.st_size, chunks)) return {};
-  return {std::make_shared<OwnedCachedFile>(CachedFile{descriptor}, std::move(file)), time};
 }
 
 }  // namespace blobpool

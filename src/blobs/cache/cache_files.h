@@ -5,7 +5,6 @@
 #include <system_error>
 #include <vector>
 
-#include "blobpool/part_feed.h"
 #include "blobs/cache/cache_index.h"
 
 namespace blobpool {
@@ -19,13 +18,6 @@ CacheFileId compute_cache_file_id(std::span<const Chunk> chunks);
 /// Nothing is synchronized to the disk: every read is verified, so damage is a cache miss.
 class CacheFiles {
  public:
-  /// The st_ctim of a file, in nanoseconds.
-  using ChangeTime = std::int64_t;
-  struct VerifiedFile {
-    std::shared_ptr<const CachedFile> file;
-    ChangeTime change_time = 0;
-  };
-
   explicit CacheFiles(std::filesystem::path directory)
       : directory_(std::move(directory)), index_(directory_ / "index") {}
 
@@ -44,9 +36,6 @@ class CacheFiles {
   /// Frees the space of a chunk. That removes its whole file if `is_last_chunk`, or if the file is
   /// in use outside the cache.
   void remove_chunk(CacheRecord record, bool is_last_chunk) const;
-  /// Returns no file unless its content is `chunks`. It is read unless it has `verified_time`.
-  [[nodiscard]] VerifiedFile open_complete_file(std::span<const Chunk> chunks,
-                                                ChangeTime verified_time) const;
 
  private:
   [[nodiscard]] std::filesystem::path get_path(CacheFileId id) const;

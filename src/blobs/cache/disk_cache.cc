@@ -209,34 +209,6 @@ Task<std::optional<Bytes>> DiskCache::read_blocks(std::vector<BlockRun> runs, Ca
   co_return std::nullopt;
 }
 
-Task<std::shared_ptr<const CachedFile>> DiskCache::open_complete_file(std::span<const Chunk> chunks,
-                                                                      CacheTag tag) {
-  const CacheFileId id = compute_cache_file_id(chunks);
-  const auto state = file_states_.find(id);
-  if (state == file_states_.end() || state->second.chunk_count != chunks.size()) co_return nullptr;
-  for (const Chunk& chunk : chunks) {
-    CacheEntry* entry = find_entry(chunk.hash);
-    if (entry == nullptr || entry->block_mask != get_mask(cover_chunk(chunk))) co_return nullptr;
-    entry->tag = tag;
-  }
-  auto& time = state->second.verified_time;
-  if (!time) time = std::make_shared<std::atomic<CacheFiles::ChangeTime>>();
-  auto open_file = [files = files_, time, chunks = std::vector(std::from_range, chunks)] {
-    const auto [file, change_time] = files->open_complete_file(chunks, *time);
-    *time = change_time;
-    return file;
-  };
-  // The verification of a large file is no stall of the disk, so only the wait has a timeout.
-  const Future<std::shared_ptr<const CachedFile>> file(context_.runtime);
-  context_.runtime.spawn([this, file, open_file = std::move(open_file)]() mutable -> Task<> {
-    const auto slot =
-        co_await write_slots_.acquire(1, context_.runtime.get_time() + kCacheReadTimeout);
-    if (slot) file.set_value((co_await disk_.run_call(std::move(open_file))).value_or(nullptr));
-  });
-  const bool is_ready = co_await file.wait(context_.runtime.get_time() + kCacheReadTimeout);
-  co_return is_ready ? file.get_value() : nullptr;
-}
-
 std::optional<Semaphore::Permit> DiskCache::reserve_write_memory(std::uint64_t byte_count) {
   if (auto memory = write_memory_.try_acquire(byte_count)) return memory;
   FairSemaphore& uploads = context_.bulk_upload_memory;

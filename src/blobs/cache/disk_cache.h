@@ -34,9 +34,6 @@ class DiskCache {
   };
   /// Turns `files` into cache files, without copying them. It does not wait for a slow disk.
   Task<> adopt_files(std::vector<WrittenFile> files, CacheTag tag);
-  /// See PartHandle::open_cached_file().
-  Task<std::shared_ptr<const CachedFile>> open_complete_file(std::span<const Chunk> chunks,
-                                                             CacheTag tag);
 
   [[nodiscard]] std::uint64_t get_allocated_bytes() const { return allocated_bytes_; }
 
@@ -46,8 +43,6 @@ class DiskCache {
  private:
   struct FileState {
     std::uint64_t chunk_count = 0;
-    /// Shared with a verification that outlasts its caller.
-    std::shared_ptr<std::atomic<CacheFiles::ChangeTime>> verified_time;
   };
   struct Removal {
     CacheRecord record;

@@ -51,17 +51,6 @@ std::optional<ByteChain> TrackedPart::find_cached_range(std::string_view path, B
   return services_.blobs.find_cached_range(*manifest, *file, range);
 }
 
-Task<std::shared_ptr<const CachedFile>> TrackedPart::open_cached_file(std::string path) {
-  const auto open_file =
-      [&, self = shared_from_this()]() -> Task<Result<std::shared_ptr<const CachedFile>>> {
-    const auto manifest = services_.blobs.find_cached_manifest(manifest_id_);
-    const ManifestFile* file = manifest ? manifest->find_file(path) : nullptr;
-    if (file == nullptr) co_return nullptr;
-    co_return co_await services_.blobs.open_cached_file(*manifest, *file);
-  };
-  co_return (co_await services_.runtime.call(open_file())).value_or(nullptr);
-}
-
 Task<Result<std::shared_ptr<const StagedPart>>> TrackedPart::stage_part() {
   const auto stage = [self =
                           shared_from_this()]() -> Task<Result<std::shared_ptr<const StagedPart>>> {

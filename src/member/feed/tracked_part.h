@@ -38,7 +38,6 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   Task<Result<std::vector<FileInfo>>> list_files() override;
   Task<Result<ByteChain>> read_file(std::string path, ByteRange range) override;
   std::optional<ByteChain> find_cached_range(std::string_view path, ByteRange range) override;
-  Task<std::shared_ptr<const CachedFile>> open_cached_file(std::string path) override;
   Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override;
   [[nodiscard]] std::string save_state() const override;
 

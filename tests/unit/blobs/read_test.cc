@@ -154,10 +154,6 @@ class DiskCacheTest : public ReadTest {
     return size;
   }
 
-  std::shared_ptr<const CachedFile> open_cached_file(BlobStore& store) {
-    return fixture_.time.run(store.open_cached_file(*part_.manifest, part_.manifest->files[0]));
-  }
-
   /// It does not load the manifest, whose GET would put the last chunk in the memory cache only.
   void read_whole_file(BlobStore& store) {
     EXPECT_TRUE(fixture_.time.run(store.read_range(part_.manifest, 0, whole_file_)));
@@ -207,33 +203,6 @@ TEST_F(DiskCacheTest, StaysWithinCacheSizeAlsoWhenItShrinksAtRestart) {
   add_cached_store(kMiB / 2);
   fixture_.time.run_for(1s);
   EXPECT_LE(get_allocated_size(), kMiB / 2);
-}
-
-TEST_F(DiskCacheTest, OpensOnlyACompleteAndUndamagedFile) {
-  BlobStore& store = add_cached_store();
-  ASSERT_TRUE(fixture_.time.run(store.read_range(part_.manifest, 0, {kChunkSize, 1})));
-  fixture_.time.run_for(1s);
-  EXPECT_FALSE(open_cached_file(store));
-  read_whole_file(store);
-  EXPECT_TRUE(open_cached_file(store));
-  std::fstream(list_cache_files().at(0), std::ios::in | std::ios::out) << "damage";
-  BlobStore& restarted = add_cached_store();
-  fixture_.time.run_for(1s);
-  EXPECT_FALSE(open_cached_file(restarted));
-}
-
-TEST_F(DiskCacheTest, EvictionOfOneChunkDoesNotChangeAnOpenFile) {
-  BlobStore& store = add_cached_store(content_.size() + kChunkSize);
-  read_whole_file(store);
-  const std::shared_ptr<const CachedFile> file = open_cached_file(store);
-  ASSERT_TRUE(file);
-  ASSERT_TRUE(read_file(store, insert_part(store, {{"a", generate_content(kPackSize, 2)}}), "a"));
-  fixture_.time.run_for(1s);
-
-  EXPECT_FALSE(open_cached_file(store));
-  std::string content(content_.size(), '\0');
-  EXPECT_EQ(::pread(file->descriptor, content.data(), content.size(), 0), content.size());
-  EXPECT_TRUE(content == content_);
 }
 
 TEST_F(DiskCacheTest, ReadsSucceedWhenDirectoryIsUnusable) {
