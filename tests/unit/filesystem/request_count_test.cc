@@ -19,6 +19,7 @@ struct RequestCountTest : ::testing::Test {
 
   MountedMember& start_reader() {
     fixture.time.run_for(10s);
+    writer.process.kill();  // Otherwise its cache would answer instead of the store.
     MountedMember& reader = fixture.start_mount("reader", {{"writer"}});
     EXPECT_TRUE(fixture.time.run(reader.find_path("t/p/c0.bin")));
     return reader;
