@@ -24,6 +24,8 @@ pytestmark = pytest.mark.fleet
 
 SCRATCH_TABLE_QUERY = "SELECT name FROM system.tables WHERE database = '.blobpool'"
 BATCH_SIZE = 20_000
+# It holds no table, and ends with the server.
+LONG_QUERY = "SELECT max(sleep(1)) FROM numbers(900) SETTINGS max_block_size = 1"
 
 
 def test_statements_only_pause_while_both_members_restart(fleet):
@@ -120,9 +122,7 @@ def test_agent_continues_with_its_views(fleet):
     wait_for_summary(reader, summarize_server(writer))
     uuid_query = "SELECT uuid FROM system.tables WHERE name = 'unchanged'"
     uuid = reader.fetch_value(uuid_query)
-    # It holds no table, and ends with the server.
-    long_query = "SELECT max(sleep(1)) FROM numbers(900) SETTINGS max_block_size = 1"
-    ThreadPoolExecutor().submit(reader.run_query, long_query)
+    ThreadPoolExecutor().submit(reader.run_query, LONG_QUERY)
 
     with ThreadPoolExecutor() as executor:
         scan = executor.submit(
@@ -150,6 +150,36 @@ def test_agent_continues_with_its_views(fleet):
     wait_until(
         lambda: len(list(reader.mount_directory.glob(".views/*/store/*/*"))) == 2,
         "only the current views remain",
+    )
+
+
+def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.t ENGINE = MergeTree ORDER BY id AS SELECT 1 AS id",
+    )
+    wait_for_summary(reader, summarize_server(writer))
+    ThreadPoolExecutor().submit(reader.run_query, LONG_QUERY)
+    wait_for_rows(
+        reader,
+        "SELECT elapsed > 0 FROM system.processes WHERE query LIKE 'SELECT max(sleep%'",
+        [[1]],
+    )
+
+    reader.member.kill()
+    writer.run_query("DROP DATABASE d SYNC")
+    with ThreadPoolExecutor() as executor:
+        # Like a kill before an ATTACH, this leaves a view with no table and no drop marker.
+        drop = executor.submit(reader.run_query, "DROP DATABASE d SYNC")
+        wait_for_rows(
+            reader, "SELECT count() > 0 FROM system.processes WHERE query_kind = 'Drop'", [[1]]
+        )
+        reader.member.restart(keep_mount=True)
+        drop.result()
+    wait_until(
+        lambda: not list(reader.mount_directory.glob(".views/*/store/*/*")), "no view remains"
     )
 
 

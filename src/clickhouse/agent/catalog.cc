@@ -100,12 +100,13 @@ Task<> Catalog::wait_until_connected() {
   while (!is_connected_) co_await connected_.wait();
 }
 
-Task<Result<TimePoint>> Catalog::fetch_query_horizon() {
+Task<Result<TimePoint>> Catalog::fetch_query_horizon(bool includes_selects) {
   const TimePoint start_time = runtime_.get_time();
   CO_ASSIGN_OR_RETURN(
       const std::uint64_t max_age,
-      co_await fetch_number(
-          "SELECT toUInt64(ceil(max(elapsed))) FROM system.processes WHERE query_kind != 'Drop'"));
+      co_await fetch_number(fmt::format(
+          "SELECT toUInt64(ceil(max(elapsed))) FROM system.processes WHERE query_kind != 'Drop'{}",
+          includes_selects ? "" : " AND (query_kind != 'Select' OR query_id = queryID())")));
   co_return start_time - std::chrono::seconds(max_age);
 }
 

@@ -39,7 +39,7 @@ class Catalog {
   Task<> wait_until_connected();
 
   /// Returns a time before which no running query has started.
-  Task<Result<TimePoint>> fetch_query_horizon();
+  Task<Result<TimePoint>> fetch_query_horizon(bool includes_selects = true);
   /// Returns the inactive parts that queries still hold, by the UUID of their table. Only covers
   /// the tables with a name in `tables` that have a part.
   Task<Result<std::map<std::string, std::set<std::string>>>> list_used_parts(
@@ -81,7 +81,8 @@ class Catalog {
   Task<Status> detach_table(TableName name, TableKind kind);
   /// Returns once no query holds the table.
   Task<Status> drop_scratch_table(std::string table, TableKind kind);
-  /// Whether ClickHouse confirms that no query holds the dropped scratch `table`.
+  /// Whether ClickHouse confirms that no query holds the dropped scratch `table`. An empty `table`
+  /// matches every running DROP.
   Task<bool> has_drop_ended(std::string table, std::string uuid);
 
   /// Makes the tables of `shard` load their new parts. It skips those that it finds broken.

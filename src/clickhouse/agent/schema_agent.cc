@@ -235,13 +235,18 @@ Task<Status> SchemaAgent::run_maintenance() {
 }
 
 Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
+  TimePoint ddl_horizon = horizon;
+  if (views_.has_retired_view(horizon)) {
+    CO_ASSIGN_OR_RETURN(ddl_horizon,
+                        co_await catalog_.fetch_query_horizon(/*includes_selects=*/false));
+  }
   const TimePoint listing_time = runtime_.get_time();
   last_audit_time_ = listing_time;
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
   for (Replica& replica : std::views::values(replicas_))
     replica.check_listing(tables, listing_time);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
-  CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, tables, listing_time));
+  CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));
   CO_RETURN_IF_ERROR(co_await update_view_problem());
   co_return co_await update_retention_problem();
 }

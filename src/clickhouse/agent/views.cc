@@ -172,7 +172,7 @@ bool Views::has_retired_view(TimePoint time) const {
                              [&](TimePoint retirement_time) { return retirement_time > time; });
 }
 
-Task<Status> Views::collect_views(TimePoint horizon,
+Task<Status> Views::collect_views(TimePoint horizon, TimePoint ddl_horizon,
                                   const std::map<std::string, Catalog::LocalTable>& tables,
                                   TimePoint listing_time) {
   const auto uuids = std::views::keys(retirement_times_) | std::ranges::to<std::vector>();
@@ -186,7 +186,9 @@ Task<Status> Views::collect_views(TimePoint horizon,
     const auto table = tables.find(uuid);
     if (table == tables.end()) {
       bool is_unused = retirement->second < horizon;
-      if (!is_unused && !views_.at(uuid).dropped_table.empty())
+      // No ATTACH or RENAME from before `ddl_horizon` is running, so only a DROP hides the table.
+      if (!is_unused &&
+          (retirement->second < ddl_horizon || !views_.at(uuid).dropped_table.empty()))
         is_unused = co_await catalog_.has_drop_ended(views_.at(uuid).dropped_table, uuid);
       if (is_unused) co_return co_await remove_view(uuid);
     } else if (table->second.is_detached || table->second.name.database != kScratchDatabase) {

@@ -49,8 +49,9 @@ class Views {
   [[nodiscard]] bool has_retired_view(TimePoint time) const;
 
   /// Releases the retired views that no query holds. No running query had
-  /// started at `horizon`. `tables` is a listing that was begun at `listing_time`, after `horizon`.
-  Task<Status> collect_views(TimePoint horizon,
+  /// started at `horizon`. `tables` is a listing that was begun at `listing_time`, after `horizon`
+  /// and after `ddl_horizon`, which ignores SELECT queries.
+  Task<Status> collect_views(TimePoint horizon, TimePoint ddl_horizon,
                              const std::map<std::string, Catalog::LocalTable>& tables,
                              TimePoint listing_time);
   /// Asks ClickHouse which covered parts its queries hold, and releases the others.
