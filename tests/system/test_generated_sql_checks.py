@@ -1,6 +1,7 @@
 """Each check of a generated script's history accepts what is allowed, and rejects the rest."""
 
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
 
@@ -75,6 +76,14 @@ ANSWER_CASES = {
     "skipped_mutation": ([make_answer(dict.fromkeys([3, 4, 5], ROWS))], "reordered_statements"),
     "older_state": (
         [make_answer({3: ROWS, 4: UPDATED_ROWS}), make_answer({3: ROWS, 4: ROWS}, 21)],
+        "went_back",
+    ),
+    "overlapping_queries": (
+        [make_answer({1: ROWS}), replace(make_answer({}, 19), end_time=21)],
+        None,
+    ),
+    "older_state_after_overlapping_queries": (
+        [make_answer({1: ROWS}, 3), replace(make_answer({}, 2), end_time=4), make_answer({}, 5)],
         "went_back",
     ),
     "vanished_table": ([make_answer({}), make_answer(None, 21)], "went_back"),

@@ -6,7 +6,7 @@ version of each key. An answer is valid if it equals a cut that
 - has all or none of each atomic operation,
 - has each operation that ended before one of the cut's operations started,
 - on the writer, has each operation that ended before the query started, and
-- includes the cut of that server's previous answer.
+- includes the cut of each answer of that server that ended before the query started.
 All but the first are lower bounds, so advancing the keys to a fixed point finds the least such cut.
 """
 
@@ -153,5 +153,17 @@ def check_answers(history: History) -> None:
     tables = {answer.table for answer in history.answers}
     checkers = {table: TableChecker(table, history.operations) for table in tables}
     cuts: dict[tuple[str, str], Cut] = defaultdict(lambda: defaultdict(LowerBound))
-    for answer in sorted(history.answers, key=lambda answer: answer.end_time):
-        checkers[answer.table].advance_cut(cuts[answer.server, answer.table], answer)
+    # By the answer's index. Such a cut bounds only the queries that start after its end.
+    running_cuts: dict[int, Cut] = {}
+    events = [(answer.start_time, False, index) for index, answer in enumerate(history.answers)]
+    events += [(answer.end_time, True, index) for index, answer in enumerate(history.answers)]
+    for _, is_end, index in sorted(events):
+        answer = history.answers[index]
+        cut = cuts[answer.server, answer.table]
+        if is_end:
+            for key, bound in running_cuts.pop(index).items():
+                if bound.version_index > cut[key].version_index:
+                    cut[key] = bound
+        else:
+            running_cuts[index] = cut.copy()
+            checkers[answer.table].advance_cut(running_cuts[index], answer)

@@ -89,7 +89,7 @@ class Operation(Interval):
 
 @dataclass
 class Answer(Interval):
-    """The whole content of `table`. One client sends a server's queries of one table in turn."""
+    """The whole content of `table`."""
 
     server: str
     table: str
