@@ -261,7 +261,8 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
     writer.stop_with_member()
     writer.restart_with_member(empty_disk=True)
     statements = [
-        "ATTACH TABLE d.t0",
+        # A retry that is cancelled just as the store recovers can take effect.
+        "ATTACH TABLE IF NOT EXISTS d.t0",
         "ALTER TABLE d.t1 ATTACH PARTITION ()",
         "OPTIMIZE TABLE d.t2 FINAL",
     ]
@@ -271,6 +272,7 @@ def test_statements_fail_if_only_blobs_are_unavailable(fleet, fault):
             "ALTER TABLE d.t3 UPDATE value = value + 1 WHERE 1 SETTINGS mutations_sync = 0"
         )
         run_concurrently(functools.partial(expect_failure, pattern="Code: "), writer, statements)
+        assert writer.fetch_value("EXISTS TABLE d.t0") == 0
         # It waits until the mutation has stopped, and needs no blob itself.
         writer.run_query("TRUNCATE TABLE d.t3", timeout=60)
     reader.restart_with_member()
