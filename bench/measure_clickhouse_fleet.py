@@ -57,8 +57,9 @@ def run_phases(
             run_phase("lost_writer", failovers.measure_lost_writer, traffic, *pair)
             pair.sort(key=lambda server: server is not traffic.tables[0].writer)
             run_phase("promote", failovers.measure_promotion, traffic, *pair)
+            interval_seconds = options.duration / 3
             run_phase(
-                "lost_reader", failovers.measure_lost_reader, traffic, servers, options.duration
+                "lost_reader", failovers.measure_lost_reader, traffic, servers, interval_seconds
             )
     run_phase(
         "ceiling",
