@@ -5,7 +5,7 @@
 The target pool has 100 million blobs in 2.7 million manifests, and 57 million refs. A round that
 marks from the roots needs 2.7 million GETs and 100,000 LISTs. It cannot run every five minutes,
 while merges make 360,000 dead blobs in that time. All figures are from `bench/measure_collector.py`
-on the compact pool; `docs/performance.md` has the current ones.
+on the compact pool; [later runs](runs-of-0.2.0.md#garbage-collection) supersede them.
 
 ## The index
 

@@ -13,7 +13,7 @@ inserts (2.7 GB), which competes with the first new request.
   time, with one seed. Its recovery time is the end of the last call of the backlog. Differences under
   0.3 s, and the renewal gap under 80% 503s (9 to 16 s), are noise.
 - *Fleet*: `bench/measure_recovery.py`, on real processes. The figures here are single runs on 9 cores of a
-  busy machine, often beside other runs. The final ones are in `docs/performance.md`.
+  busy machine, often beside other runs. The final ones are in [the runs of 0.2.0](runs-of-0.2.0.md).
 
 ## The first design
 

@@ -30,7 +30,7 @@ which would be thousands of requests.
 ## Steps
 
 `bench/measure_cold_load.py` with 1 or 2 readers. The machine had a load average near 90 on 32 cores, so the
-times are rough. [Performance](../docs/performance.md#large-namespaces) has those of an idle one.
+times are rough. [Later runs](runs-of-0.2.0.md#large-namespaces) have those of an idle one.
 
 | Change | Effect |
 |---|---|

@@ -10,7 +10,7 @@ and p99 200 ms, so a pack PUT followed by a head PUT cannot meet it, whatever th
 One writer and one follower on the in-process emulator with the `s3` profile, in virtual time, so
 CPU time counts as zero. 6,000 inserts of 44 KB with Poisson arrivals. 8.25 parts/s is one writer's
 share of the target of 33. Latencies are p50 / p99 in ms. Figures on real processes are in
-`docs/performance.md`.
+[the runs of 0.2.0](runs-of-0.2.0.md).
 
 ## Options
 
