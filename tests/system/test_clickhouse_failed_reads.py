@@ -129,6 +129,8 @@ def test_client_can_cancel_a_read_from_a_slow_store(fleet, method):
 def test_scan_fails_if_its_dropped_part_is_collected_during_a_lapse(fleet):
     reader, _ = start_with_uncached_column(fleet, "reader")
     cluster, writer = fleet.cluster, fleet.servers[0]
+    # Otherwise the writer would download the column for the reader.
+    writer.member.command += ["--cache-group", "none"]
     writer.restart_with_member()
     sizes = cluster.store.list_objects(BLOB_PREFIX)
     key = max(sizes, key=sizes.get)

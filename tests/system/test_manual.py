@@ -45,6 +45,7 @@ def test_relative_links_and_anchors_resolve():
     links = [
         (page, link)
         for page in pages
+        if "node_modules" not in page.parts
         for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(page))
     ]
     assert links

@@ -98,6 +98,10 @@ def _check_errors(history: History) -> Iterator[Violation]:
             for fault, recovered_at in begun_faults
         )
         last_fault_end = max((fault.ended_at for fault, _ in begun_faults), default=math.inf)
+        # A restored head is a fault until its repair, but only for the errors that name it.
+        restored_at, repaired_at = history.divergence_interval
+        if exchange.ended_at > restored_at and "lacks transactions" in exchange.detail:
+            last_fault_end = repaired_at
         if exchange.outcome == Outcome.UNEXPECTED:
             yield Violation(Promise.EXPLICIT_ERRORS, str(exchange))
         elif not exchange.has_reply:
