@@ -112,6 +112,8 @@ Task<Status> FileSystem::save_checkpoint() {
   CO_ASSIGN_OR_RETURN(FeedCheckpoint checkpoint, co_await part_feed_->take_checkpoint());
   if (checkpoint.state != *checkpoint_) checkpoint_.get_mutable() = std::move(checkpoint.state);
   for (const auto& part : checkpoint.changed_parts) journal_->mark_changed(part.get());
+  // flush() deletes the record of a handle that has no other reference.
+  checkpoint.changed_parts.clear();
   journal_->flush();
   contents_.spool.remove_released_files();
   co_return Status();

@@ -1,6 +1,7 @@
 """A mount evicts idle tables, and programs do not notice."""
 
 import subprocess
+import time
 
 import pytest
 
@@ -51,3 +52,23 @@ def test_clickhouse_starts_beside_evicted_tables_and_does_not_replace_their_part
     with pytest.raises(ClickHouseError, match="not permitted"):
         writer.run_query("INSERT INTO d.foreign VALUES (1)")
     assert writer.member.client.read_part("d.foreign", "all_1_1_0") == {"f": b"1"}
+
+
+def test_mount_resumes_after_the_promotion_of_evicted_tables(cluster):
+    old = cluster.start_member("old", mount=True)
+    new = cluster.start_member(
+        "new", mount=True, follow=["old"], arguments=["--memory-limit", "64MiB"]
+    )
+    for table in "abc":
+        write_files(old.mount / table, FILES)
+    sync_path(old.mount)
+    wait_until((new.mount / "c" / list(FILES)[-1]).exists, "the follower has the last file")
+    wait_until(lambda: get_metric(new, "mount_nodes") < 3 * len(FILES), "a is evicted")
+    # The member releases the handles of an evicted table in the background.
+    time.sleep(2)
+    new.client.promote("old")
+    # The mount saves the new ownership at its next checkpoint.
+    time.sleep(3)
+    new.restart(keep_mount=True)
+    assert "mount_journal_refused" not in new.read_log()
+    assert read_files(new.mount / "a") == FILES

@@ -108,6 +108,9 @@ void Journal::flush() {
       object.encoder(value_, pointer.get());
       new_object_count_ += value_.bytes.size() / kKiB;
       add_object_record(object.id, /*has_value=*/true);
+    } else if (object.id % kObjectIdStep == kHandleKind) {
+      // The next process validates every saved handle, even if no record refers to it.
+      add_object_record(object.id, /*has_value=*/false);
     }
   }
   // At most half of the objects then have expired. A large record counts as several.

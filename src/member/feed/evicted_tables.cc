@@ -87,7 +87,9 @@ void PartTracker::erase_unheld_parts(const std::string& table) {
   // That of `parts_`, and that of the list.
   constexpr long kOwnReferenceCount = 2;
   for (const PartPointer& part : list_table_parts(table)) {
-    if (part.use_count() == kOwnReferenceCount) erase_part(part);
+    if (part.use_count() != kOwnReferenceCount) continue;
+    erase_part(part);
+    part->mark_untracked();
   }
 }
 

@@ -148,6 +148,10 @@ void TrackedPart::mark_saved(const SavedPart& saved) {
     tracker_.add_changed_part(shared_from_this());
 }
 
+void TrackedPart::mark_untracked() {
+  change_saved_state([] {});
+}
+
 void TrackedPart::mark_dropped(Generation evidence) {
   if (drop_ && drop_->evidence == evidence) return;
   change_saved_state([&] {

@@ -51,6 +51,8 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
   void set_own(bool is_now_own);
   /// A previous process has saved the part as `saved`.
   void mark_saved(const SavedPart& saved);
+  /// The saved state gets no further update, so the next checkpoint lets the consumer delete it.
+  void mark_untracked();
 
   /// Returns the part with a new pin of all its blobs, so that a ref may name them.
   Task<Result<UploadedPart>> pin_for_commit();
