@@ -200,6 +200,8 @@ Task<Status> FileSystem::call_policy(std::string root_name, std::function<void(P
 }
 
 Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
+  // After suspend(), the next process would not know a view that the agent then attaches.
+  RETURN_IF_ERROR(get_status());
   Node& views = *tree_.get_root().find_child(kViewDirectory);
   for (const ViewEntry& entry : entries) {
     const Path path = split_path(entry.path);
