@@ -16,6 +16,7 @@
 #include "blobpool/problem.h"
 #include "blobpool/snapshot.h"
 #include "blobpool/statistics.h"
+#include "blobpool/table_feed.h"
 #include "blobpool/transaction.h"
 
 namespace blobpool {
@@ -152,6 +153,9 @@ class Member {
 
   /// From the first call on, the member keeps a handle for every part in memory.
   virtual Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() = 0;
+  /// As open_part_feed(), which instead loads every table and prevents evictions.
+  virtual Task<Result<std::shared_ptr<TableFeed>>> open_table_feed(
+      TableFeedOptions options = {}) = 0;
 
   /// A snapshot keeps the parts of one table, or of all if `table` is empty, without copying
   /// bytes. Restoring it makes its tables equal to it: atomically, or above 100,000 differing parts

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -15,6 +16,9 @@ struct SnapshotInfo {
   std::uint64_t part_count = 0;
   std::uint64_t byte_count = 0;
 };
+
+/// New part names, by a snapshot's table and part.
+using PartRenames = std::map<std::string, std::map<std::string, std::string>>;
 
 struct RestoreOptions {
   /// Empty for all tables of the snapshot. The error is `not_found` if the snapshot lacks it.
@@ -32,6 +36,8 @@ struct RestoreOptions {
   /// one, it loses its newer parts. Otherwise they are skipped, and the error is `conflict` if no
   /// table remains.
   bool includes_followed_tables = false;
+  /// Applied in the transaction that restores each table.
+  PartRenames renames;
 };
 
 /// A part that gets other content counts as added and as dropped.

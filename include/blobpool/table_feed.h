@@ -3,7 +3,7 @@
 #include <limits>
 #include <set>
 
-#include "blobpool/member.h"
+#include "blobpool/part_feed.h"
 
 namespace blobpool {
 
@@ -35,9 +35,5 @@ class TableFeed : public PartFeed {
   /// table that cannot be evicted is in the `loaded_tables` of its next batch.
   virtual Task<Status> evict_tables(std::set<std::string> tables) = 0;
 };
-
-/// As Member::open_part_feed(), which instead loads every table and prevents evictions.
-Task<Result<std::shared_ptr<TableFeed>>> open_table_feed(Member& member,
-                                                         TableFeedOptions options = {});
 
 }  // namespace blobpool

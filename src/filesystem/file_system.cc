@@ -42,7 +42,7 @@ Task<Result<std::shared_ptr<TableFeed>>> FileSystem::open_feed(Runtime& runtime,
   for (const PolicyRegistration& policy : options.policies)
     feed_options.definition_names.insert(policy.definition_name);
   co_return co_await retry_operation(runtime, {"mount_waits_for_member"},
-                                     [&] { return open_table_feed(member, feed_options); });
+                                     [&] { return member.open_table_feed(feed_options); });
 }
 
 Task<Status> FileSystem::open(Runtime& runtime, Member& member, FileSystemOptions options,

@@ -252,19 +252,19 @@ Task<Result<ChangeList>> MemberCore::read_changes(std::string after_position, Du
 }
 
 Task<Result<std::shared_ptr<PartFeed>>> MemberCore::open_part_feed() {
-  co_return co_await open_table_feed(std::nullopt);
+  co_return co_await open_feed(std::nullopt);
 }
 
-Task<Result<std::shared_ptr<TableFeed>>> MemberCore::open_table_feed(
+Task<Result<std::shared_ptr<TableFeed>>> MemberCore::open_table_feed(TableFeedOptions options) {
+  return open_feed(std::move(options));
+}
+
+Task<Result<std::shared_ptr<TableFeed>>> MemberCore::open_feed(
     std::optional<TableFeedOptions> options) {
   return call_services<std::shared_ptr<TableFeed>>(
       [options = std::move(options)](Services& services) {
         return blobpool::open_part_feed(*services.request_services, services.part_tracker, options);
       });
-}
-
-Task<Result<std::shared_ptr<TableFeed>>> open_table_feed(Member& member, TableFeedOptions options) {
-  return dynamic_cast<MemberCore&>(member).open_table_feed(std::move(options));
 }
 
 Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::string table,
@@ -276,23 +276,8 @@ Task<Result<CommitResult>> MemberCore::create_snapshot(std::string name, std::st
 Task<Result<RestoreResult>> MemberCore::restore_snapshot(std::string name,
                                                          std::string idempotency_key,
                                                          RestoreOptions options) {
-  return restore_with_renames(std::move(name), std::move(idempotency_key), std::move(options), {});
-}
-
-Task<Result<RestoreResult>> MemberCore::restore_with_renames(std::string name,
-                                                             std::string idempotency_key,
-                                                             RestoreOptions options,
-                                                             PartRenames renames) {
   return call_services<RestoreResult, ErrorCode::outcome_unknown>(
-      blobpool::restore_snapshot, std::move(name), std::move(idempotency_key), std::move(options),
-      std::move(renames));
-}
-
-Task<Result<RestoreResult>> restore_with_renames(Member& member, std::string name,
-                                                 std::string idempotency_key,
-                                                 RestoreOptions options, PartRenames renames) {
-  return dynamic_cast<MemberCore&>(member).restore_with_renames(
-      std::move(name), std::move(idempotency_key), std::move(options), std::move(renames));
+      blobpool::restore_snapshot, std::move(name), std::move(idempotency_key), std::move(options));
 }
 
 Task<Result<CommitResult>> MemberCore::delete_snapshot(std::string name,

@@ -4,8 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "blobpool/part_renames.h"
-#include "blobpool/table_feed.h"
+#include "blobpool/member.h"
 #include "member/services.h"
 #include "member/snapshots/scheduler.h"
 #include "replication/handover/failover.h"
@@ -35,13 +34,11 @@ class MemberCore : public Member {
                                                             ReadOptions options) override;
   Task<Result<ChangeList>> read_changes(std::string after_position, Duration timeout) override;
   Task<Result<std::shared_ptr<PartFeed>>> open_part_feed() override;
-  Task<Result<std::shared_ptr<TableFeed>>> open_table_feed(std::optional<TableFeedOptions> options);
+  Task<Result<std::shared_ptr<TableFeed>>> open_table_feed(TableFeedOptions options) override;
   Task<Result<CommitResult>> create_snapshot(std::string name, std::string table,
                                              std::string idempotency_key) override;
   Task<Result<RestoreResult>> restore_snapshot(std::string name, std::string idempotency_key,
                                                RestoreOptions options) override;
-  Task<Result<RestoreResult>> restore_with_renames(std::string name, std::string idempotency_key,
-                                                   RestoreOptions options, PartRenames renames);
   Task<Result<CommitResult>> delete_snapshot(std::string name,
                                              std::string idempotency_key) override;
   Task<Result<std::vector<SnapshotInfo>>> list_snapshots() override;
@@ -59,6 +56,7 @@ class MemberCore : public Member {
   Task<Status> release(Duration timeout) override;
 
  private:
+  Task<Result<std::shared_ptr<TableFeed>>> open_feed(std::optional<TableFeedOptions> options);
   Task<Status> poll_until_live(Duration timeout);
   /// Runs `function(services, arguments...)`, which returns a Result or a Task of one, on the
   /// runtime. `stop_error` is the error if the runtime stops meanwhile.

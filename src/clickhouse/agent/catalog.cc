@@ -1,8 +1,5 @@
 #include "clickhouse/agent/catalog.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
@@ -76,7 +73,7 @@ Task<Status> Catalog::run_command(std::string statement) {
 Task<Result<std::uint64_t>> Catalog::fetch_number(std::string query) {
   CO_ASSIGN_OR_RETURN(const std::string output, co_await run_statement(query + " FORMAT TSV"));
   std::uint64_t number = 0;
-  if (!absl::SimpleAtoi(output, &number)) co_return make_reply_error(output);
+  if (!parse_field(output, number)) co_return make_reply_error(output);
   co_return number;
 }
 
@@ -119,16 +116,13 @@ Task<Result<std::map<std::string, Catalog::LocalTable>>> Catalog::list_local_tab
                       "SELECT uuid, hex(database), hex(table), 'detached' "
                       "FROM system.detached_tables WHERE {0} AND {1} FORMAT TSV",
                       kAtomicDatabaseCondition, format_local_uuid_condition())));
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      (parse_rows<std::string, HexField, HexField, std::string_view>(output)));
   std::map<std::string, LocalTable> tables;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    LocalTable table{.is_detached = fields.back() == "detached"};
-    if (fields.size() != 4 || !absl::HexStringToBytes(fields[1], &table.name.database) ||
-        !absl::HexStringToBytes(fields[2], &table.name.table) ||
-        !(table.is_detached || absl::SimpleAtoi(fields[3], &table.part_count))) {
-      co_return make_reply_error(line);
-    }
-    tables.emplace(fields[0], std::move(table));
+  for (const auto& [uuid, database, name, part_count] : rows) {
+    LocalTable& table = tables[uuid] = {{database.value, name.value}, part_count == "detached"};
+    if (!table.is_detached && !parse_field(part_count, table.part_count))
+      co_return make_reply_error(part_count);
   }
   co_return tables;
 }
@@ -141,27 +135,20 @@ Task<Result<std::map<std::string, std::set<std::string>>>> Catalog::list_used_pa
           "SELECT DISTINCT splitByChar('/', path)[-3], if(active OR refcount <= 1, '-', name) "
           "FROM system.parts WHERE table IN ({}) FORMAT TSV",
           fmt::join(tables | std::views::transform(quote_string), ", "))));
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<std::string, std::string>(output)));
   std::map<std::string, std::set<std::string>> parts;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string> fields = absl::StrSplit(line, '\t');
-    if (fields.size() != 2) co_return make_reply_error(line);
-    std::set<std::string>& names = parts[fields[0]];
-    if (fields[1] != "-") names.insert(fields[1]);
+  for (const auto& [uuid, name] : rows) {
+    std::set<std::string>& names = parts[uuid];
+    if (name != "-") names.insert(name);
   }
   co_return parts;
 }
 
 Task<Result<std::vector<TableName>>> Catalog::fetch_table_names(std::string query) {
   CO_ASSIGN_OR_RETURN(const std::string output, co_await run_statement(query + " FORMAT TSV"));
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, HexField>(output)));
   std::vector<TableName> names;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    TableName& name = names.emplace_back();
-    if (fields.size() != 2 || !absl::HexStringToBytes(fields[0], &name.database) ||
-        !absl::HexStringToBytes(fields[1], &name.table)) {
-      co_return make_reply_error(line);
-    }
-  }
+  for (const auto& [database, table] : rows) names.push_back({database.value, table.value});
   co_return names;
 }
 

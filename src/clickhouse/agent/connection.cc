@@ -49,10 +49,6 @@ class HttpConnection final : public Connection {
 
 }  // namespace
 
-std::unexpected<Error> make_reply_error(std::string_view reply) {
-  return make_error(ErrorCode::internal, "ClickHouse sent the unexpected reply {:.100?}", reply);
-}
-
 Result<std::unique_ptr<Connection>> open_connection(IoThreads& threads,
                                                     const ConnectionOptions& options) {
   ASSIGN_OR_RETURN(auto client, http::Client::create(threads, {.origin = options.url}));

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "clickhouse/sql/result_rows.h"
 #include "clickhouse/sql/sql.h"
 #include "http/client.h"
 
@@ -29,9 +30,6 @@ class Connection {
   /// Fails every pending and future call.
   virtual void close() = 0;
 };
-
-/// The error for output that cannot be parsed.
-std::unexpected<Error> make_reply_error(std::string_view reply);
 
 /// Returns a connection that sends each statement as the body of one POST. `threads` must outlive
 /// it.

@@ -1,7 +1,5 @@
 #include "clickhouse/agent/lookup_probes.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
@@ -59,17 +57,13 @@ Task<Result<std::vector<CallStack>>> fetch_call_stacks(Connection& connection,
       const std::string output,
       co_await connection.run_statement(fmt::format(
           kStackListing, format_own_statement_condition(kProbePrefix), fmt::join(ids, ", "))));
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, unsigned, std::string_view>(output)));
   std::vector<CallStack> stacks;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    CallStack& stack = stacks.emplace_back();
-    unsigned probe = 0;
-    if (fields.size() != 3 || !absl::HexStringToBytes(fields[0], &stack.query_id) ||
-        !absl::SimpleAtoi(fields[1], &probe) || probe > std::to_underlying(Probe::merge)) {
-      co_return make_reply_error(line);
-    }
-    stack.probe = static_cast<Probe>(probe);
-    stack.frames = absl::StrSplit(fields[2], ' ', absl::SkipEmpty());
+  for (const auto& [query_id, probe, frames] : rows) {
+    if (probe > std::to_underlying(Probe::merge)) co_return make_reply_error(output);
+    stacks.push_back({.query_id = query_id.value,
+                      .probe = static_cast<Probe>(probe),
+                      .frames = absl::StrSplit(frames, ' ', absl::SkipEmpty())});
   }
   co_return stacks;
 }

@@ -1,7 +1,5 @@
 #include "clickhouse/agent/reload_monitor.h"
 
-#include <absl/strings/str_split.h>
-
 #include "base/units.h"
 
 namespace blobpool::clickhouse {
@@ -50,9 +48,8 @@ Task<> ReloadMonitor::refresh_attached_tables() {
            "FORMAT TSV"))
           .value_or("");
   attached_tables_.clear();
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    std::pair<std::string, std::string> fields = absl::StrSplit(line, '\t');
-    attached_tables_.insert(std::move(fields));
+  if (const auto rows = parse_rows<std::string, std::string>(output)) {
+    for (const auto& [uuid, name] : *rows) attached_tables_.emplace(uuid, name);
   }
   next_refresh_time_ = runtime_.get_time() + kRefreshInterval;
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "blobpool/part_renames.h"
+#include "blobpool/member.h"
 #include "clickhouse/promotion/stored_definitions.h"
 #include "clickhouse/sql/sql.h"
 

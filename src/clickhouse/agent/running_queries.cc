@@ -1,10 +1,7 @@
 #include "clickhouse/agent/running_queries.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -42,22 +39,6 @@ struct Process {
     return events.contains(fmt::format("'{}':", name));
   }
 };
-
-Result<Process> parse_process(std::string_view line) {
-  const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-  if (fields.size() != 8) return make_reply_error(line);
-  Process process{.is_listing = fields[0] == fields[1],
-                  .user = fields[2],
-                  .kind = fields[4],
-                  .settings = fields[6],
-                  .events = fields[7]};
-  if (!absl::CUnescape(fields[0], &process.id) ||
-      !absl::SimpleAtod(fields[3], &process.elapsed_seconds) ||
-      !absl::CUnescape(fields[5], &process.statement)) {
-    return make_reply_error(line);
-  }
-  return process;
-}
 
 /// A table is as safe in the role of a target with a SELECT as without.
 std::string_view remove_insert_target(std::string_view statement) {
@@ -105,9 +86,13 @@ std::string format_as(const RunningQuery& query) {
 
 Task<Result<std::vector<RunningQuery>>> list_running_queries(Connection& connection) {
   CO_ASSIGN_OR_RETURN(const std::string output, co_await connection.run_statement(kQueryListing));
+  CO_ASSIGN_OR_RETURN(
+      auto rows, (parse_rows<std::string, std::string, std::string_view, double, std::string_view,
+                             std::string, std::string_view, std::string_view>(output)));
   std::vector<Process> processes;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    CO_ASSIGN_OR_RETURN(processes.emplace_back(), parse_process(line));
+  for (auto& [id, listing_id, user, elapsed_seconds, kind, statement, settings, events] : rows) {
+    processes.push_back({id, id == listing_id, user, elapsed_seconds, kind, std::move(statement),
+                         settings, events});
   }
   // ClickHouse lists its queries in the order of their start.
   const auto listing = std::ranges::find_if(processes, &Process::is_listing);

@@ -56,10 +56,10 @@ api::ClickHouseStatusDocument SchemaAgent::get_status() const {
 }
 
 Task<> SchemaAgent::follow_feed(Member& member) {
-  Result<std::shared_ptr<TableFeed>> feed = co_await open_table_feed(member);
+  Result<std::shared_ptr<TableFeed>> feed = co_await member.open_table_feed();
   while (!feed) {
     co_await runtime_.sleep_for(kReconnectInterval);
-    feed = co_await open_table_feed(member);
+    feed = co_await member.open_table_feed();
   }
   while (!runtime_.is_stopped()) {
     const auto transactions = co_await (*feed)->read_transactions(kFeedTimeout);

@@ -1,7 +1,5 @@
 #include "clickhouse/agent/server_monitor.h"
 
-#include <absl/strings/str_split.h>
-
 #include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -48,10 +46,9 @@ Task<> ServerMonitor::refresh_detached_tables() {
            "engine = 'Atomic') SETTINGS log_queries = 0 FORMAT TSV"))
           .value_or("");
   detached_tables_.clear();
-  for (const std::string_view line : absl::StrSplit(output, '\n')) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    if (fields.size() == 3)
-      detached_tables_.emplace(fields[0], make_pool_table_name(fields[1], fields[2]));
+  if (const auto rows = parse_rows<std::string, std::string, std::string>(output)) {
+    for (const auto& [uuid, database, table] : *rows)
+      detached_tables_.emplace(uuid, make_pool_table_name(database, table));
   }
   next_refresh_time_ = runtime_.get_time() + kProbeInterval;
 }

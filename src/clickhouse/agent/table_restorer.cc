@@ -25,12 +25,13 @@ Task<Result<bool>> is_request_committed(Member& member, const RestoreRequest& re
 Task<Result<RestoreResult>> restore_detached_tables(Member& member,
                                                     MountSynchronizer synchronize_mount,
                                                     RestorePlan plan) {
-  const RestoreRequest& request = plan.request;
+  RestoreRequest& request = plan.request;
+  request.options.renames = plan.renames;
   // A merge that the mount committed after the restore would bring newer rows back.
   CO_RETURN_IF_ERROR(co_await synchronize_mount());
-  CO_ASSIGN_OR_RETURN(RestoreResult result, co_await restore_with_renames(
-                                                member, request.snapshot, request.idempotency_key,
-                                                request.options, plan.renames));
+  CO_ASSIGN_OR_RETURN(
+      RestoreResult result,
+      co_await member.restore_snapshot(request.snapshot, request.idempotency_key, request.options));
   const Status synchronized = co_await synchronize_mount();
   if (synchronized) co_return result;
   co_return make_error(ErrorCode::outcome_unknown,

@@ -1,7 +1,6 @@
 #include "clickhouse/agent/table_usage.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -94,16 +93,11 @@ Task<Result<std::vector<NamedQuery>>> list_named_queries(Connection& connection)
   const Result<std::string> policies =
       co_await connection.run_statement(std::string(kPolicyListing));
   output += "\n" + policies.value_or("");
+  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, HexField, bool>(output)));
   std::vector<NamedQuery> queries;
-  for (const std::string_view line : absl::StrSplit(output, '\n', absl::SkipEmpty())) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    NamedQuery& query = queries.emplace_back();
-    if (fields.size() != 3 || !absl::HexStringToBytes(fields[0], &query.name) ||
-        !absl::HexStringToBytes(fields[1], &query.text)) {
-      co_return make_reply_error(line);
-    }
-    query.is_materialized_view = fields[2] == "1";
-  }
+  for (const auto& [name, text, is_materialized_view] : rows)
+    queries.push_back(
+        {.name = name.value, .text = text.value, .is_materialized_view = is_materialized_view});
   // Any query could then reach any table.
   if (!policies) queries.emplace_back();
   co_return queries;

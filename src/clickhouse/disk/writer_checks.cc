@@ -1,7 +1,7 @@
 #include "clickhouse/disk/writer_checks.h"
 
-#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include "clickhouse/sql/result_rows.h"
 
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/refusal.h"
@@ -126,13 +126,13 @@ Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
                            "WHERE database IN (SELECT name FROM system.databases WHERE engine = "
                            "'Atomic') FORMAT TSV"))
           .value_or("");
-  for (const std::string_view line : absl::StrSplit(output, '\n')) {
-    const std::vector<std::string_view> fields = absl::StrSplit(line, '\t');
-    if (fields.size() != 4) continue;
-    const std::string source = make_pool_table_name(fields[0], fields[1]);
-    const std::string view = make_pool_table_name(fields[2], fields[3]);
+  CO_ASSIGN_OR_RETURN(const auto rows,
+                      (parse_rows<std::string, std::string, std::string, std::string>(output)));
+  for (const auto& [source_database, source_name, view_database, view_name] : rows) {
+    const std::string source = make_pool_table_name(source_database, source_name);
+    const std::string view = make_pool_table_name(view_database, view_name);
     if (!std::ranges::contains(tables, source) || std::ranges::contains(tables, view) ||
-        fields[3].starts_with(kSwapPrefix))
+        view_name.starts_with(kSwapPrefix))
       continue;
     co_return make_error(ErrorCode::conflict,
                          "table={} cannot move without its materialized view={}, which is local; "

@@ -173,7 +173,7 @@ Task<Status> TableHandovers::add_view_tables(std::set<std::string>& pool_tables)
 // The agent's own feed can lag behind the member.
 Task<Result<VisibleTransaction>> TableHandovers::list_own_refs(
     const std::set<std::string>& pool_tables) {
-  CO_ASSIGN_OR_RETURN(const auto feed, co_await open_table_feed(*member_));
+  CO_ASSIGN_OR_RETURN(const auto feed, co_await member_->open_table_feed());
   CO_ASSIGN_OR_RETURN(auto transactions, co_await feed->read_transactions(0s));
   std::erase_if(transactions.front(), [&](const VisibleChange& change) {
     return !change.is_own || !pool_tables.contains(change.part->get_table());

@@ -54,7 +54,7 @@ void FeedApplier::expect_updates(const RefUpdates& updates) {
 Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
   CO_ASSIGN_OR_RETURN(const auto feed, co_await retry_operation(
                                            context_.runtime, {"mount_waits_for_member"},
-                                           [this] { return open_table_feed(context_.member); }));
+                                           [this] { return context_.member.open_table_feed(); }));
   CO_ASSIGN_OR_RETURN(const auto transactions, co_await feed->read_transactions(0s));
   for (const VisibleChange& change : transactions.front()) {
     if (!names.contains(get_ref_name(change))) continue;

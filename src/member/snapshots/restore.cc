@@ -139,10 +139,9 @@ Status restore_table(TransactionBuilder& builder, const TableWriters& writers,
 
 Result<RestoredTables> build_renamed_table(TransactionBuilder& builder, const TableWriters& writers,
                                            const std::string& stored_table,
-                                           const RestoreOptions& options,
-                                           const PartRenames& renames) {
-  RETURN_IF_ERROR(
-      restore_table(builder, writers, stored_table, options.to_table, options.origin, renames));
+                                           const RestoreOptions& options) {
+  RETURN_IF_ERROR(restore_table(builder, writers, stored_table, options.to_table, options.origin,
+                                options.renames));
   RestoredTables changes = count_changes(builder.make_transaction());
   for (RestoredTable& table : changes) {
     table.source = get_source_table(stored_table);
@@ -170,7 +169,6 @@ Status check_restore_options(const std::string& name, const RestoreOptions& opti
 struct RestoreStep {
   std::string snapshot;
   RestoreOptions options;
-  PartRenames renames;
   /// No further table is added after this many parts.
   std::size_t max_part_count = 0;
   /// The first hidden table. Empty for the first step.
@@ -226,7 +224,7 @@ struct RestoreStep {
     for (auto table = std::ranges::lower_bound(tables, first_table); table != tables.end();
          ++table) {
       if (!options.to_table.empty()) {
-        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, *table, options, renames));
+        ASSIGN_OR_RETURN(changes, build_renamed_table(builder, writers, *table, options));
         return {};
       }
       // Each part has a name in the snapshot, and one in its table.
@@ -235,9 +233,9 @@ struct RestoreStep {
         break;
       }
       const std::string target = table->substr(make_snapshot_prefix(snapshot).size());
-      RETURN_IF_ERROR(
-          is_void ? restore_void_changes(builder, *table, target)
-                  : restore_table(builder, writers, *table, target, options.origin, renames));
+      RETURN_IF_ERROR(is_void ? restore_void_changes(builder, *table, target)
+                              : restore_table(builder, writers, *table, target, options.origin,
+                                              options.renames));
     }
     changes = count_changes(builder.make_transaction());
     return {};
@@ -320,12 +318,11 @@ Task<Result<RestoreResult>> restore_in_steps(const CatalogServices& services,
 }  // namespace
 
 Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, std::string name,
-                                             std::string idempotency_key, RestoreOptions options,
-                                             PartRenames renames) {
+                                             std::string idempotency_key, RestoreOptions options) {
   CO_RETURN_IF_ERROR(check_restore_options(name, options));
   CO_ASSIGN_OR_RETURN(const auto commit_queue, services.own_namespace.get_live_commit_queue());
   const auto step = std::make_shared<RestoreStep>(
-      name, options, std::move(renames), commit_queue->get_limits().max_atomic_restore_part_count);
+      name, options, commit_queue->get_limits().max_atomic_restore_part_count);
   if (!options.includes_followed_tables) {
     // The cached state can lack a new writer whose parts have arrived through a third member.
     CO_RETURN_IF_ERROR(co_await services.pool.read_state(services.pool.make_request_options()));

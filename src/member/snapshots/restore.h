@@ -1,13 +1,12 @@
 #pragma once
 
-#include "blobpool/part_renames.h"
+#include "blobpool/snapshot.h"
 #include "member/request_services.h"
 
 namespace blobpool {
 
-/// See restore_with_renames().
+/// See Member::restore_snapshot().
 Task<Result<RestoreResult>> restore_snapshot(const CatalogServices& services, std::string name,
-                                             std::string idempotency_key, RestoreOptions options,
-                                             PartRenames renames);
+                                             std::string idempotency_key, RestoreOptions options);
 
 }  // namespace blobpool

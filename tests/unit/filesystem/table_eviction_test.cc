@@ -130,7 +130,7 @@ TEST_F(TableEvictionTest, WorkingDirectoryStaysValidUntilItIsDropped) {
 TEST_F(TableEvictionTest, DefinitionLoadsItsTableAndKeepsItLoaded) {
   insert_part("d.t", "p");
   restart_mount();
-  const auto feed = fixture.time.run(open_table_feed(*mount->process.member)).value();
+  const auto feed = fixture.time.run(mount->process.member->open_table_feed()).value();
   ASSERT_THAT(fixture.time.run(feed->read_transactions(0s)).value(),
               ElementsAre(::testing::IsEmpty()));
   insert_part("d.t", "table.sql");
