@@ -67,18 +67,20 @@ Status Follower::get_table_availability(const std::string& table, TableUse use) 
   }
   for (const auto& [id, source] : sources_) {
     if (source->has_caught_up() || !source->get_filter().matches_table(table)) continue;
-    // A write may create a table that the member has never had.
+    // An earlier epoch may have shown a table that the member now lacks. A write may create it.
     const bool is_dependent =
         summary.depends_on_source(table, id) ||
-        (use != TableUse::write && !summary.get_version_vectors().contains(table));
+        (use != TableUse::write && !source->has_recovered_relinks() && !summary.get_version_vectors().contains(table));
     // The table has appeared while a source that can have it too was unreadable.
     const bool may_lack_parts = !own_namespace_.was_drained() &&
                                 summary.depends_on_source(table, NamespaceSummary::kUnknownSource);
     if ((source->is_unreadable() && is_dependent) ||
         (use == TableUse::list_parts && may_lack_parts)) {
+      const std::optional<Error>& cause = source->get_error();
       return make_error(ErrorCode::storage_unavailable,
                         "table={} depends on source={}, which is unreadable: {}", table,
-                        source->get_statistics().source, source->get_error().value_or({}).message);
+                        source->get_statistics().source,
+                        cause ? cause->message : "the member has not caught up with it yet");
     }
   }
   return {};

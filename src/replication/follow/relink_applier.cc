@@ -36,7 +36,7 @@ Task<Result<bool>> RelinkApplier::replay_head(const Head& head) {
   const bool can_adopt_runs =
       cursor.sequence == 0 &&
       head.checkpoint.ref_count >= commit_queue_->get_limits().min_shared_ref_count;
-  if (can_adopt_runs || is_diverged_ || !is_cursor_valid() || !is_replayable(head, cursor.sequence))
+  if (can_adopt_runs || divergence_ || !is_cursor_valid() || !is_replayable(head, cursor.sequence))
     co_return false;
   const Status status =
       co_await read_batches(context_.pool, head, cursor.get_log_cursor(), {RequestClass::metadata},
@@ -47,13 +47,13 @@ Task<Result<bool>> RelinkApplier::replay_head(const Head& head) {
 }
 
 Task<Status> RelinkApplier::report_divergence(NamespaceId id, Sequence head_sequence) {
-  is_diverged_ = true;
+  const Registration* registration = context_.pool.get_cached_state()->find_registration(id);
+  const Error error =
+      make_divergence_error(registration != nullptr ? registration->name : format_as(id));
+  divergence_ = error;
   CO_RETURN_IF_ERROR(co_await flush_relinks(context_.memory, *commit_queue_, runtime_.get_time()));
   CO_RETURN_IF_ERROR(co_await publish_divergence(context_.pool, id, head_sequence));
-  const std::shared_ptr<const PoolState> state = context_.pool.get_cached_state();
-  const Registration* registration = state->find_registration(id);
-  co_return std::unexpected(
-      make_divergence_error(registration != nullptr ? registration->name : format_as(id)));
+  co_return std::unexpected(error);
 }
 
 bool RelinkApplier::is_hidden_lost_ref(const NamedRef& put, RefReader& reader) const {

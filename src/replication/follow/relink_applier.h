@@ -49,9 +49,9 @@ class RelinkApplier {
   /// Makes the relinks durable, where a repair finds them, and publishes that the head of `id` has
   /// diverged at `head_sequence`. Always fails.
   Task<Status> report_divergence(NamespaceId id, Sequence head_sequence);
-  /// True from report_divergence() until clear_divergence().
-  [[nodiscard]] bool is_diverged() const { return is_diverged_; }
-  void clear_divergence() { is_diverged_ = false; }
+  /// Present from the start of report_divergence() until clear_divergence().
+  [[nodiscard]] const std::optional<Error>& get_divergence() const { return divergence_; }
+  void clear_divergence() { divergence_.reset(); }
 
  private:
   [[nodiscard]] const NamespaceState& get_own_state() const { return context_.memory.get_state(); }
@@ -85,7 +85,7 @@ class RelinkApplier {
   std::set<NamespaceId> looked_up_origins_;
   /// A node has been missing in the last call of load_nodes(), or since.
   bool lacks_nodes_ = true;
-  bool is_diverged_ = false;
+  std::optional<Error> divergence_;
   std::shared_ptr<bool> is_stopped_ = std::make_shared<bool>();
 };
 

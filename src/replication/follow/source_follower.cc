@@ -51,7 +51,7 @@ Task<> SourceFollower::run() {
       co_await poll_bucket();
     }
     if (is_head_read_requested_) continue;
-    if (has_read_head_ && !applier_.is_diverged() && !address_.empty() && applier_.check_active()) {
+    if (has_read_head_ && !applier_.get_divergence() && !address_.empty() && applier_.check_active()) {
       const Status status = co_await poll_peer();
       is_peer_connected_ = status.has_value();
       if (is_peer_connected_) continue;
@@ -83,13 +83,17 @@ std::optional<Sequence> SourceFollower::get_cursor() const {
 }
 
 bool SourceFollower::has_caught_up() const {
-  if (!has_read_head_ || applier_.is_diverged()) return false;
+  return has_recovered_relinks() && !applier_.get_divergence();
+}
+
+bool SourceFollower::has_recovered_relinks() const {
+  if (!has_read_head_) return false;
   // What the source has written since its first head was read can be another long backlog.
   return !awaited_batch_ || get_cursor() >= awaited_batch_->last_sequence;
 }
 
 bool SourceFollower::is_unreadable() const {
-  return applier_.is_diverged() || (!has_caught_up() && failure_count_ >= kMaxFailureCount);
+  return applier_.get_divergence() || (!has_caught_up() && failure_count_ >= kMaxFailureCount);
 }
 
 bool SourceFollower::is_damaged() const {

@@ -24,6 +24,9 @@ class SourceFollower {
 
   [[nodiscard]] const TableFilter& get_filter() const { return applier_.get_filter(); }
   [[nodiscard]] bool is_stopped() const { return applier_.is_stopped(); }
+  /// True once the member has all that an earlier epoch can have shown from the source.
+  [[nodiscard]] bool has_recovered_relinks() const;
+  /// Like has_recovered_relinks(), but false during a divergence.
   [[nodiscard]] bool has_caught_up() const;
   /// True if it keeps failing to catch up, or has diverged. The member then refuses only this
   /// source's tables.
@@ -37,7 +40,9 @@ class SourceFollower {
   /// Absent if the cursor was made with another filter.
   [[nodiscard]] std::optional<Sequence> get_cursor() const;
   /// Why it has not caught up.
-  [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
+  [[nodiscard]] const std::optional<Error>& get_error() const {
+    return applier_.get_divergence() ? applier_.get_divergence() : error_;
+  }
   [[nodiscard]] FollowStatistics get_statistics() const;
 
  private:

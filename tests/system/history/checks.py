@@ -98,10 +98,6 @@ def _check_errors(history: History) -> Iterator[Violation]:
             for fault, recovered_at in begun_faults
         )
         last_fault_end = max((fault.ended_at for fault, _ in begun_faults), default=math.inf)
-        # A restored head is a fault until its repair, but only for the errors that name it.
-        restored_at, repaired_at = history.divergence_interval
-        if exchange.ended_at > restored_at and "lacks transactions" in exchange.detail:
-            last_fault_end = repaired_at
         if exchange.outcome == Outcome.UNEXPECTED:
             yield Violation(Promise.EXPLICIT_ERRORS, str(exchange))
         elif not exchange.has_reply:
@@ -110,7 +106,8 @@ def _check_errors(history: History) -> Iterator[Violation]:
         elif exchange.ended_at > last_fault_end + MAX_RECOVERY_SECONDS and not _is_sent_to_standby(
             history, exchange
         ):
-            yield Violation(Promise.NO_REMEMBERED_ERROR, f"{exchange}, {last_fault_end=}")
+            delay = exchange.ended_at - last_fault_end
+            yield Violation(Promise.NO_REMEMBERED_ERROR, f"after {delay:.1f} s: {exchange}")
     for description in history.unexpected_exits:
         yield Violation(Promise.NO_RESTART, description)
 

@@ -38,6 +38,11 @@ class Exchange:
     detail: str = ""
     has_reply: bool = True
 
+    def __repr__(self) -> str:
+        outcome = self.outcome if self.has_reply else f"{self.outcome} without a reply"
+        interval = f"{self.started_at:.3f}..{self.ended_at:.3f}"
+        return f"<{self.member} {outcome} {self.detail!r} at {interval} process={self.process}>"
+
 
 @dataclass
 class Write:
@@ -201,8 +206,6 @@ class History:
     work_samples: list[WorkSample] = field(default_factory=list)
     # From the corruption of a followed member's head until its repair.
     damage_interval: tuple[float, float] = (math.inf, math.inf)
-    # From the restore of an earlier head until the end of its repair.
-    divergence_interval: tuple[float, float] = (math.inf, math.inf)
     # By member, the sorted rules of its last change.
     changed_follow_rules: dict[str, list[str]] = field(default_factory=dict)
     # The requests that are no write or read of one table, such as those to fsck.

@@ -51,4 +51,4 @@ class Violation:
     evidence: str
 
     def __str__(self) -> str:
-        return f"{self.promise.name} ({self.promise.value}): {self.evidence}"
+        return f"{self.promise.name}: {self.evidence}\n  violates {self.promise.value}"

@@ -47,6 +47,24 @@ TEST_F(HistoryTest, DirectAndIndirectFollowersRefuseTheTableUntilTheRepair) {
   for (const Process* process : {&writer, &relay, &sink}) expect_restored_parts(*process);
 }
 
+TEST_F(HistoryTest, RefusalNamesTheDivergenceAndExcludesUnrelatedTables) {
+  const auto& relay = fixture.start_live_member("relay", {{"writer"}});
+  write_lost_history(fixture.start_live_member("writer"));
+  // The follower refuses the table before it has published the divergence.
+  fixture.bucket.add_fault({.kind = FaultKind::stall,
+                            .access_key = "relay",
+                            .key_prefix = std::string(kPoolStateKey),
+                            .operations = {FaultOperation::put},
+                            .delay = 1s});
+  fixture.bucket.put_body(get_head_key("writer"), saved_head);
+  for (int step = 0; step < 100; ++step) {
+    fixture.time.run_for(100ms);
+    ASSERT_TRUE(fixture.time.run(relay.member->list_parts("unrelated", {})));
+    if (!fixture.time.run(relay.member->list_parts("t", {}))) expect_refusal(relay);
+  }
+  expect_refusal(relay);
+}
+
 TEST_F(HistoryTest, RestoredWriterThatWritesAndStopsCausesNoIncompleteTable) {
   const auto& relay = fixture.start_live_member("relay", {{"writer"}});
   const auto& sink = fixture.start_live_member("sink", {{"relay"}});

@@ -51,9 +51,6 @@ class ScenarioContext:
         self.record_observation(f"error of {run.__name__}", None, error)
         print(f"scenario {run.__name__}: {time.monotonic() - started_at:.1f} s", flush=True)
 
-    def record_divergence(self, started_at: float) -> None:
-        self._client.history.divergence_interval = (started_at, time.monotonic())
-
     def get_client(self, member: str = RELAY) -> Client:
         endpoints = self._client.list_endpoints(member)
         return self._fleet.processes[max(endpoints, key=lambda entry: entry.last_live_epoch)].client

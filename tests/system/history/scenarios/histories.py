@@ -110,13 +110,11 @@ def restore_head(context: ScenarioContext) -> None:
         source.terminate()
         # A round that has read the newer head could delete the restored log objects.
         with context.pause_collector():
-            restored_at = time.monotonic()
             for key, content in saved_objects.items():
                 context.write_object(key, content)
             repaired = [
                 entry["member"] for entry in context.get_client().repair_pool()["namespaces"]
             ]
-            context.record_divergence(restored_at)
             context.record_observation("repaired members", [source.name], repaired)
         source.restart()
 
