@@ -10,6 +10,8 @@
 #include <cstdio>
 #include <fstream>
 
+#include "simulation/temporary_directory.h"
+
 namespace blobpool::simulation {
 namespace {
 
@@ -22,6 +24,8 @@ struct Child {
   std::uint64_t seed = 0;
   /// An anonymous file that receives its result.
   int result_descriptor = -1;
+  /// Its TMPDIR. The parent removes it, because a child can abort or be killed.
+  std::filesystem::path temporary_directory = create_temporary_directory();
 };
 
 std::string get_descriptor_path(int descriptor) {
@@ -34,6 +38,8 @@ std::string get_descriptor_path(int descriptor) {
   BLOBPOOL_ASSERT(getrlimit(RLIMIT_CPU, &limit) == 0);
   limit.rlim_cur = limit.rlim_max = std::min(limit.rlim_max, kMaxCpuSeconds);
   BLOBPOOL_ASSERT(setrlimit(RLIMIT_CPU, &limit) == 0);
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): a forked child has one thread.
+  BLOBPOOL_ASSERT(setenv("TMPDIR", child.temporary_directory.c_str(), 1) == 0);
   const RunResult result = run(child.seed);
   const Violation violation = result.violation.value_or(Violation());
   std::ofstream(get_descriptor_path(child.result_descriptor))
@@ -81,6 +87,7 @@ void run_seeds(std::uint64_t first_seed, std::uint64_t count, std::size_t job_co
       for (const auto& [pid, running_child] : children) kill(pid, SIGKILL);
     }
     close(child.result_descriptor);
+    std::filesystem::remove_all(child.temporary_directory);
   }
 }
 

@@ -13,6 +13,7 @@
 #include "simulation/safety_rules.h"
 #include "store/scheduler/request_scheduler.h"
 #include "support/store_fixture.h"
+#include "simulation/temporary_directory.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -21,12 +22,6 @@ constexpr std::string_view kLocation = "s3://bucket/pool";
 constexpr std::string_view kOperatorName = "operator";
 constexpr Duration kRestartTimeout = 8s;
 constexpr Duration kMaxTakeoverTimeout = 2s;
-
-std::filesystem::path create_temporary_directory() {
-  std::string path = std::filesystem::temp_directory_path() / "blobpool-simulation-XXXXXX";
-  BLOBPOOL_ASSERT(mkdtemp(path.data()) != nullptr);
-  return path;
-}
 
 }  // namespace
 
