@@ -23,7 +23,11 @@ Only the chosen ones were built.
 | How does a repair reach a process whose head is garbage? | Ask it | Its address was in that head. |
 | | **It saves its last head beside its log** | Also works after the process has ended. |
 | Which replicas complete a lost head? | The union of all members' | Three rules, for direct, former and indirect followers, and eight commits to get them right. The result was a state that no member had. |
-| | **For each table, the member that is furthest along** | One ranking. If every follower has dropped a part by itself, the chosen one's drop wins. |
+| | **For each table, the member that is furthest along** | One ranking. |
+| That member lacks a part, and no log shows who has dropped it. | Drop it | The first version. A follower's own drop then reached the writer and every other follower, and the collector deleted the bytes. |
+| | Return it to the table | The usual cause is the writer's merge, whose rows would then count twice. |
+| | Refuse the repair | No command can supply the missing log, so the member would stay down. |
+| | **Keep it in a void snapshot** | `status`, `fsck` and `snapshot restore` already handle those. A part that no member's state or log names any more is still lost. |
 
 ## Wrong guesses
 

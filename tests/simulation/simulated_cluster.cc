@@ -11,9 +11,9 @@
 #include "simulation/checkers/replication_checker.h"
 #include "simulation/random_choice.h"
 #include "simulation/safety_rules.h"
+#include "simulation/temporary_directory.h"
 #include "store/scheduler/request_scheduler.h"
 #include "support/store_fixture.h"
-#include "simulation/temporary_directory.h"
 
 namespace blobpool::simulation {
 namespace {

@@ -42,7 +42,7 @@ std::string format_table(const std::vector<std::vector<std::string>>& rows) {
 
 std::string format_void_snapshot(std::string_view name) {
   return fmt::format(
-      "warning: snapshot {} has a write that is stamped after its lease; restore or delete it\n",
+      "warning: snapshot {} holds changes that its tables may wrongly lack; restore or delete it\n",
       escape_name(name));
 }
 

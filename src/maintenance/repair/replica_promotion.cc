@@ -2,9 +2,11 @@
 
 #include <ranges>
 
+#include "base/units.h"
 #include "maintenance/reachability.h"
 #include "maintenance/repair/drop_history.h"
 #include "refs/head/fence.h"
+#include "refs/head/void_snapshot.h"
 #include "refs/state/follow_cursors.h"
 #include "refs/state/name_changes.h"
 #include "replication/follow/table_writers.h"
@@ -136,6 +138,9 @@ class ReplicaPromotion {
         return named.ref.version.origin != member.head.namespace_id;
       });
       replica.drop_history = drop_history;
+      for (const NamedRef& named : drop_history->own_drops.list_refs(table)) {
+        if (named.ref.version.origin == id_) follower_drops_.put_ref(named);
+      }
       const auto [best, is_first] = replicas_.try_emplace(table);
       if (replica.has_same_position(best->second)) {
         best->second.add_missing_refs(std::move(replica.refs));
@@ -175,6 +180,7 @@ class ReplicaPromotion {
              replica.drop_history->is_own_drop(
                  named, sequence, replica.relinked_ref_count < std::ssize(replica.refs));
     };
+    std::vector<NamedRef> undropped_refs = list_refs_without_known_drop(table);
     // What a former or indirect follower lacks proves nothing: no cursor relates it to the log.
     if (replica.applied_sequence > log_.intact_sequence) {
       for (const NamedRef& named : log_.state.refs.list_refs(table)) {
@@ -187,6 +193,46 @@ class ReplicaPromotion {
     }
     for (const NamedRef& named : replica.refs) restore_ref(named, replica.member);
     log_.state.summary.apply_transaction({.skipped_versions = replica.versions});
+    save_missing_refs(table, std::move(undropped_refs));
+  }
+
+  /// The refs that the damaged namespace has had, and whose drop by it no object shows.
+  std::vector<NamedRef> list_refs_without_known_drop(const std::string& table) {
+    std::vector<NamedRef> refs = log_.state.refs.list_refs(table);
+    refs.append_range(follower_drops_.list_refs(table));
+    for (const EarlierRef& earlier : earlier_refs_[table] | std::views::values)
+      refs.push_back(earlier.named);
+    std::erase_if(refs, [&](const NamedRef& named) {
+      return relinked_drops_.find_version(named) || log_.state.drops.find_version(named) ||
+             (log_.is_covered_by_checkpoint(named) && !log_.state.refs.find_version(named));
+    });
+    return refs;
+  }
+
+  /// Puts those of `refs` that `table` now lacks in a void snapshot. In the table, they could
+  /// duplicate the rows of a merge.
+  void save_missing_refs(const std::string& table, std::vector<NamedRef> refs) {
+    const PartSet& parts = log_.state.refs.get_parts(table);
+    std::erase_if(refs, [&](const NamedRef& named) {
+      const auto entry = parts.find(named.part);
+      return entry != parts.end() && std::ranges::any_of(entry->get_refs(), [&](const Ref& ref) {
+               return ref.version.origin == named.ref.version.origin &&
+                      ref.version >= named.ref.version;
+             });
+    });
+    // The snapshot keeps the last ref of each name.
+    std::ranges::sort(refs, {}, [&](const NamedRef& named) {
+      return std::pair(named.ref.version.origin == id_, named.ref.version);
+    });
+    const Version version{id_, log_.intact_sequence + 1};
+    const Transaction snapshot = make_void_snapshot(
+        {.transactions = {{.sequence = version.sequence, .puts = std::move(refs)}}}, version);
+    if (snapshot.puts.empty()) return;
+    for (const NamedRef& put : snapshot.puts) log_.state.put_ref(put);
+    report_.losses.push_back(fmt::format(
+        "whether it or only a follower has dropped {} of table={}, now kept in snapshot={}",
+        format_count(snapshot.puts.size(), "part"), table,
+        find_void_snapshot(snapshot.puts.front().table).value()));
   }
 
   void restore_ref(const NamedRef& named, const std::string& member) {
@@ -206,6 +252,8 @@ class ReplicaPromotion {
   std::map<std::string, std::map<std::pair<std::string, Version>, EarlierRef>> earlier_refs_;
   /// Drops of the damaged namespace that the logs of its followers have.
   RefTable relinked_drops_;
+  /// Its refs that a follower's log shows as that follower's own drops.
+  RefTable follower_drops_;
   std::set<std::string> sources_;
 };
 

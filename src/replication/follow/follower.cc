@@ -68,9 +68,9 @@ Status Follower::get_table_availability(const std::string& table, TableUse use) 
   for (const auto& [id, source] : sources_) {
     if (source->has_caught_up() || !source->get_filter().matches_table(table)) continue;
     // An earlier epoch may have shown a table that the member now lacks. A write may create it.
-    const bool is_dependent =
-        summary.depends_on_source(table, id) ||
-        (use != TableUse::write && !source->has_recovered_relinks() && !summary.get_version_vectors().contains(table));
+    const bool is_dependent = summary.depends_on_source(table, id) ||
+                              (use != TableUse::write && !source->has_recovered_relinks() &&
+                               !summary.get_version_vectors().contains(table));
     // The table has appeared while a source that can have it too was unreadable.
     const bool may_lack_parts = !own_namespace_.was_drained() &&
                                 summary.depends_on_source(table, NamespaceSummary::kUnknownSource);

@@ -51,7 +51,8 @@ Task<> SourceFollower::run() {
       co_await poll_bucket();
     }
     if (is_head_read_requested_) continue;
-    if (has_read_head_ && !applier_.get_divergence() && !address_.empty() && applier_.check_active()) {
+    if (has_read_head_ && !applier_.get_divergence() && !address_.empty() &&
+        applier_.check_active()) {
       const Status status = co_await poll_peer();
       is_peer_connected_ = status.has_value();
       if (is_peer_connected_) continue;

@@ -133,9 +133,8 @@ std::vector<api::ProblemDocument> find_member_problems(
   for (const std::string& snapshot : status.void_snapshots) {
     writer.add_problem(
         warning, "void_snapshot",
-        "snapshot {}@{} holds a write that appears to have landed after its lease; restore or "
-        "delete it",
-        name, snapshot);
+        "snapshot {}@{} holds changes that its tables may wrongly lack; restore or delete it", name,
+        snapshot);
   }
   return problems;
 }

@@ -5,7 +5,6 @@
 
 #include "format/manifest.h"
 #include "format/pool.h"
-#include "refs/head/void_snapshot.h"
 #include "simulation/checkers/bucket_checker.h"
 
 namespace blobpool::simulation {
@@ -13,11 +12,7 @@ namespace {
 
 /// True if `named` is a void snapshot's copy of one of `history.refs_before_loss`.
 bool is_void_copy_of_earlier_ref(const PoolHistory& history, const NamedRef& named) {
-  return find_void_snapshot(named.table) &&
-         std::ranges::any_of(history.catalog.list_ids(history.refs_before_loss), [&](RefId id) {
-           const NamedRef& earlier = history.catalog.get_ref(id);
-           return earlier.part == named.part && earlier.ref.content_hash == named.ref.content_hash;
-         });
+  return (history.catalog.select_void_originals(named) & history.refs_before_loss).any();
 }
 
 }  // namespace

@@ -51,9 +51,16 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
   state.follow_rules = summary.follow_rules;
   state.handovers = summary.handovers;
   const std::size_t ref_count = catalog.get_ref_count();
+  bool has_unknown_ref = false;
   exposed_blobs_.clear();
   for (const NamedRef& named : refs) {
     const RefId id = state.order.emplace_back(catalog.intern_ref(named));
+    if (id >= ref_count) {
+      const RefSet originals = catalog.select_void_originals(named);
+      has_unknown_ref = has_unknown_ref || originals.none();
+      history.refs_saved_at_rebuild |= originals;
+      recorder_.record_probe("operator", "repair_saved_ref");
+    }
     state.live.set(id);
     history.manifests[id] = named.ref.manifest;
     exposed_blobs_.insert_range(blobs_by_manifest_[named.ref.manifest]);
@@ -63,7 +70,7 @@ void BucketChecker::rebuild_history(const Head& head, const std::vector<NamedRef
   for (const auto& [table, version] : summary.table_versions)
     state.seen |= catalog.select_versions(table, version);
   recorder_.record_event("  rebuilt with refs={}", catalog.describe_refs(state.live));
-  if (catalog.get_ref_count() > ref_count || state.sequence <= history.highest_sequence) {
+  if (has_unknown_ref || state.sequence <= history.highest_sequence) {
     recorder_.report_violation("invalid_repair", "member={} has an unknown ref or a used sequence",
                                history.member);
   }

@@ -24,9 +24,11 @@ Task<> Incidents::lose_head() {
     own_refs |= history_.catalog.select_versions(table, {own.id, own.get_sequence()});
   }
   RefSet required;
+  std::map<NamespaceId, RefSet> replicas;
   for (const auto& [id, other] : history_.namespaces) {
     if (id != own.id && !other.is_retired()) {
-      required |= other.states.at(other.confirmed_index).live & own_refs;
+      replicas[id] = other.states.at(other.confirmed_index).live & own_refs;
+      required |= replicas[id];
     }
   }
   lose_object(make_head_key(own.id));
@@ -34,11 +36,15 @@ Task<> Incidents::lose_head() {
 
   const RepairReport report = co_await repair_pool();
 
+  // A table needs the refs that no member has dropped. A snapshot suffices if one still has them.
+  RefSet retained;
   for (const auto& [id, other] : history_.namespaces) {
     if (id == own.id || other.is_retired()) continue;
     const RefState& state = own.states_at_rebuild.at(id);
     required &= state.live | ~state.seen;
+    retained |= replicas[id] & state.live;
   }
+  required |= retained & ~own.refs_saved_at_rebuild;
   if (report.namespaces.size() == 1 && report.namespaces.front().losses.empty()) required.set();
   if (const RefSet missing = required & previous_refs & ~own.states.at(1).live; missing.any()) {
     recorder_.report_violation("repair_lost_refs", "member={} refs={}", member.name,

@@ -81,6 +81,8 @@ struct NamespaceHistory {
   WallTime rebuilt_at;
   /// The state of every namespace at that time.
   std::map<NamespaceId, RefState> states_at_rebuild;
+  /// The refs of which that repair has put a copy in a void snapshot.
+  RefSet refs_saved_at_rebuild;
 
   [[nodiscard]] StateIndex get_last_index() const { return states.size() - 1; }
   [[nodiscard]] Sequence get_sequence() const { return states.back().sequence; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "member/snapshots/snapshot_tables.h"
+#include "refs/head/void_snapshot.h"
 
 namespace blobpool::simulation {
 
@@ -34,6 +36,16 @@ RefSet RefCatalog::select_versions(const std::string& table, const Version& last
   for (const RefId id : list_ids(get_table_refs(table))) {
     const Version& version = get_ref(id).ref.version;
     selected[id] = version.origin == last.origin && version <= last;
+  }
+  return selected;
+}
+
+RefSet RefCatalog::select_void_originals(const NamedRef& copy) const {
+  RefSet selected;
+  if (!find_void_snapshot(copy.table)) return selected;
+  for (const RefId id : list_ids(get_table_refs(get_source_table(copy.table)))) {
+    selected[id] =
+        get_ref(id).part == copy.part && get_ref(id).ref.content_hash == copy.ref.content_hash;
   }
   return selected;
 }

@@ -97,6 +97,8 @@ class RefCatalog {
       const std::function<bool(const std::string&)>& is_selected) const;
   /// The refs of `table` that the origin of `last` has created up to it.
   [[nodiscard]] RefSet select_versions(const std::string& table, const Version& last) const;
+  /// The visible refs that `copy` equals, if it belongs to a void snapshot.
+  [[nodiscard]] RefSet select_void_originals(const NamedRef& copy) const;
   void sort_by_age(std::vector<RefId>& ids) const;
   [[nodiscard]] std::vector<RefId> list_ids(const RefSet& refs) const;
 

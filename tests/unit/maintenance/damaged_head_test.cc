@@ -4,10 +4,17 @@ namespace blobpool {
 namespace {
 
 struct DamagedHeadTest : RepairTest {
-  /// Stops the writer, deletes and repairs its head, and starts it again.
-  RepairReport rebuild_writer() {
+  void delete_writer_head(bool is_log_lost = false) {
     stop(*writer);
-    bucket.delete_key("heads/" + get_namespace_id("writer"));
+    const std::string id = get_namespace_id("writer");
+    bucket.delete_key("heads/" + id);
+    if (!is_log_lost) return;
+    for (const std::string& key : bucket.list_keys("logs/" + id)) bucket.delete_key(key);
+  }
+
+  /// Stops the writer, deletes and repairs its head, and starts it again.
+  RepairReport rebuild_writer(bool is_log_lost = false) {
+    delete_writer_head(is_log_lost);
     RepairReport report = repair();
     writer = &start_live_member("writer");
     return report;
@@ -17,8 +24,7 @@ struct DamagedHeadTest : RepairTest {
   Future<Result<RepairReport>> begin_writer_repair(Collector& repairer) {
     insert(*writer, "p", 1);
     time.run_for(6s);
-    stop(*writer);
-    bucket.delete_key("heads/" + get_namespace_id("writer"));
+    delete_writer_head();
     return start_task(repairer.repair_pool({}));
   }
 
@@ -27,6 +33,15 @@ struct DamagedHeadTest : RepairTest {
                .value()
                .lease_ttl *
            3 / 2;
+  }
+
+  /// Expects that `report` names the writer's only void snapshot.
+  void restore_void_snapshot(const RepairReport& report) {
+    const std::set<std::string> snapshots = get_status(*writer).void_snapshots;
+    ASSERT_EQ(snapshots.size(), 1);
+    EXPECT_THAT(report.namespaces.at(0).losses, Contains(HasSubstr(*snapshots.begin())));
+    expect_pool_is_exact();
+    ASSERT_TRUE(time.run(writer->member->restore_snapshot(*snapshots.begin(), "")));
   }
 
   void set_rules(const Process& process, std::vector<FollowRule> rules) {
@@ -103,6 +118,32 @@ TEST_F(DamagedHeadTest, OwnDropOfTheMostRecentFollowerDoesNotSpread) {
   time.run_for(6s);
   EXPECT_THAT(list_part_names(*writer, "t"), ElementsAre("p", "q"));
   EXPECT_THAT(list_part_names(follower, "t"), ElementsAre("q"));
+  EXPECT_THAT(get_status(*writer).void_snapshots, IsEmpty());
+}
+
+TEST_F(DamagedHeadTest, PartWhoseDropNoLogExplainsIsKeptInASnapshot) {
+  Process& lagging = start_live_member("lagging", {{"writer"}});
+  insert(*writer, "p", 1);
+  time.run_for(6s);
+  stop(lagging);
+  drop(follower, "p");
+  fill_writer();
+  collect_repeatedly(6);
+  const RepairReport report = rebuild_writer(/*is_log_lost=*/true);
+  ASSERT_TRUE(time.run(collector->drop_member("lagging", false)));
+  restore_void_snapshot(report);
+  expect_part(*writer, "p", 1);
+  expect_part(*writer, "69", 69);
+}
+
+TEST_F(DamagedHeadTest, OwnDropOfTheOnlyFollowerIsKeptInASnapshot) {
+  insert(*writer, "p", 1);
+  insert(*writer, "q", 2);
+  time.run_for(6s);
+  drop(follower, "p");
+  restore_void_snapshot(rebuild_writer());
+  expect_part(*writer, "p", 1);
+  expect_part(*writer, "q", 2);
 }
 
 TEST_F(DamagedHeadTest, OwnDropThatHasLeftTheFollowersLogDoesNotSpread) {
@@ -161,10 +202,7 @@ TEST_F(DamagedHeadTest, RebuiltMemberAppliesItsLostDropFromAMutualFollower) {
   const auto staged = time.run(testing::stage_part(*writer->member, make_files(2))).value();
   ASSERT_TRUE(commit(*writer, {InsertOperation{"t", "p", staged}, DropOperation{"u", "dropped"}}));
   time.run_for(6s);
-  stop(*writer);
-  const std::string id = get_namespace_id("writer");
-  for (const std::string& key : bucket.list_keys("logs/" + id)) bucket.delete_key(key);
-  bucket.delete_key("heads/" + id);
+  delete_writer_head(/*is_log_lost=*/true);
   repair();
   writer = &start_live_member("writer", {{"follower"}});
   time.run_for(6s);
