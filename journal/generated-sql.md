@@ -76,7 +76,7 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | The rename barrier postpones a follower's reloads for over 30 s, behind a SELECT that waits for a Log table's lock. Saturated cores do the same. | 51170, 51636 |
 | After a failover, `EXCHANGE` and `RENAME` leave a table that refuses writes until a restart. `claim_name` is the suspect. | 50503 |
 | `CREATE OR REPLACE` of a local table on a former writer gets `EROFS` while its successor is down. | 51751, 51817 |
-| A member's restart during a promotion refuses the journal. ClickHouse's start during one can fail. | 50248; 52311 |
+| ClickHouse's start during a promotion can fail. | 52311 |
 | A table on the pool's disk in a local database keeps its refs after a kill during its `DROP`. | 50638, 51158 |
 | `ENOENT` just after a restore or a failover. | 51143, 51514 |
 | A statement waits through an outage, because its commit was in flight or it cannot be refused. `availability.py` exempts and counts these. | 9 of 10 outage scripts |

@@ -55,8 +55,25 @@ agent now marks a view before its DROP, and its successor asks `system.dropped_t
 "The epoch has grown by one" would refuse the journal after a kill during a replay. The head instead has a lineage ID,
 which a holder keeps only if its predecessor had the same lock file. An older release drops the field, which also refuses.
 
+A table's change of writer is no reason. The feed repeats the handover before the new writer's drops, so the tree treats it as after
+a pause: it rejects the pending changes, and retains the parts for running queries.
+
+## Handovers and restores
+
 A kill during a promotion left the next process stuck: a swap copy with a forgotten name held the table's UUID on the new
-writer, and the old one could not attach its views. The journal lacks the swaps' progress, so it is refused while they run.
+writer, and the old one could not attach its views.
+
+| Option | Result |
+|---|---|
+| Refuse the journal while swaps run | Built first. ClickHouse had to restart. |
+| Compare `system.tables` with the feed | It cannot tell a table that awaits its promotion from one that a user has detached, or a demoted table that the new writer has dropped from a local one. |
+| The agent journals each step | Its record follows the commit of the handover, so a kill in between loses the table. |
+| The disk records which tables changed their writer, and the agent repeats all their steps (chosen) | The record is in the same journal transaction as the tree's change. |
+
+The next agent waits for its predecessor's running statements, removes the stubs and swap tables, and starts again. Each step skips
+a table that has the expected UUID. Only three facts cannot be read from ClickHouse, and are journaled too: an insert barrier, a
+frozen table, and that the part caches can be stale. A restore that was demoting its tables completes that before it promotes them,
+since an insert into a writable source would skip a demoted view.
 
 ## Measurements
 

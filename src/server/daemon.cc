@@ -186,8 +186,9 @@ Status Daemon::start_member() {
                                     options_.mount_resume_timeout}));
   if (options_.clickhouse.url.empty()) return {};
   ASSIGN_OR_RETURN(schema_agent_,
-                   clickhouse::AgentThread::start(options_.clickhouse, options_.mount_directory,
-                                                  *mount_, *mount_, *member_, *engine));
+                   clickhouse::AgentThread::start(
+                       options_.clickhouse, options_.mount_directory, *mount_, *mount_,
+                       make_mount_synchronizer(mount_.get()), *member_, *engine));
   return {};
 }
 

@@ -183,38 +183,6 @@ def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
     )
 
 
-@pytest.mark.parametrize("killed_name", ["old", "new"])
-def test_kill_during_swaps_needs_only_a_restart_of_clickhouse(fleet, killed_name):
-    old, new = fleet.start_servers({"old": ["new"], "new": ["old"]})
-    killed = {"old": old, "new": new}[killed_name]
-    tables = [f"d.t{index}" for index in range(30)]
-    old.run_query("CREATE DATABASE d")
-    for table in tables:
-        run_statements(
-            old,
-            f"CREATE TABLE {table} ORDER BY id AS SELECT 1 AS id",
-            f"CREATE TABLE {table}_copy ORDER BY id AS SELECT 1 AS id",
-            f"CREATE MATERIALIZED VIEW {table}_view TO {table}_copy AS SELECT id FROM {table}",
-        )
-    wait_for_summary(new, summarize_server(old))
-    uuid_query = "SELECT uuid FROM system.tables WHERE database = 'd' AND name LIKE 't%' ORDER BY 1"
-    uuids = killed.run_query(uuid_query)
-    arguments = ["promote", "--from", "old", "--server", new.member.url, "--retry-timeout", "60s"]
-    with ThreadPoolExecutor() as executor:
-        promotion = executor.submit(fleet.cluster.run_cli, *arguments)
-        wait_until(lambda: killed.run_query(uuid_query) != uuids, "a swap", interval=0.005)
-        killed.member.restart(keep_mount=True)
-        assert "mount_journal_refused" in killed.member.read_log()
-        killed.restart()
-        promotion.result()
-    for table in tables:
-        wait_for_rows(new, f"INSERT INTO {table} VALUES (2)", [])
-        assert new.fetch_value(f"SELECT sum(id) FROM {table}_copy") == 3
-    wait_for_summary(old, summarize_server(new))
-    for server in (old, new):
-        wait_for_rows(server, "SELECT database, name FROM system.tables WHERE name LIKE '.%'", [])
-
-
 def test_killed_client_exits_while_its_close_waits_for_the_member(fleet):
     [writer] = fleet.start_servers({"writer": []})
     writer.run_query("CREATE DATABASE d")

@@ -147,7 +147,6 @@ def overwrite_journal(supervisor, offset):
 
 REFUSALS = {
     "standby": "another state directory",
-    "promotion": "has another writer",
     "damage": "is damaged",
     "version": "has layout=",
     "lost_file": "lacks some",
@@ -158,7 +157,6 @@ REFUSALS = {
 def test_unusable_journal_is_refused(start_cluster, cause):
     cluster = start_cluster(lease_ttl="5s")
     writer = cluster.start_member("writer", mount=True)
-    reader = cluster.start_member("reader", follow=["writer"])
     supervisor = find_supervisor(writer.pid)
     publish_part(writer.mount / "t", "p", {"a": b"1"})
     write_files(writer.mount / "t/tmp_q", {"a": CONTENT})
@@ -173,8 +171,6 @@ def test_unusable_journal_is_refused(start_cluster, cause):
             standby.client.insert_part("t", "q", {"a": b"2"})
             expected["t/q/a"] = b"2"
             standby.terminate()
-        elif cause == "promotion":
-            cluster.run_cli("promote", "--from", "writer", "--server", reader.url)
         elif cause == "lost_file":
             files = [path for path in writer.state_directory.rglob("*") if path.is_file()]
             max(files, key=lambda path: path.stat().st_size).unlink()
@@ -186,6 +182,28 @@ def test_unusable_journal_is_refused(start_cluster, cause):
     [line] = [line for line in writer.read_log().splitlines() if "mount_journal_refused" in line]
     assert REFUSALS[cause] in line
     wait_for_files(writer.mount, expected)
+
+
+def test_former_writer_resumes_and_refuses_changes_of_its_lost_table(start_cluster):
+    cluster = start_cluster(lease_ttl="5s")
+    old = cluster.start_member("old", mount=True, follow=["new"])
+    new = cluster.start_member("new", follow=["old"])
+    for table in ("lost", "kept"):
+        publish_part(old.mount / table, "p", {"a": b"1"})
+        write_files(old.mount / table / "tmp_q", {"a": b"2"})
+    with (old.mount / "lost/p/a").open("rb") as stream:
+        old.kill()
+        cluster.run_cli("promote", "--from", "old", "--table", "lost", "--server", new.url)
+        new.client.drop_part("lost", "p")
+        new.client.insert_part("lost", "r", {"a": b"3"})
+        old.restart(keep_mount=True)
+        wait_until((old.mount / "lost/r").exists, "the former writer follows its table")
+        assert stream.read() == b"1"
+    with pytest.raises(OSError, match="Read-only"):
+        (old.mount / "lost/tmp_q").rename(old.mount / "lost/q")
+    (old.mount / "kept/tmp_q").rename(old.mount / "kept/q")
+    assert old.client.read_part("kept", "q") == {"a": b"2"}
+    assert [part.name for part in old.client.list_parts("lost")] == ["r"]
 
 
 def test_killed_supervisor_is_replaced(writer):

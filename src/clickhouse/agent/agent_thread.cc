@@ -8,8 +8,8 @@ namespace blobpool::clickhouse {
 
 Result<std::unique_ptr<AgentThread>> AgentThread::start(
     const ConnectionOptions& options, const std::filesystem::path& mount_directory,
-    filesystem::ViewHost& view_host, filesystem::StallHost& stall_host, Member& member,
-    ClickHouseEngine& engine) {
+    filesystem::ViewHost& view_host, filesystem::StallHost& stall_host,
+    MountSynchronizer synchronize_mount, Member& member, ClickHouseEngine& engine) {
   auto self = std::make_unique<AgentThread>();
   ASSIGN_OR_RETURN(self->connection_, open_connection(self->thread_, options));
   self->reload_monitor_ = std::make_unique<ReloadMonitor>(self->runtime_, *self->connection_);
@@ -23,7 +23,9 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
       std::make_unique<ServerMonitor>(self->runtime_, *self->connection_, *self->agent_, engine);
   self->canceller_ =
       std::make_unique<QueryCanceller>(self->runtime_, *self->connection_, stall_host);
-  asio::post(self->runtime_.get_executor(), [thread = self.get()] {
+  asio::post(self->runtime_.get_executor(), [thread = self.get(),
+                                             synchronize_mount = std::move(synchronize_mount)] {
+    thread->runtime_.spawn(thread->restorer_->recover_inherited_tables(synchronize_mount));
     thread->server_monitor_->start();
     thread->runtime_.spawn(thread->canceller_->serve_stalled_calls());
   });

@@ -19,6 +19,7 @@ class AgentThread {
                                                     const std::filesystem::path& mount_directory,
                                                     filesystem::ViewHost& view_host,
                                                     filesystem::StallHost& stall_host,
+                                                    MountSynchronizer synchronize_mount,
                                                     Member& member, ClickHouseEngine& engine);
 
   AgentThread() = default;

@@ -21,10 +21,6 @@ constexpr std::string_view kDdlSettings =
     "SETTINGS check_table_dependencies = 0, check_referential_table_dependencies = 0, "
     "max_table_size_to_drop = 0";
 
-// Listing the tables of another engine can need a connection.
-constexpr std::string_view kAtomicDatabaseCondition =
-    "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')";
-
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
 }

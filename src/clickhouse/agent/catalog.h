@@ -16,6 +16,10 @@ namespace blobpool::clickhouse {
 /// and the mount lets no durable table in, so the agent cannot destroy a user's table.
 inline constexpr std::string_view kScratchDatabase = ".blobpool";
 
+/// Listing the tables of another engine can need a connection.
+inline constexpr std::string_view kAtomicDatabaseCondition =
+    "database IN (SELECT name FROM system.databases WHERE engine = 'Atomic')";
+
 /// Returns a UUID that keeps a table or database out of the pool.
 std::string generate_local_uuid(RandomGenerator& random);
 bool is_local_uuid(std::string_view uuid);
@@ -46,6 +50,10 @@ class Catalog {
       std::set<std::string> tables);
   Task<Result<std::vector<RunningQuery>>> list_queries() {
     return list_running_queries(connection_);
+  }
+  /// Counts the rows of system.processes that satisfy `condition`.
+  Task<Result<std::uint64_t>> count_statements(const std::string& condition) {
+    return fetch_number("SELECT count() FROM system.processes WHERE " + condition);
   }
   /// Returns the tables with a local UUID, by UUID. A table that is being moved can be missing.
   Task<Result<std::map<std::string, LocalTable>>> list_local_tables();

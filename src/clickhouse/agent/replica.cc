@@ -104,7 +104,9 @@ Task<Status> Replica::reload_table() {
   const bool is_conflicted = source_.is_conflicted();
   std::optional<TableSnapshot> snapshot = source_.take_snapshot();
   const std::optional<InheritedView> inherited = std::exchange(inherited_view_, std::nullopt);
-  if (inherited && snapshot && is_view_current(*inherited, *snapshot)) co_return Status();
+  if (inherited && snapshot && !context_.handovers.is_demoted(name_) &&
+      is_view_current(*inherited, *snapshot))
+    co_return Status();
   if (!snapshot) {
     CO_RETURN_IF_ERROR(co_await remove_table());
     if (is_conflicted) report_error({ErrorCode::conflict, "several writers have this table"});

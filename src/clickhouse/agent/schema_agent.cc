@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "blobpool/table_feed.h"
 #include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/table_swaps.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -195,25 +196,28 @@ Task<> SchemaAgent::maintain_server() {
 }
 
 Task<Status> SchemaAgent::inherit_views() {
+  co_await has_listing_.wait();
+  CO_RETURN_IF_ERROR(co_await handovers_.inherit_handovers());
+  for (const TableName& name : handovers_.list_demoted_tables()) {
+    Replica& replica = replicas_.try_emplace(name, replica_context_, name, "none").first->second;
+    replica.set_promoted(handovers_.is_own_table(make_pool_table_name(name)));
+    replica.start_update();
+  }
   CO_ASSIGN_OR_RETURN(std::vector<InheritedView> views, co_await views_.inherit_views());
   if (views.empty()) co_return Status();
-  co_await has_listing_.wait();
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
-  std::vector<std::string> promoted_tables;
   for (InheritedView& view : views) {
     const auto table = tables.find(view.uuid);
     if (table == tables.end() || table->second.name.database == kScratchDatabase) continue;
     const TableName& name = table->second.name;
     catalog_.inherit_database(name.database);
     view.part_count = table->second.part_count;
-    if (handovers_.is_own_table(make_pool_table_name(name))) {
-      promoted_tables.push_back(make_pool_table_name(name));
-    } else {
+    if (!handovers_.is_own_table(make_pool_table_name(name)) &&
+        !name.table.starts_with(kSwapPrefix)) {
       replicas_.try_emplace(name, replica_context_, name, "none")
           .first->second.inherit_view(std::move(view));
     }
   }
-  handovers_.start_promotion(promoted_tables);
   co_return Status();
 }
 

@@ -53,7 +53,8 @@ Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer s
     CO_ASSIGN_OR_RETURN(plan, co_await plan_restore(member, request));
   }
   bool is_connected = false;
-  if (!plan.tables.empty() && restorer != nullptr && !request.is_clickhouse_stopped) {
+  if ((is_repeated || !plan.tables.empty()) && restorer != nullptr &&
+      !request.is_clickhouse_stopped) {
     CO_ASSIGN_OR_RETURN(is_connected, co_await restorer->probe_server());
   }
   if (!plan.existing_tables.empty() && !is_connected && !request.is_clickhouse_stopped) {
@@ -63,6 +64,7 @@ Task<Result<RestoreReport>> restore_snapshot(Member& member, MountSynchronizer s
         "--clickhouse-url; stop ClickHouse, and repeat the restore with --clickhouse-stopped",
         plan.existing_tables);
   }
+  if (is_repeated && is_connected) CO_RETURN_IF_ERROR(co_await restorer->wait_for_restores());
   if (plan.tables.empty() || request.options.is_dry_run) {
     CO_ASSIGN_OR_RETURN(report.result,
                         co_await member.restore_snapshot(request.snapshot, request.idempotency_key,
@@ -84,11 +86,30 @@ Task<Result<bool>> TableRestorer::send_probe() {
   co_return true;
 }
 
-Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
-                                                       MountSynchronizer synchronize_mount) {
+Task<Result<Semaphore::Permit>> TableRestorer::acquire_lock() {
   std::optional<Semaphore::Permit> lock =
       co_await mutex_.acquire(1, runtime_.get_time() + kLockTimeout);
   if (!lock) co_return make_error(ErrorCode::overloaded, "another restore is in progress");
+  co_return *std::move(lock);
+}
+
+// A writable source must not accept inserts while its view is demoted, so the demotion completes.
+Task<> TableRestorer::recover_inherited_tables(MountSynchronizer synchronize_mount) {
+  std::optional<Semaphore::Permit> lock = co_await mutex_.acquire(1);
+  std::set<std::string> pool_tables = co_await handovers_.wait_for_inherited_suspension();
+  if (pool_tables.empty()) co_return;
+  std::ignore = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
+  co_await recover_tables(pool_tables, synchronize_mount, std::move(lock).value());
+}
+
+Task<Status> TableRestorer::wait_for_resumed_tables() {
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
+  co_return co_await wait_until_loaded(handovers_.get_promoter().list_resumed_tables());
+}
+
+Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
+                                                       MountSynchronizer synchronize_mount) {
+  CO_ASSIGN_OR_RETURN(Semaphore::Permit lock, co_await acquire_lock());
   CO_RETURN_IF_ERROR(co_await check_dropped_views(plan));
   CO_RETURN_IF_ERROR(co_await prepare_databases(plan));
   auto pool_tables = plan.tables | std::views::keys | std::ranges::to<std::set>();
@@ -98,7 +119,7 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
   Status attached = result.transform([](const RestoreResult&) {});
   if (attached) attached = co_await load_tables(pool_tables);
   if (!result || (!attached && attached.error().is_transient())) {
-    runtime_.spawn(recover_tables(pool_tables, synchronize_mount, *std::move(lock)));
+    runtime_.spawn(recover_tables(pool_tables, synchronize_mount, std::move(lock)));
   }
   if (attached || !result) co_return result;
   co_return make_error(ErrorCode::internal,
@@ -139,7 +160,12 @@ Task<Status> TableRestorer::prepare_databases(const RestorePlan& plan) {
 
 Task<Status> TableRestorer::load_tables(std::set<std::string> pool_tables) {
   CO_ASSIGN_OR_RETURN(const auto tables, co_await handovers_.resume_tables(std::move(pool_tables)));
-  const Result<bool> are_loaded = co_await handovers_.wait_for_promoted_tables(tables);
+  co_return co_await wait_until_loaded(tables);
+}
+
+Task<Status> TableRestorer::wait_until_loaded(std::vector<std::string> pool_tables) {
+  const Result<bool> are_loaded =
+      co_await handovers_.wait_for_promoted_tables(std::move(pool_tables));
   if (are_loaded.value_or(false)) co_return Status();
   co_return make_error(ErrorCode::internal, "{}",
                        are_loaded ? "it does not answer" : are_loaded.error().message);

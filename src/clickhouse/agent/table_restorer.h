@@ -7,11 +7,15 @@
 namespace blobpool::clickhouse {
 
 /// Restores the tables of a running ClickHouse, which must not have one attached while its files
-/// change. Both methods are thread-safe.
+/// change. The methods that return a result are thread-safe.
 class TableRestorer {
  public:
   TableRestorer(Runtime& runtime, Connection& connection, Member& member, TableHandovers& handovers)
       : runtime_(runtime), connection_(connection), member_(member), handovers_(handovers) {}
+
+  /// Reloads the tables that the member's previous process was demoting for a restore. It must run
+  /// before any restore.
+  Task<> recover_inherited_tables(MountSynchronizer synchronize_mount);
 
   /// Returns false if ClickHouse accepts no connection.
   Task<Result<bool>> probe_server() { return runtime_.call(send_probe()); }
@@ -24,12 +28,18 @@ class TableRestorer {
                          ErrorCode::outcome_unknown);
   }
 
+  /// Returns once ClickHouse has loaded the tables of all committed restores.
+  Task<Status> wait_for_restores() { return runtime_.call(wait_for_resumed_tables()); }
+
  private:
+  Task<Result<Semaphore::Permit>> acquire_lock();
+  Task<Status> wait_for_resumed_tables();
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);
   Task<Status> check_dropped_views(const RestorePlan& plan);
   Task<Status> prepare_databases(const RestorePlan& plan);
   Task<Status> load_tables(std::set<std::string> pool_tables);
+  Task<Status> wait_until_loaded(std::vector<std::string> pool_tables);
   Task<> recover_tables(std::set<std::string> pool_tables, MountSynchronizer synchronize_mount,
                         Semaphore::Permit lock);
 

@@ -201,7 +201,7 @@ FileStatus ClickHousePolicy::check_open(const Node& file) const {
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,
                                              ThreadId thread) {
   if (!name.starts_with("tmp_")) return layout_.check_data_directory(directory, name);
-  RETURN_IF_ERROR(swaps_.check_not_frozen(directory));
+  RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(directory));
   if (name == kLogStagingSizesFile && swaps_.is_constrained(directory.name))
     return make_errno(EROFS);
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
@@ -239,7 +239,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
       is_definition ? nullptr : layout_.find_uuid_directory(get_definition_uuid(*node));
   for (const Node* directory : {node->parent, new_parent.get(), defined_directory}) {
     if (directory == nullptr) continue;
-    CO_RETURN_IF_ERROR(swaps_.check_not_frozen(*directory));
+    CO_RETURN_IF_ERROR(swaps_.get_handovers().check_not_frozen(*directory));
     CO_RETURN_IF_ERROR(loads_.check_loaded(*directory, thread));
   }
   CO_RETURN_IF_ERROR(co_await statements_.prepare_rename(*node, *new_parent, new_name, thread));

@@ -34,6 +34,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return DiskLayout::owns_ref(part);
   }
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override {
+    swaps_.get_handovers().observe_change(change);
     return layout_.find_ref_path(change);
   }
   Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
@@ -47,7 +48,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return layout_.is_in_table_directory(directory) && !layout_.is_pooled_table(directory);
   }
   [[nodiscard]] bool retains_dropped_node(const Node& ref_root) const override {
-    return swaps_.is_retention_enabled() &&
+    return swaps_.get_handovers().has_agent() &&
            (layout_.is_in_table_directory(ref_root) || ref_root.name.ends_with(".sql.detached"));
   }
   [[nodiscard]] FileStatus check_open(const Node& file) const override;

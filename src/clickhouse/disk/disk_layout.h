@@ -54,6 +54,8 @@ class DiskLayout {
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   /// Whether the table of `directory` is known to have its definition and all its parts here.
   [[nodiscard]] bool is_pooled_table(const Node& directory) const;
+  /// Whether the disk has shown the table as an own one.
+  [[nodiscard]] bool has_binding(std::string_view uuid) const { return bindings_.contains(uuid); }
   /// True for a table's directory too.
   [[nodiscard]] bool is_in_table_directory(const Node& node) const;
   /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part

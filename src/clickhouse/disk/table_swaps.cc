@@ -84,12 +84,25 @@ void TableSwaps::remove_stub(const TableName& name) {
   if (stub != nullptr && get_definition_uuid(*stub) == kWritableStubUuid) tree_.remove_node(*stub);
 }
 
+void TableSwaps::reset_definitions() {
+  const auto is_unlisted_definition = [](const Node& node) {
+    return !node.is_listed && !node.is_followed && node.name.contains(".sql");
+  };
+  for (Node* node :
+       select_ref_roots(tree_.get_root().find_child(kClickHouseDisk), is_unlisted_definition)) {
+    node->is_listed = static_cast<bool>(node->ref);
+    node->mark_changed();
+    if (get_definition_uuid(*node) == kWritableStubUuid) tree_.remove_node(*node);
+  }
+}
+
 void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
   constrained_uuids_.erase(uuid);
   if (is_constrained) constrained_uuids_.try_emplace(uuid);
 }
 
-void TableSwaps::release_table(std::string_view uuid) {
+void TableSwaps::release_table(const std::string& uuid) {
+  handovers_.end_demotion(uuid);
   Node* directory = layout_.find_uuid_directory(uuid);
   const bool is_own = !select_ref_roots(directory, [](const Node& node) {
                          return node.ref && !node.is_followed;

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <set>
-
-#include "clickhouse/disk/disk_layout.h"
-#include "filesystem/journal/previous_journal.h"
+#include "clickhouse/disk/pending_handovers.h"
 
 namespace blobpool::clickhouse {
 
@@ -21,13 +18,15 @@ inline constexpr std::string_view kPromotionConstraint = "table_is_being_promote
 class TableSwaps {
  public:
   TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout)
-      : resume_refusal_(context.journal, filesystem::kRefusalSection),
+      : handovers_(context, layout),
         tree_(context.tree),
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         layout_(layout),
         constrained_uuids_(context.journal, "constrained_tables") {}
+
+  auto& get_handovers(this auto& self) { return self.handovers_; }
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
@@ -38,6 +37,8 @@ class TableSwaps {
   Status add_stub(const TableName& name, std::string text);
   /// Does nothing unless `name` has the stub of a writable table.
   void remove_stub(const TableName& name);
+  /// Undoes each add_stub() and set_definitions_listed() of the member's previous process.
+  void reset_definitions();
   /// While it is set, the table's definition accepts only the removal of kPromotionConstraint, and
   /// a Log table accepts no INSERT.
   void set_constrained(const std::string& uuid, bool is_constrained);
@@ -45,25 +46,13 @@ class TableSwaps {
     return constrained_uuids_.contains(uuid);
   }
 
-  /// These tables cannot publish or remove a part, so a follower's table can equal them.
-  void set_frozen_uuids(std::set<std::string> uuids) { frozen_uuids_ = std::move(uuids); }
-  [[nodiscard]] FileStatus check_not_frozen(const Node& directory) const {
-    return frozen_uuids_.contains(directory.name) ? make_errno(EROFS) : FileStatus();
-  }
-
-  /// From then on, a demoted table keeps the parts that its new writer drops, for running queries.
-  void enable_retention() { is_retention_enabled_ = true; }
-  [[nodiscard]] bool is_retention_enabled() const { return is_retention_enabled_; }
   /// Removes the entries of a demoted table that ClickHouse no longer uses.
-  void release_table(std::string_view uuid);
+  void release_table(const std::string& uuid);
   /// Removes the retained flag of DETACH TABLE PERMANENTLY. Until then, it makes an ATTACH fail
   /// that began before the handover, and would otherwise succeed on this server alone.
   void release_detached_flag(const TableName& name);
   /// Removes what an earlier instance of a table has left uncommitted in its directory.
   void remove_uncommitted_entries(const Node& definition);
-
-  /// See kRefusalSection.
-  void set_resume_refusal(std::string_view reason) { resume_refusal_.get_mutable() = reason; }
 
   /// As in Policy.
   Task<FileStatus> prepare_rename(NodePointer file, NodePointer new_parent, std::string new_name);
@@ -77,15 +66,13 @@ class TableSwaps {
                                    std::string swap_name);
   Task<FileStatus> check_new_definition(NodePointer file, NodePointer replaced);
 
-  Journaled<std::string> resume_refusal_;
+  PendingHandovers handovers_;
   Tree& tree_;
   RefIndex& refs_;
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
-  std::set<std::string> frozen_uuids_;
-  bool is_retention_enabled_ = false;
 };
 
 }  // namespace blobpool::clickhouse

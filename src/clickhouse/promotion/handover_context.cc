@@ -1,11 +1,14 @@
 #include "clickhouse/promotion/handover_context.h"
 
+#include <fmt/ranges.h>
+
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
+constexpr Duration kStatementPollInterval = 20ms;
 constexpr std::size_t kRandomDigitCount = 16;
 // The names differ only in their count of leading zeros, so that a pattern matches both or neither.
 constexpr std::size_t kSwapDigitCount = 24;
@@ -79,6 +82,32 @@ Task<Status> HandoverContext::remove_swap_table(TableName swap_name) {
         swap_name, make_scratch_name(generate_local_uuid(runtime.get_random()))));
   }
   co_return co_await remove_guard(swap_name);
+}
+
+Task<Status> HandoverContext::wait_for_statements(std::string condition) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::uint64_t count, co_await catalog.count_statements(condition));
+    if (count == 0) co_return Status();
+    co_await runtime.sleep_for(kStatementPollInterval);
+  }
+}
+
+Task<Result<std::set<TableName>>> HandoverContext::inherit_swap_tables() {
+  const std::array verbs{"ALTER", "ATTACH", "CREATE", "EXCHANGE", "RENAME"};
+  CO_RETURN_IF_ERROR(co_await wait_for_statements(fmt::to_string(
+      fmt::join(verbs | std::views::transform(format_own_statement_condition), " OR "))));
+  CO_RETURN_IF_ERROR(co_await update_disk(&TableSwaps::reset_definitions));
+  CO_ASSIGN_OR_RETURN(const std::vector<TableName> names,
+                      co_await catalog.list_tables(fmt::format(
+                          "if(database = '{}', NOT startsWith(toString(uuid), '{}'), "
+                          "startsWith(name, '{}') AND length(name) > {})",
+                          kScratchDatabase, kLocalUuidPrefix, kSwapPrefix, kSwapDigitCount)));
+  std::set<TableName> swap_names;
+  for (const TableName& name : names) {
+    swap_names.insert(name.database == kScratchDatabase ? name
+                                                        : format_swap_name(name, kSwapDigitCount));
+  }
+  co_return swap_names;
 }
 
 }  // namespace blobpool::clickhouse

@@ -25,6 +25,11 @@ struct HandoverContext {
   Task<Status> remove_guard(TableName swap_name);
   /// Detaches a writable table, or moves a follower's into the scratch database. Removes the guard.
   Task<Status> remove_swap_table(TableName swap_name);
+  /// Returns once no row of system.processes satisfies `condition`.
+  Task<Status> wait_for_statements(std::string condition);
+  /// Waits for the statements with which the member's previous process may still add or move a
+  /// table, removes its stubs, and returns the arguments for remove_swap_table().
+  Task<Result<std::set<TableName>>> inherit_swap_tables();
 
   Runtime& runtime;
   Catalog& catalog;

@@ -40,8 +40,7 @@ Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction at
   const TableName swap_name = context_.make_swap_name(name, text);
   const Result<bool> is_replaced = co_await try_replacement(name, text, swap_name, attach_replica);
   // After an error, either table can have the swap name.
-  unloading_uuids_.insert(definition.uuid);
-  context_.runtime.spawn(unload_table(swap_name, definition.uuid));
+  start_unload(swap_name, definition.uuid);
   if (is_replaced) tables_.erase(name);
   tables_changed_.notify_all();
   co_return is_replaced;
@@ -77,17 +76,34 @@ Task<Status> TableDemoter::exchange_table(TableName name, std::string text, Tabl
   co_return status;
 }
 
+void TableDemoter::start_unload(TableName swap_name, std::string uuid) {
+  unloading_uuids_.insert(uuid);
+  used_uuids_.insert(uuid);
+  context_.runtime.spawn(unload_table(std::move(swap_name), std::move(uuid)));
+}
+
 Task<> TableDemoter::unload_table(TableName swap_name, std::string uuid) {
   const auto slot = co_await unload_slots_.acquire(1);
   std::ignore = co_await retry_operation(
       context_.runtime, make_endless_retry("clickhouse_detach_failed"), [&]() -> Task<Status> {
         co_await context_.catalog.wait_until_connected();
-        CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(swap_name));
-        co_return co_await context_.remove_guard(swap_name);
+        CO_RETURN_IF_ERROR(co_await context_.remove_swap_table(swap_name));
+        // An earlier attempt, or the member's previous process, can have sent the DETACH.
+        co_return co_await context_.wait_for_statements(
+            fmt::format("{} AND arrayExists(name -> position(query, concat('.`', name, '` ')) > 0, "
+                        "(SELECT groupArray(table) FROM system.detached_tables WHERE {} AND "
+                        "toString(uuid) = {}))",
+                        format_own_statement_condition("DETACH"), kAtomicDatabaseCondition,
+                        quote_string(uuid)));
       });
+  used_uuids_.erase(used_uuids_.find(uuid));
+  const bool is_used = used_uuids_.contains(uuid) ||
+                       std::ranges::any_of(tables_ | std::views::values, [&](const Table& table) {
+                         return table.definition.uuid == uuid;
+                       });
   std::ignore = co_await context_.update_disk([&](TableSwaps& swaps) {
     swaps.remove_stub(swap_name);
-    swaps.release_table(uuid);
+    if (!is_used) swaps.release_table(uuid);
   });
   unloading_uuids_.erase(unloading_uuids_.find(uuid));
   ++unload_count_;

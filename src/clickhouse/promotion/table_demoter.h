@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ranges>
+
 #include "clickhouse/promotion/handover_context.h"
 
 namespace blobpool::clickhouse {
@@ -18,10 +20,13 @@ class TableDemoter {
     tables_.try_emplace(name, std::move(definition));
   }
   [[nodiscard]] bool has_table(const TableName& name) const { return tables_.contains(name); }
+  [[nodiscard]] auto list_tables() const { return std::views::keys(tables_); }
 
   /// Returns true if the follower's table now has the name. Otherwise the caller attaches it. With
   /// an empty `attach_replica`, only removes the writable table. Requires has_table().
   Task<Result<bool>> replace_table(TableName name, AttachFunction attach_replica);
+  /// Removes whatever has `swap_name`, in the background. `uuid` is that of the writable table.
+  void start_unload(TableName swap_name, std::string uuid);
   /// True until the last query of a replaced table has ended. ClickHouse cannot load it before.
   [[nodiscard]] bool is_unloading(const std::string& uuid) const {
     return unloading_uuids_.contains(uuid);
@@ -46,6 +51,8 @@ class TableDemoter {
   std::map<TableName, Table> tables_;
   Condition tables_changed_{context_.runtime};
   std::multiset<std::string> unloading_uuids_;
+  /// Those of `unloading_uuids_` that a query may still use.
+  std::multiset<std::string> used_uuids_;
   std::uint64_t unload_count_ = 0;
   // Each DETACH occupies one of ClickHouse's query slots while it waits.
   Semaphore unload_slots_{context_.runtime, 32};

@@ -15,26 +15,56 @@ constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kListingInterval = 50ms;
 
+std::unexpected<Error> make_unreachable_error() {
+  return make_error(ErrorCode::storage_unavailable, "ClickHouse does not answer");
+}
+
 }  // namespace
 
 void TableHandovers::start(Member& member) {
   member_ = &member;
   context_.runtime.spawn([this]() -> Task<> {
-    std::ignore = co_await context_.update_disk(&TableSwaps::enable_retention);
+    std::ignore = co_await context_.update_disk(
+        [](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
   });
 }
 
-Task<> TableHandovers::block_resume() {
-  if (std::exchange(is_resume_blocked_, true)) co_return;
-  while (!is_idle()) {
-    std::ignore = co_await context_.update_disk([](TableSwaps& swaps) {
-      swaps.set_resume_refusal("tables were being promoted, demoted or restored in ClickHouse");
-    });
-    while (!is_idle()) co_await context_.runtime.sleep_for(kPollInterval);
-    std::ignore =
-        co_await context_.update_disk([](TableSwaps& swaps) { swaps.set_resume_refusal(""); });
+Task<Status> TableHandovers::inherit_handovers() {
+  if (inherited_suspension_.is_ready()) co_return Status();
+  PendingHandovers::Listing pending;
+  CO_RETURN_IF_ERROR(co_await context_.update_disk(
+      [&](TableSwaps& swaps) { pending = swaps.get_handovers().list_tables(); }));
+  if (pending.has_unloaded_table) promoter_.invalidate_part_caches();
+  if (!pending.is_empty()) {
+    is_inheriting_ = true;
+    const Status status = co_await unload_inherited_swap_tables();
+    is_inheriting_ = false;
+    CO_RETURN_IF_ERROR(status);
   }
-  is_resume_blocked_ = false;
+  for (const std::shared_ptr<PartHandle>& definition : pending.demoted_definitions) {
+    if (const auto ref = parse_clickhouse_ref(definition->get_table(), definition->get_info()))
+      demoter_.add_table({ref->database, ref->table}, {definition, ref->uuid});
+  }
+  std::erase_if(pending.promoted_tables,
+                [this](const std::string& pool_table) { return !is_own_table(pool_table); });
+  resume_promotion(pending.promoted_tables);
+  inherited_suspension_.set_value(std::move(pending.frozen_tables));
+  co_return Status();
+}
+
+Task<Status> TableHandovers::unload_inherited_swap_tables() {
+  CO_ASSIGN_OR_RETURN(const auto swap_names, co_await context_.inherit_swap_tables());
+  for (const TableName& name : swap_names) {
+    CO_ASSIGN_OR_RETURN(std::string uuid, co_await context_.catalog.find_table_uuid(name));
+    demoter_.start_unload(name, std::move(uuid));
+  }
+  co_return Status();
+}
+
+Task<std::set<std::string>> TableHandovers::wait_for_inherited_suspension() {
+  co_await inherited_suspension_.wait();
+  if (!inherited_suspension_.get_value().empty()) co_await context_.catalog.wait_until_connected();
+  co_return inherited_suspension_.get_value();
 }
 
 void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
@@ -53,7 +83,6 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
     Table& table = tables_[pool_table];
     if (table.definition && !table.is_own && change.is_own) promoted_names.insert(pool_table);
     if (table.is_own && !change.is_own) {
-      context_.runtime.spawn(block_resume());
       promoter_.cancel_table(table.name);
       demoter_.add_table(table.name, {table.definition, table.uuid});
     }
@@ -74,11 +103,18 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
 void TableHandovers::start_promotion(const std::vector<std::string>& pool_tables) {
   std::vector<TablePromoter::PromotedTable> tables;
   for (const std::string& pool_table : pool_tables) {
-    context_.runtime.spawn(block_resume());
     tables_.at(pool_table).is_promoted = true;
     tables.push_back(tables_.at(pool_table));
   }
   promoter_.start_promotion(*member_, std::move(tables));
+}
+
+void TableHandovers::resume_promotion(const std::vector<std::string>& pool_tables) {
+  for (const std::string& pool_table : pool_tables) {
+    tables_.at(pool_table).is_resumed = true;
+    promoter_.cancel_table(tables_.at(pool_table).name);
+  }
+  start_promotion(pool_tables);
 }
 
 Task<Result<bool>> TableHandovers::replace_writable_table(
@@ -93,8 +129,8 @@ Result<std::string> TableHandovers::find_writable_uuid(const std::string& pool_t
   if (entry == tables_.end() || !entry->second.is_own)
     return make_error(ErrorCode::not_mounted, "this member does not write the table");
   const Table& table = entry->second;
-  if (table.is_detached || is_demoted(table.name) || is_suspending(pool_table) ||
-      !promoter_.check_promoted(pool_table)) {
+  if (!inherited_suspension_.is_ready() || table.is_detached || is_demoted(table.name) ||
+      is_suspending(pool_table) || !promoter_.check_promoted(pool_table)) {
     return make_error(ErrorCode::not_mounted, "ClickHouse has not attached the table as writable");
   }
   return table.uuid;
@@ -111,7 +147,7 @@ Task<Status> TableHandovers::wait_for_demotions() {
 
 Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::string> pool_tables) {
   const TimePoint deadline = context_.runtime.get_time() + kPromotionTimeout;
-  const TimePoint connection_deadline = context_.runtime.get_time() + kConnectionTimeout;
+  TimePoint connection_deadline = context_.runtime.get_time() + kConnectionTimeout;
   while (true) {
     Status status;
     // If the member has reloaded its state, the feed may never have shown a table as followed.
@@ -128,6 +164,7 @@ Task<Result<bool>> TableHandovers::wait_for_promoted_tables(std::vector<std::str
     }
     start_promotion(undetected_tables);
     if (status) break;
+    if (is_inheriting_) connection_deadline = deadline;
     if (!context_.catalog.is_connected() && context_.runtime.get_time() >= connection_deadline)
       co_return false;
     if (context_.runtime.get_time() >= deadline) co_return std::unexpected(status.error());
@@ -181,19 +218,30 @@ Task<Result<VisibleTransaction>> TableHandovers::list_own_refs(
   co_return std::move(transactions.front());
 }
 
+Task<Status> TableHandovers::freeze_tables(std::set<std::string>& pool_tables) {
+  CO_RETURN_IF_ERROR(co_await add_view_tables(pool_tables));
+  const TimePoint deadline = context_.runtime.get_time() + kDemotionTimeout;
+  while (!context_.catalog.is_connected()) {
+    if (context_.runtime.get_time() >= deadline) co_return make_unreachable_error();
+    co_await context_.runtime.sleep_for(kPollInterval);
+  }
+  std::map<std::string, std::string> uuids;
+  for (const std::string& pool_table : pool_tables) {
+    if (tables_.contains(pool_table)) uuids[pool_table] = tables_.at(pool_table).uuid;
+  }
+  co_return co_await context_.update_disk([&](TableSwaps& swaps) {
+    for (const auto& [pool_table, uuid] : uuids)
+      swaps.get_handovers().freeze_table(pool_table, uuid);
+  });
+}
+
 Task<Status> TableHandovers::suspend_tables(std::set<std::string>& pool_tables,
                                             MountSynchronizer synchronize_mount) {
-  CO_RETURN_IF_ERROR(co_await add_view_tables(pool_tables));
-  std::set<std::string> uuids;
-  for (const std::string& pool_table : pool_tables) {
-    if (tables_.contains(pool_table)) uuids.insert(tables_.at(pool_table).uuid);
-  }
-  CO_RETURN_IF_ERROR(
-      co_await context_.update_disk([&](TableSwaps& swaps) { swaps.set_frozen_uuids(uuids); }));
-  Status status = co_await synchronize_mount();
+  Status status = co_await freeze_tables(pool_tables);
+  if (status) status = co_await synchronize_mount();
   if (status) status = co_await demote_frozen_tables(pool_tables);
-  CO_RETURN_IF_ERROR(
-      co_await context_.update_disk([](TableSwaps& swaps) { swaps.set_frozen_uuids({}); }));
+  CO_RETURN_IF_ERROR(co_await context_.update_disk(
+      [](TableSwaps& swaps) { swaps.get_handovers().unfreeze_tables(); }));
   co_return status;
 }
 
@@ -215,7 +263,6 @@ Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& p
     demoter_.add_table(name, {change.part, ref->uuid});
   }
   suspending_tables_ = pool_tables;
-  context_.runtime.spawn(block_resume());
   update_replicas_(followed_refs);
   Status status;
   const auto is_loaded = [this](const auto& entry) {
@@ -224,8 +271,7 @@ Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& p
   while (status && std::ranges::any_of(uuids, is_loaded)) {
     co_await context_.runtime.sleep_for(kPollInterval);
     status = co_await member_->wait_until_live(0s);
-    if (!context_.catalog.is_connected())
-      status = make_error(ErrorCode::storage_unavailable, "ClickHouse does not answer");
+    if (!context_.catalog.is_connected()) status = make_unreachable_error();
   }
   suspending_tables_.clear();
   // A table that has been handed over meanwhile keeps its replica.
@@ -247,11 +293,7 @@ Task<Result<std::vector<std::string>>> TableHandovers::resume_tables(
     tables_.erase(names.emplace_back(change.part->get_table()));
   }
   apply_transaction(own_refs);
-  for (const std::string& name : names) {
-    tables_.at(name).is_restored = true;
-    promoter_.cancel_table(tables_.at(name).name);
-  }
-  start_promotion(names);
+  resume_promotion(names);
   co_return names;
 }
 

@@ -20,6 +20,12 @@ class TableHandovers {
         update_replicas_(std::move(update_replicas)) {}
 
   void start(Member& member);
+  /// Continues the promotions and demotions that the member's previous process has left. Call it
+  /// after the first transaction, and before the catalog connects. Each of list_demoted_tables()
+  /// then needs a replica.
+  Task<Status> inherit_handovers();
+  /// Waits for that, and returns the tables whose suspend_tables() that process has not completed.
+  Task<std::set<std::string>> wait_for_inherited_suspension();
   /// Call it before the replicas get the transaction.
   void apply_transaction(const VisibleTransaction& transaction);
 
@@ -27,6 +33,7 @@ class TableHandovers {
   Task<Result<bool>> replace_writable_table(TableName name,
                                             TableDemoter::AttachFunction attach_replica);
   [[nodiscard]] bool is_demoted(const TableName& name) const { return demoter_.has_table(name); }
+  [[nodiscard]] auto list_demoted_tables() const { return demoter_.list_tables(); }
   /// Call it before a promotion, which would leave a table that is still being demoted without a
   /// writer. Gives up after a timeout.
   Task<Status> wait_for_demotions();
@@ -70,12 +77,13 @@ class TableHandovers {
     bool is_promoted = false;
   };
 
-  /// Makes the next process refuse the journal until all swaps have ended, because their progress
-  /// is not in it.
-  Task<> block_resume();
+  Task<Status> unload_inherited_swap_tables();
+  /// Replaces any running promotion of these own tables.
+  void resume_promotion(const std::vector<std::string>& pool_tables);
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Status> add_view_tables(std::set<std::string>& pool_tables);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
+  Task<Status> freeze_tables(std::set<std::string>& pool_tables);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);
 
   HandoverContext context_;
@@ -83,7 +91,9 @@ class TableHandovers {
   TablePromoter promoter_;
   ReplicaUpdater update_replicas_;
   std::set<std::string> suspending_tables_;
-  bool is_resume_blocked_ = false;
+  /// Ready once inherit_handovers() has succeeded.
+  Future<std::set<std::string>> inherited_suspension_{context_.runtime};
+  bool is_inheriting_ = false;
   Member* member_ = nullptr;
   /// Those with a definition, by pool table.
   std::map<std::string, Table> tables_;

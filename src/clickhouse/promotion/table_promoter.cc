@@ -53,7 +53,7 @@ void TablePromoter::start_promotion(Member& member, std::vector<PromotedTable> t
   Tables new_tables;
   for (PromotedTable& table : tables) {
     const std::string pool_table = make_pool_table_name(table.name);
-    if (table.is_restored) unload_count_.reset();
+    if (table.is_resumed) invalidate_part_caches();
     tables_[pool_table] = new_tables[pool_table] =
         std::make_shared<Table>(std::move(table), context_.runtime.get_time());
   }
@@ -67,6 +67,14 @@ void TablePromoter::cancel_table(const TableName& name) {
   if (!entry) return;
   entry.mapped()->is_cancelled = true;
   cancelled_names_.insert(name);
+}
+
+std::vector<std::string> TablePromoter::list_resumed_tables() const {
+  std::vector<std::string> pool_tables;
+  for (const auto& [pool_table, table] : tables_) {
+    if (table->is_resumed) pool_tables.push_back(pool_table);
+  }
+  return pool_tables;
 }
 
 Status TablePromoter::check_promoted(const std::string& pool_table) const {
@@ -123,7 +131,7 @@ Task<> TablePromoter::promote_group(const ViewGraph& graph, const Tables& tables
   for (const std::string& name : names) {
     Table& table = *tables.at(name);
     const bool is_source = (graph.has_dependent_view(name) || graph.has_view_on_alias(name) ||
-                            table.has_attached_view) &&
+                            table.has_attached_view || table.was_constrained) &&
                            !table.is_detached;
     const InsertBarrier barrier =
         is_source ? select_insert_barrier(table.text) : InsertBarrier::none;
@@ -184,8 +192,11 @@ Task<Status> TablePromoter::read_definition(Table& table) {
   CO_ASSIGN_OR_RETURN(const Bytes text, co_await filesystem::read_file_ref(table.definition));
   table.text = qualify_alias_target(std::string(text.get_view()), table.name.database);
   table.swap_name = context_.make_swap_name(table.name, table.text);
-  if (table.is_restored) {
+  if (table.is_resumed) {
     CO_ASSIGN_OR_RETURN(table.has_attached_view, co_await catalog_.has_dependent_view(table.name));
+    CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+      table.was_constrained = swaps.is_constrained(swaps.find_own_uuid(table.name));
+    }));
   }
   co_return Status();
 }
@@ -297,7 +308,10 @@ Task<Status> TablePromoter::check_earlier_inserts(Table& table) {
 }
 
 Task<Status> TablePromoter::drop_constraint(Table& table) {
-  if (table.view_uuid.empty()) co_return co_await attach_table(table);
+  if (table.view_uuid.empty()) {
+    CO_RETURN_IF_ERROR(co_await attach_table(table));
+    if (!table.was_constrained || table.uuid.empty()) co_return Status();
+  }
   if (select_insert_barrier(table.text) == InsertBarrier::mount) {
     co_return co_await context_.update_disk(
         [&](TableSwaps& swaps) { swaps.set_constrained(table.uuid, false); });
@@ -311,9 +325,12 @@ Task<Status> TablePromoter::remove_swap_table(Table& table) {
   if (table.swap_name.table.empty()) co_return Status();
   if (table.is_cancelled || table.swap_name.database != kScratchDatabase)
     CO_RETURN_IF_ERROR(co_await context_.remove_swap_table(table.swap_name));
+  const std::string pool_table = make_pool_table_name(table.name);
+  const bool is_complete = !table.is_cancelled && !tables_.contains(pool_table);
   co_return co_await context_.update_disk([&](TableSwaps& swaps) {
     swaps.remove_stub(table.swap_name);
     swaps.set_constrained(table.uuid, false);
+    if (is_complete) swaps.get_handovers().end_promotion(pool_table);
   });
 }
 

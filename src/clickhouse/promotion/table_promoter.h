@@ -19,8 +19,9 @@ class TablePromoter {
     /// Of its newest ref.
     WallTime modified_at{};
     bool is_detached = false;
-    /// A materialized view that reads it may be attached already.
-    bool is_restored = false;
+    /// After a restore, or the end of the member's previous process, ClickHouse can have the
+    /// table's parts in its caches, and a materialized view that reads it.
+    bool is_resumed = false;
   };
   /// Tells whether the follower's table of a name is still being changed.
   using UpdateProbe = std::function<bool(const TableName&)>;
@@ -33,6 +34,8 @@ class TablePromoter {
 
   /// Loads the tables of one promotion in the background, and retries until that succeeds.
   void start_promotion(Member& member, std::vector<PromotedTable> tables);
+  /// Makes the next promotion drop ClickHouse's caches of parts.
+  void invalidate_part_caches() { unload_count_.reset(); }
   /// Call it if the table is handed over again.
   void cancel_table(const TableName& name);
   /// True until the last statement of a cancelled table has ended.
@@ -43,6 +46,8 @@ class TablePromoter {
   /// True once every table is promoted, and its swap table has left the user's database.
   [[nodiscard]] bool is_idle() const { return running_promotion_count_ == 0; }
   [[nodiscard]] std::size_t get_pending_count() const { return tables_.size(); }
+  /// The pending pool tables with PromotedTable::is_resumed.
+  [[nodiscard]] std::vector<std::string> list_resumed_tables() const;
   /// Fails with a transient error, which names the cause, while `pool_table` is not writable yet.
   [[nodiscard]] Status check_promoted(const std::string& pool_table) const;
   [[nodiscard]] std::optional<HealthProblem> find_problem(Duration max_age) const;
@@ -60,6 +65,8 @@ class TablePromoter {
     /// The IDs of the INSERTs that may have missed one of its views.
     std::optional<std::set<std::string>> earlier_inserts;
     bool has_attached_view = false;
+    /// The previous process may have loaded it with its insert barrier.
+    bool was_constrained = false;
     bool is_cancelled = false;
     std::optional<Error> error;
   };
@@ -96,7 +103,7 @@ class TablePromoter {
   // More would delay the first tables, and finish the last ones no sooner.
   Semaphore step_slots_{context_.runtime, 32};
   Semaphore setup_mutex_{context_.runtime, 1};
-  /// The demoter's count when the part caches were last dropped. A restore resets it.
+  /// The demoter's count when the part caches were last dropped.
   std::optional<std::uint64_t> unload_count_ = 0;
 };
 

@@ -8,10 +8,6 @@ namespace blobpool::filesystem {
 
 Task<Status> admit_journal(Runtime& runtime, Member& member, PartFeed& feed, Journal& journal,
                            std::filesystem::path spool_directory) {
-  for (const auto& [key, reason] :
-       journal.list_saved_records<std::monostate, std::string>(kRefusalSection)) {
-    if (!reason.empty()) co_return make_error(ErrorCode::conflict, "{}", reason);
-  }
   CO_RETURN_IF_ERROR(Spool::check_saved_files(journal, spool_directory));
   const std::string checkpoint =
       journal.list_saved_records<std::monostate, std::string>(kCheckpointSection).front().second;

@@ -9,8 +9,6 @@ namespace blobpool::filesystem {
 
 /// The section with the latest FeedCheckpoint::state.
 inline constexpr std::string_view kCheckpointSection = "feed_checkpoint";
-/// A section with one string. Unless that is empty, it says why the mount cannot be resumed now.
-inline constexpr std::string_view kRefusalSection = "refusal";
 
 /// Prepares the result of Journal::open() for a file system on `feed`. Fails if that cannot
 /// continue from it. The previous mount must then end before anything is committed.

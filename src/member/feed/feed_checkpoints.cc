@@ -36,7 +36,7 @@ Task<Status> PartTracker::load_saved_tables(std::span<const std::string_view> st
 
 Result<std::vector<std::shared_ptr<PartHandle>>> PartTracker::restore_parts(
     std::string_view checkpoint, std::span<const std::string_view> states,
-    VisibleTransaction& drops) {
+    std::vector<VisibleTransaction>& transactions) {
   const auto previous = decode_state<CheckpointState>(checkpoint);
   if (previous.lineage_id != services_.own_namespace.get_lineage_id()) {
     return make_error(ErrorCode::conflict,
@@ -48,14 +48,13 @@ Result<std::vector<std::shared_ptr<PartHandle>>> PartTracker::restore_parts(
   }
   const TableWriters writers = services_.follower.get_table_writers();
   std::vector<std::shared_ptr<PartHandle>> handles;
+  std::map<RefName, VisibleChange> handed_over_names;
   std::map<RefName, VisibleChange> dropped_names;
   for (const std::string_view state : states) {
     const auto saved = decode_state<SavedPart>(state);
     const RefName name(saved.table, saved.info.name);
-    if (!saved.evidence && !saved.info.is_conflicted &&
-        saved.is_own != writers.is_own_origin(saved.table, saved.version.origin)) {
-      return make_error(ErrorCode::conflict, "table={} has another writer now", saved.table);
-    }
+    const bool is_handed_over =
+        saved.is_own && !writers.is_own_origin(saved.table, saved.version.origin);
     PartPointer part = saved.evidence ? nullptr : find_part(name, saved.version);
     if (!part) {
       part = std::make_shared<TrackedPart>(
@@ -68,10 +67,13 @@ Result<std::vector<std::shared_ptr<PartHandle>>> PartTracker::restore_parts(
       if (std::ranges::none_of(begin, end, &TrackedPart::is_visible))
         dropped_names[name] = {part, true, saved.is_own};
     }
+    if (is_handed_over && !saved.evidence) handed_over_names[name] = {part, false, false};
     part->mark_saved(saved);
     handles.push_back(std::move(part));
   }
-  drops.append_range(dropped_names | std::views::values);
+  // As in a running process, a handover precedes the drops of the new writer.
+  transactions = {{std::from_range, handed_over_names | std::views::values},
+                  {std::from_range, dropped_names | std::views::values}};
   return handles;
 }
 

@@ -100,10 +100,10 @@ class PartTracker::Feed final : public TableFeed {
       std::string checkpoint, std::vector<std::string_view> states) override {
     const auto restore = [&]() -> Task<Result<std::vector<std::shared_ptr<PartHandle>>>> {
       CO_RETURN_IF_ERROR(co_await tracker_.load_saved_tables(states));
-      VisibleTransaction drops;
-      CO_ASSIGN_OR_RETURN(auto parts, tracker_.restore_parts(checkpoint, states, drops));
-      batch_ = {};
-      add_transaction(std::move(drops));
+      FeedBatch batch;
+      CO_ASSIGN_OR_RETURN(auto parts,
+                          tracker_.restore_parts(checkpoint, states, batch.transactions));
+      batch_ = std::move(batch);
       add_transaction(list_visible_changes(tracker_.parts_));
       co_return parts;
     };

@@ -52,7 +52,7 @@ class PartTracker {
   FeedCheckpoint take_checkpoint();
   Result<std::vector<std::shared_ptr<PartHandle>>> restore_parts(
       std::string_view checkpoint, std::span<const std::string_view> states,
-      VisibleTransaction& drops);
+      std::vector<VisibleTransaction>& transactions);
   Task<Status> load_saved_tables(std::span<const std::string_view> states);
 
   // These implement TableFeed.

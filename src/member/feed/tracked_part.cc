@@ -144,7 +144,7 @@ void TrackedPart::set_own(bool is_now_own) {
 void TrackedPart::mark_saved(const SavedPart& saved) {
   const std::scoped_lock lock(tracker_.get_saved_state_mutex());
   is_saved_ = true;
-  if (saved.manifest_id != manifest_id_ || (drop_ && !saved.evidence))
+  if (saved.manifest_id != manifest_id_ || saved.is_own != is_own || (drop_ && !saved.evidence))
     tracker_.add_changed_part(shared_from_this());
 }
 

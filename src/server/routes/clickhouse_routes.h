@@ -22,4 +22,7 @@ void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentTh
 void add_readiness_routes(Router& router, const DrainGate& gate, fuse::Mount* mount,
                           clickhouse::AgentThread* agent);
 
+/// Returns a clickhouse::MountSynchronizer, which is empty if `mount` is null.
+std::function<Task<Status>()> make_mount_synchronizer(fuse::Mount* mount);
+
 }  // namespace blobpool::server

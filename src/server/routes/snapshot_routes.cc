@@ -47,11 +47,9 @@ Result<clickhouse::RestoreRequest> parse_restore_request(const ApiRequest& reque
 Task<ApiResult> restore_snapshot(const ApiRequest& request, fuse::Mount* mount,
                                  clickhouse::AgentThread* agent) {
   CO_ASSIGN_OR_RETURN(const auto restore, parse_restore_request(request));
-  clickhouse::MountSynchronizer synchronize_mount;
-  if (mount != nullptr) synchronize_mount = [mount] { return mount->synchronize(kMountTimeout); };
   CO_ASSIGN_OR_RETURN(const auto report,
                       co_await clickhouse::restore_snapshot(
-                          request.member, synchronize_mount,
+                          request.member, make_mount_synchronizer(mount),
                           agent == nullptr ? nullptr : &agent->get_restorer(), restore));
   const RestoreResult& result = report.result;
   const bool is_dry_run = restore.options.is_dry_run;
@@ -71,6 +69,11 @@ Task<ApiResult> delete_snapshot(const ApiRequest& request) {
 }
 
 }  // namespace
+
+std::function<Task<Status>()> make_mount_synchronizer(fuse::Mount* mount) {
+  if (mount == nullptr) return nullptr;
+  return [mount] { return mount->synchronize(kMountTimeout); };
+}
 
 void add_snapshot_routes(Router& router, fuse::Mount* mount, clickhouse::AgentThread* agent) {
   router.add_route({"GET", "/v1/snapshots", list_snapshots});

@@ -1,0 +1,43 @@
+#include "clickhouse/disk/pending_handovers.h"
+
+#include <ranges>
+
+namespace blobpool::clickhouse {
+
+void PendingHandovers::observe_change(const VisibleChange& change) {
+  const std::string& pool_table = change.part->get_table();
+  if (!has_agent() || change.part->get_info().name != kDefinitionRef) return;
+  const auto ref = parse_clickhouse_ref(pool_table, change.part->get_info());
+  if (!ref) return;
+  if (change.is_own) {
+    promoted_tables_.try_emplace(pool_table);
+    unloaded_uuids_.erase(ref->uuid);
+  } else if (layout_.has_binding(ref->uuid) && !unloaded_uuids_.contains(ref->uuid)) {
+    demoted_definitions_.try_emplace(ref->uuid, change.part);
+  }
+}
+
+void PendingHandovers::end_demotion(const std::string& uuid) {
+  const auto definition = demoted_definitions_.extract(uuid);
+  if (definition && !is_own_table(definition.mapped()->get_table()))
+    unloaded_uuids_.try_emplace(uuid);
+}
+
+void PendingHandovers::unfreeze_tables() {
+  while (!frozen_tables_.empty())
+    promoted_tables_.try_emplace(frozen_tables_.extract(frozen_tables_.begin()->first).mapped());
+}
+
+PendingHandovers::Listing PendingHandovers::list_tables() {
+  Listing listing{
+      .demoted_definitions{std::from_range, demoted_definitions_.get_map() | std::views::values},
+      .frozen_tables{std::from_range, frozen_tables_.get_map() | std::views::values},
+      .has_unloaded_table = !unloaded_uuids_.empty()};
+  promoted_tables_.erase_if([this](const auto& entry) { return !is_own_table(entry.first); });
+  for (const std::string& pool_table : promoted_tables_.get_map() | std::views::keys) {
+    if (!listing.frozen_tables.contains(pool_table)) listing.promoted_tables.push_back(pool_table);
+  }
+  return listing;
+}
+
+}  // namespace blobpool::clickhouse
