@@ -73,7 +73,6 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | In a handover, the old writer shows a failed `StripeLog` INSERT. `check_open` guards only followed files, but writes are refused earlier. | 51055, 51586 |
 | A resumed former writer shows one part of an `ATTACH PARTITION` that failed with `EROFS`. | 50400 |
 | While a restarted server attaches its tables, a `Merge` table silently lacks rows, and a dictionary or `Alias` fails. `may_lack_tables` exempts most of this. | 50121, 51289, 52284 |
-| The rename barrier postpones a follower's reloads for over 30 s, behind a SELECT that waits for a Log table's lock. Saturated cores do the same. | 51170, 51636 |
 | After a failover, `EXCHANGE` and `RENAME` leave a table that refuses writes until a restart. `claim_name` is the suspect. | 50503 |
 | `CREATE OR REPLACE` of a local table on a former writer gets `EROFS` while its successor is down. | 51751, 51817 |
 | ClickHouse's start during a promotion can fail. | 52311 |

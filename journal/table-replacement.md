@@ -4,7 +4,7 @@ A follower [reloads](clickhouse-followers.md) a table by attaching it under a sc
 mutations, 0.4% of a reader's queries then ignored their row policy.
 
 `DatabaseAtomic::renameTable` changes the name inside the table object, which running queries hold. The planner reads that
-name for row policies, grants, `additional_table_filters` and `_table`, long after the query has resolved it. With
+name for row policies, `additional_table_filters` and `_table`, long after the query has resolved it. With
 `WHERE (SELECT sleep(3)) = 0` every reload or drop gave the wrong answer, and so it did for a recursive CTE.
 
 ## Options
@@ -28,7 +28,7 @@ resolve the table. The agent reads `system.processes` until each earlier query i
 |---|---|
 | It has ended | |
 | It executes its plan | `QueryPipelineBuildMicroseconds`, which only the outermost SELECT counts. It does not suffice for a recursive CTE, `loop()`, or an INSERT whose materialized view joins the table. |
-| It cannot reach the table | Its text lacks the name, and the names of the views, functions and tables with policies that lead there. |
+| It cannot reach the table | Its text lacks the name, and the names of the views, functions, forwarding tables and tables with policies that lead there. ClickHouse matches each `Merge` pattern against the tables' names. |
 | It waits for its first lookup | It has no table lock, and has the call stack of a probe. |
 
 Otherwise the mount fails the call, which has no effect, and the agent tries again. So a timeout only postpones. The hold
@@ -64,3 +64,8 @@ A later run of 60 s was slower: lags of up to 738 / 5,160 ms and a query p99 of 
 - **One counter per query does.** The lazy load of a dictionary adds its own counters to the query that caused it.
 - **Fixed holds suffice: two listings for a planning query, and 1 s for others.** The first is too short for overlapping
   subqueries. The second stalled a database whenever the awaited query needed the mutex itself.
+- **A `Merge`, `Alias`, `Buffer` or `Distributed` table may as well reach every table.** A SELECT of a Log table waits for
+  that table's lock during its planning. Through a `Merge` table, it postponed all reloads and promotions of its server for over
+  30 s. Reading the engines' arguments raises the listing from 32 to 50 ms with 500 tables. `merge()` still reaches every table.
+- **Column grants break like row policies.** With the barrier disabled, none of 800 queries beside 40 reloads got a wrong
+  decision, nor did one that slept in its planning. Neither covers a query that names the scratch table itself.

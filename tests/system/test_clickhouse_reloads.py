@@ -1,6 +1,7 @@
 """A reload of a followed table is invisible to queries, and they pin only what they can read."""
 
 import contextlib
+import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,12 +10,23 @@ import pytest
 
 from clickhouse_checks import run_statements, wait_for_rows
 from harness import wait_until
+from harness.clickhouse import ClickHouseError
 from pool_checks import collect_dead_blobs, get_blob_bytes
 
 ROW_POLICY = """<clickhouse><users><default>
-  <access_management>1</access_management>
   <databases><d><t><filter>tenant = 1</filter></t></d></databases>
 </default></users></clickhouse>"""
+COLUMN_GRANTS = """<clickhouse><users>
+  <with_grant><password/><profile>default</profile><grants>
+    <query>GRANT SELECT(id) ON d.t</query>
+    <query>GRANT SELECT ON d.slow</query><query>GRANT SELECT ON d.both</query>
+  </grants></with_grant>
+  <with_revoke><password/><profile>default</profile><grants>
+    <query>GRANT SELECT ON *.*</query><query>REVOKE SELECT(value) ON d.t</query>
+    <query>REVOKE SELECT ON `.blobpool`.*</query>
+  </grants></with_revoke>
+</users></clickhouse>"""
+RESTRICTED_USERS = ["with_grant", "with_revoke"]
 FETCH_COMMENT = "SELECT comment FROM system.tables WHERE database = 'd' AND name = 't'"
 COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
 SUMMARY = "count(), max(tenant), any(_database), any(_table)"
@@ -37,6 +49,7 @@ def servers(fleet):
     [writer] = fleet.start_servers({"writer": []})
     reader = fleet.create_server("reader", follow=["writer"])
     reader.write_configuration("policy", ROW_POLICY, "users.d")
+    reader.write_configuration("grants", COLUMN_GRANTS, "users.d")
     reader.restart_with_member()
     run_statements(
         writer,
@@ -140,28 +153,102 @@ def test_query_that_is_planned_long_after_its_start_keeps_its_row_policy(servers
     wait_for_rows(reader, FETCH_COMMENT, [] if statement else [["new"]])
 
 
+def create_user_query(server, user, column, table):
+    """In the embedded build, only the query of a view can have another user."""
+    server.run_query(
+        f"CREATE VIEW d.{user}_{column} (total UInt64) DEFINER = {user} SQL SECURITY DEFINER"
+        f" AS SELECT sum({column}) AS total FROM {table}"
+    )
+    return f"SELECT total FROM d.{user}_{column}"
+
+
+def test_query_that_is_planned_long_after_its_start_keeps_its_column_grants(servers):
+    writer, reader = servers
+    # A Merge table resolves all of its tables, and then plans and authorizes one after another.
+    run_statements(
+        reader,
+        "CREATE VIEW d.slow (id UInt64, value UInt64) AS"
+        " SELECT 0::UInt64 AS id, id AS value WHERE (SELECT sleep(3)) = 0",
+        "CREATE TABLE d.both (id UInt64, value UInt64) ENGINE = Merge('d', '^(slow|t)$')",
+    )
+    pairs = list(itertools.product(RESTRICTED_USERS, ["id", "value"]))
+    queries = {pair: create_user_query(reader, *pair, "d.both") for pair in pairs}
+
+    def check_grant(user, column):
+        if column == "id":
+            assert reader.fetch_value(queries[user, column]) == sum(range(30))
+        else:
+            with pytest.raises(ClickHouseError, match=rf"{user}: .* ON d\.t\b.*ACCESS_DENIED"):
+                reader.run_query(queries[user, column])
+
+    with ThreadPoolExecutor(len(pairs)) as executor:
+        results = executor.map(lambda pair: check_grant(*pair), pairs)
+        wait_for_query_id(reader, "with_grant_id")
+        writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
+        wait_for_rows(reader, FETCH_COMMENT, [["new"]])
+        list(results)
+        list(executor.map(lambda pair: check_grant(*pair), pairs))
+
+
+@contextlib.contextmanager
+def run_planning_query(server, sources):
+    """Yields the ID of a query that has resolved `sources`, and stays in its planning."""
+    query = (
+        f"SELECT count() FROM {sources}"
+        " WHERE (SELECT sum(sleepEachRow(0.1)) FROM numbers(3000)) = 0 SETTINGS max_block_size = 1"
+    )
+    with ThreadPoolExecutor() as executor:
+        executor.submit(server.run_query, query)
+        query_id = wait_for_query_id(server, "sleepEachRow")
+        try:
+            yield query_id
+        finally:
+            server.run_query(f"KILL QUERY WHERE query_id = '{query_id}'")
+
+
 def test_planning_query_delays_only_its_own_table_and_is_reported(servers):
     writer, reader = servers
     writer.run_query("CREATE TABLE d.other AS d.t")
     wait_for_rows(reader, "EXISTS d.other", [[1]])
-    query = (
-        "SELECT count() FROM d.t WHERE id < (SELECT sum(sleepEachRow(0.1)) FROM numbers(3000))"
-        " SETTINGS max_block_size = 1"
-    )
-    with ThreadPoolExecutor() as executor:
-        executor.submit(reader.run_query, query)
-        query_id = wait_for_query_id(reader, "sleepEachRow")
-        try:
-            writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
-            wait_until(
-                lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause"
-            )
-            assert reader.run_query("SELECT count() FROM d.t") == [[10]]
-            writer.run_query("ALTER TABLE d.other ADD COLUMN extra UInt8")
-            wait_for_rows(reader, "SELECT sum(extra) FROM d.other", [[0]])
-        finally:
-            reader.run_query(f"KILL QUERY WHERE query_id = '{query_id}'")
+    engines = {
+        "pattern": r"Merge(REGEXP('^d$'), '^t\\d*$')",
+        "second_name": "Alias('d', 't')",
+        "buffered": "Buffer(d, t, 1, 1, 1, 1, 1, 1, 1)",
+    }
+    reader.run_query("CREATE DATABASE local ENGINE = Atomic SETTINGS disk = 'default'")
+    for name, engine in engines.items():
+        reader.run_query(f"CREATE TABLE local.{name} ENGINE = {engine}")
+    sources = ", ".join(["d.t", "d.merged", *(f"local.{name}" for name in engines)])
+    with run_planning_query(reader, sources) as query_id:
+        writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
+        wait_until(lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause")
+        assert reader.run_query("SELECT count() FROM d.t") == [[10]]
+        writer.run_query("ALTER TABLE d.other ADD COLUMN extra UInt8")
+        wait_for_rows(reader, "SELECT sum(extra) FROM d.other", [[0]])
     wait_for_rows(reader, FETCH_COMMENT, [["new"]])
+
+
+@pytest.mark.parametrize("engine", [r"Merge('d', '^v\\w+$')", "Alias('d', 'merged')"])
+def test_planning_query_delays_the_table_that_its_engine_reads(servers, engine):
+    writer, reader = servers
+    reader.run_query(f"CREATE TABLE d.forwarding ENGINE = {engine}")
+    with run_planning_query(reader, "d.forwarding") as query_id:
+        writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
+        wait_until(lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause")
+    wait_for_rows(reader, FETCH_COMMENT, [["new"]])
+
+
+def test_restricted_users_cannot_read_the_table_of_a_pending_reload(servers):
+    writer, reader = servers
+    wait_for_rows(reader, COUNT_SCRATCH_TABLES, [[0]])
+    with run_planning_query(reader, "d.t"):
+        writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
+        listing = "SELECT name FROM system.tables WHERE database = '.blobpool'"
+        [[table]] = wait_until(lambda: reader.run_query(listing), "a scratch table")
+        for user in RESTRICTED_USERS:
+            query = create_user_query(reader, user, "value", f"`.blobpool`.`{table}`")
+            with pytest.raises(ClickHouseError, match=f"{user}: .*ACCESS_DENIED"):
+                reader.run_query(query)
 
 
 @pytest.mark.parametrize("is_table_read", [False, True])

@@ -114,10 +114,6 @@ def test_pattern_for_all_tables_never_reads_a_view_twice(servers):
 @pytest.mark.parametrize("source", [LOG, MERGE_TREE], ids=["Log", "MergeTree"])
 def test_inserts_and_patterns_fail_until_the_view_is_exchanged(servers, source):
     old, new = servers
-    # With SHOW ROW POLICIES, a query delays only the tables that it names.
-    access = "<users><default><access_management>1</access_management></default></users>"
-    new.write_configuration("access", f"<clickhouse>{access}</clickhouse>", "users.d")
-    new.restart()
     run_statements(
         old,
         f"CREATE TABLE d.source {source}",

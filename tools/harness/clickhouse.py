@@ -25,10 +25,12 @@ _BASE_CONFIGURATION = """<clickhouse>
   <user_directories><users_xml><path>users.xml</path></users_xml></user_directories>
 </clickhouse>
 """
-# As in ClickHouse's packages, the files of users.d are merged into this one.
+# As in ClickHouse's packages, `default` manages access, and users.d is merged into this file.
 _USERS_CONFIGURATION = """<clickhouse>
   <profiles><default/></profiles>
-  <users><default><password/><profile>default</profile></default></users>
+  <users><default>
+    <password/><profile>default</profile><access_management>1</access_management>
+  </default></users>
 </clickhouse>
 """
 

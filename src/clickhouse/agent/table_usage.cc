@@ -13,18 +13,26 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// A materialized view reads the inserted block, and not its source table.
+// A materialized view reads the inserted block, and not its source table. `target` is the engine's
+// argument that names a table, or a Merge table's pattern; it is empty unless it is a literal.
 constexpr std::string_view kViewListing =
-    R"(SELECT hex(name), hex(if(engine = 'MaterializedView' AND
-  countSubstrings(as_select, 'SELECT') = 1,
-  replaceRegexpOne(as_select, ' FROM [[:word:]]+[.][[:word:]]+', ''), as_select)),
-engine = 'MaterializedView' FROM system.tables
-WHERE database IN (SELECT name FROM system.databases
-  WHERE engine IN ('Atomic', 'Memory', 'Ordinary', 'Replicated')
-  AND lower(name) NOT IN ('system', 'information_schema'))
-  AND engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed', 'Merge')
+    R"sql(WITH tables AS (SELECT name, engine, engine_full, as_select FROM system.tables
+  WHERE database IN (SELECT name FROM system.databases
+    WHERE engine IN ('Atomic', 'Memory', 'Ordinary', 'Replicated')
+    AND lower(name) NOT IN ('system', 'information_schema'))),
+replaceAll(extract(engine_full,
+  $$^(?:Alias|Merge)\((?:(?:REGEXP\()?'[^'\\]*'\)?, )?'((?:[^'\\]|\\\\)*)'\)$$), '\\\\', '\\') ||
+  extract(engine_full, $$^(?:Buffer\(|Distributed\('[^'\\]*', )'[^'\\]*', '([^'\\]*)'[,)]$$)
+  AS target
+SELECT hex(name), hex(if(engine = 'MaterializedView' AND countSubstrings(as_select, 'SELECT') = 1,
+  replaceRegexpOne(as_select, ' FROM [[:word:]]+[.][[:word:]]+', ''), as_select || target)),
+  engine = 'MaterializedView'
+FROM tables WHERE engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed')
+UNION ALL SELECT hex(name), hex(if(target = '', '', ' ' || arrayStringConcat(arrayFilter(
+  table -> match(table, target), (SELECT groupUniqArray(name) FROM tables)), ' '))), 0
+FROM tables WHERE engine = 'Merge'
 UNION ALL SELECT hex(name), hex(create_query), 0 FROM system.functions WHERE create_query != ''
-FORMAT TSV)";
+FORMAT TSV)sql";
 
 // A policy for all tables of a database has an empty `table`.
 constexpr std::string_view kPolicyListing =
