@@ -60,23 +60,18 @@ At e87e490, 25 of the seeds 60000 to 62047 fail, with seven scripts at once on 8
 | Check | Seeds |
 |---|---|
 | `went_back` | 60011, 60223, 60245, 60772, 61230, 61341, 61921 |
-| `lost_frozen_part` | 60043, 61466 |
 | `unexpected_error` | 60087, 60368, 60522, 60646, 61149, 61207, 61391, 61458, 61937 |
 | `outage_wait`; `hang`; `recovery`; `failover` | 60627, 61245; 60672; 61131; 62010 |
-| `failed_command`; `not_reclaimed` | 61897; 60906 |
+| `failed_command` | 61897 |
 
 At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and few were replayed.
 
 | Fault | Seeds |
 |---|---|
-| An acknowledged `FREEZE` on a paused writer, across a promotion, lacks a part. The new writer's drop may have removed its source. | 50698 |
-| In a handover, the old writer shows a failed `StripeLog` INSERT. `check_open` guards only followed files, but writes are refused earlier. | 51055, 51586 |
-| A resumed former writer shows one part of an `ATTACH PARTITION` that failed with `EROFS`. | 50400 |
 | While a restarted server attaches its tables, a `Merge` table silently lacks rows, and a dictionary or `Alias` fails. `may_lack_tables` exempts most of this. | 50121, 51289, 52284 |
 | After a failover, `EXCHANGE` and `RENAME` leave a table that refuses writes until a restart. `claim_name` is the suspect. | 50503 |
 | `CREATE OR REPLACE` of a local table on a former writer gets `EROFS` while its successor is down. | 51751, 51817 |
 | ClickHouse's start during a promotion can fail. | 52311 |
-| A table on the pool's disk in a local database keeps its refs after a kill during its `DROP`. | 50638, 51158 |
 | `ENOENT` just after a restore or a failover. | 51143, 51514 |
 | A statement waits through an outage, because its commit was in flight or it cannot be refused. `availability.py` exempts and counts these. | 9 of 10 outage scripts |
 

@@ -40,6 +40,9 @@ that ClickHouse has registered the previous one, and is otherwise refused.
   too, and a wrong guess would drop rows. So the mount reads the thread's statement from
   `system.processes`, and drops the old parts itself. Without a URL, a skipped number only hides the
   new parts from followers.
+- **Refuse REPLACE PARTITION without a URL.** It would have removed the hidden state, and failed every
+  replacement of a partition with rows. A local disk is no better: killed at the `mkdir` of the covering
+  part, ClickHouse restarts with the old and the new rows.
 - **Keep the ref of a removed covering part until the covered parts are gone.** Dropping their refs
   with the covering commit needs no hold.
 - **Commit every insert's rename**, to keep ReplacingMergeTree's order. That serializes a table's inserts.

@@ -23,6 +23,7 @@ constexpr std::uint64_t kMaxPrefetchedFileSize = 64 * kKiB;
 constexpr std::uint64_t kMaxStagingCount = 256;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
 constexpr Duration kFeedTimeout = 1s;
+constexpr Duration kCommitPollInterval = 5ms;
 
 std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
   return static_cast<std::uint64_t>(static_cast<double>(options.memory_limit) * share);
@@ -281,8 +282,10 @@ Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId th
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));
   Node* node = directory->find_child(entry.name);
-  if (node == nullptr) co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
-  co_return describe_node(*node);
+  if (node != nullptr) co_return describe_node(*node);
+  if (const Policy* policy = state_.policies.find_policy(*directory))
+    CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
+  co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
 }
 
 bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {
@@ -333,6 +336,21 @@ Task<FileStatus> FileSystem::load_inlined_file(NodePointer node, ThreadId thread
   co_return FileStatus();
 }
 
+Task<FileStatus> FileSystem::wait_until_readable(NodePointer file, ThreadId thread) {
+  const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
+  while (const Policy* policy = file->is_linked() ? state_.policies.find_policy(*file) : nullptr) {
+    const CommitState state = policy->get_commit_state(*file, thread);
+    if (state == CommitState::committed) break;
+    if (state == CommitState::refused || runtime_.get_time() >= deadline ||
+        !co_await editor_.check_node_writable(file->get_ref_root().shared_from_this())) {
+      co_return outages_.refuse_call();
+    }
+    if (state == CommitState::appended) break;
+    co_await runtime_.sleep_for(kCommitPollInterval);
+  }
+  co_return FileStatus();
+}
+
 Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (outages_.has_failed_read(thread) && mode == OpenMode::read && node->content) {
@@ -347,10 +365,10 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
     CO_RETURN_IF_ERROR(co_await files_.verify_stored_bytes(*node, size, size, thread));
   }
   if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
+  if (mode == OpenMode::read && node->content)
+    CO_RETURN_IF_ERROR(co_await wait_until_readable(node, thread));
   // The kernel may have resolved the path from its cache, and now looks it up again.
   if (!node->is_linked()) co_return make_errno(ESTALE);
-  if (const Policy* policy = node->is_followed ? state_.policies.find_policy(*node) : nullptr)
-    CO_RETURN_IF_ERROR(policy->check_open(*node));
   state_.policies.observe_open(*node, thread);
   ++node->open_count;
   node->mark_changed();

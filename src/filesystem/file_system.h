@@ -130,6 +130,8 @@ class FileSystem {
   Task<> follow_feed();
   /// Reads a file into memory if its RefLocation is inlined.
   Task<FileStatus> load_inlined_file(NodePointer node, ThreadId thread);
+  /// Fails with EAGAIN if the engine would read bytes that can no longer be committed.
+  Task<FileStatus> wait_until_readable(NodePointer file, ThreadId thread);
 
   Runtime& runtime_;
   std::unique_ptr<Journal> journal_;

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/stop_runtime.h"
+#include "clickhouse/agent/abandoned_drops.h"
 
 namespace blobpool::clickhouse {
 
@@ -23,11 +24,13 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
       std::make_unique<ServerMonitor>(self->runtime_, *self->connection_, *self->agent_, engine);
   self->canceller_ =
       std::make_unique<QueryCanceller>(self->runtime_, *self->connection_, stall_host);
-  asio::post(self->runtime_.get_executor(), [thread = self.get(),
+  asio::post(self->runtime_.get_executor(), [thread = self.get(), mount_directory,
                                              synchronize_mount = std::move(synchronize_mount)] {
     thread->runtime_.spawn(thread->restorer_->recover_inherited_tables(synchronize_mount));
     thread->server_monitor_->start();
     thread->runtime_.spawn(thread->canceller_->serve_stalled_calls());
+    thread->runtime_.spawn(complete_abandoned_drops(thread->agent_->get_handovers().get_context(),
+                                                    *thread->connection_, mount_directory));
   });
   return self;
 }

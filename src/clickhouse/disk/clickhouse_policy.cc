@@ -188,14 +188,39 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
   return {.needs_probe = can_begin_statement && !statements_.has_open_statement(thread)};
 }
 
-// A Log table takes its files' new sizes before it stores them, and keeps them if that fails. So
-// after a handover it could show the rows of an INSERT that the new writer lacks.
-FileStatus ClickHousePolicy::check_open(const Node& file) const {
-  const Node* sizes = file.parent->find_child(kLogSizesFile);
-  if (sizes == nullptr || !file.name.ends_with(".bin")) return {};
-  const bool is_committed =
-      sizes->write_error == 0 && file.metadata.modified_at <= sizes->metadata.modified_at;
-  return is_committed ? FileStatus() : make_errno(EAGAIN);
+filesystem::CommitState ClickHousePolicy::get_commit_state(Node& file, ThreadId thread) const {
+  using enum filesystem::CommitState;
+  // ATTACH and MOVE PARTITION activate parts before their last call. An abort returns an attached
+  // part to its old path, and the kernel can still resolve the new one.
+  if (const Node& part = file.get_ref_root(); part.has_state<filesystem::UncommittedState>()) {
+    const bool is_aborted = part.parent->name == kDetachedDirectory;
+    return is_aborted || statements_.has_open_statement(thread) ? appended : pending;
+  }
+  // A Log table takes its files' new sizes before it stores them, and keeps them if that fails.
+  const Node* sizes =
+      file.name.ends_with(".bin") ? file.parent->find_child(kLogSizesFile) : nullptr;
+  if (sizes == nullptr ||
+      (sizes->write_error == 0 && file.metadata.modified_at <= sizes->metadata.modified_at)) {
+    return committed;
+  }
+  return swaps_.get_handovers().check_not_frozen(*file.parent) ? appended : refused;
+}
+
+// FREEZE copies an absent part as an empty directory, and a new writer can drop a part that it
+// holds. Its next call looks for this file in the copy.
+FileStatus ClickHousePolicy::check_absent_entry(Node& directory, std::string_view name) const {
+  if (name != "txn_version.txt" || directory.role != DirectoryRole::part ||
+      !std::ranges::contains(directory.get_path(), std::string_view("shadow"))) {
+    return {};
+  }
+  bool is_complete = true;
+  directory.visit_subtree([&](const Node& node) {
+    is_complete = is_complete && (!node.is_directory() || !node.children.empty());
+    return is_complete;
+  });
+  if (is_complete) return {};
+  return refuse_write(EROFS, "the FREEZE of part={} is refused: the pool no longer has it",
+                      directory.name);
 }
 
 FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_view name,

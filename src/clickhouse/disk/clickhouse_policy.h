@@ -51,7 +51,10 @@ class ClickHousePolicy final : public filesystem::Policy {
     return swaps_.get_handovers().has_agent() &&
            (layout_.is_in_table_directory(ref_root) || ref_root.name.ends_with(".sql.detached"));
   }
-  [[nodiscard]] FileStatus check_open(const Node& file) const override;
+  [[nodiscard]] filesystem::CommitState get_commit_state(Node& file,
+                                                         ThreadId thread) const override;
+  [[nodiscard]] FileStatus check_absent_entry(Node& directory,
+                                              std::string_view name) const override;
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,

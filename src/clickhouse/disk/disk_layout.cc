@@ -92,6 +92,25 @@ bool DiskLayout::has_any_directory(std::string_view uuid) const {
   return is_found;
 }
 
+std::vector<Node*> DiskLayout::list_local_table_directories() const {
+  std::vector<Node*> directories;
+  disk_.visit_subtree([&](Node& node) {
+    if (node.parent->parent == nullptr || node.parent->parent->name != kStoreDirectory)
+      return node.is_plain_directory() && node.name != "shadow";
+    if (!bindings_.contains(node.name) && !is_local_uuid(node.name) &&
+        find_database(node.name) == nullptr) {
+      directories.push_back(&node);
+    }
+    return false;
+  });
+  return directories;
+}
+
+bool DiskLayout::is_own_table(std::string_view uuid) const {
+  const auto binding = bindings_.find(uuid);
+  return binding != bindings_.end() && binding->second && has_definition(*binding->second, uuid);
+}
+
 bool DiskLayout::is_system_directory(const Node& directory) const {
   const Node* database = find_database(directory.name);
   return database != nullptr && get_stem(database->name) == kSystemDatabase;
@@ -274,10 +293,7 @@ bool DiskLayout::has_definition(const std::string& pool_table, std::string_view 
 // TRUNCATE of a Set or Join table removes the directory, and creates it again.
 void DiskLayout::unbind_directory(const Node& directory) {
   loads_.remove_table(directory.name);
-  const auto binding = bindings_.find(directory.name);
-  if (binding == bindings_.end()) return;
-  const std::optional<std::string>& table = binding->second;
-  if (!table || !has_definition(*table, directory.name)) bindings_.erase(binding);
+  if (!is_own_table(directory.name)) bindings_.erase(directory.name);
 }
 
 void DiskLayout::unbind_definition(const Node& definition) {

@@ -50,6 +50,10 @@ class DiskLayout {
   [[nodiscard]] FileStatus check_data_directory(const Node& directory, std::string_view name) const;
   /// Whether the table has a directory on this disk, or on one that wraps a subdirectory of it.
   [[nodiscard]] bool has_any_directory(std::string_view uuid) const;
+  /// The directories, on those disks, of the tables whose definitions are elsewhere.
+  [[nodiscard]] std::vector<Node*> list_local_table_directories() const;
+  /// Whether this disk has the definition of the table with that UUID.
+  [[nodiscard]] bool is_own_table(std::string_view uuid) const;
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
   /// Whether the table of `directory` is known to have its definition and all its parts here.

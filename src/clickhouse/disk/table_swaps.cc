@@ -1,5 +1,7 @@
 #include "clickhouse/disk/table_swaps.h"
 
+#include <ranges>
+
 #include "clickhouse/disk/definition_checker.h"
 
 namespace blobpool::clickhouse {
@@ -104,9 +106,8 @@ void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
 void TableSwaps::release_table(const std::string& uuid) {
   handovers_.end_demotion(uuid);
   Node* directory = layout_.find_uuid_directory(uuid);
-  const bool is_own = !select_ref_roots(directory, [](const Node& node) {
-                         return node.ref && !node.is_followed;
-                       }).empty();
+  // An entry is not followed until its pending commit has ended, so only the definition tells.
+  const bool is_own = layout_.is_own_table(uuid);
   for (Node* node : select_ref_roots(
            directory, [&](const Node& entry) { return entry.is_followed || !is_own; })) {
     refs_.unbind_ref(*node);
@@ -117,6 +118,19 @@ void TableSwaps::release_table(const std::string& uuid) {
 void TableSwaps::release_detached_flag(const TableName& name) {
   if (const Node* directory = find_database_directory(name.database))
     remove_retained_flag(tree_, *directory, make_file_name(name.table));
+}
+
+std::set<std::string> TableSwaps::list_local_tables() const {
+  return {std::from_range,
+          layout_.list_local_table_directories() | std::views::transform(&Node::name)};
+}
+
+void TableSwaps::remove_local_table(std::string_view uuid) {
+  for (Node* directory : layout_.list_local_table_directories()) {
+    if (directory->name != uuid) continue;
+    layout_.unbind_directory(*directory);
+    tree_.remove_node(*directory);
+  }
 }
 
 void TableSwaps::remove_uncommitted_entries(const Node& definition) {

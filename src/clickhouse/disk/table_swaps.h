@@ -51,6 +51,10 @@ class TableSwaps {
   /// Removes the retained flag of DETACH TABLE PERMANENTLY. Until then, it makes an ATTACH fail
   /// that began before the handover, and would otherwise succeed on this server alone.
   void release_detached_flag(const TableName& name);
+  /// The UUIDs of the tables that have a directory here, and their definition on another disk.
+  [[nodiscard]] std::set<std::string> list_local_tables() const;
+  /// Removes the directories of such a table, and drops their refs.
+  void remove_local_table(std::string_view uuid);
   /// Removes what an earlier instance of a table has left uncommitted in its directory.
   void remove_uncommitted_entries(const Node& definition);
 

@@ -56,6 +56,7 @@ class TableHandovers {
   /// Fails unless `pool_table` is own, attached, and not being promoted or restored.
   [[nodiscard]] Result<std::string> find_writable_uuid(const std::string& pool_table) const;
   [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }
+  [[nodiscard]] const HandoverContext& get_context() const { return context_; }
 
   [[nodiscard]] bool is_idle() const {
     return demoter_.is_idle() && promoter_.is_idle() && suspending_tables_.empty();

@@ -146,6 +146,11 @@ bool FeedApplier::update_node(const RefName& name, const VisibleChange& change) 
     node->mark_changed();
     if (change.is_own) request_recovery(*node);
   }
+  if (is_current && node->has_state<UncommittedState>() && !node->ref->get_handle() &&
+      node->commit_group == kNoCommitGroup) {
+    node->policy_state = {};
+    node->mark_changed();
+  }
   if (is_current && has_same_attributes) state_.refs.bind_ref(*node, {change.part, version});
   is_current ? version->adopt_handle(change.part) : remove_node(*node);
   return is_current;

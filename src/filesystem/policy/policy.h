@@ -50,6 +50,16 @@ struct StoreCheck {
   bool needs_probe = false;
 };
 
+/// Whether the engine could answer a query from bytes of a file that the pool lacks.
+enum class CommitState : std::uint8_t {
+  committed,
+  /// The engine ignores those bytes, unless a refused write has failed their statement.
+  appended,
+  /// The engine shows them already, so its open waits for their commit.
+  pending,
+  refused,
+};
+
 struct CompletedRename {
   Node& node;
   std::string_view old_name;
@@ -147,8 +157,15 @@ class Policy {
                                                    std::string_view /*name*/, ThreadId /*thread*/) {
     return {};
   }
-  /// Fails if the engine could take uncommitted bytes of the followed `file` for committed.
-  [[nodiscard]] virtual FileStatus check_open(const Node& /*file*/) const { return {}; }
+  /// For an open of `file` for reading.
+  [[nodiscard]] virtual CommitState get_commit_state(Node& /*file*/, ThreadId /*thread*/) const {
+    return CommitState::committed;
+  }
+  /// Fails if the engine would report a wrong success once it learns that `directory` lacks `name`.
+  [[nodiscard]] virtual FileStatus check_absent_entry(Node& /*directory*/,
+                                                      std::string_view /*name*/) const {
+    return {};
+  }
   /// Fails if the engine does not know what it would remove with `node`.
   [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
     return {};

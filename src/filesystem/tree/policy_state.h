@@ -21,6 +21,9 @@ struct ObsoleteState {};
 /// Of a part that is durable before it is known whether its statement has ended. Its ref says so.
 struct ProvisionalState {};
 
+/// Of a part that is published in an open commit group, until the pool has it under its name.
+struct UncommittedState {};
+
 /// Of a file that is valid only together with the next definition of its table.
 struct SchemaChangeState {};
 
@@ -33,6 +36,6 @@ struct RemovableViewState {};
 /// What a Policy has learned about a ref root, beyond its path.
 using PolicyState =
     std::variant<std::monostate, DefinitionState, SuccessorState, ObsoleteState, ProvisionalState,
-                 SchemaChangeState, HeldRemovalState, RemovableViewState>;
+                 SchemaChangeState, HeldRemovalState, RemovableViewState, UncommittedState>;
 
 }  // namespace blobpool::filesystem

@@ -30,6 +30,7 @@ void PartitionStatements::observe_publication(Node& part, ThreadId thread) {
     commit_part(part);
   } else {
     statement->second.is_publishing = true;
+    part.policy_state = filesystem::UncommittedState();
   }
 }
 

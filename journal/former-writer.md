@@ -1,0 +1,34 @@
+# Statements on a writer that loses its table
+
+## Problem
+
+[Generated scripts](generated-sql.md) found that a writer's ClickHouse answers from its memory for a moment after the pool has moved on.
+
+| Fault | Cause | Seeds |
+|---|---|---|
+| An acknowledged `FREEZE` lacked a part. | The part had left the mount. ClickHouse lists an absent directory as empty, and copies that. | 50698, 60043, 61466 |
+| A query showed a failed `StripeLog` INSERT. | The table keeps the new sizes if it cannot store them. Only followed files were guarded, but a handover refuses writes earlier. | 51055, 51586 |
+| A query showed one part of a failed `ATTACH PARTITION`. | ClickHouse activates each part at its rename, and the group commits at the last. | 50400 |
+| Blobs stayed after every table was dropped. | The demotion took a part with a pending commit for a sign that the table was writable again. The part was then retained for ever. This is inferred from the logs. | 60906 |
+
+## Choice
+
+An open for reading asks the policy whether the file has bytes that the pool lacks. If so, it fails with `EAGAIN` once the table is not writable. For a part
+of an open commit group it first waits for the commit, for at most 7 s.
+
+A query that opens no file, such as `SELECT count()`, can still count those rows until the table is replaced.
+
+`FREEZE` fails at the first call after each part's copy, a lookup, if the copy has an empty directory.
+
+## Options
+
+- **Refuse the `mkdir` of a frozen part whose source is absent.** The source can vanish between that call and its listing.
+- **Commit each attached part at its rename.** Followers would see half of the statement, and each part would cost a commit.
+- **Commit all parts at the first rename, and let recovery attach the rest.** That covers `count()` too. It needs a second kind of recovery,
+  and does nothing for `MOVE PARTITION`. Not built.
+
+## Tables of local databases
+
+Seeds 50638 and 51158 leaked a table that `CREATE OR REPLACE` had dropped before a restart. ClickHouse looks for unfinished drops before it loads the user's
+databases, and so only on the pool's disk. The agent now removes such a table if `metadata_dropped` on another disk has its UUID. Its absence from
+`system.tables` is no evidence: that also holds for a detached database, and after the loss of the local disk.

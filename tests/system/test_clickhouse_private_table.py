@@ -1,0 +1,47 @@
+"""Frozen parts, and the tables of local databases, which are in the table .mount.MEMBER."""
+
+from pathlib import Path
+
+import pytest
+
+from clickhouse_checks import run_statements
+from clickhouse_tables import MERGE_TREE, create_tables
+from harness import wait_until
+from harness.clickhouse import ClickHouseError
+
+pytestmark = pytest.mark.fleet
+
+
+def test_freeze_fails_if_the_pool_has_dropped_its_part(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    create_tables(writer, "t")
+    run_statements(writer, "INSERT INTO d.t VALUES (1)", "ALTER TABLE d.t FREEZE")
+    part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 't'"))
+    writer.member.client.drop_part("d.t", part.name)
+    wait_until(lambda: part not in part.parent.iterdir(), "the mount lacks the part")
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
+        writer.run_query("ALTER TABLE d.t FREEZE")
+
+
+def test_drop_in_a_local_database_is_completed_after_a_restart(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    uuids = {}
+    for database in ("dropped", "detached", "attached"):
+        run_statements(
+            writer,
+            f"CREATE DATABASE {database} ENGINE = Atomic SETTINGS disk = 'default'",
+            f"CREATE TABLE {database}.t {MERGE_TREE}",
+            f"INSERT INTO {database}.t VALUES (1)",
+        )
+        query = f"SELECT toString(uuid) FROM system.tables WHERE database = '{database}'"
+        uuids[database] = writer.fetch_value(query)
+    run_statements(writer, "DROP TABLE dropped.t")
+    writer.restart()
+    writer.run_query("DETACH DATABASE detached")
+
+    def list_databases_with_refs():
+        names = " ".join(part.name for part in writer.member.client.list_parts(".mount.writer"))
+        return [database for database, uuid in uuids.items() if uuid in names]
+
+    wait_until(lambda: "dropped" not in list_databases_with_refs(), "the refs are dropped")
+    assert list_databases_with_refs() == ["detached", "attached"]

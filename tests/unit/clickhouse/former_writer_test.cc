@@ -1,0 +1,108 @@
+// What a writer shows of the statements that run while it loses their table.
+
+#include "clickhouse/disk/clickhouse_policy.h"
+#include "clickhouse_fixture.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
+  FormerWriterTest() { mount->thread = 1; }
+
+  FileResult<filesystem::NodeStatus> find_path(const std::string& path) {
+    return fixture.time.run(mount->find_path(path));
+  }
+  Inode find_inode(const std::string& name) {
+    return find_path(make_table_path(name)).value().inode;
+  }
+  bool has_definition() { return find_path(make_database_path("t.sql")).has_value(); }
+  /// Opens a file on the thread of another query.
+  Future<FileStatus> start_read(const std::string& name) {
+    const auto open_file = [](MountedMember& member, Inode file) -> Task<FileStatus> {
+      co_return to_status(
+          co_await member.file_system->open_node(file, OpenMode::read, member.thread + 1));
+    };
+    return FileSystemFixture::start_call(*mount, open_file(*mount, find_inode(name)));
+  }
+  FileStatus finish_read(const Future<FileStatus>& read) {
+    fixture.time.run(read.wait());
+    return read.get_value();
+  }
+  void attach_first_of_two_parts() {
+    for (const std::string name : {"1_1_1_0", "1_2_2_0"}) stage_part("detached/" + name);
+    commit_other_change();
+    for (const std::string name : {"1_1_1_0", "1_2_2_0"})
+      rename_part("detached/" + name, "detached/attaching_" + name);
+    rename_part("detached/attaching_1_1_1_0", "1_3_3_0");
+  }
+  void start_promotion() {
+    successor.process.runtime.spawn([this]() -> Task<> {
+      std::ignore = co_await successor.process.member->promote("writer", "*");
+    });
+  }
+  void update_disk(const std::function<void(TableSwaps&)>& function) {
+    ASSERT_TRUE(fixture.time.run(mount->file_system->call_policy(
+        std::string(kClickHouseDisk), [&](filesystem::Policy& policy) {
+          function(dynamic_cast<ClickHousePolicy&>(policy).get_table_swaps());
+        })));
+  }
+
+  MountedMember& successor = fixture.start_mount("successor", {{"writer"}});
+};
+
+TEST_F(FormerWriterTest, ReadOfAnAttachedPartWaitsForTheCommitOfItsStatement) {
+  attach_first_of_two_parts();
+  const auto read = start_read("1_3_3_0/data.bin");
+  fixture.time.run_for(1s);
+  EXPECT_FALSE(read.is_ready());
+  rename_part("detached/attaching_1_2_2_0", "1_4_4_0");
+  EXPECT_TRUE(finish_read(read));
+  start_promotion();
+  fixture.time.run_for(10s);
+  ASSERT_FALSE(has_definition());
+  EXPECT_TRUE(finish_read(start_read("1_3_3_0/data.bin")));
+}
+
+TEST_F(FormerWriterTest, ReadOfAnAttachedPartFailsOnceItsStatementCannotCommit) {
+  attach_first_of_two_parts();
+  const auto read = start_read("1_3_3_0/data.bin");
+  start_promotion();
+  while (has_definition()) fixture.time.run_for(100ms);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(read.get_value(), make_errno(EAGAIN));
+}
+
+TEST_F(FormerWriterTest, ReadOfALogFailsAsSoonAsAHandoverFailsItsInsert) {
+  run(mount->write_directory(make_table_path(""), {{"data.bin", "a"}, {"sizes.json", "{}"}}));
+  fixture.time.run_for(1s);
+  run(mount->write_file(make_table_path("data.bin"), "b", /*is_append=*/true));
+  EXPECT_TRUE(finish_read(start_read("data.bin")));
+
+  start_promotion();
+  while (fixture.time.run(mount->file_system->check_write_access(find_inode("sizes.json")))) {
+    fixture.time.run_for(1ms);
+    mount->file_system->refresh_access();
+  }
+  ASSERT_TRUE(has_definition());
+  EXPECT_EQ(finish_read(start_read("data.bin")), make_errno(EAGAIN));
+}
+
+TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
+  update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+  stage_part("tmp_insert_all_1_1_0");
+  mount->process.is_unreachable = true;
+  fixture.bucket.add_fault({.duration = 2min, .access_key = "writer"});
+  rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
+  fixture.time.run_for(1min);
+  start_promotion();
+  while (has_definition()) fixture.time.run_for(10ms);
+  ASSERT_GT(mount->file_system->get_statistics().pending_transaction_count, 0);
+
+  update_disk([](TableSwaps& swaps) { swaps.release_table(std::string(kTableUuid)); });
+
+  fixture.time.run_for(10s);
+  EXPECT_FALSE(find_path(make_table_path("all_1_1_0")));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
