@@ -67,5 +67,9 @@ A later run of 60 s was slower: lags of up to 738 / 5,160 ms and a query p99 of 
 - **A `Merge`, `Alias`, `Buffer` or `Distributed` table may as well reach every table.** A SELECT of a Log table waits for
   that table's lock during its planning. Through a `Merge` table, it postponed all reloads and promotions of its server for over
   30 s. Reading the engines' arguments raises the listing from 32 to 50 ms with 500 tables. `merge()` still reaches every table.
+  The lock was saturated because each INSERT waited for two probes and two commits. Its first save of `sizes.json` now waits for
+  neither: 55 to 220 ms instead of 270 to 450 ms on the `s3` profile, in four inserts each.
 - **Column grants break like row policies.** With the barrier disabled, none of 800 queries beside 40 reloads got a wrong
-  decision, nor did one that slept in its planning. Neither covers a query that names the scratch table itself.
+  decision, nor did one that slept in its planning.
+- **No query names a scratch table.** A user with `SELECT ON *.*` can, and reads revoked columns there, unless that database
+  is revoked too. The agent could create a row policy that throws, but the embedded build has no writable access storage to test it.

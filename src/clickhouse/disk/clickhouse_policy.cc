@@ -17,6 +17,12 @@ std::optional<std::string> find_text(const Node& file) {
       .transform([](const ByteChain& bytes) { return std::string(bytes.flatten().get_view()); });
 }
 
+/// An INSERT into a Log table begins by saving the unchanged sizes, under the table's lock.
+bool has_same_text(const Node& sizes, const Node* replaced) {
+  const std::optional<std::string> text = replaced != nullptr ? find_text(*replaced) : std::nullopt;
+  return text && text == find_text(sizes);
+}
+
 bool is_alter_reverted_on_error(const Node& old_definition, const Node& new_definition) {
   const std::optional<std::string> old_text = find_text(old_definition);
   const std::optional<std::string> new_text = find_text(new_definition);
@@ -171,10 +177,10 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
       return {.is_refused_in_outage = true, .needs_probe = true};
     }
   } else if (name == kLogSizesFile && find_table(directory, name, nullptr)) {
-    // An INSERT begins by saving the unchanged sizes.
     const Node* replaced = directory.find_child(name);
-    const std::optional<std::string> sizes = find_text(*moved_node);
-    return {.needs_probe = replaced == nullptr || (sizes && sizes == find_text(*replaced))};
+    if (has_same_text(*moved_node, replaced))
+      return {.is_refused_in_outage = true, .is_last_call_of_thread = true};
+    return {.needs_probe = replaced == nullptr};
   } else if (layout_.is_definition(directory, name)) {
     const Node* replaced = directory.find_child(name);
     const bool is_refusable = replaced == nullptr || !moved_node->name.ends_with(".tmp") ||
@@ -311,8 +317,11 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
     return Durability::deferred;
   }
 
-  // The files that it describes may still be open.
-  if (node.name == kLogSizesFile) tree_.mark_subtree_dirty(*node.parent);
+  if (node.name == kLogSizesFile) {
+    if (has_same_text(node, rename.replaced)) return Durability::deferred;
+    // The files that it describes may still be open.
+    tree_.mark_subtree_dirty(*node.parent);
+  }
   if (!get_definition_uuid(node).empty()) {
     layout_.rebind_definition(node);
     if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(node))) {

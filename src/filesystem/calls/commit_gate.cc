@@ -3,6 +3,7 @@
 namespace blobpool::filesystem {
 
 Task<FileStatus> CommitGate::check_store(StoreCheck check, Caller caller) {
+  if (check.is_last_call_of_thread) end_statement(caller.thread);
   if (check.is_refused_in_outage) {
     CO_RETURN_IF_ERROR(co_await outages_.check_store(runtime_.get_time() - log_.get_lag()));
   }

@@ -111,9 +111,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
   for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
   for (const ChangedEntry& move : moves) Tree::link_node(*move.directory, move.name, move.node);
-  Durability durability = finish_move(*node, source.name);
+  Durability durability = finish_move(*node, source.name, replaced.get());
   if (mode == RenameMode::exchange) {
-    durability = std::max(durability, finish_move(*replaced, target.name));
+    durability = std::max(durability, finish_move(*replaced, target.name, node.get()));
   }
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, editor_.record_entry_change(*parent));
@@ -154,7 +154,8 @@ bool RenameOperation::is_merged_by_move(const ChangedEntry& move) {
                                               get_role_at(move) == DirectoryRole::discarded));
 }
 
-Durability RenameOperation::finish_move(Node& node, std::string_view old_name) {
+Durability RenameOperation::finish_move(Node& node, std::string_view old_name,
+                                        const Node* replaced) {
   const bool was_committed_early = std::exchange(node.is_committed_early, false);
   const ChangedEntry entry{node.parent->shared_from_this(), node.name, node.shared_from_this()};
   Policy& policy = editor_.get_policy(node);
@@ -176,7 +177,7 @@ Durability RenameOperation::finish_move(Node& node, std::string_view old_name) {
   }
   tree_.mark_subtree_dirty(node);
   const Durability durability =
-      policy.observe_rename({node, old_name, was_committed_early, thread_});
+      policy.observe_rename({node, old_name, was_committed_early, thread_, replaced});
   if (durability == Durability::deferred && node.role == DirectoryRole::part && !node.version &&
       policy.locate_ref(node)) {
     get_current_version(uploads_, node)->prepare_commit();

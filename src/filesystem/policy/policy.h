@@ -48,6 +48,8 @@ struct StoreCheck {
   bool is_refused_in_outage = false;
   /// Its statement waits for a commit first, so it also fails in an outage that has just begun.
   bool needs_probe = false;
+  /// Its statement continues on another thread, so this thread's next statement probes again.
+  bool is_last_call_of_thread = false;
 };
 
 /// Whether the engine could answer a query from bytes of a file that the pool lacks.
@@ -65,6 +67,8 @@ struct CompletedRename {
   std::string_view old_name;
   bool was_committed_early = false;
   ThreadId thread = 0;
+  /// The node that had the new name, or null.
+  const Node* replaced = nullptr;
 };
 
 /// The parts of the file system that a policy works on. They outlive it.

@@ -113,6 +113,24 @@ TEST_F(ClickHousePolicyTest, NewInsertIsRefusedOnlyDuringAnOutage) {
   run(mount->make_directories(path));
 }
 
+TEST_F(ClickHousePolicyTest, UnchangedLogSizesAwaitNoCommitAndTheNextOpenProbes) {
+  const auto save_sizes = [&] {
+    run(mount->write_file(make_table_path("tmp_sizes.json"), "{}"));
+    run(mount->rename_path(make_table_path("tmp_sizes.json"), make_table_path("sizes.json")));
+  };
+  run(mount->write_file(make_table_path("data.bin"), "rows"));
+  save_sizes();
+  const Inode file = fixture.time.run(mount->find_path(make_table_path("data.bin"))).value().inode;
+  const auto open_data_file = [&] {
+    return fixture.time.run(mount->file_system->open_node(file, OpenMode::write, mount->thread));
+  };
+  ASSERT_TRUE(open_data_file());
+
+  fixture.bucket.add_fault({.duration = 40s});
+  save_sizes();
+  EXPECT_EQ(open_data_file().error_or(0), EAGAIN);
+}
+
 TEST_F(ClickHousePolicyTest, PoolTableFollowsRenamesAndTheDrop) {
   stage_part("tmp_insert_all_1_1_0");
   rename_part("tmp_insert_all_1_1_0", "all_1_1_0");
