@@ -25,7 +25,7 @@ struct Child {
   /// An anonymous file that receives its result.
   int result_descriptor = -1;
   /// Its TMPDIR. The parent removes it, because a child can abort or be killed.
-  std::filesystem::path temporary_directory = create_temporary_directory();
+  std::filesystem::path temporary_directory;
 };
 
 std::string get_descriptor_path(int descriptor) {
@@ -69,7 +69,8 @@ void run_seeds(std::uint64_t first_seed, std::uint64_t count, std::size_t job_co
   bool is_stopping = false;
   while (true) {
     while (!is_stopping && next_seed - first_seed < count && children.size() < job_count) {
-      const Child child{next_seed++, memfd_create("simulation-result", 0)};
+      const Child child{next_seed++, memfd_create("simulation-result", 0),
+                        create_temporary_directory()};
       std::ignore = std::fflush(nullptr);
       const pid_t pid = fork();
       BLOBPOOL_ASSERT(child.result_descriptor >= 0 && pid >= 0);

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "simulation/seed_runner.h"
 #include "simulation/simulation.h"
+#include "simulation/temporary_directory.h"
 
 namespace blobpool::simulation {
 namespace {
@@ -44,6 +45,23 @@ TEST(ReplayTest, AbortedRunIsReportedWithItsSeed) {
     return true;
   });
   EXPECT_EQ(checks, (std::map<std::uint64_t, std::string>{{2, "process_aborted"}}));
+}
+
+TEST(ReplayTest, AbortedRunLeavesNoTemporaryDirectory) {
+  const auto abort_run = [](std::uint64_t) -> RunResult {
+    create_temporary_directory();
+    std::_Exit(1);
+  };
+  // Runs as a seed itself, to have a TMPDIR that no other test uses.
+  const auto find_leak = [&](std::uint64_t) -> RunResult {
+    run_seeds(1, 2, 2, abort_run, [](std::uint64_t, const RunResult&) { return true; });
+    if (std::filesystem::is_empty(std::filesystem::temp_directory_path())) return {};
+    return {Violation{"directory_leak", "TMPDIR is not empty"}};
+  };
+  run_seeds(1, 1, 1, find_leak, [](std::uint64_t, const RunResult& result) {
+    EXPECT_FALSE(result.violation);
+    return true;
+  });
 }
 
 }  // namespace
