@@ -13,6 +13,7 @@ import base64
 import contextlib
 import ctypes
 import os
+import resource
 import sys
 import traceback
 import uuid
@@ -196,6 +197,9 @@ def main() -> None:
     parser.add_argument("--config-file", type=Path, required=True)
     parser.add_argument("--listen", default="127.0.0.1:8123", metavar="HOST:PORT")
     options = parser.parse_args()
+    # clickhouse-server does this too.
+    file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     engine = Engine(options.library, options.state_directory, options.config_file)
     Server(options.listen, engine).serve_forever()
 

@@ -16,8 +16,8 @@ constexpr std::string_view kTemplate = R"(<clickhouse>
     <local_filesystem_read_method>pread</local_filesystem_read_method>
     <!-- A Distributed table otherwise acknowledges rows that are only on the local disk. -->
     <distributed_foreground_insert>1</distributed_foreground_insert>
-    <!-- As on an s3 disk, an INSERT writes all its parts first. They then share one commit. -->
-    <max_insert_delayed_streams_for_parallel_write>100</max_insert_delayed_streams_for_parallel_write>
+    <!-- Up to 32 parts of an INSERT share one commit. Each keeps about 13 files open until then. -->
+    <max_insert_delayed_streams_for_parallel_write>32</max_insert_delayed_streams_for_parallel_write>
   </default></profiles>
 
   <!-- New databases and MergeTree tables are in the pool. -->

@@ -1,7 +1,9 @@
 """The parts of one INSERT share a commit."""
 
+import resource
 import time
 
+import psutil
 import pytest
 
 from clickhouse_checks import count_detached_parts, run_statements
@@ -35,6 +37,16 @@ def test_insert_into_many_partitions_is_durable_after_few_commits(fleet, min_wid
     assert writer.run_query(SUMMARY) == [[3000, 6000]]
     assert writer.fetch_value("SELECT count() FROM d.t") == 6000
     assert count_detached_parts(writer) == 0
+
+
+def test_insert_into_100_partitions_needs_at_most_500_open_files(fleet):
+    """ClickHouse's packages allow 500,000 open files and 1,000 concurrent queries."""
+    writer = start_writer(fleet)
+    writer.run_query("CREATE TABLE d.many (id UInt64) PARTITION BY id % 100 ORDER BY id")
+    file_limit = psutil.Process(writer.pid).num_fds() + 500
+    resource.prlimit(writer.pid, resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    writer.run_query("INSERT INTO d.many SELECT number FROM numbers(1000)")
+    assert writer.fetch_value("SELECT sum(id) FROM d.many") == sum(range(1000))
 
 
 def test_outage_reverts_every_part_of_an_insert(fleet):
