@@ -81,7 +81,7 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
                Semaphore(runtime, kMaxStagingCount),
                Semaphore(runtime, get_memory_share(options, kSpoolMemoryShare))},
       state_(uploads_, member_name, get_memory_share(options, kNodeMemoryShare),
-             options.find_process, options.policies),
+             options.find_process, options.policies, [this] { return log_.wait_until_durable(); }),
       feed_(uploads_, state_, feed, get_max_ref_count(options)),
       log_(uploads_, *feed,
            [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); }),

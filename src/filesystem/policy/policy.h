@@ -71,6 +71,9 @@ struct CompletedRename {
   const Node* replaced = nullptr;
 };
 
+/// Returns once the transactions that are pending at the call have ended. It starts no commit.
+using CommitBarrier = std::function<Task<Status>()>;
+
 /// The parts of the file system that a policy works on. They outlive it.
 struct PolicyContext {
   Runtime& runtime;
@@ -83,6 +86,7 @@ struct PolicyContext {
   ProcessFinder find_process;
   Member& member;
   Journal& journal;
+  CommitBarrier wait_for_commits;
 };
 
 struct PolicyTraits {

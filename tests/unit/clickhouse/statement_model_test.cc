@@ -301,6 +301,28 @@ TEST_F(StatementModelTest, RecoveryKeepsTheOrderOfAcknowledgedInserts) {
   }
 }
 
+TEST_F(StatementModelTest, InsertsKeepTheirOrderWhileACommitHoldsTheTablesLock) {
+  stage_part("tmp_insert_1_1_1_0");
+  stage_part("tmp_insert_1_2_2_0");
+  rename_part("tmp_insert_1_2_2_0", "1_1_1_0");
+  stage_part("tmp_insert_1_3_3_0");
+  const std::string last = make_table_path("tmp_insert_1_4_4_0");
+  run(mount->write_directory(last, {{"checksums.txt", "last"}}));
+  const auto last_sync = FileSystemFixture::start_call(*mount, mount->sync_path(last));
+  while (!list_refs().contains("tmp_insert_1_4_4_0")) fixture.time.run_for(1ms);
+
+  fixture.bucket.add_fault({.kind = FaultKind::throttle, .duration = 2s});
+  const auto overtaken_rename = FileSystemFixture::start_call(
+      *mount, mount->rename_path(make_table_path("tmp_insert_1_1_1_0"), make_table_path("1_2_2_0")));
+  fixture.time.run_for(1s);
+  ASSERT_FALSE(overtaken_rename.is_ready());
+  while (!overtaken_rename.is_ready()) fixture.time.run_for(1ms);
+  EXPECT_FALSE(last_sync.is_ready());
+  rename_part("tmp_insert_1_3_3_0", "1_3_3_0");
+  fixture.time.run_for(1ms);
+  EXPECT_TRUE(last_sync.is_ready());
+}
+
 TEST_F(StatementModelTest, InsertWithTruncatedChecksumsIsNotRecovered) {
   const std::string path = make_table_path("tmp_insert_1_1_1_0");
   run(mount->write_directory(path, {{"checksums.txt", std::string(4 * kKiB, 'x')}}));

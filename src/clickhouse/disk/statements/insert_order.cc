@@ -48,11 +48,17 @@ Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
                : *table->second.unpublished.begin();
   };
   for (auto first = get_first(); first < time; first = get_first()) {
-    if (!co_await changed_.wait_until([&] { return get_first() != first; },
-                                      runtime_.get_time() + kPredecessorTimeout)) {
-      tables_[directory].unpublished.erase(first);
-      changed_.notify_all();
-    }
+    const auto wait_for_first = [&] {
+      return changed_.wait_until([&] { return get_first() != first; },
+                                 runtime_.get_time() + kPredecessorTimeout);
+    };
+    if (co_await wait_for_first()) continue;
+    // A call that waits for a commit may hold the table's lock. Inserts that queued there would be
+    // renamed in any order, and each would then hold the lock for a commit of its own.
+    std::ignore = co_await wait_for_commits_();
+    if (co_await wait_for_first()) continue;
+    tables_[directory].unpublished.erase(first);
+    changed_.notify_all();
   }
 }
 

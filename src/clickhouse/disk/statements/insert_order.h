@@ -10,8 +10,8 @@ namespace blobpool::clickhouse {
 /// insert can be deferred only if ClickHouse has numbered it in that order too.
 class InsertOrder {
  public:
-  InsertOrder(Runtime& runtime, Journal& journal)
-      : runtime_(runtime), changed_(runtime), tables_(journal, "insert_order") {}
+  explicit InsertOrder(const filesystem::PolicyContext& context)
+      : runtime_(context.runtime), wait_for_commits_(context.wait_for_commits), changed_(runtime_), tables_(context.journal, "insert_order") {}
 
   /// Makes later inserts wait for a committed one.
   void add_insert(const Node& insert);
@@ -31,6 +31,7 @@ class InsertOrder {
   };
 
   Runtime& runtime_;
+  filesystem::CommitBarrier wait_for_commits_;
   Condition changed_;
   JournaledMap<Inode, Table> tables_;
 };

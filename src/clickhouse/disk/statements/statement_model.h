@@ -35,6 +35,7 @@ class StatementModel {
         layout_(layout),
         engine_(journal_, context.find_process),
         replacements_(runtime_, journal_, tree_, engine_, run_query),
+        inserts_(context),
         mutations_(runtime_, journal_, tree_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
@@ -79,7 +80,7 @@ class StatementModel {
   DeduplicationLogs deduplication_{journal_, tree_, groups_};
   FileTableRewrites rewrites_{journal_, groups_};
   StagedInserts staged_inserts_;
-  InsertOrder inserts_{runtime_, journal_};
+  InsertOrder inserts_;
   MutationOrder mutations_;
 };
 
