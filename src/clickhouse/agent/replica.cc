@@ -1,6 +1,7 @@
 #include "clickhouse/agent/replica.h"
 
 #include "base/log.h"
+#include "base/retry.h"
 #include "clickhouse/agent/part_metadata.h"
 
 namespace blobpool::clickhouse {
@@ -81,16 +82,32 @@ Task<> Replica::run_update() {
 }
 
 Task<Status> Replica::apply_step(RefreshStep step) {
+  context_.views.start_prefetch(std::move(step.later_parts));
+  // A failed read has not changed the view. Otherwise an outage would reload every written table.
+  CO_RETURN_IF_ERROR(co_await retry_operation(context_.runtime, {}, [&]() -> Task<Status> {
+    if (source_.needs_reload()) co_return Status();
+    const Status status = co_await prepare_step(step);
+    if (!status) report_error(status.error());
+    co_return status;
+  }));
+  if (source_.needs_reload()) co_return Status();
+  error_.reset();
+  co_return co_await context_.views.apply_step(view_uuid_, std::move(step));
+}
+
+Task<Status> Replica::prepare_step(const RefreshStep& step) {
   std::set<Hash> tested_hashes;
   for (const std::shared_ptr<PartHandle>& part : step.presumed_empty_parts) {
     if (!tested_hashes.insert(part->get_info().content_hash).second) continue;
+    const Result<bool> is_empty = co_await is_empty_part(part);
+    if (!is_empty && is_empty.error().is_transient()) co_return std::unexpected(is_empty.error());
     // A dropped part may be unreadable, and a reload does not need it.
-    if (!(co_await is_empty_part(part)).value_or(false)) {
+    if (!is_empty.value_or(false)) {
       source_.require_reload();
       co_return Status();
     }
   }
-  co_return co_await context_.views.apply_step(view_uuid_, std::move(step));
+  co_return co_await context_.views.prefetch_entries(step.added_parts);
 }
 
 Task<Status> Replica::reload_table() {

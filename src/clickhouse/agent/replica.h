@@ -54,6 +54,8 @@ class Replica {
  private:
   Task<> run_update();
   Task<Status> apply_step(RefreshStep step);
+  /// Makes the step's reads from the store, and requires a reload if the step is invalid.
+  Task<Status> prepare_step(const RefreshStep& step);
   Task<Status> reload_table();
   /// Whether ClickHouse has loaded exactly `snapshot` from `view`.
   [[nodiscard]] bool is_view_current(const InheritedView& view,

@@ -138,15 +138,15 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
   co_return uuid;
 }
 
+void Views::start_prefetch(std::vector<std::shared_ptr<PartHandle>> entries) {
+  if (entries.empty()) return;
+  runtime_.spawn([this, entries = std::move(entries)]() -> Task<> {
+    std::ignore = co_await prefetch_entries(entries);
+  });
+}
+
 Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
-  // A backlog then waits for one round trip, and not for one in each step. Those report any error.
-  if (!step.later_parts.empty()) {
-    runtime_.spawn([this, parts = std::move(step.later_parts)]() -> Task<> {
-      std::ignore = co_await prefetch_entries(parts);
-    });
-  }
   if (step.added_parts.empty()) co_return Status();
-  CO_RETURN_IF_ERROR(co_await prefetch_entries(step.added_parts));
   BLOBPOOL_ASSERT(!retirement_times_.contains(uuid));
   View& view = views_.at(uuid);
   const auto lock = co_await shard_mutexes_[view.shard].acquire(1);

@@ -37,7 +37,11 @@ class Views {
   [[nodiscard]] std::size_t get_shard(const std::string& uuid) const {
     return views_.at(uuid).shard;
   }
-  /// Adds the step's parts to the view, and has ClickHouse load them.
+  /// Reads and caches the files with which ClickHouse loads `entries`.
+  Task<Status> prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries);
+  /// The same in the background, so that a backlog's steps share one round trip. Ignores errors.
+  void start_prefetch(std::vector<std::shared_ptr<PartHandle>> entries);
+  /// Adds the step's parts, which must be prefetched, to the view, and has ClickHouse load them.
   Task<Status> apply_step(std::string uuid, RefreshStep step);
 
   /// Lets collect_views() remove the view once ClickHouse has stopped using it. An unknown `uuid`
@@ -79,7 +83,6 @@ class Views {
   /// Removes the covered parts for which `predicate` holds, given a UUID, a name and a time.
   Task<Status> remove_covered_parts(auto predicate);
 
-  Task<Status> prefetch_entries(const std::vector<std::shared_ptr<PartHandle>>& entries);
   Task<Status> set_entries(const View& view,
                            const std::vector<std::shared_ptr<PartHandle>>& entries, bool is_listed);
 
