@@ -52,9 +52,10 @@ class SustainedLoad:
         table_count: int,
         column_count: int,
         ttl_seconds: int,
+        insert_size: int = INSERT_SIZE,
     ) -> None:
         self.writers, self.readers = writers, readers
-        self.shape = Shape(column_count, INSERT_SIZE // (4 * column_count))
+        self.shape = Shape(column_count, insert_size // (4 * column_count))
         self._partition_row_count = self.shape.row_count * PARTS_PER_MERGE**MERGE_PASS_COUNT
         # Tables with equal ids would deduplicate against each other.
         ids_per_table = self._partition_row_count * MAX_PARTITION_COUNT
@@ -110,8 +111,9 @@ class SustainedLoad:
             return
         insert = self._generator.choice(self._recent_inserts)
         server = self._generator.choice(self.readers or [insert.table.writer])
-        start = insert.first_id + self._generator.randrange(self.shape.row_count - QUERY_ROW_COUNT)
-        self._count_verified_rows(server, insert, start, QUERY_ROW_COUNT)
+        row_count = min(QUERY_ROW_COUNT, self.shape.row_count - 1)
+        start = insert.first_id + self._generator.randrange(self.shape.row_count - row_count)
+        self._count_verified_rows(server, insert, start, row_count)
 
     def measure_lag(self) -> float:
         """Returns the seconds from the next acknowledgement until a reader has read its rows."""
