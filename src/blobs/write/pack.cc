@@ -116,8 +116,9 @@ Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
 
   const WritePin& pin = *pins.front();
   const std::optional<Duration> delay = pin.get_commit_delay(size);
+  // On a failing store the upload queues behind others, and so would the caller's later commits.
   if (delay && !co_await first_result.wait(upload->start_time + *delay) &&
-      pin.get_commit_delay(size)) {
+      pin.get_commit_delay(size) && context.store.get_last_unhealthy_time() < upload->start_time) {
     co_return Status();
   }
   co_await first_result.wait();

@@ -111,6 +111,15 @@ TEST_F(ParallelCommitTest, OnlyALoneSmallUploadIsStagedBeforeItsExpectedTransfer
   EXPECT_GT(measure_staging('z'), 30ms);
 }
 
+TEST_F(ParallelCommitTest, PartIsStagedOnlyAfterItsUploadWhileTheStoreThrottles) {
+  fixture.bucket.add_fault({.kind = FaultKind::throttle, .duration = 3s, .key_prefix = "blobs/"});
+  const TimePoint fault_end_time = fixture.runtime.get_time() + 3s;
+  const auto first_part = stage_files(make_files(std::string(kMiB, 'y')));
+  fixture.time.run_for(500ms);
+  staged = stage_files(files);
+  EXPECT_GE(fixture.runtime.get_time(), fault_end_time);
+}
+
 TEST_F(ParallelCommitTest, HeadListsAPackOfSeveralCommitsOnce) {
   stall_uploads();
   staged = stage_files(files);
