@@ -11,7 +11,8 @@ namespace blobpool::filesystem {
 /// The tree, and how it corresponds to the pool. Calls and the feed both change it.
 struct TreeState {
   TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit,
-            ProcessFinder process_finder, std::span<const PolicyRegistration> registrations, CommitBarrier commit_barrier)
+            ProcessFinder process_finder, std::span<const PolicyRegistration> registrations,
+            CommitBarrier commit_barrier)
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
         find_process(process_finder),
         tree(context.runtime),

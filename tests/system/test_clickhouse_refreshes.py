@@ -10,6 +10,7 @@ from harness import BLOB_PREFIX, wait_until
 from pool_objects import read_object, write_object
 
 LIST_PARTS = "SELECT name FROM system.parts WHERE active AND table = 't' ORDER BY name"
+FETCH_UUID = "SELECT uuid FROM system.tables WHERE name = 't'"
 
 
 @pytest.fixture
@@ -81,6 +82,22 @@ def test_part_with_damaged_marks_is_not_skipped(fleet, servers):
     wait_for_rows(reader, query, [[1], [2], [3]])
 
 
+def test_refresh_whose_reads_time_out_needs_no_reload(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1, arguments=["--cache-group", "none"])
+    run_statements(writer, "CREATE DATABASE d", "CREATE TABLE d.t (id UInt64) ORDER BY ()")
+    wait_for_rows(reader, "SELECT count() FROM d.t", [[0]])
+    uuid = reader.fetch_value(FETCH_UUID)
+    with fleet.cluster.emulator.inject_fault(
+        "throttle", key_prefix=BLOB_PREFIX, access_key=reader.member.access_key
+    ):
+        writer.run_query("INSERT INTO d.t SELECT rand64() FROM numbers(100000)")
+        wait_until(
+            lambda: "clickhouse_table_not_current" in reader.member.read_log(), "a read times out"
+        )
+    wait_for_rows(reader, "SELECT count() FROM d.t", [[100000]])
+    assert reader.fetch_value(FETCH_UUID) == uuid
+
+
 def test_dropped_and_expired_partitions_need_no_reload(servers):
     writer, reader = servers
     run_statements(
@@ -92,8 +109,7 @@ def test_dropped_and_expired_partitions_need_no_reload(servers):
     )
     query = "SELECT count(), min(day), max(day), min(id) FROM d.t"
     wait_for_rows(reader, query, [[12, 0, 3, 1]])
-    fetch_uuid = "SELECT uuid FROM system.tables WHERE name = 't'"
-    uuid = reader.fetch_value(fetch_uuid)
+    uuid = reader.fetch_value(FETCH_UUID)
     run_statements(
         writer,
         "ALTER TABLE d.t DROP PARTITION 3",
@@ -110,4 +126,4 @@ def test_dropped_and_expired_partitions_need_no_reload(servers):
     wait_for_rows(reader, query, [[7, 1, 2, 2]])
     writer.run_query("INSERT INTO d.t VALUES (9, 3)")
     wait_for_rows(reader, "SELECT id FROM d.t WHERE day = 3", [[9]])
-    assert reader.fetch_value(fetch_uuid) == uuid
+    assert reader.fetch_value(FETCH_UUID) == uuid

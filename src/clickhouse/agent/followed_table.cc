@@ -21,6 +21,8 @@ constexpr std::size_t kMaxPartsPerStep = 64;
 
 // ClickHouse keeps each part that a refresh has covered in memory, until the table is dropped.
 constexpr std::size_t kMaxCoveredPartCount = 1000;
+// Of all tables: about 400 MB with 10 columns.
+constexpr std::size_t kMaxTotalCoveredPartCount = 20'000;
 
 // A retained part is pinned, so a table has at most this many, or this share of its parts.
 constexpr std::size_t kMinRetainedPartLimit = 16;
@@ -296,6 +298,15 @@ RefreshStep FollowedTable::take_step() {
         std::span(parts).subspan(std::exchange(later.reported_part_count, parts.size())));
   }
   return step;
+}
+
+void limit_covered_parts(std::vector<FollowedTable*> tables) {
+  std::ranges::sort(tables, {}, &FollowedTable::get_covered_part_count);
+  std::size_t total_count = 0;
+  for (FollowedTable* table : tables) {
+    total_count += table->get_covered_part_count();
+    if (total_count > kMaxTotalCoveredPartCount) table->require_reload();
+  }
 }
 
 }  // namespace blobpool::clickhouse

@@ -67,6 +67,8 @@ class FollowedTable {
   [[nodiscard]] std::size_t get_active_part_count() const {
     return active_parts_.size() + retained_parts_.size();
   }
+  /// The count of inactive parts that ClickHouse then has in memory.
+  [[nodiscard]] std::size_t get_covered_part_count() const { return covered_part_count_; }
   /// Whether a part that had a staging name in the first transaction still has it.
   [[nodiscard]] bool has_initial_staged_parts() const { return !initial_staged_parts_.empty(); }
   /// Several writers have a table of this name.
@@ -129,5 +131,9 @@ class FollowedTable {
   /// The highest mutation that the last snapshot has left out.
   std::uint64_t omitted_mutation_ = 0;
 };
+
+/// Requires a reload of the tables with the most covered parts, until their total is within a
+/// limit.
+void limit_covered_parts(std::vector<FollowedTable*> tables);
 
 }  // namespace blobpool::clickhouse

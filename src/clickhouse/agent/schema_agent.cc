@@ -247,8 +247,13 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   const TimePoint listing_time = runtime_.get_time();
   last_audit_time_ = listing_time;
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
-  for (Replica& replica : std::views::values(replicas_))
+  std::vector<FollowedTable*> sources;
+  for (Replica& replica : std::views::values(replicas_)) sources.push_back(&replica.get_source());
+  limit_covered_parts(std::move(sources));
+  for (Replica& replica : std::views::values(replicas_)) {
+    replica.start_update();
     replica.check_listing(tables, listing_time);
+  }
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));
   CO_RETURN_IF_ERROR(co_await update_view_problem());

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentPrefetchCount = 256;
 constexpr std::size_t kMaxConcurrentFileCount = 8;
 
+// A refresh needs only CPU time. Beyond this, a backlog's steps wait, and so share refreshes.
+constexpr std::size_t kMaxConcurrentRefreshCount = 8;
 constexpr std::size_t kMaxConcurrentDropCount = 8;
 // A DROP that takes longer waits for a query, and continues in the background.
 constexpr Duration kDropWaitTime = 100ms;
@@ -64,6 +66,7 @@ Views::Views(Runtime& runtime, filesystem::ViewHost& host, Catalog& catalog)
     : runtime_(runtime),
       host_(host),
       catalog_(catalog),
+      refresh_slots_(runtime, kMaxConcurrentRefreshCount),
       prefetch_slots_(runtime, kMaxConcurrentPrefetchCount) {
   while (shard_mutexes_.size() < filesystem::kViewShardCount) {
     shard_mutexes_.emplace_back(runtime, 1);
@@ -148,19 +151,38 @@ void Views::start_prefetch(std::vector<std::shared_ptr<PartHandle>> entries) {
 Task<Status> Views::apply_step(std::string uuid, RefreshStep step) {
   if (step.added_parts.empty()) co_return Status();
   BLOBPOOL_ASSERT(!retirement_times_.contains(uuid));
-  View& view = views_.at(uuid);
-  const auto lock = co_await shard_mutexes_[view.shard].acquire(1);
-  if (step.covering_name.empty()) {
-    CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
-  } else {
-    CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
-        {{view.path + "/" + step.covering_name, step.added_parts.front()}}));
+  const std::size_t shard = get_shard(uuid);
+  const auto [entry, is_new] = queued_refreshes_.try_emplace(shard, Future<Status>(runtime_));
+  entry->second.steps.emplace_back(std::move(uuid), std::move(step));
+  const Future<Status> result = entry->second.result;
+  if (is_new) {
+    const auto lock = co_await shard_mutexes_[shard].acquire(1);
+    const auto slot = co_await refresh_slots_.acquire(1);
+    result.set_value(co_await refresh_shard(shard, queued_refreshes_.extract(shard).mapped()));
   }
-  CO_RETURN_IF_ERROR(co_await catalog_.refresh_tables(view.shard));
-  for (const auto& part : step.covered_parts) {
-    view.covered_parts[part->get_info().name] = runtime_.get_time();
+  co_await result.wait();
+  co_return result.get_value();
+}
+
+Task<Status> Views::refresh_shard(std::size_t shard, Refresh refresh) {
+  for (const auto& [uuid, step] : refresh.steps) {
+    const View& view = views_.at(uuid);
+    if (step.covering_name.empty()) {
+      CO_RETURN_IF_ERROR(co_await set_entries(view, step.added_parts, /*is_listed=*/true));
+    } else {
+      CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
+          {{view.path + "/" + step.covering_name, step.added_parts.front()}}));
+    }
   }
-  co_return co_await set_entries(view, step.covered_parts, /*is_listed=*/false);
+  CO_RETURN_IF_ERROR(co_await catalog_.refresh_tables(shard));
+  for (const auto& [uuid, step] : refresh.steps) {
+    View& view = views_.at(uuid);
+    for (const auto& part : step.covered_parts) {
+      view.covered_parts[part->get_info().name] = runtime_.get_time();
+    }
+    CO_RETURN_IF_ERROR(co_await set_entries(view, step.covered_parts, /*is_listed=*/false));
+  }
+  co_return Status();
 }
 
 void Views::retire_view(const std::string& uuid) {

@@ -78,6 +78,13 @@ class Views {
     std::string dropped_table;
   };
 
+  /// One statement, which loads at most one step of each view of a shard.
+  struct Refresh {
+    Future<Status> result;
+    std::vector<std::pair<std::string, RefreshStep>> steps;
+  };
+
+  Task<Status> refresh_shard(std::size_t shard, Refresh refresh);
   Task<> drop_view(std::string uuid, std::string table, Future<bool> has_ended);
   Task<Status> remove_view(std::string uuid);
   /// Removes the covered parts for which `predicate` holds, given a UUID, a name and a time.
@@ -94,6 +101,9 @@ class Views {
   /// A refresh lists every view of its shard, so none of them may change meanwhile.
   std::deque<Semaphore> shard_mutexes_;
   std::size_t next_shard_ = 0;
+  /// By shard. A step joins the refresh that has not started.
+  std::map<std::size_t, Refresh> queued_refreshes_;
+  Semaphore refresh_slots_;
   Semaphore prefetch_slots_;
 };
 

@@ -1,38 +1,16 @@
 #include "clickhouse/agent/followed_table.h"
 
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include <ranges>
 
 #include "base/errors.h"
-#include "base/hashing.h"
+#include "named_handle.h"
 
 namespace blobpool::clickhouse {
 namespace {
-
-class NamedHandle final : public PartHandle {
- public:
-  /// A part has the same content as the staging directory from which it is renamed.
-  explicit NamedHandle(std::string_view name)
-      : info_{.name = std::string(name),
-              .content_hash = compute_hash(absl::StripPrefix(name, "tmp_insert_"))} {}
-
-  [[nodiscard]] const std::string& get_table() const override { return table_; }
-  [[nodiscard]] const PartInfo& get_info() const override { return info_; }
-  Task<Result<std::shared_ptr<const PartReader>>> open_part() override { co_return nullptr; }
-  Task<Result<std::vector<FileInfo>>> list_files() override { co_return std::vector<FileInfo>(); }
-  Task<Result<ByteChain>> read_file(std::string /*path*/, ByteRange /*range*/) override {
-    co_return ByteChain();
-  }
-  Task<Result<std::shared_ptr<const StagedPart>>> stage_part() override { co_return nullptr; }
-
- private:
-  std::string table_ = "d.t";
-  PartInfo info_;
-};
 
 std::string join_names(const std::vector<std::shared_ptr<PartHandle>>& handles) {
   const auto get_name = [](const auto& handle) { return handle->get_info().name; };
@@ -108,6 +86,20 @@ TEST_F(FollowedTableTest, ReloadBoundsTheCoveredPartsInClickHouse) {
     reload_count += take_update().starts_with("reload") ? 1 : 0;
   }
   EXPECT_EQ(reload_count, 2);
+}
+
+TEST_F(FollowedTableTest, ReloadsBoundTheCoveredPartsOfAllTables) {
+  std::deque<FollowedTable> tables;
+  std::vector<FollowedTable*> pointers;
+  for (int level = 1; level <= 300; ++level) {
+    apply_changes(fmt::format("+a_1_1_{} -a_1_1_{}", level, level - 1));
+    take_update();
+    pointers.insert(pointers.begin(), &tables.emplace_back(table_));
+  }
+  limit_covered_parts(pointers);
+  // The first 199 tables have 19,900 covered parts.
+  for (const auto& [index, table] : std::views::enumerate(tables))
+    EXPECT_EQ(table.needs_reload(), index >= 199) << index;
 }
 
 TEST_F(FollowedTableTest, EachPartOfABacklogIsReportedOnceForPrefetching) {

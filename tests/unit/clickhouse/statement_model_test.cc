@@ -313,7 +313,8 @@ TEST_F(StatementModelTest, InsertsKeepTheirOrderWhileACommitHoldsTheTablesLock) 
 
   fixture.bucket.add_fault({.kind = FaultKind::throttle, .duration = 2s});
   const auto overtaken_rename = FileSystemFixture::start_call(
-      *mount, mount->rename_path(make_table_path("tmp_insert_1_1_1_0"), make_table_path("1_2_2_0")));
+      *mount,
+      mount->rename_path(make_table_path("tmp_insert_1_1_1_0"), make_table_path("1_2_2_0")));
   fixture.time.run_for(1s);
   ASSERT_FALSE(overtaken_rename.is_ready());
   while (!overtaken_rename.is_ready()) fixture.time.run_for(1ms);

@@ -11,7 +11,10 @@ namespace blobpool::clickhouse {
 class InsertOrder {
  public:
   explicit InsertOrder(const filesystem::PolicyContext& context)
-      : runtime_(context.runtime), wait_for_commits_(context.wait_for_commits), changed_(runtime_), tables_(context.journal, "insert_order") {}
+      : runtime_(context.runtime),
+        wait_for_commits_(context.wait_for_commits),
+        changed_(runtime_),
+        tables_(context.journal, "insert_order") {}
 
   /// Makes later inserts wait for a committed one.
   void add_insert(const Node& insert);

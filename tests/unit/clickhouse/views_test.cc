@@ -1,0 +1,66 @@
+#include "clickhouse/agent/views.h"
+
+#include <gtest/gtest.h>
+
+#include "named_handle.h"
+#include "support/virtual_time.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+using filesystem::ViewEntry;
+
+/// A mount and its ClickHouse. A refresh loads the parts that its shard listed at its start.
+struct FakeServer final : Connection, filesystem::ViewHost {
+  explicit FakeServer(Runtime& runtime) : runtime(runtime) {}
+
+  Task<Result<std::string>> run_statement(std::string statement) override {
+    const auto parts = std::exchange(new_parts[statement.substr(statement.rfind('_') + 1)], {});
+    co_await runtime.sleep_for(10ms);
+    loaded_parts.insert_range(parts);
+    ++refresh_count;
+    co_return "";
+  }
+  Task<Status> set_view_entries(std::vector<ViewEntry> entries) override {
+    for (const ViewEntry& entry : entries) {
+      if (entry.part) new_parts[entry.path.substr(0, entry.path.find('/'))].push_back(entry.part);
+    }
+    co_return Status();
+  }
+
+  void close() override {}
+  Task<Result<std::vector<ViewEntry>>> list_view_entries() override { std::abort(); }
+  Task<Result<bool>> hold_rename() override { std::abort(); }
+  Task<Result<bool>> finish_rename(bool /*is_allowed*/) override { std::abort(); }
+  Task<Status> call_policy(std::string /*root_name*/,
+                           std::function<void(filesystem::Policy&)> /*function*/) override {
+    std::abort();
+  }
+
+  Runtime& runtime;
+  std::map<std::string, std::vector<std::shared_ptr<PartHandle>>> new_parts;
+  std::set<std::shared_ptr<PartHandle>> loaded_parts;
+  std::size_t refresh_count = 0;
+};
+
+TEST(ViewsTest, BacklogNeedsOneRefreshForEachShard) {
+  constexpr std::size_t kTableCount = 4 * filesystem::kViewShardCount;
+  testing::VirtualTime time;
+  Runtime& runtime = time.get_runtime();
+  FakeServer server(runtime);
+  Catalog catalog(runtime, server, server);
+  Views views(runtime, server, catalog);
+  const auto load_part = [&](std::size_t /*index*/) -> Task<Status> {
+    CO_ASSIGN_OR_RETURN(const auto uuid, co_await views.create_view(TableKind::merge_tree, {}, {}));
+    const auto part = std::make_shared<NamedHandle>("a_1_1_0");
+    CO_RETURN_IF_ERROR(co_await views.apply_step(uuid, {.added_parts = {part}}));
+    EXPECT_TRUE(server.loaded_parts.contains(part));
+    co_return Status();
+  };
+  ASSERT_TRUE(time.run(run_in_parallel(runtime, kTableCount, kTableCount, load_part)));
+  // The first eight steps do not wait.
+  EXPECT_EQ(server.refresh_count, filesystem::kViewShardCount + 8);
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
