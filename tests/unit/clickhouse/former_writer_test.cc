@@ -24,9 +24,9 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
     };
     return FileSystemFixture::start_call(*mount, open_file(*mount, find_inode(name)));
   }
-  FileStatus finish_read(const Future<FileStatus>& read) {
-    fixture.time.run(read.wait());
-    return read.get_value();
+  FileStatus finish_call(const Future<FileStatus>& call) {
+    fixture.time.run(call.wait());
+    return call.get_value();
   }
   void attach_first_of_two_parts() {
     for (const std::string name : {"1_1_1_0", "1_2_2_0"}) stage_part("detached/" + name);
@@ -56,11 +56,11 @@ TEST_F(FormerWriterTest, ReadOfAnAttachedPartWaitsForTheCommitOfItsStatement) {
   fixture.time.run_for(1s);
   EXPECT_FALSE(read.is_ready());
   rename_part("detached/attaching_1_2_2_0", "1_4_4_0");
-  EXPECT_TRUE(finish_read(read));
+  EXPECT_TRUE(finish_call(read));
   start_promotion();
   fixture.time.run_for(10s);
   ASSERT_FALSE(has_definition());
-  EXPECT_TRUE(finish_read(start_read("1_3_3_0/data.bin")));
+  EXPECT_TRUE(finish_call(start_read("1_3_3_0/data.bin")));
 }
 
 TEST_F(FormerWriterTest, ReadOfAnAttachedPartFailsOnceItsStatementCannotCommit) {
@@ -76,7 +76,7 @@ TEST_F(FormerWriterTest, ReadOfALogFailsAsSoonAsAHandoverFailsItsInsert) {
   run(mount->write_directory(make_table_path(""), {{"data.bin", "a"}, {"sizes.json", "{}"}}));
   fixture.time.run_for(1s);
   run(mount->write_file(make_table_path("data.bin"), "b", /*is_append=*/true));
-  EXPECT_TRUE(finish_read(start_read("data.bin")));
+  EXPECT_TRUE(finish_call(start_read("data.bin")));
 
   start_promotion();
   while (fixture.time.run(mount->file_system->check_write_access(find_inode("sizes.json")))) {
@@ -84,7 +84,7 @@ TEST_F(FormerWriterTest, ReadOfALogFailsAsSoonAsAHandoverFailsItsInsert) {
     mount->file_system->refresh_access();
   }
   ASSERT_TRUE(has_definition());
-  EXPECT_EQ(finish_read(start_read("data.bin")), make_errno(EAGAIN));
+  EXPECT_EQ(finish_call(start_read("data.bin")), make_errno(EAGAIN));
 }
 
 TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
@@ -102,6 +102,35 @@ TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
 
   fixture.time.run_for(10s);
   EXPECT_FALSE(find_path(make_table_path("all_1_1_0")));
+}
+
+TEST_F(FormerWriterTest, FreezeIsCompleteIfTheNewWriterDropsItsSourceBeforeItsCommit) {
+  const Files files{{"count.txt", "1"}, {"data.bin", filesystem::make_random_text(1, kMiB)}};
+  run(mount->write_directory(make_table_path("all_1_1_0"), files));
+  commit_other_change();
+  crash_and_restart();
+  const std::string copy = fmt::format(".clickhouse/shadow/b/store/bbb/{}/all_1_1_0", kTableUuid);
+  run(mount->make_directories(copy));
+  const auto link_file = [&](const std::string& name) {
+    return mount->link_path(make_table_path("all_1_1_0/" + name), copy + "/" + name);
+  };
+  run(link_file("count.txt"));
+  mount->process.is_unreachable = true;
+  const auto fault = fixture.bucket.add_fault({.access_key = "writer"});
+  const auto link = FileSystemFixture::start_call(*mount, link_file("data.bin"));
+  fixture.time.run_for(1min);
+  start_promotion();
+  fixture.time.run_for(1min);
+  ASSERT_TRUE(fixture.commit(successor.process, {DropOperation{"d.t", "all_1_1_0"}}));
+  fixture.collect_garbage(successor, 6);
+
+  ASSERT_FALSE(link.is_ready());
+  fixture.bucket.remove_fault(fault);
+  mount->process.is_unreachable = false;
+
+  EXPECT_TRUE(finish_call(link));
+  crash_and_restart();
+  EXPECT_TRUE(fixture.read_tree(*mount, copy) == files);
 }
 
 }  // namespace

@@ -248,6 +248,20 @@ TEST_F(StatementModelTest, ReplaceStaysProvisionalIfAnotherStatementTakesABlockB
   for (const std::string& name : names) EXPECT_TRUE(is_provisional(name));
 }
 
+TEST_F(StatementModelTest, KnownReplaceIsOneTransactionWhileOtherPartitionsSkipBlocks) {
+  fixture.options.policies = {
+      make_policy_registration([](std::string) -> Task<Result<std::string>> {
+        co_return "ALTER TABLE t (REPLACE PARTITION 1 FROM u)";
+      })};
+  crash_and_restart();
+  restart_engine();
+  insert_parts({"1_1_1_0"});
+  stage_part("tmp_replace_from_1_5_5_0");
+  insert_parts({"2_3_3_0"});
+  rename_part("tmp_replace_from_1_5_5_0", "1_5_5_0");
+  EXPECT_THAT(list_refs(), ElementsAre("1_5_5_0", "2_3_3_0"));
+}
+
 TEST_F(StatementModelTest, LaterInsertEndsAProvisionalAttach) {
   start_replace();
   ++mount->thread;

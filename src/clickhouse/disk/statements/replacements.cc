@@ -19,10 +19,10 @@ bool ends_with_reserved_block(const PartName& covering, const PartName& first_pa
              [&](const NamedPart& part) { return part.name.max_block == covering.max_block; });
 }
 
-bool has_older_part(const Node& directory, const PartName& name) {
-  return std::ranges::any_of(list_parts(directory, name.partition), [&](const NamedPart& part) {
-    return part.name.max_block < name.min_block;
-  });
+std::ptrdiff_t count_parts_below(const Node& directory, std::string_view partition,
+                                 std::uint64_t block) {
+  return std::ranges::count_if(list_parts(directory, partition),
+                               [&](const NamedPart& part) { return part.name.max_block < block; });
 }
 
 std::vector<NodePointer> list_provisional_parts(const Tree& tree, std::span<const Inode> inodes) {
@@ -118,12 +118,18 @@ void Replacements::observe_publication(Node& entry, const StagingName& staging, 
 
 void Replacements::begin_statement(const Node& directory, const PartName& first_part,
                                    const Staging& staging, ThreadId thread) {
+  const auto count_parts = [&](std::uint64_t block) {
+    return count_parts_below(directory, first_part.partition,
+                             std::min(block, first_part.min_block));
+  };
   if (staging.gaps.empty() || staging.command == CopyCommand::attach_partition ||
-      !has_older_part(directory, first_part)) {
+      count_parts(first_part.min_block) == 0) {
     return;
   }
   Statement statement{thread, first_part};
-  if (staging.command == CopyCommand::replace_partition && staging.gaps.size() == 1 &&
+  // Any gap can be the reserved number, which matters only if the partition has a part in between.
+  if (staging.command == CopyCommand::replace_partition &&
+      count_parts(staging.gaps.front()) == count_parts(staging.gaps.back()) &&
       staging.gaps.front() < first_part.min_block) {
     constexpr std::uint64_t kMax = std::numeric_limits<std::uint64_t>::max();
     statement.replaced_range = {first_part.partition, 0, staging.gaps.front(), kMax, kMax};
