@@ -53,6 +53,37 @@ The follower retains them instead, up to 16 or an eighth of its parts. It reload
 A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
 1,000 covered parts, or twice its active parts if that is more.
 
+## A server's start
+
+A follower's definitions end with the mount, and a handover removes the former writer's. A ClickHouse that started then
+answered before the agent had attached its tables, and a `Merge` table silently lacked their rows: 7 of 2,048 generated
+scripts, although the check exempted most such answers.
+
+| Option | Result |
+|---|---|
+| Hold or refuse users' queries | They make no call to the mount. A setting would cover one profile, and need a reload of the configuration. Not built. |
+| Give ClickHouse the real definitions | One table that it cannot load, for a damaged part or a missing function, would prevent every start. Not built. |
+| A placeholder for each table, which the agent exchanges | Chosen. A table that cannot be attached keeps failing its queries. |
+
+| Placeholder | Error of `SELECT id` |
+|---|---|
+| A view that throws; a parameterized view | `UNKNOWN_IDENTIFIER` |
+| An `Alias` of nothing | `UNKNOWN_DATABASE` |
+| A view with an `ALIAS` column whose scalar subquery throws | Our message. Chosen. |
+
+A dictionary's placeholder is that dictionary with a source that throws. With none or a view, a server whose own table
+has `dictGet` in its TTL could never start. That remains so for a definition above 2,880 bytes, which is not in its ref's attributes.
+
+The mount takes a process's first listing of `metadata/` for a start, unless the process that last checked the disk is another and still runs.
+Until ClickHouse answers, a handover leaves a placeholder too. A table that was handed over lists the parts that it had,
+because ClickHouse may have read its definition already.
+
+| 1,000 tables, at a load average of 65 on 32 cores | ClickHouse's start, s | Then until `/readyz?read`, s |
+|---|---|---|
+| No placeholders | 0.7, 0.8 | 3.7, 3.9 |
+| A lookup, `ATTACH`, `EXCHANGE` and `DROP` for each | 1.2 | 10.4 |
+| The UUID from the mount, and the drops afterwards, which take 25 s. Chosen. | 0.8, 1.1 | 3.0, 5.9 |
+
 ## Wrong guesses
 
 - **A transaction's parts can be loaded in block order.** DROP PARTITION commits the deferred rename of

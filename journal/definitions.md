@@ -47,6 +47,18 @@ They take the default storage policy, and no element covers all of them.
 
 The embedded build writes no system log, so the tests run the statements that the server would.
 
+## Statements on a follower
+
+We ran 36 statements on each of 16 kinds of followed table. Besides `SYSTEM STOP` and `DETACH`, which act on one server, these succeeded.
+
+| Statement | Result |
+|---|---|
+| `DROP DICTIONARY` | Now refused. ClickHouse has unloaded the dictionary by then, so the agent reloads a table after any refused `DROP`. |
+| `TRUNCATE` of a materialized view | Open. A follower's view has `TO`, for which ClickHouse does nothing and makes no file call. A view with an inner table cannot be exchanged across databases. An `Alias` would fail the statement, but its readers would need grants on the inner table. |
+
+The `CREATE` of a materialized view in a local `Atomic` or `Memory` database makes no call on the pool's disk either (by `strace`),
+so it cannot be refused. If the agent detached such a view, its target would stay as stale, and inserts would skip it after a promotion.
+
 ## Wrong guesses
 
 - A refused `ALTER ... MODIFY SETTING storage_policy` was expected to have no effect. ClickHouse

@@ -297,11 +297,14 @@ bool FileSystem::has_entry(const EntryName& entry, Inode inode) const {
 Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode inode,
                                                                          ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(inode, thread));
+  Policy* policy = directory->is_linked() ? state_.policies.find_policy(*directory) : nullptr;
+  if (policy != nullptr) policy->observe_listing(*directory, thread);
   std::vector<DirectoryEntry> entries{
       {".", describe_node(*directory)},
       {"..", describe_node(directory->parent != nullptr ? *directory->parent : *directory)}};
   for (const auto& [name, child] : directory->children) {
-    if (child->is_listed) entries.emplace_back(child->name, describe_node(*child));
+    if (policy != nullptr ? policy->is_entry_listed(*child) : child->is_listed)
+      entries.emplace_back(child->name, describe_node(*child));
   }
   co_return entries;
 }

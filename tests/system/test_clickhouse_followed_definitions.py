@@ -129,3 +129,18 @@ def test_file_table_shows_only_states_of_its_writer(fleet, engine):
     writer.run_query("DROP TABLE d.t SYNC")
     wait_for_rows(reader, "SELECT name FROM system.tables WHERE database IN ('d', '.blobpool')", [])
     wait_for_rows(reader, "SELECT table FROM system.dropped_tables", [])
+
+
+def test_follower_refuses_to_drop_a_dictionary_and_loads_it_again(fleet):
+    [writer], [reader] = fleet.start_writers_and_readers(1, 1)
+    writer.run_query(
+        "CREATE DICTIONARY default.ids (id UInt64) PRIMARY KEY id"
+        " SOURCE(CLICKHOUSE(QUERY 'SELECT 7 AS id')) LAYOUT(FLAT()) LIFETIME(0)"
+    )
+    query = "SELECT dictHas('default.ids', 7)"
+    wait_for_rows(reader, query, [[1]])
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
+        reader.run_query("DROP DICTIONARY default.ids")
+    wait_for_rows(reader, query, [[1]])
+    wait_for_rows(reader, "SHOW TABLES FROM `.blobpool`", [])
+    assert reader.fetch_value(query) == 1

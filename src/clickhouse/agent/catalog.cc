@@ -25,6 +25,10 @@ std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
 }
 
+std::string format_exchange(const TableName& name, const TableName& scratch_name) {
+  return fmt::format("EXCHANGE TABLES {} AND {} {}", name, scratch_name, kDdlSettings);
+}
+
 std::string format_local_uuid_condition() {
   return fmt::format("startsWith(toString(uuid), '{}')", kLocalUuidPrefix);
 }
@@ -226,8 +230,12 @@ Task<Status> Catalog::run_rename(std::string statement, TableName name, TableNam
 }
 
 Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name) {
-  return run_rename(fmt::format("EXCHANGE TABLES {} AND {} {}", name, scratch_name, kDdlSettings),
-                    name, scratch_name);
+  return run_rename(format_exchange(name, scratch_name), name, scratch_name);
+}
+
+Task<Status> Catalog::exchange_placeholder(TableName name, TableName scratch_name) {
+  inherit_database(name.database);
+  return run_command(format_exchange(name, scratch_name));
 }
 
 Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {

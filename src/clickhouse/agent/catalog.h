@@ -67,7 +67,7 @@ class Catalog {
 
   /// Does nothing if the database exists.
   Task<Status> create_database(std::string database);
-  /// A previous process may have created the database.
+  /// The mount or a previous process may have created the database.
   void inherit_database(const std::string& database) { created_databases_.insert(database); }
   /// Does nothing unless the agent has created the database, and it has no table.
   Task<Status> drop_unused_database(std::string database);
@@ -82,7 +82,9 @@ class Catalog {
   /// Both wait until no query can see the table `name` under `scratch_name`.
   Task<Status> exchange_tables(TableName name, TableName scratch_name);
   Task<Status> rename_table(TableName name, TableName scratch_name);
-  /// Returns the query that they wait for, or nullptr.
+  /// As exchange_tables(), but waits for no query.
+  Task<Status> exchange_placeholder(TableName name, TableName scratch_name);
+  /// Returns the query that a rename of `name` waits for, or nullptr.
   [[nodiscard]] const RunningQuery* find_conflicting_query(const TableName& name) const {
     return rename_barrier_.find_conflict(name);
   }

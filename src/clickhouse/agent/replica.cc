@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/retry.h"
 #include "clickhouse/agent/part_metadata.h"
+#include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
 
@@ -15,7 +16,6 @@ void Replica::inherit_view(InheritedView view) {
   context_.views.retain_view(view.uuid);
   view_uuid_ = view.uuid;
   inherited_view_ = std::move(view);
-  is_name_unused_ = false;
   start_update();
 }
 
@@ -37,6 +37,11 @@ Duration Replica::get_lag() const {
   return is_updating_ ? context_.runtime.get_time() - lag_start_time_ : Duration();
 }
 
+void Replica::start_reload() {
+  source_.require_reload();
+  start_update();
+}
+
 void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
                             TimePoint listing_time) {
   if (is_updating_ || update_end_time_ >= listing_time || view_uuid_.empty()) return;
@@ -50,8 +55,7 @@ void Replica::check_listing(const std::map<std::string, Catalog::LocalTable>& ta
   } else if (table != tables.end()) {
     renamed_view_name_ = table->second.name;
   }
-  source_.require_reload();
-  start_update();
+  start_reload();
 }
 
 Task<> Replica::run_update() {
@@ -165,22 +169,23 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   CO_ASSIGN_OR_RETURN(
       const bool is_installed,
       co_await context_.handovers.replace_writable_table(name_, [&](TableName swap_name) {
-        is_name_unused_ = false;
         return catalog.attach_table(definition, std::move(swap_name), uuid, shard);
       }));
   if (is_installed) co_return Status();
-  if (std::exchange(is_name_unused_, false) &&
-      co_await catalog.attach_table(definition, name_, uuid, shard)) {
-    co_return Status();
+  CO_ASSIGN_OR_RETURN(std::string current_uuid,
+                      co_await context_.views.find_placeholder_uuid(name_));
+  // The first attempt presumes that ClickHouse has loaded the placeholder.
+  if (current_uuid.empty() || error_) {
+    CO_ASSIGN_OR_RETURN(current_uuid, co_await catalog.find_table_uuid(name_));
   }
-  CO_ASSIGN_OR_RETURN(std::string current_uuid, co_await catalog.find_table_uuid(name_));
-  // Only the reply to that ATTACH was lost.
-  if (current_uuid == uuid) co_return Status();
   if (current_uuid == source_uuid_ && !is_promoted_) {
     CO_RETURN_IF_ERROR(co_await catalog.detach_table(name_, definition.get_kind()));
     current_uuid.clear();
   }
-  if (current_uuid.empty()) co_return co_await catalog.attach_table(definition, name_, uuid, shard);
+  if (current_uuid.empty()) {
+    CO_RETURN_IF_ERROR(co_await context_.views.remove_placeholder(name_));
+    co_return co_await catalog.attach_table(definition, name_, uuid, shard);
+  }
   if (!is_local_uuid(current_uuid)) {
     co_return make_error(ErrorCode::conflict, "ClickHouse has its own table of this name: uuid={}",
                          current_uuid);
@@ -188,7 +193,9 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   const TableName scratch_name = make_scratch_name(uuid);
   CO_RETURN_IF_ERROR(co_await catalog.attach_table(definition, scratch_name, uuid, shard));
   context_.views.retain_view(current_uuid);
-  const Status status = co_await catalog.exchange_tables(name_, scratch_name);
+  const Status status = co_await (is_placeholder_uuid(current_uuid)
+                                      ? catalog.exchange_placeholder(name_, scratch_name)
+                                      : catalog.exchange_tables(name_, scratch_name));
   context_.views.retire_view(current_uuid);
   co_return status;
 }
@@ -197,13 +204,14 @@ Task<Status> Replica::remove_table() {
   context_.views.retire_view(std::exchange(view_uuid_, ""));
   error_.reset();
   CO_RETURN_IF_ERROR(co_await context_.handovers.replace_writable_table(name_, nullptr));
-  if (is_promoted_ || is_name_unused_) co_return Status();
+  if (is_promoted_) co_return Status();
   co_return co_await hide_view(name_);
 }
 
 Task<Status> Replica::hide_view(TableName name) {
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
   if (!is_local_uuid(uuid)) co_return Status();
+  context_.catalog.inherit_database(name.database);
   context_.views.retain_view(uuid);
   const Status status = co_await context_.catalog.rename_table(
       name, make_scratch_name(generate_local_uuid(context_.runtime.get_random())));

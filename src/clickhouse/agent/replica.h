@@ -40,6 +40,8 @@ class Replica {
 
   /// Has ClickHouse load the source's changes, in the background. Retries until that succeeds.
   void start_update();
+  void start_reload();
+  [[nodiscard]] const std::string& get_view_uuid() const { return view_uuid_; }
   /// Reloads the table if `tables`, which were listed after `listing_time`, lack it or some of its
   /// parts.
   void check_listing(const std::map<std::string, Catalog::LocalTable>& tables,
@@ -81,8 +83,6 @@ class Replica {
   TimePoint update_end_time_;
   std::optional<Error> error_;
   bool is_new_ = true;
-  /// No statement has been sent for the name, so ClickHouse probably has no such table.
-  bool is_name_unused_ = true;
   /// ClickHouse has skipped a part, so its table gives wrong answers.
   bool is_incomplete_ = false;
   bool is_promoted_ = false;

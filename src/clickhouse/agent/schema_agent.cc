@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "blobpool/table_feed.h"
+#include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/ref_names.h"
 #include "clickhouse/disk/table_swaps.h"
 
@@ -19,12 +20,15 @@ constexpr Duration kMaxHealthyLag = 5s;
 constexpr Duration kMaxHealthyRetention = 20s;
 // Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
 constexpr Duration kEmptyDatabaseDelay = 2s;
+// In one audit, which must end within kMaxHealthyLag.
+constexpr std::size_t kMaxPlaceholderDropCount = 256;
 
 }  // namespace
 
 SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::ViewHost& view_host,
                          const std::filesystem::path& mount_directory)
     : runtime_(runtime),
+      view_host_(view_host),
       view_directory_(mount_directory / filesystem::kViewDirectory / ""),
       catalog_(runtime, connection, view_host),
       views_(runtime, view_host, catalog_),
@@ -229,6 +233,7 @@ Task<Status> SchemaAgent::run_maintenance() {
     log_event(LogLevel::info, "clickhouse_connected", "table_count={}", replicas_.size());
   }
   CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
+  CO_RETURN_IF_ERROR(co_await synchronize_disk());
   CO_RETURN_IF_ERROR(co_await views_.collect_old_parts(horizon));
   if (runtime_.get_time() >= last_audit_time_ + kAuditInterval ||
       (views_.has_retired_view(last_audit_time_) &&
@@ -246,6 +251,7 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
   }
   const TimePoint listing_time = runtime_.get_time();
   last_audit_time_ = listing_time;
+  const bool was_idle = handovers_.is_idle();
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());
   std::vector<FollowedTable*> sources;
   for (Replica& replica : std::views::values(replicas_)) sources.push_back(&replica.get_source());
@@ -254,10 +260,43 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
     replica.start_update();
     replica.check_listing(tables, listing_time);
   }
+  if (was_idle) adopt_placeholders(tables);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));
   CO_RETURN_IF_ERROR(co_await update_view_problem());
   co_return co_await update_retention_problem();
+}
+
+void SchemaAgent::adopt_placeholders(const std::map<std::string, Catalog::LocalTable>& tables) {
+  if (!has_listing_.is_ready() || replica_context_.new_replica_count > 0 || !handovers_.is_idle())
+    return;
+  std::size_t drop_count = 0;
+  std::vector<std::string> own_tables;
+  for (const auto& [uuid, table] : tables) {
+    if (!is_placeholder_uuid(uuid) || table.is_detached) continue;
+    const TableName& name = table.name;
+    if (name.database == kScratchDatabase) {
+      if (drop_count++ < kMaxPlaceholderDropCount) views_.retire_placeholder(uuid);
+    } else if (handovers_.is_own_table(make_pool_table_name(name))) {
+      own_tables.push_back(make_pool_table_name(name));
+    } else {
+      Replica& replica = replicas_.try_emplace(name, replica_context_, name, "none").first->second;
+      if (!replica.is_updating() && replica.get_view_uuid().empty()) replica.start_reload();
+    }
+  }
+  handovers_.start_promotion(own_tables);
+}
+
+Task<Status> SchemaAgent::synchronize_disk() {
+  std::set<std::string> uuids;
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, [&](ClickHousePolicy& policy) {
+    policy.get_placeholders().end_server_start();
+    uuids = policy.get_writer_checks().take_refused_drops();
+  }));
+  for (Replica& replica : std::views::values(replicas_)) {
+    if (uuids.contains(replica.get_view_uuid())) replica.start_reload();
+  }
+  co_return Status();
 }
 
 // The mount refuses such a view, but does not see the definitions of a local database.

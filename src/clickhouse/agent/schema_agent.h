@@ -52,11 +52,16 @@ class SchemaAgent {
   /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has
   /// released.
   Task<Status> audit_tables(TimePoint horizon);
+  /// Has the placeholders among `tables` replaced or dropped, unless that is in progress.
+  void adopt_placeholders(const std::map<std::string, Catalog::LocalTable>& tables);
+  /// Tells the mount that ClickHouse answers, and reloads the tables whose DROP it has refused.
+  Task<Status> synchronize_disk();
   Task<Status> update_view_problem();
   Task<Status> update_retention_problem();
   Task<Status> update_databases();
 
   Runtime& runtime_;
+  filesystem::ViewHost& view_host_;
   std::string view_directory_;
   Catalog catalog_;
   Views views_;

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/state_codec.h"
 #include "clickhouse/agent/part_metadata.h"
+#include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/disk/file_engines.h"
 
 namespace blobpool::clickhouse {
@@ -56,6 +57,10 @@ Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry)
   co_return co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file);
 }
 
+std::string format_view_path(std::size_t shard, std::string_view uuid) {
+  return fmt::format("{0}/store/{1:.3}/{1}", shard, uuid);
+}
+
 bool has_part_before(const std::map<std::string, TimePoint>& covered_parts, TimePoint time) {
   return std::ranges::any_of(covered_parts, [&](const auto& part) { return part.second < time; });
 }
@@ -100,6 +105,7 @@ Task<Result<std::vector<InheritedView>>> Views::inherit_views() {
   for (const filesystem::ViewEntry& entry : entries) {
     const std::filesystem::path path(entry.path);
     const std::string uuid = path.parent_path().filename();
+    if (is_placeholder_uuid(uuid)) retire_placeholder(uuid);
     // Only the DROP of a file table removes the description before the other entries.
     const auto [view, is_new] =
         views_.try_emplace(uuid, TableKind::file_table, 0, path.parent_path());
@@ -126,7 +132,7 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
   CO_RETURN_IF_ERROR(co_await prefetch_entries(entries));
   const std::string uuid = generate_local_uuid(runtime_.get_random());
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
-  const View view{kind, shard, fmt::format("{0}/store/{1:.3}/{1}", shard, uuid)};
+  const View view{kind, shard, format_view_path(shard, uuid)};
   CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
       {{.path = fmt::format("{}/{}", view.path, kDescriptionFile),
         .is_listed = false,
@@ -183,6 +189,25 @@ Task<Status> Views::refresh_shard(std::size_t shard, Refresh refresh) {
     CO_RETURN_IF_ERROR(co_await set_entries(view, step.covered_parts, /*is_listed=*/false));
   }
   co_return Status();
+}
+
+Task<Status> Views::remove_placeholder(TableName name) {
+  co_return co_await call_disk_policy(
+      host_, [&](ClickHousePolicy& policy) { policy.get_placeholders().remove_placeholder(name); });
+}
+
+Task<Result<std::string>> Views::find_placeholder_uuid(TableName name) {
+  std::string uuid;
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(host_, [&](ClickHousePolicy& policy) {
+    uuid = policy.get_placeholders().find_placeholder_uuid(name);
+  }));
+  co_return uuid;
+}
+
+void Views::retire_placeholder(const std::string& uuid) {
+  const TableKind kind =
+      uuid.starts_with(kDictionaryPlaceholderUuidPrefix) ? TableKind::dictionary : TableKind::view;
+  if (views_.try_emplace(uuid, kind, 0, format_view_path(0, uuid)).second) retire_view(uuid);
 }
 
 void Views::retire_view(const std::string& uuid) {

@@ -44,6 +44,12 @@ class Views {
   /// Adds the step's parts, which must be prefetched, to the view, and has ClickHouse load them.
   Task<Status> apply_step(std::string uuid, RefreshStep step);
 
+  /// As in Placeholders.
+  Task<Result<std::string>> find_placeholder_uuid(TableName name);
+  Task<Status> remove_placeholder(TableName name);
+  /// Lets collect_views() drop a placeholder that is in the scratch database.
+  void retire_placeholder(const std::string& uuid);
+
   /// Lets collect_views() remove the view once ClickHouse has stopped using it. An unknown `uuid`
   /// is ignored.
   void retire_view(const std::string& uuid);

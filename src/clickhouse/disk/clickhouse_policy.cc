@@ -136,6 +136,14 @@ DirectoryRole ClickHousePolicy::get_directory_role(const Path& path) const {
   return is_part_name(name) ? DirectoryRole::part : DirectoryRole::plain;
 }
 
+// A server that has read a definition just before its handover still loads the table. It must find
+// the parts that the new writer has dropped since, and no temporary entry, which it cannot remove.
+bool ClickHousePolicy::is_entry_listed(const Node& entry) const {
+  const Node* version_file = entry.parent->find_child(kFormatVersionFile);
+  if (version_file == nullptr || !version_file->is_followed) return entry.is_listed;
+  return !entry.name.starts_with("tmp") && entry.role != DirectoryRole::discarded;
+}
+
 // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a query
 // would return default values, and a merge would store them. Only a compact part has data.cmrk4.
 bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
@@ -285,7 +293,9 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
-  if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get()) {
+  // A query of a placeholder fails under any name.
+  if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get() &&
+      !is_placeholder_uuid(get_definition_uuid(*node))) {
     CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
     // A promotion can have replaced the follower's definition meanwhile.
     if (!node->is_linked()) co_return make_errno(EBUSY);
@@ -333,6 +343,13 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
 
 Task<> ClickHousePolicy::prepare_reply(NodePointer node) {
   return statements_.prepare_reply(std::move(node));
+}
+
+Task<Status> call_disk_policy(filesystem::ViewHost& host,
+                              std::function<void(ClickHousePolicy&)> function) {
+  co_return co_await host.call_policy(
+      std::string(kClickHouseDisk),
+      [&](filesystem::Policy& policy) { function(dynamic_cast<ClickHousePolicy&>(policy)); });
 }
 
 }  // namespace blobpool::clickhouse

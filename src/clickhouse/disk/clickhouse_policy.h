@@ -2,9 +2,11 @@
 
 #include "clickhouse/disk/definition_checker.h"
 #include "clickhouse/disk/disk_layout.h"
+#include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/statement_model.h"
 #include "clickhouse/disk/table_swaps.h"
 #include "clickhouse/disk/writer_checks.h"
+#include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
 
@@ -21,9 +23,12 @@ class ClickHousePolicy final : public filesystem::Policy {
         layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
         statements_(context, layout_, run_query),
         swaps_(context, layout_),
+        placeholders_(context, layout_, /*has_agent=*/run_query != nullptr),
         writer_checks_(context, layout_, std::move(run_query)) {}
 
   TableSwaps& get_table_swaps() { return swaps_; }
+  Placeholders& get_placeholders() { return placeholders_; }
+  WriterChecks& get_writer_checks() { return writer_checks_; }
 
   [[nodiscard]] std::optional<RefLocation> locate_ref(const Node& ref_root) const override {
     return layout_.locate_ref(ref_root);
@@ -36,6 +41,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   std::optional<RefPath> find_ref_path(const VisibleChange& change) override {
     swaps_.get_handovers().observe_change(change);
     return layout_.find_ref_path(change);
+  }
+  void observe_ref_change(const VisibleChange& change) override {
+    placeholders_.observe_ref_change(change);
   }
   Task<> recover_ref_roots(std::vector<NodePointer> ref_roots) override;
   Task<Status> check_handover(std::vector<std::string> tables) override {
@@ -55,6 +63,7 @@ class ClickHousePolicy final : public filesystem::Policy {
                                                          ThreadId thread) const override;
   [[nodiscard]] FileStatus check_absent_entry(Node& directory,
                                               std::string_view name) const override;
+  [[nodiscard]] bool is_entry_listed(const Node& entry) const override;
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,
@@ -75,10 +84,14 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] std::uint64_t estimate_part_size(const Node& ref_root) const override;
 
   Durability observe_creation(Node& node, ThreadId thread, const Node* link_source) override {
+    placeholders_.observe_creation(node, thread);
     return statements_.observe_creation(node, thread, link_source);
   }
   Durability observe_removal(Node& node, ThreadId thread) override;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
+  void observe_listing(const Node& directory, ThreadId thread) override {
+    placeholders_.observe_listing(directory, thread);
+  }
   void observe_open(Node& node, ThreadId thread) override;
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {
     return statements_.observe_write(ref_root, offset, bytes);
@@ -102,7 +115,12 @@ class ClickHousePolicy final : public filesystem::Policy {
   DefinitionChecker definitions_{layout_, contents_};
   StatementModel statements_;
   TableSwaps swaps_;
+  Placeholders placeholders_;
   WriterChecks writer_checks_;
 };
+
+/// Calls `function` with the policy of ClickHouse's disk, as ViewHost::call_policy() does.
+Task<Status> call_disk_policy(filesystem::ViewHost& host,
+                              std::function<void(ClickHousePolicy&)> function);
 
 }  // namespace blobpool::clickhouse

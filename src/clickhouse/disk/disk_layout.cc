@@ -76,6 +76,33 @@ Node* DiskLayout::find_uuid_directory(std::string_view uuid) const {
   return tree_.find_path(Path{kClickHouseDisk, kStoreDirectory, uuid.substr(0, 3), uuid});
 }
 
+Node* DiskLayout::find_database_directory(std::string_view database) const {
+  const Node* definition = tree_.find_path(split_path(format_database_path(database)));
+  return definition == nullptr ? nullptr : find_uuid_directory(get_definition_uuid(*definition));
+}
+
+Node* DiskLayout::find_definition(const TableName& name) const {
+  const Node* directory = find_database_directory(name.database);
+  return directory == nullptr ? nullptr
+                              : directory->find_child(make_definition_file_name(name.table));
+}
+
+void DiskLayout::ensure_database_directory(const std::string& database) {
+  const std::string uuid = ensure_database(database);
+  // Any other database already has its directory, unless that is on another disk.
+  if (is_local_uuid(uuid) || (database == "default" && !uuid.empty()))
+    tree_.add_directories(tree_.get_root(), split_path(format_uuid_path(uuid)), tree_.get_time());
+}
+
+Node& DiskLayout::set_local_definition(Node& directory, std::string_view name, std::string uuid,
+                                       std::string text) {
+  if (Node* replaced = directory.find_child(name)) tree_.remove_node(*replaced);
+  Node& definition = tree_.add_node(directory, name, {.modified_at = tree_.get_time()});
+  *definition.content = FileContent(std::move(text));
+  definition.policy_state = DefinitionState{std::move(uuid)};
+  return definition;
+}
+
 bool DiskLayout::is_in_table_directory(const Node& node) const {
   const Path path = node.get_path();
   return path.size() >= kUuidPathSize && bindings_.contains(path[kUuidPathSize - 1]);
@@ -413,12 +440,10 @@ std::string DiskLayout::ensure_database(const std::string& database) {
   if (const Node* existing = tree_.find_path(path)) return get_definition_uuid(*existing);
   Node* directory = tree_.add_directories(disk_, {&kMetadataDirectory, 1}, tree_.get_time());
   if (directory == nullptr) return {};
-  Node& definition = tree_.add_node(*directory, path.back(), {.modified_at = tree_.get_time()});
   const std::string uuid = derive_uuid(std::to_string(runtime_.get_random().generate_bits()))
                                .replace(0, kLocalUuidPrefix.size(), kLocalUuidPrefix);
-  *definition.content =
-      FileContent(fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", uuid));
-  definition.policy_state = DefinitionState{uuid};
+  set_local_definition(*directory, path.back(), uuid,
+                       fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", uuid));
   return uuid;
 }
 

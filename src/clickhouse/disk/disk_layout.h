@@ -56,6 +56,13 @@ class DiskLayout {
   [[nodiscard]] bool is_own_table(std::string_view uuid) const;
   /// Returns nullptr if there is none.
   [[nodiscard]] Node* find_uuid_directory(std::string_view uuid) const;
+  [[nodiscard]] Node* find_database_directory(std::string_view database) const;
+  [[nodiscard]] Node* find_definition(const TableName& name) const;
+  /// Adds a local definition of the database if it has none, and the directory of such a one.
+  void ensure_database_directory(const std::string& database);
+  /// Replaces the entry `name` with a new node, which is not committed because `uuid` is local.
+  Node& set_local_definition(Node& directory, std::string_view name, std::string uuid,
+                             std::string text);
   /// Whether the table of `directory` is known to have its definition and all its parts here.
   [[nodiscard]] bool is_pooled_table(const Node& directory) const;
   /// Whether the disk has shown the table as an own one.

@@ -82,6 +82,10 @@ std::string escape_file_name(std::string_view name) {
   return escaped;
 }
 
+std::string make_definition_file_name(std::string_view name) {
+  return escape_file_name(name) + ".sql";
+}
+
 std::string unescape_file_name(std::string_view file_name) {
   return http::decode_component(file_name).value_or(std::string(file_name));
 }

@@ -18,6 +18,12 @@ inline constexpr std::string_view kClickHouseDisk = ".clickhouse";
 
 /// The definition of a table or database whose UUID starts with this is never committed.
 inline constexpr std::string_view kLocalUuidPrefix = "b10b9001-";
+/// Starts the UUID of what substitutes for a followed table. See Placeholders.
+inline constexpr std::string_view kPlaceholderUuidPrefix = "b10b9001-0000-0000-";
+inline constexpr std::string_view kDictionaryPlaceholderUuidPrefix = "b10b9001-0000-0000-0000-";
+constexpr bool is_placeholder_uuid(std::string_view uuid) {
+  return uuid.starts_with(kPlaceholderUuidPrefix);
+}
 /// The schema agent drops tables only in this database, which no durable table can enter.
 inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
 /// A table of that database whose name starts with this only registers a restored table's UUID in
@@ -55,6 +61,8 @@ std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uu
 /// Percent-encodes every byte but ASCII letters, digits and "_", as ClickHouse does.
 std::string escape_file_name(std::string_view name);
 std::string unescape_file_name(std::string_view file_name);
+/// The name of the `.sql` file of a database or table.
+std::string make_definition_file_name(std::string_view name);
 
 /// Every server has its own.
 bool is_system_database(std::string_view name);

@@ -8,6 +8,7 @@
 namespace blobpool::clickhouse {
 
 inline constexpr std::string_view kChecksumsFile = "checksums.txt";
+inline constexpr std::string_view kFormatVersionFile = "format_version.txt";
 inline constexpr std::string_view kMutationPrefix = "mutation_";
 inline constexpr std::string_view kDetachedDirectory = "detached";
 

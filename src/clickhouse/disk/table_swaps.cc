@@ -13,8 +13,6 @@ constexpr std::string_view kFollowerStubUuid = "b10b9001-0000-4000-8000-00000000
 static_assert(kWritableStubUuid.starts_with(kLocalUuidPrefix) &&
               kFollowerStubUuid.starts_with(kLocalUuidPrefix));
 
-std::string make_file_name(std::string_view name) { return escape_file_name(name) + ".sql"; }
-
 /// Returns the files and parts under `directory`, which may be null, that satisfy `predicate`.
 std::vector<Node*> select_ref_roots(Node* directory, const auto& predicate) {
   std::vector<Node*> nodes;
@@ -33,25 +31,13 @@ void remove_retained_flag(Tree& tree, const Node& directory, const std::string& 
 
 }  // namespace
 
-Node* TableSwaps::find_database_directory(std::string_view database) const {
-  const Node* definition =
-      tree_.find_path(Path{kClickHouseDisk, "metadata", make_file_name(database)});
-  return definition == nullptr ? nullptr
-                               : layout_.find_uuid_directory(get_definition_uuid(*definition));
-}
-
-Node* TableSwaps::find_definition(const TableName& name) const {
-  const Node* directory = find_database_directory(name.database);
-  return directory == nullptr ? nullptr : directory->find_child(make_file_name(name.table));
-}
-
 std::string TableSwaps::find_own_uuid(const TableName& name) const {
-  const Node* definition = find_definition(name);
+  const Node* definition = layout_.find_definition(name);
   return definition != nullptr && definition->ref ? get_definition_uuid(*definition) : "";
 }
 
 std::string TableSwaps::set_definitions_listed(std::string_view database, bool are_listed) {
-  const Node* directory = find_database_directory(database);
+  const Node* directory = layout_.find_database_directory(database);
   if (directory == nullptr) return {};
   for (const auto& [name, definition] : directory->children) {
     if (definition->ref) definition->is_listed = are_listed;
@@ -62,27 +48,26 @@ std::string TableSwaps::set_definitions_listed(std::string_view database, bool a
 
 Node& TableSwaps::replace_with_stub(Node& directory, const std::string& name,
                                     std::string_view uuid) {
-  if (Node* replaced = directory.find_child(name)) tree_.remove_node(*replaced);
-  Node& stub = tree_.add_node(directory, name, {.modified_at = tree_.get_time()});
-  stub.policy_state = DefinitionState{std::string(uuid)};
+  Node& stub = layout_.set_local_definition(
+      directory, name, std::string(uuid),
+      fmt::format("ATTACH TABLE _ UUID '{}' (unused UInt8) ENGINE = Null", uuid));
   stub.is_listed = false;
-  *stub.content =
-      FileContent(fmt::format("ATTACH TABLE _ UUID '{}' (unused UInt8) ENGINE = Null", uuid));
   return stub;
 }
 
 Status TableSwaps::add_stub(const TableName& name, std::string text) {
-  Node* directory = find_database_directory(name.database);
+  Node* directory = layout_.find_database_directory(name.database);
   if (directory == nullptr)
     return make_error(ErrorCode::conflict, "the database of table={} is not in the pool", name);
   if (!find_own_uuid(name).empty()) return {};
-  Node& stub = replace_with_stub(*directory, make_file_name(name.table), kWritableStubUuid);
+  Node& stub =
+      replace_with_stub(*directory, make_definition_file_name(name.table), kWritableStubUuid);
   *stub.content = FileContent(std::move(text));
   return {};
 }
 
 void TableSwaps::remove_stub(const TableName& name) {
-  Node* stub = find_definition(name);
+  Node* stub = layout_.find_definition(name);
   if (stub != nullptr && get_definition_uuid(*stub) == kWritableStubUuid) tree_.remove_node(*stub);
 }
 
@@ -116,8 +101,8 @@ void TableSwaps::release_table(const std::string& uuid) {
 }
 
 void TableSwaps::release_detached_flag(const TableName& name) {
-  if (const Node* directory = find_database_directory(name.database))
-    remove_retained_flag(tree_, *directory, make_file_name(name.table));
+  if (const Node* directory = layout_.find_database_directory(name.database))
+    remove_retained_flag(tree_, *directory, make_definition_file_name(name.table));
 }
 
 std::set<std::string> TableSwaps::list_local_tables() const {

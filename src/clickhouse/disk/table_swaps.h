@@ -62,8 +62,6 @@ class TableSwaps {
   Task<FileStatus> prepare_rename(NodePointer file, NodePointer new_parent, std::string new_name);
 
  private:
-  [[nodiscard]] Node* find_database_directory(std::string_view database) const;
-  [[nodiscard]] Node* find_definition(const TableName& name) const;
   /// Gives the entry a new inode, so that the kernel finds the one that it has cached stale.
   Node& replace_with_stub(Node& directory, const std::string& name, std::string_view uuid);
   Task<FileStatus> swap_definition(NodePointer definition, NodePointer directory,

@@ -1,6 +1,8 @@
 #include "clickhouse/disk/writer_checks.h"
 
 #include <absl/strings/strip.h>
+
+#include <ranges>
 #include "clickhouse/sql/result_rows.h"
 
 #include "clickhouse/disk/definition_checker.h"
@@ -87,7 +89,14 @@ Task<FileStatus> WriterChecks::check_drop(NodePointer file, ThreadId thread) {
   const std::string subject = layout_.describe_definition(*file->parent, file->name);
   // DROP DATABASE makes the same calls.
   if (!co_await fetch_is_table_drop(run_query_, thread)) co_return FileStatus();
+  refused_drops_.try_emplace(get_definition_uuid(*file));
   co_return refuse_write(EROFS, "the DROP of {} is refused: another member writes it", subject);
+}
+
+std::set<std::string> WriterChecks::take_refused_drops() {
+  auto uuids = std::views::keys(refused_drops_.get_map()) | std::ranges::to<std::set>();
+  for (const std::string& uuid : uuids) refused_drops_.erase(uuid);
+  return uuids;
 }
 
 Task<Status> WriterChecks::check_local_tables() {

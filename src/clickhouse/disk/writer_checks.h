@@ -17,7 +17,8 @@ class WriterChecks {
         private_table_(context.private_table),
         contents_(context.contents),
         layout_(layout),
-        run_query_(std::move(run_query)) {}
+        run_query_(std::move(run_query)),
+        refused_drops_(context.journal, "refused_drops") {}
 
   /// Call it before `file`, which has its UUID, becomes the definition `name` of `directory`. It
   /// refuses a materialized view that would never run, and takes over the new name of a promoted
@@ -26,9 +27,11 @@ class WriterChecks {
   /// Fails with `conflict` if ClickHouse reports a materialized view that reads one of `tables`,
   /// but is not among them. The pool does not know the views of local databases.
   Task<Status> check_handover(std::vector<std::string> tables);
-  /// Call it before `thread` drops the definition `file`. It refuses a user's DROP TABLE of a
+  /// Call it before `thread` drops the definition `file`. It refuses a user's DROP of a
   /// followed table, which the agent would undo.
   Task<FileStatus> check_drop(NodePointer file, ThreadId thread);
+  /// Returns the UUIDs of those tables since the last call. ClickHouse has shut them down.
+  std::set<std::string> take_refused_drops();
 
  private:
   /// Fails with a transient error if a handover includes a local table, because that was created or
@@ -44,6 +47,7 @@ class WriterChecks {
   ContentStore& contents_;
   const DiskLayout& layout_;
   QueryRunner run_query_;
+  JournaledMap<std::string, std::monostate> refused_drops_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -25,10 +25,8 @@ TableName format_swap_name(const TableName& name, std::size_t digit_count) {
 }  // namespace
 
 Task<Status> HandoverContext::update_disk(std::function<void(TableSwaps&)> function) const {
-  co_return co_await host.call_policy(
-      std::string(kClickHouseDisk), [&](filesystem::Policy& policy) {
-        function(dynamic_cast<ClickHousePolicy&>(policy).get_table_swaps());
-      });
+  co_return co_await call_disk_policy(
+      host, [&](ClickHousePolicy& policy) { function(policy.get_table_swaps()); });
 }
 
 Task<Status> HandoverContext::add_stub(TableName name, std::string text) const {

@@ -110,7 +110,9 @@ void FeedApplier::apply_changes(VisibleTransaction changes) {
     if (!change.is_own) state_.access.invalidate_table(name.first);
     if (change.is_dropped) tables_with_drops.insert(name.first);
     hidden_refs_.erase(name);
-    return update_node(name, change) || change.is_dropped;
+    const bool is_current = update_node(name, change);
+    state_.policies.observe_ref_change(change);
+    return is_current || change.is_dropped;
   });
   for (const std::string& table : tables_with_drops) {
     for (auto hidden = hidden_refs_.lower_bound({table, ""});

@@ -127,6 +127,8 @@ class Policy {
   [[nodiscard]] virtual bool owns_ref(const PartHandle& /*part*/) const { return false; }
   /// Returns the path of a ref from the pool, or nullopt if it is not shown.
   virtual std::optional<RefPath> find_ref_path(const VisibleChange& change) = 0;
+  /// Called for each change of the feed, once an outdated node of that ref has been removed.
+  virtual void observe_ref_change(const VisibleChange& /*change*/) {}
   /// `ref_roots` are own refs that have appeared other than through this mount: at its start, or by
   /// a promotion or a restore.
   virtual Task<> recover_ref_roots(std::vector<NodePointer> /*ref_roots*/) { co_return; }
@@ -140,6 +142,7 @@ class Policy {
   [[nodiscard]] virtual bool is_implied_directory(const Node& /*directory*/) const { return true; }
   /// Whether a node stays readable, but unlisted, after another member has dropped its ref.
   [[nodiscard]] virtual bool retains_dropped_node(const Node& /*ref_root*/) const { return false; }
+  [[nodiscard]] virtual bool is_entry_listed(const Node& entry) const { return entry.is_listed; }
   /// Whether a new directory becomes a part when it is renamed, synchronized or linked into.
   [[nodiscard]] virtual bool can_become_part(const Node& /*directory*/) const { return false; }
 
@@ -201,6 +204,8 @@ class Policy {
   virtual Durability observe_removal(Node& /*node*/, ThreadId /*thread*/) {
     return Durability::deferred;
   }
+  /// Called before the entries are read, and may add some.
+  virtual void observe_listing(const Node& /*directory*/, ThreadId /*thread*/) {}
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
   virtual Durability observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
                                    std::string_view /*bytes*/) {

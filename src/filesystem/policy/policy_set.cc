@@ -48,6 +48,10 @@ void PolicySet::observe_open(Node& node, ThreadId thread) {
   if (Policy* policy = find_policy(node)) policy->observe_open(node, thread);
 }
 
+void PolicySet::observe_ref_change(const VisibleChange& change) {
+  for (const auto& policy : std::views::values(registered_)) policy->observe_ref_change(change);
+}
+
 std::optional<RefPath> PolicySet::find_ref_path(const VisibleChange& change) {
   for (const auto& policy : std::views::values(registered_)) {
     if (policy->owns_ref(*change.part)) return policy->find_ref_path(change);

@@ -18,6 +18,7 @@ class PolicySet {
   /// Whether the node is under the directory of a registered policy, or that of the views.
   [[nodiscard]] bool is_engine_node(const Node& node) const;
   void observe_open(Node& node, ThreadId thread);
+  void observe_ref_change(const VisibleChange& change);
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
   [[nodiscard]] std::vector<UnloadedTable> list_unloaded_tables() const;

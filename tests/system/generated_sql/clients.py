@@ -151,10 +151,4 @@ class Clients:
                 continue
             if group.definition.is_in_memory and server != READER:
                 ignore_pending_changes(answer, group)
-            disruptions = self._history.find_disruptions(server, answer.start_time)
-            if not (
-                answer.is_table_unknown
-                and not answer.is_from_writer
-                and any(disruption.may_lack_tables for disruption in disruptions)
-            ):
-                self._history.answers.append(answer)
+            self._history.answers.append(answer)

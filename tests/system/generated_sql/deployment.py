@@ -71,12 +71,8 @@ class Deployment:
             self.sleep(RETRY_INTERVAL_SECONDS)
 
     @contextmanager
-    def record_disruption(
-        self, *servers: str, is_crash: bool = False, may_lack_tables: bool = False
-    ) -> Iterator[None]:
-        disruption = Disruption(
-            self.history.get_time(), math.inf, frozenset(servers), is_crash, may_lack_tables
-        )
+    def record_disruption(self, *servers: str, is_crash: bool = False) -> Iterator[None]:
+        disruption = Disruption(self.history.get_time(), math.inf, frozenset(servers), is_crash)
         self.history.disruptions.append(disruption)
         yield
         disruption.end_time = self.history.get_time()

@@ -121,8 +121,6 @@ class Disruption(Interval):
     servers: frozenset[str]
     # Whether the servers lose their memory or their tables, which interrupts a statement.
     is_crash: bool = False
-    # Whether the servers attach the tables that they follow again, as on a new mount.
-    may_lack_tables: bool = False
 
 
 @dataclass

@@ -26,7 +26,7 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread) {
   if (!run_query) co_return false;
   const Result<std::string> output = co_await run_query(fmt::format(
-      "SELECT match(formatQuery(query), '^DROP (TABLE|VIEW)') FROM "
+      "SELECT match(formatQuery(query), '^DROP (TABLE|VIEW|DICTIONARY)') FROM "
       "system.processes WHERE has(thread_ids, {}) AND NOT startsWith(query, {}) FORMAT TSV",
       thread, quote_string(kOwnStatementPrefix)));
   co_return output && *output == "1";

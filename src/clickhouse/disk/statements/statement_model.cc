@@ -6,7 +6,6 @@ namespace blobpool::clickhouse {
 namespace {
 
 /// ClickHouse reads it first when it loads a MergeTree table, and at no other time.
-constexpr std::string_view kFormatVersionFile = "format_version.txt";
 /// Of every write to kChecksumsFile but the last.
 constexpr std::uint64_t kChecksumsWriteSize = 4 * kKiB;
 

@@ -19,7 +19,7 @@ def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = 
     old.member.wait_for_successor()
     start_count = new.member.read_log().count("failover_started")
     with (
-        context.disrupt_servers(new.name, is_crash=True, may_lack_tables=kills_successor),
+        context.disrupt_servers(new.name, is_crash=True),
         context.disrupt_servers(old.name, is_crash=True),
     ):
         context.record_event(f"{cause} of {old.name}")
@@ -50,11 +50,9 @@ def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = 
             old.member.resume()
             old.resume()
         else:
-            # A server that starts as a follower of new tables lacks them until it is ready.
-            with context.deployment.record_disruption(old.name, may_lack_tables=True):
-                old.restart() if cause == "kill_clickhouse" else old.restart_with_member()
-                context.deployment.wait_until(
-                    "recovery", lambda: not old.member.is_ready("read"), MAX_RECOVERY_SECONDS
-                )
+            old.restart() if cause == "kill_clickhouse" else old.restart_with_member()
+            context.deployment.wait_until(
+                "recovery", lambda: not old.member.is_ready("read"), MAX_RECOVERY_SECONDS
+            )
         if tables := [g.main for g in groups if old.member.is_ready(f"write={g.main}")]:
             raise ViolationError("two_writers", f"{old.name} is ready to write {tables}")

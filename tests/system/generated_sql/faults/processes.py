@@ -23,7 +23,7 @@ def kill_member(context: FaultContext, *, is_disk_lost: bool = False) -> None:
     server = context.get_server(name)
     context.check_reader_uploads()
     has_local_tables = any(g.definition.is_local and g.writer == name for g in context.groups)
-    with context.disrupt_servers(name, is_crash=True, may_lack_tables=True):
+    with context.disrupt_servers(name, is_crash=True):
         context.record_event(f"kill the member of {name}, is_disk_lost={is_disk_lost}")
         server.member.kill()
         # ClickHouse runs without its mount for a while.
@@ -56,7 +56,7 @@ def restart_member(context: FaultContext) -> None:
 def kill_writers(context: FaultContext) -> None:
     """Ends every script, so that the final comparison sees only what is durable."""
     names = sorted({group.writer for group in context.groups})
-    with context.disrupt_servers(*names, is_crash=True, may_lack_tables=True):
+    with context.disrupt_servers(*names, is_crash=True):
         context.record_event("kill the writers")
         map_in_parallel(Server.restart_with_member, map(context.get_server, names))
 
@@ -64,7 +64,7 @@ def kill_writers(context: FaultContext) -> None:
 def create_tables_after_member_restart(context: FaultContext, groups: list[TableGroup]) -> None:
     """A ClickHouse that has outlived its member may refuse writes, but must not lose any."""
     server = context.get_server(groups[0].writer)
-    with context.disrupt_servers(server.name, is_crash=True, may_lack_tables=True):
+    with context.disrupt_servers(server.name, is_crash=True):
         context.record_event(f"restart only the member of {server.name}")
         server.member.restart()
         try:

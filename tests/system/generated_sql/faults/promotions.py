@@ -22,9 +22,7 @@ def promote_writer(
     pooled_groups = [group for group in groups if not group.definition.is_local]
     with (
         context.disrupt_servers(new_name, is_crash=True),
-        context.disrupt_servers(
-            old_name, is_crash=True, may_lack_tables=old_writer_state == "killed"
-        ),
+        context.disrupt_servers(old_name, is_crash=True),
     ):
         context.record_event(f"{' '.join(arguments)}, whose member is {old_writer_state}")
         clients = Clients(context.deployment)

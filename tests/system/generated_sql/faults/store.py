@@ -46,7 +46,7 @@ def refuse_puts_and_kill(context: FaultContext) -> None:
     """Loses whatever the writer acknowledges before it is in the bucket."""
     name = context.writer
     server = context.get_server(name)
-    with context.disrupt_servers(name, is_crash=True, may_lack_tables=True):
+    with context.disrupt_servers(name, is_crash=True):
         with inject_rule(context, "throttle", operations=["put"], access_key=name):
             context.deployment.sleep(context.generator.choice([0.2, 0.5, 1, 1.5, 9]))
             context.record_event(f"kill the member of {name}")
