@@ -367,7 +367,11 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
     const std::uint64_t size = node->content->get_size();
     CO_RETURN_IF_ERROR(co_await files_.verify_stored_bytes(*node, size, size, thread));
   }
-  if (mode == OpenMode::write) CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
+  if (mode == OpenMode::write && node->is_linked()) {
+    const Policy* policy = state_.policies.find_policy(*node);
+    if (policy == nullptr || !policy->is_opened_for_writing_at_load(*node))
+      CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
+  }
   if (mode == OpenMode::read && node->content)
     CO_RETURN_IF_ERROR(co_await wait_until_readable(node, thread));
   // The kernel may have resolved the path from its cache, and now looks it up again.

@@ -3,12 +3,13 @@
 import os
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 import urllib3
 
 from clickhouse_checks import run_statements, summarize_server, wait_for_rows, wait_for_summary
-from clickhouse_tables import create_tables, list_ids
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseClient, ClickHouseError
 
@@ -112,7 +113,8 @@ def test_former_writer_starts_after_a_handover_and_is_promoted_again(fleet):
 
 def test_handover_removes_no_file_that_a_starting_server_needs(fleet):
     old, new = fleet.start_servers({"old": [], "new": ["old"]})
-    create_tables(old, "t")
+    create_tables(old)
+    old.run_query(f"CREATE TABLE d.t {MERGE_TREE} SETTINGS non_replicated_deduplication_window = 9")
     run_statements(old, "INSERT INTO d.t VALUES (1)", "INSERT INTO d.t VALUES (2)")
     table_directory = old.fetch_value("SELECT data_paths[1] FROM system.tables WHERE name = 't'")
     [definition_path] = old.mount_directory.glob(".clickhouse/store/*/*/t.sql")
@@ -127,6 +129,9 @@ def test_handover_removes_no_file_that_a_starting_server_needs(fleet):
     wait_until(definition_path.with_stem("later").exists, "the mount has applied the merge")
     assert "not loaded yet" in definition_path.read_text()
     assert os.listdir(table_directory) == entries
+    [log_path] = Path(table_directory).glob("deduplication_logs/*")
+    with log_path.open("ab", buffering=0) as log, pytest.raises(OSError, match="Read-only"):
+        log.write(b"record")
     old.restart()
     wait_for_summary(old, summarize_server(new))
 

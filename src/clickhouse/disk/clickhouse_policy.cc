@@ -144,6 +144,10 @@ bool ClickHousePolicy::is_entry_listed(const Node& entry) const {
   return !entry.name.starts_with("tmp") && entry.role != DirectoryRole::discarded;
 }
 
+bool ClickHousePolicy::is_opened_for_writing_at_load(const Node& file) const {
+  return file.parent->name == kDeduplicationLogDirectory;
+}
+
 // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a query
 // would return default values, and a merge would store them. Only a compact part has data.cmrk4.
 bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {

@@ -177,6 +177,11 @@ class Policy {
                                                       std::string_view /*name*/) const {
     return {};
   }
+  /// Whether the engine cannot load a table unless it opens `file` for writing. That then succeeds
+  /// after a handover too, and only the writes fail.
+  [[nodiscard]] virtual bool is_opened_for_writing_at_load(const Node& /*file*/) const {
+    return false;
+  }
   /// Fails if the engine does not know what it would remove with `node`.
   [[nodiscard]] virtual FileStatus check_removal(const Node& /*node*/, ThreadId /*thread*/) const {
     return {};
