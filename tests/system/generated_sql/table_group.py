@@ -4,6 +4,7 @@ import itertools
 import math
 import threading
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from generated_sql import rows
@@ -165,8 +166,18 @@ class TableGroup:
         self.commit_operation(operation)
         return operation.changes == changes
 
-    def apply_with_retries(self, statement: str, changes: State, guarantee: Guarantee) -> None:
-        """Repeats the idempotent `statement` until it is acknowledged."""
+    def apply_with_retries(
+        self,
+        statement: str,
+        changes: State,
+        guarantee: Guarantee,
+        restart_changes: State | None = None,
+    ) -> None:
+        """Repeats the idempotent `statement` until it is acknowledged.
+
+        If a crash interrupts it, the writer may have shown `changes`, and then `restart_changes`.
+        """
+        writer = self.writer
         operation = self.begin_operation(statement, changes)
         operation.is_atomic = guarantee.is_atomic_for_queries
 
@@ -177,6 +188,13 @@ class TableGroup:
 
         if not self.try_statement(statement):
             operation.is_repeated = True
+            if restart_changes and self._history.has_crashed(writer, operation.start_time):
+                self.commit_operation(operation)
+                self.commit_operation(self.begin_operation("restart", restart_changes))
+                operation = replace(
+                    operation, start_time=self._history.get_time(), end_time=math.inf
+                )
+                self._history.operations.append(operation)
             self.deployment.wait_until("recovery", repeat_statement)
         self.commit_operation(operation)
 

@@ -69,7 +69,8 @@ def detach_and_attach_table(context: Context) -> None:
     group, state = context.group, context.group.get_state(context.table)
     mode = context.generator.choice(["SYNC", "PERMANENTLY SYNC"])
     statement = f"DETACH TABLE IF EXISTS {context.table} {mode}"
-    group.apply_with_retries(statement, remove_keys(state), Guarantee.ATOMIC)
+    # ClickHouse hides the table before it stores the flag, if any, on a local disk too.
+    group.apply_with_retries(statement, remove_keys(state), Guarantee.ATOMIC, restart_changes=state)
     group.apply_with_retries(f"ATTACH TABLE IF NOT EXISTS {context.table}", state, Guarantee.ATOMIC)
 
 
