@@ -188,6 +188,10 @@ class Member {
   /// over from the same members, so that their followers keep the table. Errors are those of
   /// promote().
   virtual Task<Status> claim_table_name(std::string table, std::string new_name) = 0;
+  /// Lets this member create matching tables again after it has handed their names over. Leaves out
+  /// the tables that have a part, or that another member has written. No other member takes part,
+  /// or loses a right.
+  virtual Task<Status> claim_unused_names(std::string table_pattern) = 0;
   /// Returns parts of the tables that `writer` writes, as a promotion would find them. This member
   /// need not follow it.
   virtual Task<Result<std::vector<WriterPart>>> list_writer_parts(

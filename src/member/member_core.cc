@@ -319,6 +319,12 @@ Task<Status> MemberCore::claim_table_name(std::string table, std::string new_nam
       [&](Services& services) { return services.promoter.claim_table_name(table, new_name); });
 }
 
+Task<Status> MemberCore::claim_unused_names(std::string table_pattern) {
+  CO_RETURN_IF_ERROR(check_name("table", table_pattern));
+  co_return co_await call_services<void, ErrorCode::outcome_unknown>(
+      [&](Services& services) { return services.promoter.claim_unused_names(table_pattern); });
+}
+
 Task<Result<std::vector<WriterPart>>> MemberCore::list_writer_parts(
     std::string writer, std::vector<PartSelector> selectors) {
   return call_services<std::vector<WriterPart>>(blobpool::list_writer_parts, std::move(writer),

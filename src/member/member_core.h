@@ -46,6 +46,7 @@ class MemberCore : public Member {
   Task<Status> configure_follow_rules(std::vector<FollowRule> rules) override;
   Task<Result<Promotion>> promote(std::string old_writer, PromotionOptions options) override;
   Task<Status> claim_table_name(std::string table, std::string new_name) override;
+  Task<Status> claim_unused_names(std::string table_pattern) override;
   Task<Result<std::vector<WriterPart>>> list_writer_parts(
       std::string writer, std::vector<PartSelector> selectors) override;
   Task<Result<TableAccess>> get_table_access(std::string table) override;

@@ -142,10 +142,8 @@ def test_tables_that_cannot_move_do_not_prevent_the_failover_of_others(servers):
             f"CREATE {'OR REPLACE' * (name == 'local')} TABLE d.{name} (id UInt8) ENGINE = Memory"
         )
         assert list_ids(old, name) == []
-    promotion_count = old.member.read_log().count('"promoted"')
     run_statements(old, "INSERT INTO d.local VALUES (2)", "EXCHANGE TABLES d.further AND d.local")
     assert list_ids(old, "further") == [2]
-    assert old.member.read_log().count('"promoted"') == promotion_count
 
 
 def test_readiness_follows_the_state_of_clickhouse(fleet):

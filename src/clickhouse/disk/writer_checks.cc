@@ -14,39 +14,16 @@
 namespace blobpool::clickhouse {
 namespace {
 
+constexpr std::string_view kReplacementPrefix = "_tmp_replace_";
+
 /// CREATE OR REPLACE and a view's refresh rename a table only to drop it.
 bool is_temporary_table(std::string_view pool_table) {
   const std::string_view table = pool_table.substr(pool_table.find('.') + 1);
-  return table.starts_with("_tmp_replace_") || table.starts_with(kRefreshTablePrefix);
+  return table.starts_with(kReplacementPrefix) || table.starts_with(kRefreshTablePrefix);
 }
 
 bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
-}
-
-/// Lets a member that has handed all names over still create, rename and replace its local tables.
-Task<Status> reclaim_name(Member& member, std::string table, bool is_pooled) {
-  const bool is_replacement = table.contains("._tmp_replace_");
-  if (is_pooled && !is_replacement) co_return Status();
-  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member.get_table_access(table));
-  if (access.is_writable) co_return Status();
-  std::string pattern = table;
-  std::ranges::replace_if(
-      pattern, [](char byte) { return std::string_view("*[\\").contains(byte); }, '?');
-  if (is_replacement) {
-    // The name has a hash of the replaced table's name and a random suffix. One handover covers all
-    // suffixes, and the writer of a pooled table of that name takes them back in the same way.
-    pattern = pattern.substr(0, pattern.rfind('_')) + "_*";
-  } else {
-    CO_ASSIGN_OR_RETURN(const TableAccess all_names, co_await member.get_table_access("*"));
-    if (all_names.is_writable) co_return Status();
-  }
-  CO_ASSIGN_OR_RETURN(
-      const Promotion preview,
-      co_await member.promote(access.writer,
-                              PromotionOptions{.table_pattern = pattern, .is_dry_run = true}));
-  if (preview.tables.empty()) CO_RETURN_IF_ERROR(co_await member.promote(access.writer, pattern));
-  co_return Status();
 }
 
 }  // namespace
@@ -60,11 +37,11 @@ Task<FileStatus> WriterChecks::admit_definition(NodePointer file, NodePointer di
     const auto* state = std::get_if<DefinitionState>(&file->policy_state);
     const bool is_pooled = state == nullptr || state->is_pooled;
     // After an error, the mount refuses the name.
-    std::ignore = co_await reclaim_name(member_, location->name.first, is_pooled);
+    std::ignore = co_await reclaim_name(location->name.first, is_pooled);
     if (!is_table_definition(*file))
       co_return co_await check_view_source(file, location->name.first);
-    // A local table has no followers, and a claim would briefly demote an own table of that name.
-    if (!is_pooled) {
+    // A local table has no followers, and after an EXCHANGE each name keeps its own.
+    if (!is_pooled || refs_.find_node(location->name) != nullptr) {
       const Result<TableAccess> access = co_await member_.get_table_access(location->name.first);
       if (access && access->is_writable) co_return FileStatus();
     }
@@ -112,9 +89,7 @@ Task<Status> WriterChecks::check_local_tables() {
   });
   for (const auto& [table, file] : definitions) {
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
-    const bool is_own = access.writer.empty() ||
-                        access.writer == absl::StripPrefix(private_table_, kPrivateTablePrefix);
-    if (access.is_writable || !is_own) continue;
+    if (access.is_writable || !has_other_writer(access)) continue;
     const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
     if (!text || classify_definition(*text).placement != Placement::pool)
       co_return make_error(ErrorCode::overloaded, "the handover includes the local table={}",
@@ -176,6 +151,26 @@ Task<FileStatus> WriterChecks::check_view_source(NodePointer file, std::string t
                          "the materialized view={} is refused: its source table={} is a Join "
                          "table, which could then not be promoted; fill both from a Null table",
                          table, source);
+}
+
+bool WriterChecks::has_other_writer(const TableAccess& access) const {
+  return !access.writer.empty() &&
+         access.writer != absl::StripPrefix(private_table_, kPrivateTablePrefix);
+}
+
+Task<Status> WriterChecks::reclaim_name(std::string table, bool is_pooled) {
+  const bool is_replacement = table.contains(fmt::format(".{}", kReplacementPrefix));
+  if (is_pooled && !is_replacement) co_return Status();
+  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
+  if (access.is_writable || !has_other_writer(access)) co_return Status();
+  // Such a name has a random suffix, so one claim covers them all.
+  if (is_replacement)
+    co_return co_await member_.claim_unused_names(fmt::format("*.{}*", kReplacementPrefix));
+  CO_ASSIGN_OR_RETURN(const TableAccess all_names, co_await member_.get_table_access("*"));
+  if (all_names.is_writable) co_return Status();
+  std::ranges::replace_if(
+      table, [](char byte) { return std::string_view("*[\\").contains(byte); }, '?');
+  co_return co_await member_.claim_unused_names(table);
 }
 
 Task<FileStatus> WriterChecks::claim_name(std::string table, std::string new_name) {

@@ -38,6 +38,9 @@ class WriterChecks {
   /// renamed after the promotion had listed them.
   Task<Status> check_local_tables();
   Task<FileStatus> check_view_source(NodePointer file, std::string table);
+  [[nodiscard]] bool has_other_writer(const TableAccess& access) const;
+  /// Lets a member that has handed all names over still create, rename and replace local tables.
+  Task<Status> reclaim_name(std::string table, bool is_pooled);
   Task<FileStatus> claim_name(std::string table, std::string new_name);
 
   Member& member_;

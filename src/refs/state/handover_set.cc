@@ -36,11 +36,12 @@ std::vector<Handover> HandoverSet::select_unknown(std::span<const Handover> hand
   return unknown;
 }
 
-const std::string* HandoverSet::find_successor(const std::string& table,
-                                               std::string_view member) const {
+const std::string* HandoverSet::find_successor(const std::string& table, std::string_view member,
+                                               std::string_view acceptor) const {
   // The members without a right, each with the member that it gave the right to.
   std::map<std::string_view, const std::string*> successors;
   for (const Handover& handover : handovers_) {
+    if (handover.accepted_sequence == 0 && handover.new_writer == acceptor) continue;
     if (successors.contains(handover.old_writer) || !handover.covers_table(table)) continue;
     successors[handover.old_writer] = &handover.new_writer;
     successors.erase(handover.new_writer);

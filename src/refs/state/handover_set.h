@@ -30,9 +30,10 @@ class HandoverSet {
   [[nodiscard]] std::vector<Handover> select_unknown(std::span<const Handover> handovers) const;
 
   /// Returns the member that writes `table` in place of `member`, or nullptr if `member` has a
-  /// right to write it: its first one, or one that it has received.
-  [[nodiscard]] const std::string* find_successor(const std::string& table,
-                                                  std::string_view member) const;
+  /// right to write it: its first one, or one that it has received. Ignores the handovers that
+  /// `acceptor` has yet to accept.
+  [[nodiscard]] const std::string* find_successor(const std::string& table, std::string_view member,
+                                                  std::string_view acceptor = {}) const;
   /// Fails with `conflict` if `member` has a successor, and with a transient error if it has yet to
   /// accept the table.
   [[nodiscard]] Status check_write(const std::string& table, std::string_view member) const;

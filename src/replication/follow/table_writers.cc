@@ -63,8 +63,13 @@ std::optional<std::string> TableWriters::find_other_writer(const std::string& ta
 }
 
 bool TableWriters::is_own_origin(const std::string& table, NamespaceId origin) const {
-  return get_writer(table, origin) == own_name_ &&
-         summary_.get_handover_set().check_write(table, own_name_);
+  if (get_writer(table, origin) != own_name_) return false;
+  const HandoverSet& handovers = summary_.get_handover_set();
+  if (handovers.check_write(table, own_name_)) return true;
+  // A pending handover can also cover a table that this member was already writing.
+  const std::string name = get_origin_name(origin);
+  const std::string* successor = handovers.find_successor(table, name, own_name_);
+  return (successor == nullptr ? name : *successor) == own_name_;
 }
 
 std::vector<std::string> TableWriters::list_own_tables(const Handover& handover) const {

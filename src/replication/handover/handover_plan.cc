@@ -171,25 +171,6 @@ std::set<std::string> list_patterns(const HandoverRequest& request, const Handov
   return patterns;
 }
 
-/// Returns the handover that lets the old writer of `failback` keep creating matching tables. Every
-/// name starts with the right to write every table, so it takes that right from an unused name. It
-/// covers no existing table, and so needs no acceptance.
-Handover make_creation_grant(const Handover& failback, const NamespaceSummary& merged) {
-  Handover grant{
-      .term = failback.term + 1,
-      .old_writer = fmt::format("{}{}/{}", kGrantorPrefix, failback.old_writer, failback.term),
-      .new_writer = failback.old_writer,
-      .table_pattern = failback.table_pattern,
-      .accepted_sequence = failback.sequence,
-      .new_namespace_id = failback.old_namespace_id};
-  for (const std::string& table : merged.get_version_vectors() | std::views::keys) {
-    if (!is_hidden_table(table) && matches_table_pattern(grant.table_pattern, table))
-      grant.excluded_tables.push_back(compute_checksum(table));
-  }
-  std::ranges::sort(grant.excluded_tables);
-  return grant;
-}
-
 /// Returns the new handovers, and applies them to `merged`.
 Result<std::vector<Handover>> plan_patterns(const HandoverRequest& request,
                                             NamespaceSummary& merged,
@@ -212,8 +193,10 @@ Result<std::vector<Handover>> plan_patterns(const HandoverRequest& request,
         merged.get_handover_set().find_successor(pattern, request.old_writer) == nullptr &&
         !merged.get_version_vectors().contains(pattern);
     add_handover(**handover);
-    if (is_failback && can_create_tables && sequence != 0)
-      add_handover(make_creation_grant(**handover, merged));
+    if (is_failback && can_create_tables && sequence != 0) {
+      add_handover(make_creation_grant(request.old_writer, pattern,
+                                       {request.old_namespace_id, sequence}, merged));
+    }
   }
   RETURN_IF_ERROR(status);
   for (const std::string& table : request.options.included_tables) {
@@ -238,6 +221,24 @@ SummaryRecords select_handover_records(const NamespaceSummary& summary,
     }
   }
   return records;
+}
+
+Handover make_creation_grant(const std::string& member, const std::string& pattern, Version version,
+                             const NamespaceSummary& summary, const TablePredicate& is_unused) {
+  const std::uint64_t max_term = summary.get_handover_set().get_max_term();
+  Handover grant{.term = max_term + 1,
+                 .old_writer = fmt::format("{}{}/{}", kGrantorPrefix, member, max_term),
+                 .new_writer = member,
+                 .table_pattern = pattern,
+                 .accepted_sequence = version.sequence,
+                 .new_namespace_id = version.origin};
+  for (const std::string& table : summary.get_version_vectors() | std::views::keys) {
+    if (!is_hidden_table(table) && matches_table_pattern(pattern, table) &&
+        !(is_unused && is_unused(table)))
+      grant.excluded_tables.push_back(compute_checksum(table));
+  }
+  std::ranges::sort(grant.excluded_tables);
+  return grant;
 }
 
 bool is_creation_grant(const Handover& handover) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -33,7 +34,13 @@ Result<std::vector<Handover>> plan_handover(const HandoverRequest& request,
 /// Returns what `summary` contributes to the plan of a handover.
 SummaryRecords select_handover_records(const NamespaceSummary& summary,
                                        const PromotionOptions& options);
-/// True for the handover with which a failback lets its old writer keep creating tables.
+
+using TablePredicate = std::function<bool(const std::string& table)>;
+/// Returns the handover that lets `member` create matching tables, for the transaction `version` of
+/// its own log. Every name starts with the right to write every table, so it takes that right from
+/// an unused name. It covers a known table only if that `is_unused`, and so needs no acceptance.
+Handover make_creation_grant(const std::string& member, const std::string& pattern, Version version,
+                             const NamespaceSummary& summary, const TablePredicate& is_unused = {});
 bool is_creation_grant(const Handover& handover);
 /// True if `table` matches the pattern, or is included.
 bool is_table_selected(const PromotionOptions& options, const std::string& table);

@@ -152,6 +152,27 @@ Task<Status> Promoter::claim_table_name(std::string table, std::string new_name)
   co_return Status();
 }
 
+Task<Status> Promoter::claim_unused_names(std::string table_pattern) {
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+  const auto build = [this, table_pattern](TransactionBuilder& builder) -> Status {
+    const Version version = builder.get_version();
+    const auto is_unused = [&](const std::string& table) {
+      const auto& origins = get_summary().get_version_vectors().at(table);
+      return origins.size() == 1 && origins.contains(version.origin) &&
+             !memory_.get_state().refs.get_tables().contains(table);
+    };
+    Handover grant =
+        make_creation_grant(own_name_, table_pattern, version, get_summary(), is_unused);
+    if (!grant.covers_table(table_pattern))
+      return make_error(ErrorCode::conflict, "table={} is in use", table_pattern);
+    builder.add_handover(std::move(grant));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
+  notify_listener();
+  co_return Status();
+}
+
 Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::string old_writer) {
   CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
   if (const auto unknown = get_handover_set().select_unknown(handovers); !unknown.empty()) {

@@ -23,6 +23,7 @@ class Promoter {
   Task<Result<Promotion>> promote(HandoverRequest request,
                                   std::optional<EffectiveHead> stopped_head = {});
   Task<Status> claim_table_name(std::string table, std::string new_name);
+  Task<Status> claim_unused_names(std::string table_pattern);
   [[nodiscard]] Result<TableAccess> get_table_access(const std::string& table) const;
   void set_listener(std::shared_ptr<HandoverListener> listener) { listener_ = std::move(listener); }
 
