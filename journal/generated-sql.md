@@ -60,7 +60,7 @@ At e87e490, 25 of the seeds 60000 to 62047 fail, with seven scripts at once on 8
 
 | Check | Seeds |
 |---|---|
-| `unexpected_error` | 60087, 60368, 60522, 60646, 61149, 61207, 61391, 61458, 61937 |
+| `unexpected_error` | 61149 |
 | `outage_wait`; `hang`; `recovery`; `failover` | 60627, 61245; 60672; 61131; 62010 |
 | `failed_command` | 61897 |
 
@@ -68,9 +68,6 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 
 | Fault | Seeds |
 |---|---|
-| After a failover, `EXCHANGE` and `RENAME` leave a table that refuses writes until a restart. `claim_name` is the suspect. | 50503 |
-| `CREATE OR REPLACE` of a local table on a former writer gets `EROFS` while its successor is down. | 51751, 51817 |
-| `ENOENT` just after a restore or a failover. | 51143, 51514 |
 | A statement waits through an outage, because its commit was in flight or it cannot be refused. `availability.py` exempts and counts these. | 9 of 10 outage scripts |
 
 ## Wrong guesses

@@ -92,7 +92,18 @@ from the bucket, since it need not follow it, and passes included and excluded t
 | One more handover per included table, in the same transaction, accepted together (chosen) | No format change. Lookups are linear in the handovers, so it suits tens of included tables. |
 
 A rename out of the pattern takes the new name with one such handover. Refusing the rename would have broken
-`RENAME a TO a_old, a_new TO a`.
+`RENAME a TO a_old, a_new TO a`. An `EXCHANGE` claims nothing. Its claim of an own table's name made that table a replica until the
+acceptance, after which the mount refused its writes. A pending handover now never changes the owner of a table that the new writer already has.
+
+## Local tables of a former writer
+
+Their definitions are in the pool, so after a handover of `*` each new name needs a right, even the temporary one of `CREATE OR REPLACE`.
+
+| Option | Result |
+|---|---|
+| Promote the former writer for the name | Fails while the successor is down, and if a temporary table was left out of the failover. |
+| Do not commit such definitions | A crash would leak the table's local data. |
+| The failback's handover from an unused member name, in the former writer's own log (chosen) | It covers only names without a part that no other member has written. Two members that create one name at once conflict, as any two writers do. |
 
 ## Failback
 
@@ -146,8 +157,20 @@ while it holds a table, so it cannot end during a hold. A handover cancels them 
 These miss the targets of 1 s and 5 s. The exchanges are serial, at 11 to 40 ms each, because each holds the database's
 mutex while the agent lists the queries. Several tables per hold would be the next step. No quiet run was made.
 
+## A database that arrives with its tables
+
+A new writer that did not follow the old one gets replicas for a few milliseconds. On saturated cores, about one promotion in seven then met one of two races.
+
+| Race | Result | Rule |
+|---|---|---|
+| The agent's `CREATE DATABASE` stores its definition, finds the promoted tables, fails to load them, and removes the definition. | `promote` succeeded, and ClickHouse kept read-only tables in a second database. | The mount acknowledges that removal without effect. An error would leave the database attached and half loaded. |
+| The agent finds the database empty just before the first `ATTACH`. | Its `DROP DATABASE` met the promoted table. | The mount decides whether the database is unused, and refuses new tables during the drop. |
+
 ## A fenced writer's pending changes
 
 The mount's log stopped at the first refused commit, and so took down the tables that the member still wrote. It now rejects
 the pending updates of the lost tables, fails the calls that wait for them, and reloads those names from the feed. A table
 that shares a pending rename with a lost one is rejected too, because half of a rename loses the part.
+
+ClickHouse reads its active parts until the demotion. So a rejected part stays readable if it only rearranges others, as a merge does, and so does
+a part whose drop arrives together with the handover. Removing them gave queries `ENOENT` for about 200 ms.

@@ -11,8 +11,8 @@ namespace blobpool::filesystem {
 /// The tree, and how it corresponds to the pool. Calls and the feed both change it.
 struct TreeState {
   TreeState(UploadContext& context, std::string_view member_name, std::uint64_t node_memory_limit,
-            ProcessFinder process_finder, std::span<const PolicyRegistration> registrations,
-            CommitBarrier commit_barrier)
+            ProcessFinder process_finder, StopDetector is_process_stopped,
+            std::span<const PolicyRegistration> registrations, CommitBarrier commit_barrier)
       : private_table(fmt::format("{}{}", kPrivateTablePrefix, member_name)),
         find_process(process_finder),
         tree(context.runtime),
@@ -22,7 +22,8 @@ struct TreeState {
         access(context.runtime, context.member),
         rename_gate(context.runtime),
         policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,
-                  find_process, context.member, context.journal, std::move(commit_barrier)},
+                  find_process, is_process_stopped, context.member, context.journal,
+                  std::move(commit_barrier)},
                  registrations),
         refused_paths(context.journal, "refused_paths") {}
 

@@ -24,6 +24,8 @@ using ProcessId = std::int32_t;
 inline constexpr ProcessId kExitedProcess = -1;
 /// Returns 0 if the process is unknown.
 using ProcessFinder = ProcessId (*)(ThreadId);
+/// Tells whether a signal or a debugger has stopped the process.
+using StopDetector = bool (*)(ProcessId);
 
 using FileTime = std::chrono::sys_time<std::chrono::nanoseconds>;
 

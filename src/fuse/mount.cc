@@ -181,8 +181,8 @@ class ThreadedMount final : public Mount, public HandoverListener {
     // The destructor removes the listener, so the pointer need not own it.
     CO_RETURN_IF_ERROR(co_await member_.set_handover_listener({std::shared_ptr<void>(), this}));
     const filesystem::FileSystemOptions file_system_options{
-        options_.spool_directory, options_.memory_limit, disk_, find_running_process,
-        options_.policies};
+        options_.spool_directory, options_.memory_limit, disk_,
+        find_running_process,     is_process_stopped,    options_.policies};
     CO_ASSIGN_OR_RETURN(const auto feed, co_await filesystem::FileSystem::open_feed(
                                              runtime_, member_, file_system_options));
     CO_ASSIGN_OR_RETURN(auto previous_journal, co_await attach_previous_mount(*feed));

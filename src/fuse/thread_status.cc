@@ -32,7 +32,7 @@ ThreadStatus read_thread_status(pid_t thread) {
   // The kernel turns every fatal signal into a SIGKILL for each thread of the process. The last
   // thread has consumed its own when it closes the files, but that of the process stays pending.
   status.has_fatal_signal = ((signals | process_signals) & (1U << (SIGKILL - 1U))) != 0;
-
+  status.is_stopped = state == 'T' || state == 't';
   return status;
 }
 
@@ -48,5 +48,7 @@ pid_t find_running_process(pid_t thread) {
   const ThreadStatus status = read_thread_status(thread);
   return status.has_fatal_signal || status.has_exited ? filesystem::kExitedProcess : status.process;
 }
+
+bool is_process_stopped(pid_t process) { return read_thread_status(process).is_stopped; }
 
 }  // namespace blobpool::fuse

@@ -12,6 +12,7 @@ struct ThreadStatus {
   uid_t user = 0;
   bool has_fatal_signal = false;
   bool has_exited = false;
+  bool is_stopped = false;
 };
 
 /// The process is 0 for a thread that /proc does not show.
@@ -20,5 +21,7 @@ ThreadStatus read_thread_status(pid_t thread);
 pid_t find_process(pid_t thread);
 /// Returns kExitedProcess if the thread has exited or is being killed.
 pid_t find_running_process(pid_t thread);
+/// A StopDetector.
+bool is_process_stopped(pid_t process);
 
 }  // namespace blobpool::fuse

@@ -5,6 +5,7 @@ import re
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -17,6 +18,8 @@ BIN_DIRECTORY = Path(os.environ.get("BLOBPOOL_BIN_DIRECTORY", ROOT_DIRECTORY / "
 
 _USER_VARIABLE_PREFIXES = ("AWS_", "BLOBPOOL_GATEWAY", "BLOBPOOL_READ", "BLOBPOOL_TOKEN")
 _SANITIZER_REPORT = re.compile(r"(?:ERROR|WARNING): \w+Sanitizer|: runtime error: ")
+# Longer than any timeout of a call that waits for another thread.
+_HELD_CALL_SECONDS = 8
 _CRASH_SIGNALS = {signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV}
 _CRASH_SIGNALS |= {signal.SIGPIPE, signal.SIGTRAP}
 
@@ -118,14 +121,24 @@ class ServerProcess:
         return self.wait_for_exit(timeout)
 
     def pause(self) -> None:
-        """Returns when every thread has stopped, which is later than the signal's delivery."""
+        """Returns when every thread has stopped, which is later than the signal's delivery.
+
+        The mount can hold a call until another thread continues. After _HELD_CALL_SECONDS, a thread
+        that still waits in the kernel counts as stopped, because it stops when its call returns.
+        """
         self.send_signal(signal.SIGSTOP)
         options = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
-        wait_until(
-            lambda: not self.is_running() or os.waitid(os.P_PID, self.pid, options),
-            f"{self.log_path.stem} has stopped",
-            interval=0.001,
-        )
+        held_time = time.monotonic() + _HELD_CALL_SECONDS
+
+        def has_stopped() -> bool:
+            if not self.is_running() or os.waitid(os.P_PID, self.pid, options):
+                return True
+            return time.monotonic() > held_time and all(
+                re.search(r"^State:\s+[TD]", path.read_text(), re.MULTILINE)
+                for path in Path(f"/proc/{self.pid}/task").glob("*/status")
+            )
+
+        wait_until(has_stopped, f"{self.log_path.stem} has stopped", interval=0.001)
 
     def resume(self) -> None:
         self.send_signal(signal.SIGCONT)

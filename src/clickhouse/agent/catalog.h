@@ -69,6 +69,11 @@ class Catalog {
   Task<Status> create_database(std::string database);
   /// The mount or a previous process may have created the database.
   void inherit_database(const std::string& database) { created_databases_.insert(database); }
+  /// The database now belongs to the server's users.
+  void release_database(const std::string& database) {
+    created_databases_.erase(database);
+    existing_databases_.erase(database);
+  }
   /// Does nothing unless the agent has created the database, and it has no table.
   Task<Status> drop_unused_database(std::string database);
   /// The arguments of create_database() that have not been passed to drop_unused_database().

@@ -345,7 +345,7 @@ Task<Status> SchemaAgent::update_databases() {
     const auto replica = replicas_.lower_bound({name, ""});
     const bool has_replica = replica != replicas_.end() && replica->first.database == name;
     if (has_replica || databases_.contains(name) || name == kScratchDatabase) continue;
-    CO_RETURN_IF_ERROR(co_await catalog_.drop_unused_database(name));
+    CO_RETURN_IF_ERROR(co_await handovers_.drop_unused_database(name));
   }
   for (const auto& [name, database] : std::map(databases_)) {
     if (runtime_.get_time() < database.arrival_time + kEmptyDatabaseDelay) continue;

@@ -206,6 +206,16 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
   return {.needs_probe = can_begin_statement && !statements_.has_open_statement(thread)};
 }
 
+// A mutation that changes a part commits it before its rename.
+bool ClickHousePolicy::is_derived_part(const Node& part) const {
+  const std::optional<PartName> name = PartName::parse(part.name);
+  const auto is_source = [&](const Node* other) {
+    const std::optional<PartName> other_name = PartName::parse(other->name);
+    return other != &part && other_name && name->covers(*other_name);
+  };
+  return name && std::ranges::any_of(list_entries(*part.parent, name->partition), is_source);
+}
+
 filesystem::CommitState ClickHousePolicy::get_commit_state(Node& file, ThreadId thread) const {
   using enum filesystem::CommitState;
   // ATTACH and MOVE PARTITION activate parts before their last call. An abort returns an attached
@@ -249,6 +259,14 @@ FileStatus ClickHousePolicy::check_new_entry(const Node& directory, std::string_
     return make_errno(EROFS);
   RETURN_IF_ERROR(loads_.check_loaded(directory, thread));
   return layout_.check_table_directory(directory);
+}
+
+// CREATE DATABASE fails if a promotion adds tables just after it has stored the definition, and
+// then removes that. DROP DATABASE removes the tables' definitions first.
+FileStatus ClickHousePolicy::check_removal(const Node& node, ThreadId thread) const {
+  if (node.name.ends_with(".sql") && layout_.has_own_table(get_definition_uuid(node)))
+    return make_errno(filesystem::kCallIsComplete);
+  return loads_.check_definition_read(node, thread);
 }
 
 Durability ClickHousePolicy::observe_removal(Node& node, ThreadId thread) {

@@ -59,6 +59,7 @@ class ClickHousePolicy final : public filesystem::Policy {
     return swaps_.get_handovers().has_agent() &&
            (layout_.is_in_table_directory(ref_root) || ref_root.name.ends_with(".sql.detached"));
   }
+  [[nodiscard]] bool is_derived_part(const Node& part) const override;
   [[nodiscard]] filesystem::CommitState get_commit_state(Node& file,
                                                          ThreadId thread) const override;
   [[nodiscard]] FileStatus check_absent_entry(Node& directory,
@@ -71,9 +72,7 @@ class ClickHousePolicy final : public filesystem::Policy {
                                                        ThreadId thread) const override;
   [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
                                            ThreadId thread) override;
-  [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override {
-    return loads_.check_definition_read(node, thread);
-  }
+  [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override;
   [[nodiscard]] filesystem::StallKind get_upload_stall_kind(const Node& ref_root) const override;
   [[nodiscard]] std::vector<NodePointer> list_staged_successors(const Node& staging,
                                                                 ThreadId thread) const override {

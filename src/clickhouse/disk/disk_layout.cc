@@ -138,6 +138,16 @@ bool DiskLayout::is_own_table(std::string_view uuid) const {
   return binding != bindings_.end() && binding->second && has_definition(*binding->second, uuid);
 }
 
+bool DiskLayout::has_own_table(std::string_view database_uuid) const {
+  const Node* directory = find_uuid_directory(database_uuid);
+  const auto is_own = [](const NodePointer& child) {
+    const std::string& uuid = get_definition_uuid(*child);
+    return !uuid.empty() && !is_local_uuid(uuid);
+  };
+  return directory != nullptr &&
+         std::ranges::any_of(std::views::values(directory->children), is_own);
+}
+
 bool DiskLayout::is_system_directory(const Node& directory) const {
   const Node* database = find_database(directory.name);
   return database != nullptr && get_stem(database->name) == kSystemDatabase;

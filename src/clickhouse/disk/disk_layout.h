@@ -41,6 +41,8 @@ class DiskLayout {
   void rebind_definition(Node& definition);
   /// Returns "database=NAME" or "table=NAME", for a message.
   [[nodiscard]] std::string describe_definition(const Node& directory, std::string_view name) const;
+  /// Whether the database has a table other than a follower's.
+  [[nodiscard]] bool has_own_table(std::string_view database_uuid) const;
   /// Whether `directory` has the definitions of the database `system`.
   [[nodiscard]] bool is_system_directory(const Node& directory) const;
   /// Logs the cause and fails if `name` is that of a definition, and no database has `directory`.

@@ -46,6 +46,16 @@ std::string TableSwaps::set_definitions_listed(std::string_view database, bool a
   return directory->name;
 }
 
+bool TableSwaps::begin_database_drop(std::string_view database) {
+  const Node* directory = layout_.find_database_directory(database);
+  if (directory == nullptr || !directory->name.starts_with(kLocalUuidPrefix) ||
+      layout_.has_own_table(directory->name)) {
+    return false;
+  }
+  dropped_database_uuid_ = directory->name;
+  return true;
+}
+
 Node& TableSwaps::replace_with_stub(Node& directory, const std::string& name,
                                     std::string_view uuid) {
   Node& stub = layout_.set_local_definition(
@@ -136,6 +146,7 @@ Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_pa
       entry != nullptr && entry->content ? entry->shared_from_this() : nullptr;
   const std::string& uuid = get_definition_uuid(*file);
   if (layout_.is_definition(*new_parent, new_name)) {
+    if (new_parent->name == dropped_database_uuid_) co_return make_errno(EBUSY);
     if (uuid.empty()) co_return co_await check_new_definition(file, replaced);
     if (new_name.starts_with(escape_file_name(kSwapPrefix)))
       co_return co_await swap_definition(file, new_parent, new_name);
@@ -160,7 +171,7 @@ Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer
     moved.is_listed = true;
   }
   replace_with_stub(*directory, swap_name, is_promotion ? kFollowerStubUuid : kWritableStubUuid);
-  co_return make_errno(filesystem::kRenameIsComplete);
+  co_return make_errno(filesystem::kCallIsComplete);
 }
 
 // ClickHouse holds the database's mutex here, so commits would serialize the tables' promotions.
@@ -180,7 +191,7 @@ Task<FileStatus> TableSwaps::check_new_definition(NodePointer file, NodePointer 
   set_constrained(get_definition_uuid(*replaced), false);
   CO_ASSIGN_OR_RETURN(const std::string stored_text,
                       co_await contents_.read_text(*replaced->content, kMaxStatementSize));
-  co_return text == stored_text ? make_errno(filesystem::kRenameIsComplete) : FileStatus();
+  co_return text == stored_text ? make_errno(filesystem::kCallIsComplete) : FileStatus();
 }
 
 }  // namespace blobpool::clickhouse

@@ -32,6 +32,10 @@ class TableSwaps {
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
   /// Shows or hides the definitions in a database's directory, and returns its UUID.
   std::string set_definitions_listed(std::string_view database, bool are_listed);
+  /// Call it before the agent's DROP DATABASE. Returns false if the database has an own table.
+  /// Otherwise it accepts no new one until end_database_drop().
+  bool begin_database_drop(std::string_view database);
+  void end_database_drop() { dropped_database_uuid_.clear(); }
   /// A table with this stub can only be exchanged or detached. A DROP would remove its parts.
   /// Does nothing if `name` has a definition in the pool.
   Status add_stub(const TableName& name, std::string text);
@@ -75,6 +79,7 @@ class TableSwaps {
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
+  std::string dropped_database_uuid_;
 };
 
 }  // namespace blobpool::clickhouse

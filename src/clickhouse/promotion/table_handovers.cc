@@ -124,6 +124,20 @@ Task<Result<bool>> TableHandovers::replace_writable_table(
   co_return co_await demoter_.replace_table(std::move(name), std::move(attach_replica));
 }
 
+Task<Status> TableHandovers::drop_unused_database(std::string database) {
+  bool is_unused = false;
+  CO_RETURN_IF_ERROR(co_await context_.update_disk(
+      [&](TableSwaps& swaps) { is_unused = swaps.begin_database_drop(database); }));
+  if (!is_unused) {
+    context_.catalog.release_database(database);
+    co_return Status();
+  }
+  // A promotion that starts now waits in Catalog::create_database().
+  const Status status = co_await context_.catalog.drop_unused_database(database);
+  CO_RETURN_IF_ERROR(co_await context_.update_disk(&TableSwaps::end_database_drop));
+  co_return status;
+}
+
 Result<std::string> TableHandovers::find_writable_uuid(const std::string& pool_table) const {
   const auto entry = tables_.find(pool_table);
   if (entry == tables_.end() || !entry->second.is_own)

@@ -53,6 +53,9 @@ class TableHandovers {
   /// Promotes those of `pool_tables` that exist and are own, and returns them.
   Task<Result<std::vector<std::string>>> resume_tables(std::set<std::string> pool_tables);
 
+  /// As in Catalog, but spares a database whose own table ClickHouse is yet to attach.
+  Task<Status> drop_unused_database(std::string database);
+
   /// Fails unless `pool_table` is own, attached, and not being promoted or restored.
   [[nodiscard]] Result<std::string> find_writable_uuid(const std::string& pool_table) const;
   [[nodiscard]] const TablePromoter& get_promoter() const { return promoter_; }

@@ -111,7 +111,10 @@ Task<FileStatus> DirectoryWriter::remove_entry(EntryName entry, bool is_director
   CO_RETURN_IF_ERROR(co_await editor_.check_writable({{directory, entry.name, node}}));
   if (node->parent != directory.get() || !node->is_loaded) co_return make_errno(ESTALE);
   if (!node->children.empty()) co_return make_errno(ENOTEMPTY);
-  CO_RETURN_IF_ERROR(editor_.get_policy(*node).check_removal(*node, thread));
+  const FileStatus status = editor_.get_policy(*node).check_removal(*node, thread);
+  if (status == make_errno(kCallIsComplete))
+    co_return to_status(co_await editor_.finish_change({call}, directory, thread));
+  CO_RETURN_IF_ERROR(status);
 
   const Durability durability = editor_.get_policy(*node).observe_removal(*node, thread);
   tree_.remove_node(*node);

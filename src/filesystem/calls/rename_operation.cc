@@ -71,7 +71,7 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   if (replaced) entries.emplace_back(new_parent, target.name, replaced);
   for (const ChangedEntry& move : moves) {
     const FileStatus status = co_await prepare_move(move, entries);
-    if (status == make_errno(kRenameIsComplete))
+    if (status == make_errno(kCallIsComplete))
       co_return to_status(co_await editor_.finish_change({call}, node, thread_));
     CO_RETURN_IF_ERROR(status);
   }

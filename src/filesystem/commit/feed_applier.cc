@@ -66,9 +66,10 @@ Task<Status> FeedApplier::revert_names(std::set<RefName> names) {
   for (const RefName& name : names) {
     Node* node = state_.refs.find_node(name);
     if (node == nullptr) continue;
-    // A followed node can be retained, but no query may read a part that was never committed.
+    // A followed node can be retained, but no query may read data that was never committed.
     node->is_followed =
-        !node->is_directory() || node->ref->get_version()->get_stored_part() != nullptr;
+        !node->is_directory() || node->ref->get_version()->get_stored_part() != nullptr ||
+        (node->is_linked() && state_.policies.find_policy(*node)->is_derived_part(*node));
     node->visit_subtree([](Node& inner) {
       if (inner.get_ref_root().is_plain_directory()) return false;
       inner.write_error = EROFS;
@@ -104,11 +105,19 @@ Task<Status> FeedApplier::confirm_commit(CommitLog::Commit commit) {
 }
 
 void FeedApplier::apply_changes(VisibleTransaction changes) {
+  // After a lapse, one transaction can have a handover and the new writer's drops.
+  std::set<std::string> followed_tables;
+  for (const VisibleChange& change : changes) {
+    if (!change.is_own) followed_tables.insert(change.part->get_table());
+  }
   std::set<std::string> tables_with_drops;
   std::erase_if(changes, [&](const VisibleChange& change) {
     const RefName name = get_ref_name(change);
     if (!change.is_own) state_.access.invalidate_table(name.first);
     if (change.is_dropped) tables_with_drops.insert(name.first);
+    if (change.is_dropped && change.is_own && followed_tables.contains(name.first)) {
+      if (Node* node = state_.refs.find_node(name)) node->is_followed = true;
+    }
     hidden_refs_.erase(name);
     const bool is_current = update_node(name, change);
     state_.policies.observe_ref_change(change);

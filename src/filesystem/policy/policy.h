@@ -17,8 +17,8 @@ class Member;
 
 namespace blobpool::filesystem {
 
-/// With this error, Policy::prepare_rename() makes the call succeed without a further change.
-inline constexpr int kRenameIsComplete = EALREADY;
+/// From prepare_rename() or check_removal(), it makes the call succeed without a further change.
+inline constexpr int kCallIsComplete = EALREADY;
 
 /// The ref that a ref root should have.
 struct RefLocation {
@@ -84,6 +84,7 @@ struct PolicyContext {
   RenameGate& rename_gate;
   const std::string& private_table;
   ProcessFinder find_process;
+  StopDetector is_process_stopped;
   Member& member;
   Journal& journal;
   CommitBarrier wait_for_commits;
@@ -143,6 +144,8 @@ class Policy {
   /// Whether a node stays readable, but unlisted, after another member has dropped its ref.
   [[nodiscard]] virtual bool retains_dropped_node(const Node& /*ref_root*/) const { return false; }
   [[nodiscard]] virtual bool is_entry_listed(const Node& entry) const { return entry.is_listed; }
+  /// Whether a part only rearranges the data of others, and so can be retained without a commit.
+  [[nodiscard]] virtual bool is_derived_part(const Node& /*part*/) const { return false; }
   /// Whether a new directory becomes a part when it is renamed, synchronized or linked into.
   [[nodiscard]] virtual bool can_become_part(const Node& /*directory*/) const { return false; }
 

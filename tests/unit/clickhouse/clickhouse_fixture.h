@@ -1,6 +1,6 @@
 #pragma once
 
-#include "clickhouse/disk/file_system_types.h"
+#include "clickhouse/disk/clickhouse_policy.h"
 #include "mount_support/file_system_fixture.h"
 
 namespace blobpool::clickhouse {
@@ -60,6 +60,13 @@ struct ClickHouseFixture {
   void rename_part(const std::string& old_name, const std::string& name) {
     run(mount->rename_path(make_table_path(old_name), make_table_path(name)));
     run(mount->sync_path(make_table_path(name)));
+  }
+
+  void update_disk(const std::function<void(TableSwaps&)>& function) {
+    ASSERT_TRUE(fixture.time.run(mount->file_system->call_policy(
+        std::string(kClickHouseDisk), [&](filesystem::Policy& policy) {
+          function(dynamic_cast<ClickHousePolicy&>(policy).get_table_swaps());
+        })));
   }
 
   /// Commits something else, as another thread may at any time.

@@ -102,6 +102,33 @@ TEST_F(ClickHousePolicyTest, OldWriterKeepsItsDatabaseAndItsPrivateTable) {
   commit_other_change();
 }
 
+TEST_F(ClickHousePolicyTest, DatabaseIsNotRemovedUnderAnOwnTable) {
+  constexpr std::string_view kUuid = "b10b9001-0000-4000-8000-00000000000d";
+  const auto begin_drop = [this] {
+    bool is_allowed = false;
+    update_disk([&](TableSwaps& swaps) { is_allowed = swaps.begin_database_drop("d"); });
+    return is_allowed;
+  };
+  mount = &fixture.start_mount("successor", {{"writer"}});
+  run(mount->make_directories(".clickhouse/metadata"));
+  run(mount->make_directories(make_store_path(kUuid, "")));
+  publish_file(".clickhouse/metadata/d.sql",
+               fmt::format("ATTACH DATABASE _ UUID '{}'\nENGINE = Atomic\n", kUuid));
+  ASSERT_TRUE(begin_drop());
+  const std::string path = make_store_path(kUuid, "own.sql");
+  run(mount->write_file(path + ".tmp",
+                        make_definition("a", "cccccccc-0000-4000-8000-000000000000")));
+  EXPECT_EQ(fixture.time.run(mount->rename_path(path + ".tmp", path)), make_errno(EBUSY));
+  update_disk(&TableSwaps::end_database_drop);
+
+  ASSERT_TRUE(fixture.time.run(mount->process.member->promote("writer", "*")));
+
+  EXPECT_FALSE(begin_drop());
+  // As a CREATE DATABASE does that has failed to load the promoted table.
+  run(mount->remove_path(".clickhouse/metadata/d.sql"));
+  update_disk([](TableSwaps& swaps) { EXPECT_EQ(swaps.find_own_uuid({"d", "t"}), kTableUuid); });
+}
+
 TEST_F(ClickHousePolicyTest, NewInsertIsRefusedOnlyDuringAnOutage) {
   const std::string path = make_table_path("tmp_insert_all_1_1_0");
   fixture.bucket.add_fault({.duration = 40s});

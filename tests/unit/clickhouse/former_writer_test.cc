@@ -1,6 +1,7 @@
 // What a writer shows of the statements that run while it loses their table.
 
-#include "clickhouse/disk/clickhouse_policy.h"
+#include <gmock/gmock.h>
+
 #include "clickhouse_fixture.h"
 
 namespace blobpool::clickhouse {
@@ -39,12 +40,6 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
     successor.process.runtime.spawn([this]() -> Task<> {
       std::ignore = co_await successor.process.member->promote("writer", "*");
     });
-  }
-  void update_disk(const std::function<void(TableSwaps&)>& function) {
-    ASSERT_TRUE(fixture.time.run(mount->file_system->call_policy(
-        std::string(kClickHouseDisk), [&](filesystem::Policy& policy) {
-          function(dynamic_cast<ClickHousePolicy&>(policy).get_table_swaps());
-        })));
   }
 
   MountedMember& successor = fixture.start_mount("successor", {{"writer"}});
@@ -131,6 +126,30 @@ TEST_F(FormerWriterTest, FreezeIsCompleteIfTheNewWriterDropsItsSourceBeforeItsCo
   EXPECT_TRUE(finish_call(link));
   crash_and_restart();
   EXPECT_TRUE(fixture.read_tree(*mount, copy) == files);
+}
+
+TEST_F(FormerWriterTest, ActivePartsStayReadableAfterALapse) {
+  update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+  for (const std::string name : {"all_1_1_0", "all_2_2_0"}) {
+    stage_part("tmp_insert_" + name);
+    rename_part("tmp_insert_" + name, name);
+  }
+  publish_file(make_table_path("mutation_3.txt"), "commands: DELETE WHERE 0");
+  run(mount->write_directory(make_table_path("tmp_clone_all_1_1_0_3"), {{"count.txt", "100"}}));
+  const Files cloned_files = fixture.read_tree(*mount, make_table_path("tmp_clone_all_1_1_0_3"));
+  const Files dropped_files = fixture.read_tree(*mount, make_table_path("all_2_2_0"));
+  fixture.bucket.add_fault({.duration = 60s, .access_key = "writer"});
+  mount->process.is_unreachable = true;
+  run(mount->rename_path(make_table_path("tmp_clone_all_1_1_0_3"), make_table_path("all_1_1_0_3")));
+
+  fixture.time.run_for(40s);
+  ASSERT_TRUE(fixture.time.run(successor.process.member->promote("writer", "*")));
+  ASSERT_TRUE(fixture.commit(successor.process, {DropOperation{"d.t", "all_2_2_0"}}));
+  fixture.time.run_for(40s);
+
+  ASSERT_THAT(list_refs(), ::testing::ElementsAre("all_1_1_0", "mutation_3.txt"));
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_1_1_0_3")), cloned_files);
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_2_2_0")), dropped_files);
 }
 
 }  // namespace

@@ -432,6 +432,31 @@ TEST_F(StatementModelTest, MutationIsRefusedUntilClickHouseHasRegisteredThePrevi
   EXPECT_TRUE(start_mutation(5));
 }
 
+TEST_F(StatementModelTest, MutationDoesNotTimeOutWhileClickHouseIsStopped) {
+  static bool is_stopped = false;
+  fixture.options.is_process_stopped = [](ProcessId /*process*/) { return is_stopped; };
+  crash_and_restart();
+  restart_engine();
+  insert_parts({"1_1_1_0"});
+  const std::string first = make_table_path("tmp_mutation_1.txt");
+  const std::string second = make_table_path("tmp_mutation_2.txt");
+  for (const std::string& path : {first, second})
+    run(mount->write_file(path, "commands: DELETE WHERE 1"));
+  run(mount->sync_path(first));
+  const auto second_sync = FileSystemFixture::start_call(*mount, mount->sync_path(second));
+  const auto pause_engine = [&] {
+    is_stopped = true;
+    fixture.time.run_for(1min);
+    is_stopped = false;
+    EXPECT_FALSE(second_sync.is_ready());
+  };
+  pause_engine();
+  run(mount->rename_path(first, make_table_path("mutation_2.txt")));
+  pause_engine();
+  stage_part("tmp_mut_1_1_1_0_2");
+  run(mount->rename_path(second, make_table_path("mutation_3.txt")));
+}
+
 TEST_F(StatementModelTest, LastRemovalFromTheDeduplicationLogIsDurable) {
   const std::string log_path = make_table_path("deduplication_logs/1.txt");
   std::string expected;

@@ -7,8 +7,10 @@ namespace blobpool::clickhouse {
 /// The ClickHouse process that runs the statements.
 class EngineProcess {
  public:
-  EngineProcess(Journal& journal, ProcessFinder find_process)
-      : find_process_(find_process), process_(journal, "engine_process") {}
+  explicit EngineProcess(const filesystem::PolicyContext& context)
+      : find_process_(context.find_process),
+        is_process_stopped_(context.is_process_stopped),
+        process_(context.journal, "engine_process") {}
 
   /// The thread runs a statement.
   void record_thread(ThreadId thread) { process_.get_mutable() = {find_process_(thread), true}; }
@@ -27,6 +29,7 @@ class EngineProcess {
   [[nodiscard]] bool has_exited(ThreadId thread) const {
     return find_process_(thread) == filesystem::kExitedProcess;
   }
+  [[nodiscard]] bool is_stopped() const { return is_process_stopped_(process_->id); }
 
  private:
   struct Process {
@@ -39,6 +42,7 @@ class EngineProcess {
   }
 
   ProcessFinder find_process_;
+  filesystem::StopDetector is_process_stopped_;
   Journaled<Process> process_;
 };
 

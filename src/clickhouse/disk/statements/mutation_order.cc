@@ -6,7 +6,7 @@
 namespace blobpool::clickhouse {
 namespace {
 
-// For one holder that makes no progress.
+// For one holder that makes no progress, while both ClickHouse and this process are running.
 constexpr Duration kLockTimeout = 7s;
 // ClickHouse usually starts a mutation sooner, which saves the query.
 constexpr Duration kCheckDelay = 20ms;
@@ -35,7 +35,9 @@ Task<> MutationOrder::acquire_lock(NodePointer file) {
     }
     if (lock.number != 0 && checked_directories_.insert(directory).second)
       runtime_.spawn(check_registration(tree_.find_node(directory).value(), lock, file));
-    co_await changed_.wait(deadline);
+    co_await changed_.wait(now + kRetryDelay);
+    const Duration elapsed = runtime_.get_time() - now;
+    deadline += engine_.is_stopped() ? elapsed : std::max(elapsed - kRetryDelay, Duration());
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <set>
-#include "clickhouse/disk/file_system_types.h"
+#include "clickhouse/disk/statements/engine_process.h"
 #include "clickhouse/disk/statements/running_statement.h"
 
 namespace blobpool::clickhouse {
@@ -12,9 +12,11 @@ namespace blobpool::clickhouse {
 /// fsync until there is evidence of its registration. A timeout can only fail a statement.
 class MutationOrder {
  public:
-  MutationOrder(Runtime& runtime, Journal& journal, Tree& tree, QueryRunner run_query)
+  MutationOrder(Runtime& runtime, Journal& journal, Tree& tree, const EngineProcess& engine,
+                QueryRunner run_query)
       : runtime_(runtime),
         tree_(tree),
+        engine_(engine),
         run_query_(std::move(run_query)),
         changed_(runtime),
         locks_(journal, "mutation_locks") {}
@@ -47,6 +49,7 @@ class MutationOrder {
 
   Runtime& runtime_;
   Tree& tree_;
+  const EngineProcess& engine_;
   QueryRunner run_query_;
   Condition changed_;
   /// By the inode of the table's directory.

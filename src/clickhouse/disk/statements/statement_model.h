@@ -33,10 +33,10 @@ class StatementModel {
         tree_(context.tree),
         groups_(context.groups),
         layout_(layout),
-        engine_(journal_, context.find_process),
+        engine_(context),
         replacements_(runtime_, journal_, tree_, engine_, run_query),
         inserts_(context),
-        mutations_(runtime_, journal_, tree_, std::move(run_query)) {}
+        mutations_(runtime_, journal_, tree_, engine_, std::move(run_query)) {}
 
   // These implement the hooks of Policy.
   [[nodiscard]] filesystem::CommitTrigger get_commit_trigger(const Node& staging) const;
