@@ -20,7 +20,7 @@ from history.records import Exchange, Outcome, StatusSample
 REQUEST_TIMEOUT_SECONDS = 75
 NO_EFFECT_CODES = {"storage_unavailable", "overloaded", "not_mounted", "unproven"}
 # Identifies the errors with which the API and the gateway name another member as the writer.
-NOT_WRITER_PATTERN = re.compile("(its writer is|follows) member=")
+NOT_WRITER_PATTERN = re.compile("(its writer is|is written by|follows) member=")
 EMPTY_SUMMARY = {"part_count": 0, "bytes": 0}
 
 
