@@ -240,6 +240,14 @@ def test_valid_history_has_no_violation() -> None:
     assert find_violations(make_valid_history()) == []
 
 
+def test_new_writer_need_not_show_its_pending_write_when_the_promotion_returns() -> None:
+    history = make_valid_history()
+    (write,) = (write for write in history.writes if "new" in write.added_parts)
+    write.attempts[0] = dataclasses.replace(write.attempts[0], started_at=12.9)
+    history.reads.append(make_promoted_listing("reader", 14, "old"))
+    assert find_violations(history) == []
+
+
 @pytest.mark.parametrize("name", ALTERATIONS)
 def test_altered_history_violates_the_expected_promise(name: str) -> None:
     alter_history, expected_promise = ALTERATIONS[name]

@@ -76,6 +76,9 @@ class TableChecker:
         for promotion in self._promotions:
             if promotion.new_writer == member and promotion.ended_at < started_at:
                 sent_version = bisect.bisect_left(self._start_times, promotion.ended_at)
+                # The new writer accepts writes before the promotion returns.
+                while sent_version and self._writes[sent_version - 1].member == member:
+                    sent_version -= 1
                 version = max(version, min(sent_version, len(self._acknowledgement_times)))
         return version
 
