@@ -35,9 +35,9 @@ def test_drop_in_a_local_database_is_completed_after_a_restart(fleet):
         )
         query = f"SELECT toString(uuid) FROM system.tables WHERE database = '{database}'"
         uuids[database] = writer.fetch_value(query)
-    run_statements(writer, "DROP TABLE dropped.t")
+    writer.run_query("DROP TABLE dropped.t")
     writer.restart()
-    writer.run_query("DETACH DATABASE detached")
+    writer.run_query("DETACH DATABASE detached SYNC")
 
     def list_databases_with_refs():
         names = " ".join(part.name for part in writer.member.client.list_parts(".mount.writer"))

@@ -75,6 +75,15 @@ struct ClickHouseFixture {
     run(mount->sync_path("other"));
   }
 
+  /// Runs ATTACH PARTITION up to the publication of the first of its two parts.
+  void start_attach() {
+    for (const std::string name : {"1_1_1_0", "1_2_2_0"}) stage_part("detached/" + name);
+    commit_other_change();
+    for (const std::string name : {"1_1_1_0", "1_2_2_0"})
+      rename_part("detached/" + name, "detached/attaching_" + name);
+    rename_part("detached/attaching_1_1_1_0", "1_3_3_0");
+  }
+
   void load_table() {
     const Inode version_file =
         fixture.time.run(mount->find_path(make_table_path("format_version.txt"))).value().inode;

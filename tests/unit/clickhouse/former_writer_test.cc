@@ -29,13 +29,6 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
     fixture.time.run(call.wait());
     return call.get_value();
   }
-  void attach_first_of_two_parts() {
-    for (const std::string name : {"1_1_1_0", "1_2_2_0"}) stage_part("detached/" + name);
-    commit_other_change();
-    for (const std::string name : {"1_1_1_0", "1_2_2_0"})
-      rename_part("detached/" + name, "detached/attaching_" + name);
-    rename_part("detached/attaching_1_1_1_0", "1_3_3_0");
-  }
   void start_promotion() {
     successor.process.runtime.spawn([this]() -> Task<> {
       std::ignore = co_await successor.process.member->promote("writer", "*");
@@ -46,7 +39,7 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
 };
 
 TEST_F(FormerWriterTest, ReadOfAnAttachedPartWaitsForTheCommitOfItsStatement) {
-  attach_first_of_two_parts();
+  start_attach();
   const auto read = start_read("1_3_3_0/data.bin");
   fixture.time.run_for(1s);
   EXPECT_FALSE(read.is_ready());
@@ -59,7 +52,7 @@ TEST_F(FormerWriterTest, ReadOfAnAttachedPartWaitsForTheCommitOfItsStatement) {
 }
 
 TEST_F(FormerWriterTest, ReadOfAnAttachedPartFailsOnceItsStatementCannotCommit) {
-  attach_first_of_two_parts();
+  start_attach();
   const auto read = start_read("1_3_3_0/data.bin");
   start_promotion();
   while (has_definition()) fixture.time.run_for(100ms);

@@ -69,12 +69,10 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
     const auto part = fixture.time.run(mount->process.member->find_part("d.t", name, {}));
     return parse_clickhouse_ref("d.t", part.value()).value().is_replacement;
   }
-  void start_attach() {
-    for (const std::string name : {"1_1_1_0", "1_2_2_0"}) stage_part("detached/" + name);
-    commit_other_change();
-    for (const std::string name : {"1_1_1_0", "1_2_2_0"})
-      rename_part("detached/" + name, "detached/attaching_" + name);
-    rename_part("detached/attaching_1_1_1_0", "1_3_3_0");
+  void restart_with_query_runner(QueryRunner run_query) {
+    fixture.options.policies = {make_policy_registration(std::move(run_query))};
+    crash_and_restart();
+    restart_engine();
   }
   void start_replace() {
     insert_parts({"1_1_1_0"});
@@ -249,12 +247,9 @@ TEST_F(StatementModelTest, ReplaceStaysProvisionalIfAnotherStatementTakesABlockB
 }
 
 TEST_F(StatementModelTest, KnownReplaceIsOneTransactionWhileOtherPartitionsSkipBlocks) {
-  fixture.options.policies = {
-      make_policy_registration([](std::string) -> Task<Result<std::string>> {
-        co_return "ALTER TABLE t (REPLACE PARTITION 1 FROM u)";
-      })};
-  crash_and_restart();
-  restart_engine();
+  restart_with_query_runner([](std::string) -> Task<Result<std::string>> {
+    co_return "ALTER TABLE t (REPLACE PARTITION 1 FROM u)";
+  });
   insert_parts({"1_1_1_0"});
   stage_part("tmp_replace_from_1_5_5_0");
   insert_parts({"2_3_3_0"});
@@ -407,10 +402,8 @@ TEST_F(StatementModelTest, MutationsAreNumberedOneAtATimeAndNeverOutOfOrder) {
 
 TEST_F(StatementModelTest, MutationIsRefusedUntilClickHouseHasRegisteredThePreviousOne) {
   const auto output = std::make_shared<std::string>("0");
-  fixture.options.policies = {make_policy_registration(
-      [output](std::string) -> Task<Result<std::string>> { co_return *output; })};
-  crash_and_restart();
-  restart_engine();
+  restart_with_query_runner(
+      [output](std::string) -> Task<Result<std::string>> { co_return *output; });
   insert_parts({"1_1_1_0"});
   const auto start_mutation = [&](int number) {
     ++mount->thread;
