@@ -21,6 +21,8 @@ which restarts and crashes within every timeout keeps its tables, and so does on
 - A stale successor cannot just refuse promises. In an outage every successor is stale, and each writer would lapse after 1.5 s
   instead of 15 s. It asks to be removed instead.
 - There is no hold-down time. Each move needs a new silence of the current writer, and a delay would only prolong a second failure.
+- A candidate that was not the successor read the writer's head with every probe, eight times per timeout. Two simulator seeds
+  exceeded their request budget. While no failover is due, it now reads at most twice a second.
 - The default timeout is 1.5 s, because the fence and the acceptance take another 0.65 s on the `s3` profile.
 
 ## Where the time went

@@ -75,6 +75,11 @@ follower's own drop that its log no longer had, and returned the inputs of a los
 merged. It now refuses unless the blobs and all logs prove that the returning refs are right. Tracing which
 lost part contains which input was rejected: an engine may drop the inputs in a later transaction.
 
+A follower of a diverged source also refused every unknown table that its rule matched, so a new table of
+another writer failed. The history check found that, and was first given an exemption for it, which was
+wrong. An unknown table is refused only because an earlier epoch may have shown it, so that refusal now ends
+with the first catch-up.
+
 ## Telling copies apart
 
 A copy has the same secret, ids and addresses. Its location may be equal, and endpoint names differ

@@ -10,6 +10,8 @@ namespace {
 
 // Measured in journal/failover.md.
 constexpr Duration kDefaultTakeoverTimeout = 1500ms;
+// While no failover is due, the head only shows whether the holder needs a successor.
+constexpr Duration kIdleHeadReadInterval = 500ms;
 
 }  // namespace
 
@@ -89,6 +91,9 @@ Task<Status> Failover::check_old_writer() {
   // While the holder requests promises, its head need not be read.
   const bool is_named = runtime_.get_time() < promise_time_ + (2 * detector_.get_probe_interval());
   if (!has_tables || (is_named && !detector_.has_engine_failed())) co_return Status();
+  const bool is_idle = detector_.is_healthy() || is_finished_;
+  if (is_idle && runtime_.get_time() < head_read_time_ + kIdleHeadReadInterval) co_return Status();
+  head_read_time_ = runtime_.get_time();
 
   Pool& pool = context_.pool;
   const NamespaceId id = pool.get_cached_state()->find_registration(old_writer_)->namespace_id;

@@ -54,6 +54,7 @@ class Failover {
   SuccessorLeaseGrantor grantor_;
   Candidacy candidacy_ = Candidacy::withdrawn;
   TimePoint promise_time_ = TimePoint::min();
+  TimePoint head_read_time_ = TimePoint::min();
   std::optional<Plan> plan_;
   /// All that can move has moved since the old writer was last healthy.
   bool is_finished_ = false;

@@ -119,6 +119,21 @@ TEST_F(FailoverTest, LiveWriterHandsOverAfterItsEngineHasNotAnsweredForTenSecond
   EXPECT_EQ(get_writer_after(60s, writer), "spare");
 }
 
+TEST_F(FailoverTest, SecondSpareReadsTheHeadOfAHealthyWriterAtMostTwiceASecond) {
+  const auto measure_head_request_rate = [&] {
+    const auto get_request_count = [&] {
+      return fixture.bucket.get_report("heads/").total.get_total_count();
+    };
+    const std::uint64_t first_count = get_request_count();
+    fixture.time.run_for(100s);
+    return static_cast<double>(get_request_count() - first_count) / 100;
+  };
+  const double previous_rate = measure_head_request_rate();
+  start_member("second", "writer");
+  // It also renews its own head.
+  EXPECT_LT(measure_head_request_rate() - previous_rate, 2.5);
+}
+
 TEST_F(FailoverTest, StaleSpareWithdrawsInFavorOfAnother) {
   const Process& second = start_member("second", "writer");
   engines["spare"]->state = EngineState::stale;
