@@ -69,6 +69,16 @@ def remove_refusals_of_former_writers(history: History) -> None:
     ]
 
 
+def set_insert_times(history: History, part: str, **times) -> None:
+    (write,) = (write for write in history.writes if part in write.added_parts)
+    write.attempts[0] = dataclasses.replace(write.attempts[0], **times)
+
+
+def omit_part_with_late_acknowledgement(history: History) -> None:
+    set_insert_times(history, "old", ended_at=13.9)
+    history.reads.append(make_promoted_listing("reader", 13.1))
+
+
 def add_race(*arguments) -> Callable[[History], None]:
     return lambda history: history.mutation_races.append(make_race(*arguments))
 
@@ -170,6 +180,10 @@ ALTERATIONS: dict[str, tuple[Callable[[History], None], Promise]] = {
         add_read(make_promoted_listing("reader", 14)),
         Promise.DURABILITY,
     ),
+    "new_writer_lacks_a_part_that_is_acknowledged_after_the_promotion": (
+        omit_part_with_late_acknowledgement,
+        Promise.DURABILITY,
+    ),
     "new_writer_lacks_its_own_part": (
         add_read(make_promoted_listing("reader", 16, "old")),
         Promise.DURABILITY,
@@ -242,8 +256,7 @@ def test_valid_history_has_no_violation() -> None:
 
 def test_new_writer_need_not_show_its_pending_write_when_the_promotion_returns() -> None:
     history = make_valid_history()
-    (write,) = (write for write in history.writes if "new" in write.added_parts)
-    write.attempts[0] = dataclasses.replace(write.attempts[0], started_at=12.9)
+    set_insert_times(history, "new", started_at=12.9)
     history.reads.append(make_promoted_listing("reader", 14, "old"))
     assert find_violations(history) == []
 

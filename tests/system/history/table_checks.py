@@ -18,6 +18,7 @@ from history.records import (
     History,
     Hold,
     Outcome,
+    Promotion,
     Read,
     StatusSample,
     Write,
@@ -75,11 +76,17 @@ class TableChecker:
             version -= 1
         for promotion in self._promotions:
             if promotion.new_writer == member and promotion.ended_at < started_at:
-                sent_version = bisect.bisect_left(self._start_times, promotion.ended_at)
-                # The new writer accepts writes before the promotion returns.
-                while sent_version and self._writes[sent_version - 1].member == member:
-                    sent_version -= 1
-                version = max(version, min(sent_version, len(self._acknowledgement_times)))
+                version = max(version, self._find_promoted_version(promotion))
+        return version
+
+    def _find_promoted_version(self, promotion: Promotion) -> int:
+        """Returns the newest acknowledged version that cannot have committed after `promotion`."""
+        after_promotion = math.nextafter(promotion.ended_at, math.inf)
+        version = bisect.bisect_left(self._acknowledgement_times, after_promotion)
+        if version < len(self._acknowledgement_times):
+            acknowledged_at = self._acknowledgement_times[version]
+            later_writers = self._list_possible_writers(after_promotion, acknowledged_at)
+            version += self._writes[version].member not in later_writers
         return version
 
     def _list_possible_writers(self, started_at: float, ended_at: float) -> set[str]:
