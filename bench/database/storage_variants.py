@@ -1,5 +1,6 @@
 """The kinds of storage that a benchmark compares."""
 
+import os
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -87,10 +88,11 @@ def start_variants(fleet: Fleet, *names: str) -> Iterator[list[StorageVariant]]:
 
 @contextmanager
 def suspend_latency(emulator: EmulatorControl) -> Iterator[None]:
-    """For a benchmark's preparation. Afterwards the emulator has the `s3` profile."""
+    """For a benchmark's preparation. Afterwards the profile is $BLOBPOOL_STORE_LATENCY, or `s3`."""
     emulator.request_admin("POST", "latency", json={"profile": "none"})
     yield
-    emulator.request_admin("POST", "latency", json={"profile": "s3"})
+    profile = os.environ.get("BLOBPOOL_STORE_LATENCY", "s3")
+    emulator.request_admin("POST", "latency", json={"profile": profile})
 
 
 def time_call(function: Callable[..., object], *arguments: object) -> float:
