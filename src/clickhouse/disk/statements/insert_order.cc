@@ -41,6 +41,8 @@ Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
   const Inode directory = insert->parent->inode;
   const filesystem::FileTime time = get_commit_time(*insert);
   add_insert(*insert);
+  // The inserts of one commit resume in any order, so the others are added first.
+  co_await runtime_.sleep_for(0s);
   const auto get_first = [&] {
     const auto table = tables_.find(directory);
     return table == tables_.end() || table->second.unpublished.empty()
