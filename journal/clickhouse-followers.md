@@ -51,7 +51,7 @@ under a name that spans them all: one load. The writer then drops its empty part
 The follower retains them instead, up to 16 or an eighth of its parts. It reloads if a dropped part has rows, or a new part overlaps a retained one.
 
 A refresh leaves each covered part in ClickHouse's memory, in the state `Deleting`. So a table is also reloaded after
-1,000 covered parts, or twice its active parts if that is more.
+1,000 covered parts, or twice its active parts if that is more. [All tables together](sql-recovery.md#a-readers-memory) keep 20,000.
 
 ## A server's start
 

@@ -13,6 +13,11 @@ no part may be shown before it is durable.
 | Commit all parts that a thread has staged, at the first one's close | By default ClickHouse stages only one part ahead on a local disk, so this alone could only halve the commits. |
 | **The same, with `max_insert_delayed_streams_for_parallel_write = 100`** | ClickHouse then writes every byte of all the parts before it closes the first. |
 
+The value is now 32. ClickHouse keeps about 13 files open for each delayed part, so its peak during an INSERT into 100 partitions was 1,283 open files,
+against 107 by default and 479 with 32. With 32 such statements at once it exceeded a limit of 20,000; the member keeps none of them open.
+`clickhouse-server` raises its soft limit to the hard one, which its packages set to 500,000: 500 for each of 1,000 concurrent queries.
+An INSERT into 100 partitions now takes four commits.
+
 A part is complete once its creator has begun another, or is closing one. A shared commit ends before a repeated partition.
 That part is of the next block, so other inserts would overtake it, and its rename would need a commit under the table's lock.
 

@@ -24,7 +24,7 @@ so that it can be journaled.
 | TRUNCATE of a Log, or of a Set or Join | The removal of `sizes.json`, or of the directory |
 
 Two timeouts remain, and none decides what is durable. An insert waits up to 100 ms for its
-predecessor's rename; one that is overtaken commits its own rename. A mutation waits up to 7 s for evidence
+predecessor's rename, and [again after the pending commits](sql-recovery.md#writers); one that is overtaken commits its own rename. A mutation waits up to 7 s for evidence
 that ClickHouse has registered the previous one, and is otherwise refused. Time in which ClickHouse or the member is stopped
 does not count: it failed 5 of 2,048 generated scripts. Waiting whenever ClickHouse does not answer was rejected, because the
 waiting mutations can occupy all of its connections.
