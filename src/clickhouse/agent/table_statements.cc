@@ -11,6 +11,7 @@ namespace {
 
 // TABLE_ALREADY_EXISTS
 constexpr std::string_view kKnownUuidError = "Code: 57.";
+constexpr std::string_view kUnknownDatabaseError = "Code: 81.";
 constexpr auto kPartCaches = std::to_array<std::string_view>(
     {"MARK CACHE", "INDEX MARK CACHE", "PRIMARY INDEX CACHE", "UNCOMPRESSED CACHE",
      "INDEX UNCOMPRESSED CACHE", "QUERY CONDITION CACHE", "VECTOR SIMILARITY INDEX CACHE",
@@ -44,6 +45,14 @@ Task<Status> TableStatements::detach_table(TableName name) {
                            fmt::format("IF EXISTS {} SYNC SETTINGS check_table_dependencies = 0, "
                                        "check_referential_table_dependencies = 0",
                                        name));
+}
+
+// RENAME locks both names before it finds that there is nothing to rename.
+Task<Status> TableStatements::wait_for_attachment(TableName name) {
+  const TableName absent_name{name.database, generate_local_uuid(runtime_.get_random())};
+  const Status status =
+      co_await run_command(fmt::format("RENAME TABLE IF EXISTS {} TO {}", absent_name, name));
+  co_return status || status.error().message.contains(kUnknownDatabaseError) ? Status() : status;
 }
 
 Task<Status> TableStatements::reserve_uuid(std::string uuid) {

@@ -49,9 +49,11 @@ Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction at
 Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string text,
                                                  TableName swap_name,
                                                  AttachFunction attach_replica) {
-  CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
-  // It waits for a running ATTACH of the writable table.
-  if (uuid.empty()) CO_RETURN_IF_ERROR(co_await context_.statements.detach_table(name));
+  CO_ASSIGN_OR_RETURN(std::string uuid, co_await context_.catalog.find_table_uuid(name));
+  if (uuid.empty()) {
+    CO_RETURN_IF_ERROR(co_await context_.statements.wait_for_attachment(name));
+    CO_ASSIGN_OR_RETURN(uuid, co_await context_.catalog.find_table_uuid(name));
+  }
   CO_RETURN_IF_ERROR(
       co_await context_.update_disk([&](TableSwaps& swaps) { swaps.release_detached_flag(name); }));
   if (uuid != tables_.at(name).definition.uuid) co_return false;
