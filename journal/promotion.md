@@ -112,6 +112,9 @@ add 1,000 records. Instead the failback reuses the original patterns, excludes t
 handover from an unused member name, which gives the survivor the right to new names again. That record ends a run of
 round trips, so failbacks are not pruned.
 
+A renamed table looked as if the survivor had created it, and stayed there. The rename now appends such a handover for the new name, which covers
+nothing: one commit and one record for each distinct name. A mark in the definition's ref would need no record, but a new format.
+
 ## Under a running ClickHouse
 
 A restart of ClickHouse was the only way to load promoted tables, and the demotion's `DETACH` and `ATTACH` made a `Merge` table

@@ -87,12 +87,11 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
       if (definitions.contains(table) && !std::ranges::binary_search(preview.tables, table))
         options.included_tables.insert(table);
     }
-    // The pool records no earlier name of a table.
     for (const std::string& table : definitions | std::views::keys) {
       if (!options.is_failback || !result || tables.contains(table) || table.ends_with(".*"))
         continue;
       local_tables.emplace(table,
-                           "it was created or renamed there; to move it, promote with --table and "
+                           "it was created there; to move it, promote with --table and "
                            "without --failback");
     }
   }

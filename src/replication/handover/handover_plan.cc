@@ -7,13 +7,13 @@
 
 #include "base/errors.h"
 #include "base/hashing.h"
-#include "replication/follow/table_writers.h"
 
 namespace blobpool {
 namespace {
 
 // No member name has a slash.
 constexpr std::string_view kGrantorPrefix = "failback/";
+constexpr std::string_view kRenameSuffix = "/rename";
 
 /// Returns the accepted handovers with which the two members of `handover` have last exchanged its
 /// tables in turn, while neither took part in another handover. The newest is first.
@@ -79,12 +79,8 @@ bool is_retained(const HandoverRequest& request, const NamespaceSummary& merged,
   const PromotionOptions& options = request.options;
   if (options.excluded_tables.contains(table)) return true;
   if (!options.is_failback || options.included_tables.contains(table)) return false;
-  const auto is_old_writer = [&](NamespaceId origin) {
-    return writers.get_origin_name(origin) == request.old_writer;
-  };
   return merged.get_handover_set().find_successor(table, request.new_writer) == nullptr ||
-         std::ranges::all_of(merged.get_version_vectors().at(table) | std::views::keys,
-                             is_old_writer);
+         !is_taken_table(merged, writers, table, request.old_writer);
 }
 
 /// Returns the handover of `pattern`, or nullopt if the new writer already has its tables.
@@ -243,6 +239,29 @@ Handover make_creation_grant(const std::string& member, const std::string& patte
 
 bool is_creation_grant(const Handover& handover) {
   return handover.old_writer.starts_with(kGrantorPrefix);
+}
+
+Handover make_rename_record(const std::string& member, const std::string& new_name, Version version,
+                            const NamespaceSummary& summary) {
+  Handover record = make_creation_grant(member, escape_pattern(new_name), version, summary);
+  record.old_writer += kRenameSuffix;
+  record.excluded_tables = {compute_checksum(new_name)};
+  return record;
+}
+
+bool is_taken_table(const NamespaceSummary& summary, const TableWriters& writers,
+                    const std::string& table, const std::string& member) {
+  const auto is_other_member = [&](NamespaceId origin) {
+    return writers.get_origin_name(origin) != member;
+  };
+  const auto is_rename_record = [&](const Handover& handover) {
+    return handover.old_writer.ends_with(kRenameSuffix) &&
+           handover.table_pattern == escape_pattern(table);
+  };
+  const auto vector = summary.get_version_vectors().find(table);
+  return (vector != summary.get_version_vectors().end() &&
+          std::ranges::any_of(vector->second | std::views::keys, is_other_member)) ||
+         std::ranges::any_of(summary.get_handover_set().get_handovers(), is_rename_record);
 }
 
 bool is_table_selected(const PromotionOptions& options, const std::string& table) {

@@ -8,6 +8,7 @@
 #include "blobpool/handover.h"
 #include "format/pool.h"
 #include "refs/state/namespace_summary.h"
+#include "replication/follow/table_writers.h"
 
 namespace blobpool {
 
@@ -42,6 +43,13 @@ using TablePredicate = std::function<bool(const std::string& table)>;
 Handover make_creation_grant(const std::string& member, const std::string& pattern, Version version,
                              const NamespaceSummary& summary, const TablePredicate& is_unused = {});
 bool is_creation_grant(const Handover& handover);
+/// Returns a grant that covers no table. It records that `new_name` is that of a taken table.
+Handover make_rename_record(const std::string& member, const std::string& new_name, Version version,
+                            const NamespaceSummary& summary);
+/// True if a member other than `member` has written `table`, under this name or an earlier one.
+bool is_taken_table(const NamespaceSummary& summary, const TableWriters& writers,
+                    const std::string& table, const std::string& member);
+
 /// True if `table` matches the pattern, or is included.
 bool is_table_selected(const PromotionOptions& options, const std::string& table);
 /// Returns the handovers and version vectors of both arguments.

@@ -149,6 +149,18 @@ Task<Status> Promoter::claim_table_name(std::string table, std::string new_name)
     CO_RETURN_IF_ERROR(
         co_await promote({.old_writer = holder, .options = {new_name}, .is_name_claim = true}));
   }
+  const auto is_taken = [this](const std::string& name) {
+    return is_taken_table(get_summary(), follower_.get_table_writers(), name, own_name_);
+  };
+  if (get_handover_set().get_handovers().empty() || !is_taken(table) || is_taken(new_name))
+    co_return Status();
+  CO_ASSIGN_OR_RETURN(const auto commit_queue, own_namespace_.get_live_commit_queue());
+  const auto build = [this, new_name](TransactionBuilder& builder) {
+    builder.add_handover(
+        make_rename_record(own_name_, new_name, builder.get_version(), get_summary()));
+    return Status();
+  };
+  CO_RETURN_IF_ERROR(co_await commit_queue->commit({.build = build}));
   co_return Status();
 }
 
