@@ -31,6 +31,14 @@ struct StatementModelTest : ClickHouseFixture, ::testing::Test {
     restart_engine();
   }
 
+  /// Returns the fsync of `second`, which waits for `first`.
+  Future<FileStatus> start_two_mutations(const std::string& first, const std::string& second) {
+    for (const std::string& path : {first, second})
+      run(mount->write_file(path, "commands: DELETE WHERE 1"));
+    run(mount->sync_path(first));
+    return FileSystemFixture::start_call(*mount, mount->sync_path(second));
+  }
+
   static void kill_engine() { first_live_thread += kThreadsPerProcess; }
   void restart_engine() {
     kill_engine();
@@ -386,10 +394,7 @@ TEST_F(StatementModelTest, MutationsAreNumberedOneAtATimeAndNeverOutOfOrder) {
   insert_parts({"1_1_1_0"});
   const std::string first = make_table_path("tmp_mutation_1.txt");
   const std::string second = make_table_path("tmp_mutation_2.txt");
-  for (const std::string& path : {first, second})
-    run(mount->write_file(path, "commands: DELETE WHERE 1"));
-  run(mount->sync_path(first));
-  const auto second_sync = FileSystemFixture::start_call(*mount, mount->sync_path(second));
+  const auto second_sync = start_two_mutations(first, second);
   run(mount->rename_path(first, make_table_path("mutation_2.txt")));
   fixture.time.run_for(5s);
   EXPECT_FALSE(second_sync.is_ready());
@@ -433,10 +438,7 @@ TEST_F(StatementModelTest, MutationDoesNotTimeOutWhileClickHouseIsStopped) {
   insert_parts({"1_1_1_0"});
   const std::string first = make_table_path("tmp_mutation_1.txt");
   const std::string second = make_table_path("tmp_mutation_2.txt");
-  for (const std::string& path : {first, second})
-    run(mount->write_file(path, "commands: DELETE WHERE 1"));
-  run(mount->sync_path(first));
-  const auto second_sync = FileSystemFixture::start_call(*mount, mount->sync_path(second));
+  const auto second_sync = start_two_mutations(first, second);
   const auto pause_engine = [&] {
     is_stopped = true;
     fixture.time.run_for(1min);
