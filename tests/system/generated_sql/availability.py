@@ -11,6 +11,8 @@ MAX_OUTAGE_WAIT_SECONDS = 10
 _CONFLICT_ERRORS = re.compile(
     "Cancelled (mutating|merging) parts|unapplied patch parts|shadow/increment.txt is empty"
 )
+# A table pattern gets it instead of duplicate rows while a materialized view is exchanged.
+_GUARD_ERROR = "matches a temporary copy of a materialized view"
 # These change ClickHouse's memory before their first call, so the mount cannot refuse them.
 _DROP_PATTERN = re.compile(r"DROP (TABLE|VIEW|DICTIONARY|DATABASE) |DETACH .* PERMANENTLY")
 _SET_TABLE_PATTERN = re.compile(r"CREATE [A-Z ]+ (\S+) .*ENGINE = (?:Set|Join)\b")
@@ -33,7 +35,10 @@ def check_errors(history: History) -> None:
     for request in history.requests:
         if not request.error or _CONFLICT_ERRORS.search(request.error):
             continue
-        if not history.find_disruptions(request.server, request.start_time, request.end_time):
+        disruptions = history.find_disruptions(request.server, request.start_time, request.end_time)
+        if request.statement.startswith("SELECT") and _GUARD_ERROR not in request.error:
+            disruptions = [each for each in disruptions if each.may_fail_selects]
+        if not disruptions:
             raise ViolationError("unexpected_error", f"no fault explains\n{request}")
 
 

@@ -71,8 +71,9 @@ class Deployment:
             self.sleep(RETRY_INTERVAL_SECONDS)
 
     @contextmanager
-    def record_disruption(self, *servers: str, is_crash: bool = False) -> Iterator[None]:
-        disruption = Disruption(self.history.get_time(), math.inf, frozenset(servers), is_crash)
+    def record_disruption(self, *servers: str, **properties: bool) -> Iterator[None]:
+        """`properties` are fields of Disruption."""
+        disruption = Disruption(self.history.get_time(), math.inf, frozenset(servers), **properties)
         self.history.disruptions.append(disruption)
         yield
         disruption.end_time = self.history.get_time()

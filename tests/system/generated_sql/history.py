@@ -121,6 +121,7 @@ class Disruption(Interval):
     servers: frozenset[str]
     # Whether the servers lose their memory or their tables, which interrupts a statement.
     is_crash: bool = False
+    may_fail_selects: bool = True
 
 
 @dataclass

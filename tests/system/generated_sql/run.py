@@ -17,6 +17,7 @@ from generated_sql.faults.processes import (
     create_tables_after_member_restart,
     kill_writers,
 )
+from generated_sql.faults.restarts import check_journals
 from generated_sql.history import History, ViolationError
 from generated_sql.operations.tables import rename_twin_table
 from generated_sql.script import Script
@@ -85,6 +86,9 @@ class ScriptRun:
                     context.check_reader_uploads()
                 context.run_command("fsck", *self._cluster.pool_arguments)
                 final_checks.check_reclamation(context)
+        if self._cluster and "lose_disk" not in self._script.faults:
+            with self._record_violation():
+                check_journals(context)
         self._check_history(check_errors, check_outage_waits)
         deployment.history.record_event("the script has ended")
         deployment.errors.append(AbortedError())

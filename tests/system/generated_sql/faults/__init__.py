@@ -4,7 +4,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from generated_sql.faults import processes, store
+from generated_sql.faults import processes, restarts, store
 from generated_sql.faults.context import FaultContext
 from generated_sql.faults.failovers import fail_writer
 from generated_sql.faults.promotions import promote_writer
@@ -21,7 +21,7 @@ class FaultKind(NamedTuple):
 FAULTS = {
     "kill_clickhouse": FaultKind(processes.kill_clickhouse, 5),
     "kill_member": FaultKind(processes.kill_member, 5),
-    "restart_member": FaultKind(processes.restart_member, 6),
+    "restart_member": FaultKind(restarts.restart_member, 6),
     "lose_disk": FaultKind(partial(processes.kill_member, is_disk_lost=True), 1),
     "pause_clickhouse": FaultKind(processes.pause_clickhouse, 4),
     "pause_member": FaultKind(processes.pause_member, 2),
@@ -43,5 +43,11 @@ FAULTS = {
     "failover_interrupted": FaultKind(
         partial(fail_writer, cause="kill_machine", kills_successor=True), 2
     ),
+    "failover_of_member": FaultKind(partial(fail_writer, cause="kill_member"), 2),
+    "restart_member_in_statements": FaultKind(restarts.restart_member_in_statements, 3),
+    "restart_members_in_promotion": FaultKind(
+        partial(promote_writer, old_writer_state="live", restarts_members=True), 3
+    ),
+    "restart_member_in_restore": FaultKind(partial(restore_snapshot, restarts_member=True), 2),
 }
 LOCAL_DISK_FAULTS = ("kill_clickhouse", "pause_clickhouse")

@@ -5,12 +5,15 @@ from typing import Literal
 
 from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS
 from generated_sql.faults.context import FaultContext
+from generated_sql.faults.restarts import restart_repeatedly
 from generated_sql.history import ViolationError
+from harness import ServerProcess
 
-Cause = Literal["pause_machine", "kill_machine", "kill_clickhouse"]
+Cause = Literal["pause_machine", "kill_machine", "kill_clickhouse", "kill_member"]
 
 
 def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = False) -> None:
+    """With "kill_member", the successor's member restarts too, and neither ClickHouse does."""
     [new_name] = set(WRITERS) - {context.writer}
     old, new = context.get_server(context.writer), context.get_server(new_name)
     groups = [g for g in context.groups if g.writer == old.name and not g.definition.is_local]
@@ -25,13 +28,17 @@ def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = 
         context.record_event(f"{cause} of {old.name}")
         for group in groups:
             group.is_being_promoted = True
-        for process in [old] if cause == "kill_clickhouse" else [old.member, old]:
+        processes: list[ServerProcess] = [old.member] * (cause != "kill_clickhouse")
+        for process in processes + [old] * (cause != "kill_member"):
             process.send_signal(signal.SIGSTOP if cause == "pause_machine" else signal.SIGKILL)
-        if kills_successor:
+        if kills_successor or cause == "kill_member":
             context.deployment.wait_until(
                 "failover", lambda: new.member.read_log().count("failover_started") == start_count
             )
             context.deployment.sleep(context.generator.uniform(0, 0.6))
+        if cause == "kill_member":
+            restart_repeatedly(context, new.name, context.generator)
+        elif kills_successor:
             context.record_event(f"kill {new.name} during the failover")
             context.generator.choice([new.restart, new.restart_with_member])()
         context.deployment.wait_until(
@@ -49,6 +56,9 @@ def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = 
         if cause == "pause_machine":
             old.member.resume()
             old.resume()
+        elif cause == "kill_member":
+            old.member.restart(keep_mount=True)
+            restart_repeatedly(context, old.name, context.generator)
         else:
             old.restart() if cause == "kill_clickhouse" else old.restart_with_member()
             context.deployment.wait_until(

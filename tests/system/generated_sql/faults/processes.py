@@ -36,23 +36,6 @@ def kill_member(context: FaultContext, *, is_disk_lost: bool = False) -> None:
         )
 
 
-def restart_member(context: FaultContext) -> None:
-    """It is no disruption, so no statement may fail."""
-    name = context.choose_server()
-    member = context.get_server(name).member
-    context.check_processes()
-    context.check_reader_uploads()
-    for index in range(context.generator.randint(1, 6)):
-        is_terminated = index == 0 and context.generator.random() < 0.4
-        context.record_event(f"restart only the member of {name}, is_terminated={is_terminated}")
-        if is_terminated:
-            member.terminate()
-        # Without the wait, the next kill can interrupt the replay.
-        member.restart(keep_mount=True, wait=context.generator.random() < 0.6)
-        context.deployment.sleep(context.generator.uniform(0, 0.5))
-    member.wait_until_live()
-
-
 def kill_writers(context: FaultContext) -> None:
     """Ends every script, so that the final comparison sees only what is durable."""
     names = sorted({group.writer for group in context.groups})

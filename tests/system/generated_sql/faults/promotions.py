@@ -5,11 +5,15 @@ from typing import Literal
 from generated_sql.clients import Clients
 from generated_sql.deployment import WRITERS
 from generated_sql.faults.context import FaultContext
+from generated_sql.faults.restarts import restart_members_concurrently
 from generated_sql.history import ViolationError
 
 
 def promote_writer(
-    context: FaultContext, old_writer_state: Literal["live", "killed", "paused"]
+    context: FaultContext,
+    old_writer_state: Literal["live", "killed", "paused"],
+    *,
+    restarts_members: bool = False,
 ) -> None:
     old_name = context.writer
     [new_name] = set(WRITERS) - {old_name}
@@ -20,9 +24,17 @@ def promote_writer(
         groups = groups[:1]
         arguments += ["--table", groups[0].definition.get_name("*")]
     pooled_groups = [group for group in groups if not group.definition.is_local]
+    restarted_names = []
+    if restarts_members:
+        restarted_names = context.generator.sample(WRITERS, context.generator.randint(1, 2))
+    ends_mount = old_writer_state == "killed" and context.generator.random() < 0.5
     with (
-        context.disrupt_servers(new_name, is_crash=True),
-        context.disrupt_servers(old_name, is_crash=True),
+        context.disrupt_servers(new_name, is_crash=True, may_fail_selects=not restarts_members),
+        context.disrupt_servers(
+            old_name,
+            is_crash=True,
+            may_fail_selects=not restarts_members,
+        ),
     ):
         context.record_event(f"{' '.join(arguments)}, whose member is {old_writer_state}")
         clients = Clients(context.deployment)
@@ -35,7 +47,8 @@ def promote_writer(
         elif old_writer_state == "paused":
             old_server.member.pause()
         try:
-            output = context.run_command(*arguments, "--retry-timeout", "60s")
+            with restart_members_concurrently(context, restarted_names, max_delay_seconds=1):
+                output = context.run_command(*arguments, "--retry-timeout", "60s")
         finally:
             clients.stop_clients()
         if "restart ClickHouse" in output:
@@ -43,8 +56,10 @@ def promote_writer(
         for group in pooled_groups:
             group.writer, group.is_being_promoted = new_name, False
         context.record_event(f"{new_name} is promoted")
-        if old_writer_state == "killed":
+        if ends_mount:
             old_server.restart_with_member()
+        elif old_writer_state == "killed":
+            old_server.member.restart(keep_mount=True)
         elif old_writer_state == "paused":
             old_server.member.resume()
     for group in groups:

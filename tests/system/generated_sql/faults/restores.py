@@ -5,6 +5,7 @@ from contextlib import contextmanager
 
 from generated_sql.claims import Claim
 from generated_sql.faults.context import FaultContext
+from generated_sql.faults.restarts import restart_members_concurrently
 from generated_sql.operations.context import remove_keys
 from generated_sql.outcomes import Guarantee
 from generated_sql.rows import PARTITIONS
@@ -20,7 +21,7 @@ def suspend_operations(group: TableGroup) -> Iterator[None]:
     group.claims.release_claim(claim)
 
 
-def restore_snapshot(context: FaultContext) -> None:
+def restore_snapshot(context: FaultContext, *, restarts_member: bool = False) -> None:
     """Rolls back both tables, or restores them after a DROP."""
     group = context.generator.choice([g for g in context.groups if not g.definition.is_local])
     definition, name = group.definition, f"snapshot-{next(group.ids)}"
@@ -32,7 +33,11 @@ def restore_snapshot(context: FaultContext) -> None:
         context.run_command("snapshot", "create", name, *server_arguments)
         states = {table: group.get_state(table) for table in [group.main, group.twin]}
     context.deployment.sleep(1)
-    with suspend_operations(group), context.disrupt_servers(group.writer):
+    restarted_names = [group.writer] if restarts_member else []
+    with (
+        suspend_operations(group),
+        context.disrupt_servers(group.writer, may_fail_selects=not restarts_member),
+    ):
         for table, state in states.items():
             if is_dropped:
                 dropped = remove_keys(group.get_state(table))
@@ -42,6 +47,7 @@ def restore_snapshot(context: FaultContext) -> None:
             context.record_event(" ".join(arguments))
             changes = remove_keys(group.get_state(table)) | state
             operation = group.begin_operation(" ".join(arguments), changes)
-            context.run_command(*arguments, *server_arguments)
+            with restart_members_concurrently(context, restarted_names, max_delay_seconds=0.5):
+                context.run_command(*arguments, *server_arguments)
             group.commit_operation(operation)
     context.run_command("snapshot", "delete", name, *server_arguments)
