@@ -47,7 +47,7 @@ def test_clickhouse_starts_beside_evicted_tables_and_does_not_replace_their_part
     for server in (writer, reader):
         server.restart_with_member()
         wait_for_rows(server, "SELECT id FROM d.t", [[7]])
-    assert get_metric(writer.member, "mount_nodes") < 3 * len(FILES)
+    assert get_metric(writer.member, "mount_nodes") < len(FILES)
     writer.run_query("CREATE TABLE d.foreign (id UInt8) ORDER BY id")
     with pytest.raises(ClickHouseError, match="not permitted"):
         writer.run_query("INSERT INTO d.foreign VALUES (1)")

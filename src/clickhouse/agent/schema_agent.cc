@@ -41,7 +41,6 @@ SchemaAgent::SchemaAgent(Runtime& runtime, Connection& connection, filesystem::V
           std::bind_front(&SchemaAgent::update_replicas, this)) {}
 
 void SchemaAgent::start(Member& member) {
-  handovers_.start(member);
   runtime_.spawn(follow_feed(member));
   runtime_.spawn(maintain_server());
 }
@@ -61,6 +60,8 @@ api::ClickHouseStatusDocument SchemaAgent::get_status() const {
 }
 
 Task<> SchemaAgent::follow_feed(Member& member) {
+  // The mount must open its feed first, because only that has the limit of loaded refs.
+  co_await handovers_.start(member);
   Result<std::shared_ptr<TableFeed>> feed = co_await member.open_table_feed();
   while (!feed) {
     co_await runtime_.sleep_for(kReconnectInterval);

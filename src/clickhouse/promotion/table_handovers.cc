@@ -21,12 +21,10 @@ std::unexpected<Error> make_unreachable_error() {
 
 }  // namespace
 
-void TableHandovers::start(Member& member) {
+Task<> TableHandovers::start(Member& member) {
   member_ = &member;
-  context_.runtime.spawn([this]() -> Task<> {
-    std::ignore = co_await context_.update_disk(
-        [](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
-  });
+  std::ignore = co_await context_.update_disk(
+      [](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
 }
 
 Task<Status> TableHandovers::inherit_handovers() {

@@ -19,7 +19,8 @@ class TableHandovers {
         promoter_(context_, demoter_, std::move(is_replica_updating)),
         update_replicas_(std::move(update_replicas)) {}
 
-  void start(Member& member);
+  /// Returns once the mount is open.
+  Task<> start(Member& member);
   /// Continues the promotions and demotions that the member's previous process has left. Call it
   /// after the first transaction, and before the catalog connects. Each of list_demoted_tables()
   /// then needs a replica.
