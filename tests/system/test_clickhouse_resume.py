@@ -2,10 +2,13 @@
 
 import itertools
 import random
+import re
+import shutil
 import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -16,7 +19,7 @@ from clickhouse_checks import (
     wait_for_rows,
     wait_for_summary,
 )
-from harness import wait_until
+from harness import BLOB_PREFIX, wait_until
 from mount_support import get_metric
 from test_clickhouse_atomicity import DURABILITY_SCRIPTS, start_reader, start_writer
 
@@ -181,6 +184,63 @@ def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
     wait_until(
         lambda: not list(reader.mount_directory.glob(".views/*/store/*/*")), "no view remains"
     )
+
+
+def test_upgrade_of_the_executable_only_pauses_statements(fleet, tmp_path):
+    writer = fleet.create_server("writer")
+    executable = Path(shutil.copy(writer.member.command[0], tmp_path / "blobpool"))
+    writer.member.command[0] = executable
+    writer.restart_with_member()
+    run_statements(
+        writer, "CREATE DATABASE d", "CREATE TABLE d.t ORDER BY id AS SELECT toUInt64(1) AS id"
+    )
+    [old_version] = re.findall(r" version=([\d.]+)", writer.member.read_log())
+    new_version = re.sub(r"\d", "9", old_version)
+    content = executable.read_bytes().replace(
+        f"{old_version}\0".encode(), f"{new_version}\0".encode()
+    )
+    # As tar does. The supervisor keeps running the old file.
+    executable.unlink()
+    executable.write_bytes(content)
+    executable.chmod(0o755)
+    assert writer.member.terminate() == 0
+    with ThreadPoolExecutor() as executor:
+        insert = executor.submit(writer.run_query, "INSERT INTO d.t SELECT 2")
+        wait_for_rows(
+            writer, "SELECT count() > 0 FROM system.processes WHERE query_kind = 'Insert'", [[1]]
+        )
+        writer.member.restart(keep_mount=True)
+        insert.result()
+    assert f" version={new_version}" in writer.member.read_log()
+    writer.restart_with_member()
+    assert writer.fetch_value("SELECT sum(id) FROM d.t") == 3
+
+
+def test_local_table_is_dropped_after_the_collection_of_its_merged_parts(start_fleet):
+    fleet = start_fleet(lease_ttl="5s", gc_grace="1s")
+    cluster = fleet.cluster
+    [writer] = fleet.start_servers({"writer": []})
+    run_statements(
+        writer,
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE TABLE d.t (id UInt64) ORDER BY id SETTINGS disk = 'blobpool'",
+        *["INSERT INTO d.t SELECT rand64() FROM numbers(100000)"] * 3,
+        "OPTIMIZE TABLE d.t FINAL",
+    )
+    writer.member.terminate()
+    cluster.start_member("collector")
+    wait_until(
+        lambda: cluster.emulator.get_statistics(BLOB_PREFIX)["stored_bytes"] < 3_000_000,
+        "only the merged part has a blob",
+    )
+    writer.member.restart(keep_mount=True)
+    writer.run_query("DROP TABLE d.t SYNC", 60)
+    run_statements(
+        writer,
+        "CREATE DATABASE pooled",
+        "CREATE TABLE pooled.t ORDER BY id AS SELECT 1 AS id",
+    )
+    assert "mount_stopped" not in writer.member.read_log()
 
 
 def test_killed_client_exits_while_its_close_waits_for_the_member(fleet):

@@ -66,10 +66,17 @@ void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartNa
   }
 }
 
-void restore_covered_parts(Tree& tree, const Node& directory, const PartName& name) {
-  for (Node* entry : list_entries(directory, name.partition)) {
+std::vector<Node*> list_obsolete_parts(const Node& directory, const PartName& name) {
+  std::vector<Node*> entries = list_entries(directory, name.partition);
+  std::erase_if(entries, [&](const Node* entry) {
     const std::optional<PartName> other = PartName::parse(entry->name);
-    if (!other || !name.covers(*other) || !entry->has_state<ObsoleteState>()) continue;
+    return !other || !name.covers(*other) || !entry->has_state<ObsoleteState>();
+  });
+  return entries;
+}
+
+void restore_covered_parts(Tree& tree, const Node& directory, const PartName& name) {
+  for (Node* entry : list_obsolete_parts(directory, name)) {
     entry->policy_state = {};
     tree.mark_dirty(*entry);
   }

@@ -27,6 +27,8 @@ std::vector<NamedPart> list_parts(const Node& directory,
 /// Makes the next transaction drop the parts that `name` covers. They stay in the tree.
 void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartName& name);
 void restore_covered_parts(Tree& tree, const Node& directory, const PartName& name);
+/// Returns the parts that restore_covered_parts() would restore.
+std::vector<Node*> list_obsolete_parts(const Node& directory, const PartName& name);
 
 /// The highest block number in the name of a part or a mutation, or 0.
 std::uint64_t get_max_block(std::string_view name);

@@ -32,6 +32,22 @@ Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadI
   co_return output && *output == "1";
 }
 
+Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::ThreadId thread,
+                                  std::string table_uuid) {
+  if (!run_query) co_return false;
+  // system.dropped_tables lacks the table by now. One listing can miss a table that is being moved.
+  for (int listing_index = 0; listing_index < 2; ++listing_index) {
+    const Result<std::string> output = co_await run_query(fmt::format(
+        "WITH toUUIDOrNull({}) AS id SELECT id IS NOT NULL AND count() = 0 FROM "
+        "(SELECT uuid FROM system.tables UNION ALL SELECT uuid FROM system.detached_tables WHERE "
+        "database IN (SELECT name FROM system.databases WHERE engine IN ('Atomic', 'Replicated'))) "
+        "WHERE uuid = id FORMAT TSV",
+        quote_string(table_uuid)));
+    if (!output || *output != "1") co_return co_await fetch_is_table_drop(run_query, thread);
+  }
+  co_return true;
+}
+
 Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,
                                      std::uint64_t number) {
   // A failed statement can leave its file. It has ended if only the later mutation is running.

@@ -22,6 +22,11 @@ Task<CopyCommand> fetch_copy_command(const QueryRunner& run_query, filesystem::T
 /// Asks ClickHouse whether `thread` is running a user's DROP of a table or view.
 Task<bool> fetch_is_table_drop(const QueryRunner& run_query, filesystem::ThreadId thread);
 
+/// Asks ClickHouse whether `thread` is removing the directory of a dropped table. That of an Atomic
+/// database has the name `table_uuid`.
+Task<bool> fetch_is_table_removal(const QueryRunner& run_query, filesystem::ThreadId thread,
+                                  std::string table_uuid);
+
 /// Asks ClickHouse whether it has registered that mutation, or has ended the statement that would.
 /// Call it while a later mutation waits. Returns false if it does not answer.
 Task<bool> fetch_is_mutation_settled(const QueryRunner& run_query, std::string table_uuid,

@@ -159,8 +159,9 @@ Durability StatementModel::observe_sync(const Node& ref_root) const {
   return is_published ? Durability::deferred : get_default_durability(ref_root);
 }
 
-Task<FileStatus> StatementModel::prepare_rename(const Node& node, const Node& new_parent,
+Task<FileStatus> StatementModel::prepare_rename(Node& node, const Node& new_parent,
                                                 std::string_view new_name, ThreadId thread) {
+  if (new_name.starts_with("delete_tmp_")) co_await prepare_part_removal(node, thread);
   if (PartName::parse(new_name) && new_parent.name != kDetachedDirectory) {
     co_await replacements_.prepare_publication(new_parent.inode, thread);
     co_return partitions_.check_publication(node);
@@ -241,6 +242,19 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
       break;
   }
   return get_default_durability(part);
+}
+
+// The disk does not see the DROP of a table of a local database, whose removals resemble rollbacks.
+// After a lapse of the lease, the parts that a rollback restores can no longer be committed.
+Task<> StatementModel::prepare_part_removal(Node& part, ThreadId thread) {
+  const std::optional<PartName> name = PartName::parse(part.name);
+  if (!name || !part.has_state<filesystem::SuccessorState>() ||
+      layout_.is_in_table_directory(part) || list_obsolete_parts(*part.parent, *name).empty()) {
+    co_return;
+  }
+  if (!co_await fetch_is_table_removal(run_query_, thread, part.parent->name)) co_return;
+  part.policy_state = {};
+  part.mark_changed();
 }
 
 Durability StatementModel::observe_part_removal(const CompletedRename& rename) {

@@ -33,6 +33,7 @@ class StatementModel {
         tree_(context.tree),
         groups_(context.groups),
         layout_(layout),
+        run_query_(run_query),
         engine_(context),
         replacements_(runtime_, journal_, tree_, engine_, run_query),
         inserts_(context),
@@ -48,8 +49,8 @@ class StatementModel {
   void observe_open(Node& node, ThreadId thread);
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes);
   [[nodiscard]] Durability observe_sync(const Node& ref_root) const;
-  Task<FileStatus> prepare_rename(const Node& node, const Node& new_parent,
-                                  std::string_view new_name, ThreadId thread);
+  Task<FileStatus> prepare_rename(Node& node, const Node& new_parent, std::string_view new_name,
+                                  ThreadId thread);
   Durability observe_rename(const CompletedRename& rename);
   Task<> prepare_reply(NodePointer node);
 
@@ -65,6 +66,7 @@ class StatementModel {
   /// Immediate, unless the change of `ref_root` would not be in the next transaction.
   [[nodiscard]] Durability get_default_durability(const Node& ref_root) const;
   Durability observe_part_rename(const CompletedRename& rename);
+  Task<> prepare_part_removal(Node& part, ThreadId thread);
   Durability observe_part_removal(const CompletedRename& rename);
   void observe_table_load(Node& directory);
   void reset_table(const Node& directory);
@@ -74,6 +76,7 @@ class StatementModel {
   Tree& tree_;
   CommitGroups& groups_;
   const DiskLayout& layout_;
+  QueryRunner run_query_;
   EngineProcess engine_;
   PartitionStatements partitions_{journal_, tree_, groups_};
   Replacements replacements_;
