@@ -75,6 +75,15 @@ a table that has the expected UUID. Only three facts cannot be read from ClickHo
 frozen table, and that the part caches can be stale. A restore that was demoting its tables completes that before it promotes them,
 since an insert into a writable source would skip a demoted view.
 
+Generated SQL with restarts during these steps found the following.
+
+| Fault | Correction |
+|---|---|
+| After SIGTERM, a restore saw the stopped member as an error, and detached its table. | A suspended mount refuses the agent's calls. |
+| A stopping process waited 15 s for a `promote` request, whose statements waited for the suspended mount. | The agent stops before the server. |
+| A former writer's merge, or the load of a `Set` table, retried the read of a collected blob forever. | Both fail. |
+| The `DROP` of a local database's table removed a merged part first. The mount took that for a rollback, could not commit the collected sources, and stopped. | It asks whether ClickHouse still has the table. `system.dropped_tables` was the first guess, and lacks it by then. |
+
 ## Measurements
 
 `bench/measure_mount_resume.py --duration 5`, on 32 cores with a load average of 110 to 150 from other work. The pause is

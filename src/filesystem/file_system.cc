@@ -196,6 +196,8 @@ std::optional<Inode> FileSystem::find_completed_directory(Inode inode) {
 
 Task<Status> FileSystem::call_policy(std::string root_name, std::function<void(Policy&)> function) {
   CO_RETURN_IF_ERROR(co_await feed_.apply_transactions(0s));
+  // After suspend(), the next process would not know the change.
+  CO_RETURN_IF_ERROR(get_status());
   function(editor_.get_policy(*tree_.get_root().find_child(root_name)));
   journal_->flush();
   co_return Status();

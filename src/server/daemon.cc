@@ -133,6 +133,8 @@ Daemon::Daemon(DaemonOptions options)
 Daemon::~Daemon() {
   options_.listener.client_budget->disk.close();
   if (gateway_server_) gateway_server_->stop(0s);
+  // A request that waits for ClickHouse would prolong the pause of the suspended mount.
+  if (schema_agent_) schema_agent_->stop_tasks();
   if (server_) server_->stop(kFinalReplyTimeout);
   threads_.stop();
   // The agent's executor must outlive the mount's thread, and the mount's last call to the member.

@@ -35,11 +35,15 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
   return self;
 }
 
-void AgentThread::stop() {
+void AgentThread::stop_tasks() {
   if (std::exchange(is_stopped_, true)) return;
   stop_runtime(runtime_, [this] {
     if (connection_) connection_->close();
   });
+}
+
+void AgentThread::stop() {
+  stop_tasks();
   thread_.stop();
 }
 

@@ -27,6 +27,8 @@ class AgentThread {
   AgentThread& operator=(const AgentThread&) = delete;
   ~AgentThread() { stop(); }
 
+  /// Fails the pending and later calls with a transient error.
+  void stop_tasks();
   /// Ends the agent and its thread. The threads that it has called can still use its executor, so
   /// destroy this object only after each of them has ended or has completed a later call.
   void stop();

@@ -88,7 +88,9 @@ class ReleasePlanner {
       });
     });
     const bool is_merged = merge != activity_.merges.end();
-    if (queries.empty() && !(is_merged && has_overdue_query())) return false;
+    // A former writer's merge would wait forever for a collected part, and so would its demotion.
+    const bool is_part_collected = call.error_number == ESTALE;
+    if (queries.empty() && !(is_merged && (is_part_collected || has_overdue_query()))) return false;
     if (is_merged && call.kind == StallKind::read) {
       std::string result_path = get_mount_path(merge->result_path);
       if (result_path.empty()) return false;

@@ -151,6 +151,7 @@ bool ClickHousePolicy::is_opened_for_writing_at_load(const Node& file) const {
 // Embedded ClickHouse takes a failed read of a wide part's column for an absent column, so a query
 // would return default values, and a merge would store them. Only a compact part has data.cmrk4.
 bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
+  if (is_set_file_name(file.name) && file.parent->is_plain_directory()) return false;
   return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
 }
 

@@ -64,6 +64,13 @@ TEST_F(ReleasePlanTest, MergeFailsOnlyIfAStatementMayBeQueuedBehindIt) {
   EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
 }
 
+TEST_F(ReleasePlanTest, MergeOfACollectedPartFails) {
+  add_merge();
+  call.error_number = ESTALE;
+  EXPECT_THAT(make_plan().failed_merges, ElementsAre(".clickhouse/t/all_1_2_1"));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(ESTALE)}));
+}
+
 TEST_F(ReleasePlanTest, MergeOntoAnotherDiskNeverSeesAFailedRead) {
   add_merge("/var/lib/clickhouse/t/all_1_2_1/");
   activity.queries = {{"a", "Optimize", {kThread}, 8}};
