@@ -122,9 +122,10 @@ Task<Result<RestoreResult>> TableRestorer::run_restore(RestorePlan plan,
     runtime_.spawn(recover_tables(pool_tables, synchronize_mount, std::move(lock)));
   }
   if (attached || !result) co_return result;
-  co_return make_error(ErrorCode::internal,
-                       "snapshot={} is restored, but ClickHouse has not loaded it yet: {}",
-                       plan.request.snapshot, attached.error().message);
+  co_return make_error(
+      attached.error().is_transient() ? ErrorCode::outcome_unknown : ErrorCode::internal,
+      "snapshot={} is restored, but ClickHouse has not loaded it yet: {}", plan.request.snapshot,
+      attached.error().message);
 }
 
 // A materialized view and its inner table name each other by UUID, so neither can get a new one
