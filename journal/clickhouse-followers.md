@@ -109,3 +109,6 @@ that we paused across a promotion failed.
   A stable UUID cannot be attached twice for an EXCHANGE, and the queue would still be lost with the disk. So nothing is queued.
 - **A definition that needed a session setting needs it at ATTACH.** Of 14 tried, only a projection with positional keys and a
   text above `max_query_size` did. Not even its writer can attach the first again, so it is refused.
+- **A Log table's files are consistent whenever a follower first sees them.** Appended files can be committed before `sizes.json`.
+  A running follower waits for that file, but a new one, or a demoted writer, showed the unfinished INSERT. A view now ends each
+  file at its recorded size. Committing the files together would not have covered the pools that already have such files.

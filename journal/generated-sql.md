@@ -61,8 +61,7 @@ At e87e490, 25 of the seeds 60000 to 62047 fail, with seven scripts at once on 8
 | Check | Seeds |
 |---|---|
 | `unexpected_error` | 61149 |
-| `outage_wait`; `hang`; `recovery`; `failover` | 60627, 61245; 60672; 61131; 62010 |
-| `failed_command` | 61897 |
+| `outage_wait`; `hang` | 60627, 61131, 61245; 60672 |
 
 At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and few were replayed.
 

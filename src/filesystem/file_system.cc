@@ -234,6 +234,8 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
       node = &add_stored_node(tree_, *parent, path.back(),
                               {decode_attributes(entry.part->get_info()),
                                std::make_shared<PartVersion>(uploads_, entry.part)});
+      if (node->content && node->content->get_size() > entry.max_size)
+        node->content->set_size(entry.max_size);
     }
     node->is_listed = entry.is_listed;
     node->mark_changed();

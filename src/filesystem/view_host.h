@@ -29,6 +29,8 @@ struct ViewEntry {
   bool is_removable = false;
   /// Without a part, the content of a file.
   std::string text;
+  /// A longer file shows only this many of its first bytes.
+  std::uint64_t max_size = UINT64_MAX;
 };
 
 /// Lets an agent decide which versions of parts an engine sees. Thread-safe. Calls fail once the

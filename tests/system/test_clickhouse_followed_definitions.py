@@ -1,7 +1,9 @@
 """Definitions that a follower cannot attach as their writer has stored them."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -128,6 +130,32 @@ def test_file_table_shows_only_states_of_its_writer(fleet, engine):
         wait_for_rows(reader, query, writer.run_query(query))
     writer.run_query("DROP TABLE d.t SYNC")
     wait_for_rows(reader, "SELECT name FROM system.tables WHERE database IN ('d', '.blobpool')", [])
+
+
+def test_new_follower_ignores_an_unfinished_log_insert(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    writer.run_query("CREATE DATABASE d")
+    engines = ["Log", "TinyLog", "StripeLog"]
+    for engine in engines:
+        run_statements(
+            writer,
+            f"CREATE TABLE d.{engine} (`an id` UInt64, values Array(Nullable(UInt8)))"
+            f" ENGINE = {engine} SETTINGS disk = 'blobpool'",
+            f"INSERT INTO d.{engine} VALUES (1, [1])",
+        )
+        query = f"SELECT data_paths[1] FROM system.tables WHERE name = '{engine}'"
+        sizes_path = Path(writer.fetch_value(query), "sizes.json")
+        sizes = sizes_path.read_bytes()
+        writer.run_query(f"INSERT INTO d.{engine} VALUES (2, [2])")
+        # The pool now has the files as they were before the last call of that INSERT.
+        with sizes_path.open("wb", buffering=0) as file:
+            file.write(sizes)
+            os.fsync(file)
+    [reader] = fleet.start_servers({"reader": ["writer"]})
+    for restart in (reader.restart, lambda: reader.member.restart(keep_mount=True)):
+        restart()
+        for engine in engines:
+            wait_for_rows(reader, f"SELECT * FROM d.{engine}", [[1, [1]]])
     wait_for_rows(reader, "SELECT table FROM system.dropped_tables", [])
 
 

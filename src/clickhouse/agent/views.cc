@@ -91,10 +91,22 @@ Task<Status> Views::set_entries(const View& view,
                                 const std::vector<std::shared_ptr<PartHandle>>& entries,
                                 bool is_listed) {
   if (entries.empty()) co_return Status();
+  // A Log table's files can have the rows of an unfinished INSERT. ClickHouse would load those,
+  // because it cannot truncate a file on a read-only disk.
+  Bytes sizes;
+  for (const std::shared_ptr<PartHandle>& entry : entries) {
+    if (entry->get_info().name != kLogSizesFile) continue;
+    CO_ASSIGN_OR_RETURN(sizes, co_await filesystem::read_file_ref(entry));
+  }
   std::vector<filesystem::ViewEntry> view_entries;
   view_entries.reserve(entries.size());
   for (const std::shared_ptr<PartHandle>& entry : entries) {
-    view_entries.push_back({view.path + "/" + entry->get_info().name, entry, is_listed});
+    const std::string& name = entry->get_info().name;
+    view_entries.push_back(
+        {.path = view.path + "/" + name,
+         .part = entry,
+         .is_listed = is_listed,
+         .max_size = find_log_file_size(sizes.get_view(), name).value_or(UINT64_MAX)});
   }
   co_return co_await host_.set_view_entries(std::move(view_entries));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string_view>
 
 // The table engines that keep their rows in files of the table's directory, and not in parts.
@@ -11,6 +13,9 @@ inline constexpr std::string_view kLogSizesFile = "sizes.json";
 inline constexpr std::string_view kLogStagingSizesFile = "tmp_sizes.json";
 /// Set and Join write each INSERT's file here first. Without the directory they load no file.
 inline constexpr std::string_view kSetStagingDirectory = "tmp";
+
+/// Returns the size that `sizes`, the text of kLogSizesFile, records for the file `name`.
+std::optional<std::uint64_t> find_log_file_size(std::string_view sizes, std::string_view name);
 
 /// NUMBER.bin, which has the rows of one INSERT into a Set or Join table.
 bool is_set_file_name(std::string_view name);
