@@ -77,7 +77,8 @@ has `dictGet` in its TTL could never start. That remains so for a definition abo
 The mount takes a process's first listing of `metadata/` for a start, unless the process that last checked the disk is another and still runs.
 Until ClickHouse answers, a handover leaves a placeholder too. A table that was handed over lists the parts that it had,
 because ClickHouse may have read its definition already. Its deduplication log still opens for appending; without that, 2 of 11 starts
-that we paused across a promotion failed.
+that we paused across a promotion failed. A promoted table appears about 200 ms before it is writable, and a `mkdir` of its load failed a start too,
+so the open of its definition waits.
 
 | 1,000 tables, at a load average of 65 on 32 cores | ClickHouse's start, s | Then until `/readyz?read`, s |
 |---|---|---|

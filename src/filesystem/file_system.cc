@@ -365,6 +365,8 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
     CO_RETURN_IF_ERROR(
         co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));
   }
+  if (node->ref && node->content && node->is_linked())
+    co_await editor_.get_policy(*node).prepare_open(node);
   if (node->ref && node->content) CO_RETURN_IF_ERROR(co_await load_inlined_file(node, thread));
   // An engine may ignore a failed write, so its append must not need the store.
   if (mode == OpenMode::write && node->content && state_.policies.is_engine_node(*node)) {

@@ -92,6 +92,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   void observe_listing(const Node& directory, ThreadId thread) override {
     placeholders_.observe_listing(directory, thread);
   }
+  Task<> prepare_open(NodePointer ref_root) override {
+    return placeholders_.wait_for_handover(std::move(ref_root));
+  }
   void observe_open(Node& node, ThreadId thread) override;
   Durability observe_write(Node& ref_root, std::uint64_t offset, std::string_view bytes) override {
     return statements_.observe_write(ref_root, offset, bytes);

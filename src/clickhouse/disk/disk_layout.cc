@@ -51,6 +51,13 @@ std::optional<Classification> classify_inline_definition(const PartInfo& part) {
       [](const std::string& text) { return classify_definition(text); });
 }
 
+bool is_set_definition(const PartInfo& part) {
+  if (part.name != kDefinitionRef) return false;
+  const std::string text = filesystem::decode_attributes(part).inline_content.value_or("");
+  const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
+  return syntax && (syntax->engine == "Set" || syntax->engine == "Join");
+}
+
 }  // namespace
 
 DiskLayout::DiskLayout(Runtime& runtime, Journal& journal, Tree& tree, RefIndex& refs,
@@ -416,7 +423,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
 
 void DiskLayout::add_engine_directories(const PartInfo& part, std::string_view uuid) {
   std::string path;
-  if (is_set_file_name(part.name)) {
+  if (is_set_file_name(part.name) || is_set_definition(part)) {
     path = fmt::format("{}/{}", format_uuid_path(uuid), kSetStagingDirectory);
   } else if (part.name == kDefinitionRef &&
              classify_inline_definition(part)

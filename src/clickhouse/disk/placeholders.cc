@@ -1,12 +1,17 @@
 #include "clickhouse/disk/placeholders.h"
 
+#include "blobpool/member.h"
 #include "clickhouse/sql/classifier.h"
 #include "filesystem/ref_attributes.h"
+#include "format/private_table.h"
 
 namespace blobpool::clickhouse {
 namespace {
 
 constexpr std::string_view kDiskCheckPrefix = "clickhouse_disk_checker_";
+// A promotion that was interrupted lasts until it is repeated, and must not prevent a start.
+constexpr Duration kHandoverTimeout = 5s;
+constexpr Duration kHandoverPollInterval = 10ms;
 
 constexpr std::string_view kFailingQuery =
     "SELECT throwIf(1, 'A followed table is not loaded yet; retry the query')";
@@ -77,9 +82,23 @@ void Placeholders::observe_listing(const Node& directory, ThreadId thread) {
                                 find_process_(server) != filesystem::kExitedProcess;
   if (is_other_program || process == server_->listing_process) return;
   server_.get_mutable() = {server, process, true};
+  handover_deadline_ = kNoDeadline;
   for (const auto& [name, table] : followed_tables_) {
     layout_.ensure_database_directory(name.database);
     add_placeholder(name, table);
+  }
+}
+
+Task<> Placeholders::wait_for_handover(NodePointer file) {
+  if (!file->has_state<DefinitionState>() && !is_read_at_table_load(file->name)) co_return;
+  while (server_->is_starting && file->ref && !file->is_followed &&
+         runtime_.get_time() < handover_deadline_) {
+    const std::string table = file->ref->get_table();
+    if (table.starts_with(kPrivateTablePrefix)) break;
+    const Result<TableAccess> access = co_await member_.get_table_access(table);
+    if (!access || access->is_writable) break;
+    handover_deadline_ = std::min(handover_deadline_, runtime_.get_time() + kHandoverTimeout);
+    co_await runtime_.sleep_for(kHandoverPollInterval);
   }
 }
 

@@ -16,6 +16,7 @@ class Placeholders {
  public:
   Placeholders(const filesystem::PolicyContext& context, DiskLayout& layout, bool has_agent)
       : runtime_(context.runtime),
+        member_(context.member),
         tree_(context.tree),
         layout_(layout),
         find_process_(context.find_process),
@@ -27,6 +28,9 @@ class Placeholders {
   void observe_creation(const Node& node, ThreadId thread);
   /// Adds the placeholders if this listing begins the load of a server's databases.
   void observe_listing(const Node& directory, ThreadId thread);
+  /// Delays a starting server's load of a table that is changing its writer. The load may write,
+  /// and any error fails the whole start.
+  Task<> wait_for_handover(NodePointer file);
 
   /// Call it once ClickHouse has answered, and so reads no further definition.
   void end_server_start();
@@ -51,11 +55,14 @@ class Placeholders {
   void add_placeholder(const TableName& name, const Table& table);
 
   Runtime& runtime_;
+  Member& member_;
   Tree& tree_;
   DiskLayout& layout_;
   ProcessFinder find_process_;
   bool has_agent_;
   Journaled<Server> server_;
+  /// Set by the first wait_for_handover() of a start that has to wait.
+  TimePoint handover_deadline_ = kNoDeadline;
   /// After a resume, the feed's first listing fills both again.
   std::map<TableName, Table> followed_tables_;
   std::set<TableName> detached_tables_;

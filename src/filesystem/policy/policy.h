@@ -214,6 +214,8 @@ class Policy {
   }
   /// Called before the entries are read, and may add some.
   virtual void observe_listing(const Node& /*directory*/, ThreadId /*thread*/) {}
+  /// Awaited before a file with a ref of its own is opened.
+  virtual Task<> prepare_open(NodePointer /*ref_root*/) { co_return; }
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
   virtual Durability observe_write(Node& /*ref_root*/, std::uint64_t /*offset*/,
                                    std::string_view /*bytes*/) {

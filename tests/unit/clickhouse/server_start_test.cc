@@ -1,0 +1,52 @@
+// A ClickHouse that starts while its tables change their writer.
+
+#include <gmock/gmock.h>
+
+#include "clickhouse_fixture.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+struct ServerStartTest : ClickHouseFixture, ::testing::Test {
+  FileResult<filesystem::NodeStatus> find_path(const std::string& path) {
+    return fixture.time.run(mount->find_path(path));
+  }
+};
+
+TEST_F(ServerStartTest, OpenOfADefinitionWaitsUntilItsHandoverHasEnded) {
+  mount->thread = 1;
+  const Inode definition = find_path(make_database_path("t.sql")).value().inode;
+  const Inode databases = find_path(".clickhouse/metadata").value().inode;
+  ASSERT_TRUE(fixture.time.run(mount->file_system->list_directory(databases, mount->thread)));
+  MountedMember& successor = fixture.start_mount("successor", {{"writer"}});
+  successor.process.runtime.spawn([&successor]() -> Task<> {
+    EXPECT_TRUE(co_await successor.process.member->promote("writer", "*"));
+  });
+  while (fixture.time.run(mount->process.member->get_table_access("d.t")).value().is_writable &&
+         !HasFailure()) {
+    fixture.time.run_for(1ms);
+  }
+  ASSERT_TRUE(find_path(make_database_path("t.sql")));
+
+  const auto status =
+      fixture.time.run(mount->file_system->open_node(definition, OpenMode::read, mount->thread));
+
+  EXPECT_EQ(status.error_or(0), ESTALE);
+  fixture.time.run_for(10s);
+}
+
+TEST_F(ServerStartTest, EmptyJoinTableNeedsNoNewDirectory) {
+  constexpr std::string_view kUuid = "cccccccc-0000-4000-8000-000000000000";
+  run(mount->make_directories(make_store_path(kUuid, "tmp")));
+  publish_file(make_database_path("j.sql"),
+               fmt::format("ATTACH TABLE _ UUID '{}'\n(a UInt8)\nENGINE = Join(ANY, LEFT, "
+                           "a)\nSETTINGS disk = 'blobpool'\n",
+                           kUuid));
+
+  crash_and_restart();
+
+  EXPECT_TRUE(find_path(make_store_path(kUuid, "tmp")));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
