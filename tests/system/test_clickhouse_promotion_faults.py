@@ -2,11 +2,12 @@
 
 import contextlib
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from clickhouse_checks import wait_for_result
-from clickhouse_tables import create_tables, list_ids, repeat_in_background
+from clickhouse_checks import wait_for_result, wait_for_rows
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids, repeat_in_background
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
 
@@ -109,3 +110,26 @@ def test_local_tables_that_are_created_during_a_promotion_stay(start_fleet):
 
     old.restart_with_member()
     assert set(created_names) <= {name for [name] in old.run_query("SHOW TABLES FROM d")}
+
+
+def test_table_cannot_be_replaced_before_its_promotion_has_exchanged_it(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "moved")
+    old.run_query("INSERT INTO d.moved VALUES (1)")
+    wait_for_result(lambda: list_ids(new, "moved"), [1])
+    subquery = "SELECT sum(sleep(0.1)) FROM system.numbers"
+    condition = "startsWith(query, 'SELECT id FROM d.moved WHERE')"
+    with ThreadPoolExecutor() as executor:
+        executor.submit(new.run_query, f"SELECT id FROM d.moved WHERE ({subquery}) = 0")
+        try:
+            wait_for_rows(new, f"SELECT count() FROM system.processes WHERE {condition}", [[1]])
+            promotion = executor.submit(new.member.client.promote, "old")
+            wait_for_rows(new, "SELECT count() FROM system.tables WHERE name LIKE '.swap%'", [[1]])
+            with pytest.raises(ClickHouseError, match="Read-only file system"):
+                new.run_query(f"CREATE OR REPLACE TABLE d.moved {MERGE_TREE}")
+        finally:
+            new.run_query(f"KILL QUERY WHERE {condition}")
+    promotion.result()
+    assert list_ids(new, "moved") == [1]
+    new.run_query(f"CREATE OR REPLACE TABLE d.moved {MERGE_TREE}")
+    assert list_ids(new, "moved") == []

@@ -93,6 +93,11 @@ void TableSwaps::reset_definitions() {
   }
 }
 
+void TableSwaps::set_name_locked(const TableName& name, bool is_locked) {
+  locked_tables_.erase(make_pool_table_name(name));
+  if (is_locked) locked_tables_.insert(make_pool_table_name(name));
+}
+
 void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
   constrained_uuids_.erase(uuid);
   if (is_constrained) constrained_uuids_.try_emplace(uuid);
@@ -151,7 +156,12 @@ Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_pa
     if (new_name.starts_with(escape_file_name(kSwapPrefix)))
       co_return co_await swap_definition(file, new_parent, new_name);
   }
-  if (uuid == kWritableStubUuid || constrained_uuids_.contains(uuid)) co_return make_errno(EROFS);
+  // An ALTER exchanges the definition with its temporary file.
+  const bool is_locked = file->ref && file->ref->get_part_name() == kDefinitionRef &&
+                         locked_tables_.contains(file->ref->get_table()) &&
+                         !new_name.ends_with(".tmp");
+  if (is_locked || uuid == kWritableStubUuid || constrained_uuids_.contains(uuid))
+    co_return make_errno(EROFS);
   co_return FileStatus();
 }
 

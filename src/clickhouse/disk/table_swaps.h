@@ -43,6 +43,9 @@ class TableSwaps {
   void remove_stub(const TableName& name);
   /// Undoes each add_stub() and set_definitions_listed() of the member's previous process.
   void reset_definitions();
+  /// While it is set, the definition cannot be renamed, replaced or dropped. ClickHouse may have
+  /// the follower's table under that name, and the exchange would then undo such a statement.
+  void set_name_locked(const TableName& name, bool is_locked);
   /// While it is set, the table's definition accepts only the removal of kPromotionConstraint, and
   /// a Log table accepts no INSERT.
   void set_constrained(const std::string& uuid, bool is_constrained);
@@ -79,6 +82,8 @@ class TableSwaps {
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
+  /// Pool tables. A resumed promotion locks them again.
+  std::set<std::string> locked_tables_;
   std::string dropped_database_uuid_;
 };
 

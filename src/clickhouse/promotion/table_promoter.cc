@@ -177,6 +177,8 @@ Task<> TablePromoter::run_step(Step step, Table& table, std::optional<Semaphore:
 }
 
 Task<> TablePromoter::finish_table(TablePointer table) {
+  std::ignore = co_await context_.update_disk(
+      [&](TableSwaps& swaps) { swaps.set_name_locked(table->name, false); });
   const bool is_cancelled = table->is_cancelled;
   if (!is_cancelled) tables_.erase(make_pool_table_name(table->name));
   std::ignore = co_await retry_operation(
@@ -235,8 +237,10 @@ Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
     if (access.is_writable && !awaits_replica) break;
     co_await context_.runtime.sleep_for(kPollInterval);
   }
-  CO_RETURN_IF_ERROR(co_await context_.update_disk(
-      [&](TableSwaps& swaps) { table.uuid = swaps.find_own_uuid(table.name); }));
+  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+    swaps.set_name_locked(table.name, true);
+    table.uuid = swaps.find_own_uuid(table.name);
+  }));
   if (is_replica_updating_(table.name) || is_cancelling_table(table.name) ||
       demoter_.is_unloading(table.uuid)) {
     co_return make_error(ErrorCode::overloaded,
