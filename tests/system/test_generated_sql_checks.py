@@ -211,16 +211,17 @@ def test_seeds_are_reproducible_and_cover_every_option():
     assert {definition.storage for definition in definitions} >= set(MERGE_TREE_STORAGES)
 
 
-def test_failover_awaits_the_twin_table_only_while_the_main_table_may_be_absent():
+def test_failover_awaits_every_table_that_cannot_be_absent():
     definition = generate_script(1, Selection({"kill_member": 1})).workloads[0].definition
     group = TableGroup(Deployment({}, History()), definition, "first")
     created, dropped = {Key(group.main): ("filler",)}, {Key(group.main): None}
     for changes, expected_while_pending, expected_after_commit in [
-        (created, group.twin, group.main),
-        ({Key(group.main, 0, 1): None, Key(group.twin): None}, group.main, group.main),
-        (dropped, group.twin, group.twin),
+        (created, [], [group.main]),
+        ({Key(group.twin): ("filler",)}, [group.main], [group.main, group.twin]),
+        ({Key(group.main, 0, 1): None, Key(group.twin): None}, [group.main], [group.main]),
+        (dropped, [], []),
     ]:
         operation = group.begin_operation("statement", changes)
-        assert group.find_existing_table() == expected_while_pending
+        assert group.list_existing_tables() == expected_while_pending
         group.commit_operation(operation)
-        assert group.find_existing_table() == expected_after_commit
+        assert group.list_existing_tables() == expected_after_commit

@@ -66,15 +66,20 @@ class TableGroup:
         with self._mutex:
             return {key: value for key, value in self._state.items() if key.table in tables}
 
-    def find_existing_table(self) -> str:
-        """Returns `main`, or `twin` while a DROP, RENAME or DETACH may have removed `main`."""
-        key = Key(self.main)
-        values = [
-            operation.changes[key]
+    def list_existing_tables(self) -> list[str]:
+        """Returns those of `main` and `twin` that no DROP, RENAME or DETACH may have removed."""
+        removed_keys = {
+            key
             for operation in self._history.operations
-            if operation.end_time == math.inf and key in operation.changes
+            if operation.end_time == math.inf
+            for key, value in operation.changes.items()
+            if not value
+        }
+        return [
+            table
+            for table in (self.main, self.twin)
+            if Key(table) in self.get_state(table).keys() - removed_keys
         ]
-        return self.main if all(values) and key in self.get_state(self.main) else self.twin
 
     def get_columns(self, table: str) -> tuple[str, ...]:
         columns = self.get_state(table)[Key(table)]

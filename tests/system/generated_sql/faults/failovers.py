@@ -7,9 +7,33 @@ from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS
 from generated_sql.faults.context import FaultContext
 from generated_sql.faults.restarts import restart_repeatedly
 from generated_sql.history import ViolationError
+from generated_sql.table_group import TableGroup
 from harness import ServerProcess
+from harness.clickhouse_fleet import Server
 
 Cause = Literal["pause_machine", "kill_machine", "kill_clickhouse", "kill_member"]
+
+
+def redirect_clients(context: FaultContext, groups: list[TableGroup], server: Server) -> None:
+    """Writes to `server` once a table of each group is ready, and waits for the other tables."""
+
+    def list_pending_tables(count_per_group: int | None) -> list[str]:
+        return [
+            table
+            for group in groups
+            for table in group.list_existing_tables()[:count_per_group] or [group.twin]
+            if not server.member.is_ready(f"write={table}")
+        ]
+
+    deadline = context.deployment.history.get_time() + MAX_RECOVERY_SECONDS
+    context.deployment.wait_until("failover", lambda: list_pending_tables(1), MAX_RECOVERY_SECONDS)
+    for group in groups:
+        group.writer = server.name
+    # Until it is ready, a table is the follower's, which may be stale.
+    timeout = deadline - context.deployment.history.get_time()
+    context.deployment.wait_until("failover", lambda: list_pending_tables(None), timeout)
+    for group in groups:
+        group.is_being_promoted = False
 
 
 def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = False) -> None:
@@ -41,17 +65,7 @@ def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = 
         elif kills_successor:
             context.record_event(f"kill {new.name} during the failover")
             context.generator.choice([new.restart, new.restart_with_member])()
-        context.deployment.wait_until(
-            "failover",
-            lambda: [
-                table
-                for group in groups
-                if not new.member.is_ready(f"write={(table := group.find_existing_table())}")
-            ],
-            MAX_RECOVERY_SECONDS,
-        )
-        for group in groups:
-            group.writer, group.is_being_promoted = new.name, False
+        redirect_clients(context, groups, new)
         context.record_event(f"{new.name} is the writer, and {old.name} returns")
         if cause == "pause_machine":
             old.member.resume()
