@@ -76,15 +76,30 @@ What `clickhouse-server` does, from its source (several recent versions; the bin
 | The same behind a row policy that throws | It covers `count()`, but no definition, and no repeated `DROP PARTITION` or `IF EXISTS`, which make no call. Not built. |
 | The same behind an exhausted quota | It would stop local tables, and the agent's own `DROP QUOTA`. Not built. |
 | Withdraw a commit that was not applied | Neither a 503 nor a timeout proves that. Only a later write does, which needs the store. |
-| **Wait, once the commit is sent** | For a commit in doubt. It costs the 10 s bound for that statement and those behind its lock. |
+| Wait, once the commit is sent (fc522b1) | It costs the 10 s bound for that statement and those behind its lock. In 2,048 generated scripts, 416 statements waited, and 556 behind them. |
+| **Fail the call, keep its commit, and reload the table** | For a commit that was sent. See "Tables in doubt". |
 
-So that few statements wait, an `INSERT` that commits at its rename, an `ALTER`, `FREEZE`, and a write to a Log table probe too. Each
+So that few tables are in doubt, an `INSERT` that commits at its rename, an `ALTER`, `FREEZE`, and a write to a Log table probe too. Each
 costs one more head write. An `INSERT` into a `Join` table must not: the writer kept the refused rows in memory.
 
 Refusing every `ALTER` at its rename failed: after `MODIFY COMMENT`, the writer showed the new comment and the follower the old one.
 ClickHouse reverts only an `ALTER` that changes more than comments or settings. After a finished merge has failed, ClickHouse keeps its name
 reserved until its next cleanup (`PART_IS_TEMPORARILY_LOCKED`), so the agent starts one. Each failure of a mutation doubles its delay,
 up to 5 minutes, and a lower limit in the configuration would change local tables. So a result waits unless a statement may need it to end.
+
+### Tables in doubt
+
+After the error, ClickHouse's memory has the old state and the tree has the new one, as after a kill inside that call. The mount refuses
+every later open and change in that table, so no rollback is committed, and followers never go back. Once the commit has an outcome, the
+agent demotes and promotes the table, as for a restore. That also reloads the deduplication log.
+
+- The probes stay. Without them, every table that is written in an outage's first 7 s would be unreadable until its end, and need a reload.
+- The statement is cancelled first, because the embedded build ignores a failed write. So are the table's other inserts, since one could
+  be acknowledged as a duplicate of the block in doubt.
+- `MOVE PARTITION` puts both tables in doubt. A rollback of only the target would lose the rows.
+- A retried `DROP TABLE` reached the read-only copy during a reload, and moved the real definition. The promotion then put the old table in place of
+  its successor (1 of 42 scripts). Such a rename now fails until the exchange.
+- `rmdir` did not pass its thread, so the agent took the cleanup of a failed `FREEZE` for another program's call (4 of 42 scripts).
 
 ### Reads
 

@@ -354,6 +354,7 @@ Task<FileStatus> FileSystem::wait_until_readable(NodePointer file, ThreadId thre
       co_return outages_.refuse_call();
     }
     if (state == CommitState::appended) break;
+    CO_RETURN_IF_ERROR(co_await outages_.check_store(runtime_.get_time() - log_.get_lag()));
     co_await runtime_.sleep_for(kCommitPollInterval);
   }
   co_return FileStatus();
@@ -361,6 +362,9 @@ Task<FileStatus> FileSystem::wait_until_readable(NodePointer file, ThreadId thre
 
 Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
+  if (const Policy* policy =
+          node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr)
+    CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*node->parent));
   if (outages_.has_failed_read(thread) && mode == OpenMode::read && node->content) {
     CO_RETURN_IF_ERROR(
         co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));

@@ -26,9 +26,11 @@ enum class StallKind : std::uint8_t {
   /// Stores the result of background work, which nothing shows yet. The engine delays its next
   /// attempt after an error.
   background_result,
-  /// Commits a change that the tree already has. It is never released: the engine would show a
-  /// state that a crash reverts after a success, and one that the pool does not have after an
-  /// error.
+  /// Commits a change that the tree or the engine already has. After an error, the agent must
+  /// reload the engine's table: see Policy::abandon_commit().
+  abandonable_commit,
+  /// Any other commit. It is never released: the engine would show a state that a crash reverts
+  /// after a success, and one that the pool does not have after an error.
   commit,
 };
 
@@ -47,6 +49,8 @@ struct StalledCall {
   bool follows_release = false;
   /// The errno that describes the cause: EAGAIN, or that of a damaged read.
   int error_number = EAGAIN;
+  /// See Policy::list_dependent_threads().
+  std::vector<ThreadId> dependent_threads;
 };
 
 struct CallRelease {

@@ -291,7 +291,7 @@ void add_directory_handlers(fuse_lowlevel_ops& handlers) {
   };
   handlers.rmdir = [](fuse_req_t request, fuse_ino_t directory, const char* name) {
     start_call(request, "rmdir",
-               get_file_system(request).remove_entry({directory, name}, true, /*thread=*/0,
+               get_file_system(request).remove_entry({directory, name}, true, get_thread(request),
                                                      get_call_id(request)),
                reply_success);
   };

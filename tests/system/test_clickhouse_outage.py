@@ -329,16 +329,16 @@ def test_kill_in_an_outage_reverts_no_answer(start_fleet, script):
 @pytest.mark.parametrize(
     "statement",
     [
-        "DROP TABLE IF EXISTS d.t",
+        "DROP DATABASE IF EXISTS e",
         "ALTER TABLE d.t COMMENT COLUMN value 'new'",
         "ALTER TABLE d.t MODIFY SETTING merge_max_block_size = 100",
     ],
 )
 def test_statement_that_cannot_be_refused_and_its_retry_wait_for_the_store(fleet, statement):
     writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
-    writer.run_query("CREATE DATABASE d")
-    create_table(writer, "d.t")
-    create_table(writer, "d.other")
+    for database in "de":
+        writer.run_query(f"CREATE DATABASE {database}")
+        create_table(writer, f"{database}.t")
     with ThreadPoolExecutor() as executor:
         with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
             results = [executor.submit(writer.run_query, statement, timeout=60) for _ in range(2)]

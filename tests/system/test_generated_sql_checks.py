@@ -153,8 +153,11 @@ def test_statement_may_fail_only_in_a_fault_of_its_server(server, start_time, ex
     ("start_time", "end_time", "expected_check"),
     [(0, 14, None), (0, 16, "outage_wait"), (9, 40, "outage_wait"), (11, 40, None)],
 )
-def test_statement_must_end_within_10_seconds_of_an_outage(start_time, end_time, expected_check):
-    requests = [Request(start_time, end_time, "first", "SELECT")]
+@pytest.mark.parametrize("statement", ["SELECT", "INSERT INTO d.t", "ALTER TABLE d.t DROP PART 1"])
+def test_statement_must_end_within_10_seconds_of_an_outage(
+    statement, start_time, end_time, expected_check
+):
+    requests = [Request(start_time, end_time, "first", statement)]
     with expect_violation(expected_check):
         check_outage_waits(History(requests=requests, outages=[Interval(5, 20)]))
 
@@ -162,9 +165,9 @@ def test_statement_must_end_within_10_seconds_of_an_outage(start_time, end_time,
 @pytest.mark.parametrize(
     ("blocker", "server", "statement", "expected_kind"),
     [
-        ("INSERT INTO d.g0_main", "first", "SELECT * FROM d.g0_copy", "queued"),
-        ("INSERT INTO d.g0_main", "first", "SELECT * FROM d.g1_main", "unexplained"),
-        ("INSERT INTO d.g0_main", "second", "INSERT INTO d.g0_main", "unexplained"),
+        ("INSERT INTO local.g0_main", "first", "SELECT * FROM local.g0_copy", "queued"),
+        ("INSERT INTO local.g0_main", "first", "SELECT * FROM local.g1_main", "unexplained"),
+        ("INSERT INTO local.g0_main", "second", "INSERT INTO local.g0_main", "unexplained"),
         ("DROP TABLE d.g0_main", "first", "SELECT * FROM d.g1_main", "queued"),
     ],
 )

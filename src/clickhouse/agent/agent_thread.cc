@@ -22,6 +22,8 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
              [agent = self->agent_.get(), &member] { agent->start(member); });
   self->server_monitor_ =
       std::make_unique<ServerMonitor>(self->runtime_, *self->connection_, *self->agent_, engine);
+  self->reloader_ = std::make_unique<TableReloader>(member, self->agent_->get_handovers(),
+                                                    *self->restorer_, synchronize_mount);
   self->canceller_ =
       std::make_unique<QueryCanceller>(self->runtime_, *self->connection_, stall_host);
   asio::post(self->runtime_.get_executor(), [thread = self.get(), mount_directory,
@@ -31,6 +33,7 @@ Result<std::unique_ptr<AgentThread>> AgentThread::start(
     thread->runtime_.spawn(thread->canceller_->serve_stalled_calls());
     thread->runtime_.spawn(complete_abandoned_drops(thread->agent_->get_handovers().get_context(),
                                                     *thread->connection_, mount_directory));
+    thread->runtime_.spawn(thread->reloader_->serve_tables());
   });
   return self;
 }
@@ -61,9 +64,19 @@ Task<Result<std::vector<HealthProblem>>> AgentThread::list_problems(
     std::vector<HealthProblem> problems = agent_->list_problems();
     if (auto problem = reload_monitor_->find_problem(unloaded_tables))
       problems.push_back(*std::move(problem));
+    if (auto problem = reloader_->find_problem()) problems.push_back(*std::move(problem));
     co_return problems;
   };
   co_return co_await runtime_.call(read_problems());
+}
+
+Task<Result<std::string>> AgentThread::find_writable_uuid(std::string pool_table) {
+  const auto find_uuid = [&]() -> Task<Result<std::string>> {
+    if (reloader_->has_table(pool_table))
+      co_return make_error(ErrorCode::not_mounted, "the table is in doubt");
+    co_return co_await server_monitor_->find_writable_uuid(pool_table);
+  };
+  co_return co_await runtime_.call(find_uuid());
 }
 
 }  // namespace blobpool::clickhouse

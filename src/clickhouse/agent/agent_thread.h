@@ -7,7 +7,7 @@
 #include "clickhouse/agent/query_canceller.h"
 #include "clickhouse/agent/reload_monitor.h"
 #include "clickhouse/agent/server_monitor.h"
-#include "clickhouse/agent/table_restorer.h"
+#include "clickhouse/agent/table_reloader.h"
 
 namespace blobpool::clickhouse {
 
@@ -46,9 +46,7 @@ class AgentThread {
   }
   /// Both are thread-safe. See ServerMonitor.
   Task<Status> check_readable() { return runtime_.call(server_monitor_->check_readable()); }
-  Task<Result<std::string>> find_writable_uuid(std::string pool_table) {
-    return runtime_.call(server_monitor_->find_writable_uuid(std::move(pool_table)));
-  }
+  Task<Result<std::string>> find_writable_uuid(std::string pool_table);
   TableRestorer& get_restorer() { return *restorer_; }
 
  private:
@@ -62,6 +60,7 @@ class AgentThread {
   std::unique_ptr<ServerMonitor> server_monitor_;
   std::unique_ptr<QueryCanceller> canceller_;
   std::unique_ptr<TableRestorer> restorer_;
+  std::unique_ptr<TableReloader> reloader_;
   bool is_stopped_ = false;
 };
 

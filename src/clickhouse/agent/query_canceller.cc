@@ -16,7 +16,7 @@ namespace blobpool::clickhouse {
 
 BOOST_DESCRIBE_STRUCT(QueryActivity, (),
                       (id, kind, threads, elapsed_seconds, is_cancelled, is_timed_out, is_own,
-                       uses_mmap))
+                       uses_mmap, is_table_drop))
 BOOST_DESCRIBE_STRUCT(MergeActivity, (), (source_paths, result_path, elapsed_seconds))
 BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 
@@ -30,9 +30,11 @@ constexpr std::string_view kActivityQuery = R"(SELECT
   groupArray(CAST((query_id, query_kind, thread_ids, elapsed,
     is_cancelled, (toFloat64OrZero(Settings['max_execution_time']) BETWEEN 1e-6 AND elapsed
                      AND Settings['timeout_overflow_mode'] != 'break'),
-    startsWith(query, {}), Settings['local_filesystem_read_method'] = 'mmap')
+    startsWith(query, {}), Settings['local_filesystem_read_method'] = 'mmap',
+    match(normalizeQuery(query), '(?i)^ *DROP +(TABLE|VIEW|DICTIONARY)'))
     AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
-             is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool))) AS queries,
+             is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool,
+             is_table_drop Bool))) AS queries,
   (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed)
     AS Tuple(source_paths Array(String), result_path String, elapsed_seconds Float64)))
    FROM system.merges) AS merges
@@ -65,8 +67,11 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
     const filesystem::ThreadId namespace_thread = host_.find_namespace_thread(call.thread);
     // `server` is meaningless if ClickHouse has a PID namespace of its own.
     if (server == 0 || process == server || namespace_thread != call.thread) {
+      for (filesystem::ThreadId& thread : call.dependent_threads)
+        thread = host_.find_namespace_thread(thread);
       server_calls.emplace_back(std::move(call)).thread = namespace_thread;
-    } else if (call.is_overdue) {
+    } else if (call.is_overdue && call.kind != filesystem::StallKind::commit &&
+               call.kind != filesystem::StallKind::abandonable_commit) {
       releases.push_back({call.id, filesystem::make_errno(call.error_number)});
     }
   }

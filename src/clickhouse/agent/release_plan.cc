@@ -17,6 +17,10 @@ using QueryList = std::vector<const QueryActivity*>;
 bool can_wait_for_merge(const QueryActivity* query) {
   return !query->is_own && query->kind != "Select" && query->kind != "Insert";
 }
+bool is_overdue_query(const QueryActivity& query) {
+  return !query.is_own && query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);
+}
+
 bool can_load_parts(const QueryActivity* query) {
   return query->kind == "Create" || query->kind == "Alter" || query->kind == "System" ||
          query->kind == "Check" || query->kind == "Undrop" || query->kind == "Restore";
@@ -40,7 +44,9 @@ class ReleasePlanner {
         !queries.empty() && std::ranges::all_of(queries, [](const QueryActivity* query) {
           return query->is_cancelled || query->is_timed_out;
         });
-    if (call.kind == StallKind::background_result) {
+    if (call.kind == StallKind::abandonable_commit) {
+      if (call.is_overdue) abandon_commit(call, queries);
+    } else if (call.kind == StallKind::background_result) {
       if (call.is_overdue) fail_merge_result(call, queries);
     } else if (call.is_overdue || is_cancelled) {
       call.kind == StallKind::read ? release_read(call, queries) : void(try_fail(call, queries));
@@ -57,9 +63,26 @@ class ReleasePlanner {
   /// Background work waits, unless a statement may be queued behind it.
   [[nodiscard]] bool has_overdue_query() const {
     return std::ranges::any_of(activity_.queries, [](const QueryActivity& query) {
-      return can_wait_for_merge(&query) &&
-             query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);
+      return can_wait_for_merge(&query) && is_overdue_query(query);
     });
+  }
+
+  // The embedded build ignores a failed write, so the statement is cancelled first.
+  void abandon_commit(const StalledCall& call, const QueryList& queries) {
+    // Background work commits under the parts lock, for which any query can wait.
+    if (queries.empty() && std::ranges::none_of(activity_.queries, is_overdue_query)) return;
+    // DROP DATABASE has shut down its other tables too.
+    if (call.path.ends_with("/metadata_dropped") &&
+        (queries.empty() || !std::ranges::all_of(queries, &QueryActivity::is_table_drop))) {
+      return;
+    }
+    for (const QueryActivity* query : queries) cancel_query(*query);
+    for (const QueryActivity& query : activity_.queries) {
+      if (!query.is_own &&
+          std::ranges::find_first_of(query.threads, call.dependent_threads) != query.threads.end())
+        cancel_query(query);
+    }
+    plan_.releases.push_back({call.id, filesystem::make_errno(EAGAIN)});
   }
 
   void fail_merge_result(const StalledCall& call, const QueryList& queries) {

@@ -24,6 +24,7 @@ struct QueryActivity {
   bool is_own = false;
   /// A failed read would be a SIGBUS.
   bool uses_mmap = false;
+  bool is_table_drop = false;
 };
 
 /// A row of system.merges, which includes mutations. A path ends with a slash.

@@ -97,9 +97,14 @@ Task<Result<Semaphore::Permit>> TableRestorer::acquire_lock() {
 Task<> TableRestorer::recover_inherited_tables(MountSynchronizer synchronize_mount) {
   std::optional<Semaphore::Permit> lock = co_await mutex_.acquire(1);
   std::set<std::string> pool_tables = co_await handovers_.wait_for_inherited_suspension();
+  co_await reload_tables(pool_tables, synchronize_mount, std::move(lock).value());
+}
+
+Task<> TableRestorer::reload_tables(std::set<std::string> pool_tables,
+                                    MountSynchronizer synchronize_mount, Semaphore::Permit lock) {
   if (pool_tables.empty()) co_return;
   std::ignore = co_await handovers_.suspend_tables(pool_tables, synchronize_mount);
-  co_await recover_tables(pool_tables, synchronize_mount, std::move(lock).value());
+  co_await recover_tables(pool_tables, synchronize_mount, std::move(lock));
 }
 
 Task<Status> TableRestorer::wait_for_resumed_tables() {

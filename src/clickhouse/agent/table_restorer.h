@@ -31,8 +31,13 @@ class TableRestorer {
   /// Returns once ClickHouse has loaded the tables of all committed restores.
   Task<Status> wait_for_restores() { return runtime_.call(wait_for_resumed_tables()); }
 
- private:
+  /// Excludes other restores and reloads. Use it and reload_tables() on the agent's runtime.
   Task<Result<Semaphore::Permit>> acquire_lock();
+  /// Demotes the tables, and starts their promotion.
+  Task<> reload_tables(std::set<std::string> pool_tables, MountSynchronizer synchronize_mount,
+                       Semaphore::Permit lock);
+
+ private:
   Task<Status> wait_for_resumed_tables();
   Task<Result<bool>> send_probe();
   Task<Result<RestoreResult>> run_restore(RestorePlan plan, MountSynchronizer synchronize_mount);

@@ -8,6 +8,7 @@
 #include "clickhouse/disk/table_directory.h"
 #include "clickhouse/sql/definition_syntax.h"
 #include "clickhouse/sql/mutation_file.h"
+#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -28,6 +29,14 @@ bool is_alter_reverted_on_error(const Node& old_definition, const Node& new_defi
   const std::optional<std::string> new_text = find_text(new_definition);
   return old_text && new_text &&
          (old_text == new_text || extract_structure(*old_text) != extract_structure(*new_text));
+}
+
+// Inserts skip a materialized view that has been shut down. A hidden table is dropped with such a
+// view, or as the last step of a replacement.
+bool can_refuse_drop(const Node& definition) {
+  const std::optional<std::string> text = definition.ref ? find_text(definition) : std::nullopt;
+  return text && !parse_view_links(*text, "") && !definition.name.starts_with("%2E") &&
+         !definition.name.starts_with("_tmp_replace_");
 }
 
 /// The agent moves a follower's table only into or out of the scratch database.
@@ -163,9 +172,21 @@ filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_ro
                                                                        : failable;
 }
 
-// A statement that has changed ClickHouse's memory by its first call is never refused: DROP TABLE
-// and DETACH TABLE have shut the table down, an ALTER has set a comment or a setting, and an INSERT
-// has filled a Set or Join.
+// ClickHouse keeps no state of FREEZE. It would show a definition from its file at once.
+bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
+  if (const Path path = node.get_path(); path.size() > 1 && path[1] == "shadow") return true;
+  return !node.has_state<DefinitionState>() && doubts_.find_pooled_directory(node) != nullptr;
+}
+
+std::vector<ThreadId> ClickHousePolicy::list_dependent_threads(const Node& node) const {
+  const Node* directory = doubts_.find_pooled_directory(node);
+  return directory != nullptr ? statements_.list_inserting_threads(*directory)
+                              : std::vector<ThreadId>();
+}
+
+// A refusal leaves no table in doubt, unless the statement has changed ClickHouse's memory by its
+// first call: DROP TABLE and DETACH TABLE have shut the table down, an ALTER has set a comment or a
+// setting, and an INSERT has filled a Set or Join.
 filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
                                                          std::string_view name,
                                                          const Node* moved_node,
@@ -194,6 +215,9 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
     if (has_same_text(*moved_node, replaced))
       return {.is_refused_in_outage = true, .is_last_call_of_thread = true};
     return {.needs_probe = replaced == nullptr};
+  } else if (directory.name == "metadata_dropped") {
+    const bool is_refusable = can_refuse_drop(*moved_node);
+    return {.needs_probe = is_refusable, .needs_reload = is_refusable};
   } else if (layout_.is_definition(directory, name)) {
     const Node* replaced = directory.find_child(name);
     const bool is_refusable = replaced == nullptr || !moved_node->name.ends_with(".tmp") ||
@@ -315,6 +339,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   if (node->metadata.type != NodeType::file) co_return FileStatus();
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
+  if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
+      doubts_.get_reloads().contains(node->ref->get_table())) {
+    co_return make_errno(EAGAIN);
+  }
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
   // A query of a placeholder fails under any name.
   if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get() &&

@@ -5,6 +5,7 @@
 #include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/statement_model.h"
 #include "clickhouse/disk/table_swaps.h"
+#include "clickhouse/disk/tables_in_doubt.h"
 #include "clickhouse/disk/writer_checks.h"
 #include "filesystem/view_host.h"
 
@@ -22,7 +23,8 @@ class ClickHousePolicy final : public filesystem::Policy {
         loads_(context.journal, context.find_process),
         layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
         statements_(context, layout_, run_query),
-        swaps_(context, layout_),
+        doubts_(context, layout_, statements_),
+        swaps_(context, layout_, doubts_),
         placeholders_(context, layout_, /*has_agent=*/run_query != nullptr),
         writer_checks_(context, layout_, std::move(run_query)) {}
 
@@ -70,6 +72,15 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,
                                                        ThreadId thread) const override;
+  [[nodiscard]] bool can_abandon_commit(const Node& node) const override;
+  [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
+  void abandon_commit(const Node& node, ThreadId thread) override {
+    if (Node* directory = doubts_.find_pooled_directory(node))
+      doubts_.add_table(*directory, thread);
+  }
+  [[nodiscard]] FileStatus check_not_in_doubt(const Node& node) const override {
+    return doubts_.check_node(node);
+  }
   [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
                                            ThreadId thread) override;
   [[nodiscard]] FileStatus check_removal(const Node& node, ThreadId thread) const override;
@@ -117,6 +128,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   DiskLayout layout_;
   DefinitionChecker definitions_{layout_, contents_};
   StatementModel statements_;
+  TablesInDoubt doubts_;
   TableSwaps swaps_;
   Placeholders placeholders_;
   WriterChecks writer_checks_;

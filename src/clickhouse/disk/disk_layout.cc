@@ -115,6 +115,12 @@ bool DiskLayout::is_in_table_directory(const Node& node) const {
   return path.size() >= kUuidPathSize && bindings_.contains(path[kUuidPathSize - 1]);
 }
 
+Node* DiskLayout::find_table_directory(const Node& node) const {
+  return node.is_linked() && is_in_table_directory(node)
+             ? find_uuid_directory(node.get_path()[kUuidPathSize - 1])
+             : nullptr;
+}
+
 bool DiskLayout::has_any_directory(std::string_view uuid) const {
   bool is_found = false;
   disk_.visit_subtree([&](const Node& node) {
@@ -320,13 +326,13 @@ void DiskLayout::rebind_definition(Node& definition) {
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
 }
 
-bool DiskLayout::is_pooled_table(const Node& directory) const {
+const std::string* DiskLayout::find_pooled_table(const Node& directory) const {
   const auto binding = bindings_.find(directory.name);
-  if (binding == bindings_.end() || !binding->second) return false;
+  if (binding == bindings_.end() || !binding->second) return nullptr;
   const Node* definition = refs_.find_node({*binding->second, std::string(kDefinitionRef)});
   const auto* state =
       definition != nullptr ? std::get_if<DefinitionState>(&definition->policy_state) : nullptr;
-  return state != nullptr && state->is_pooled;
+  return state != nullptr && state->is_pooled ? &*binding->second : nullptr;
 }
 
 bool DiskLayout::has_definition(const std::string& pool_table, std::string_view uuid) const {

@@ -66,9 +66,15 @@ class DiskLayout {
   Node& set_local_definition(Node& directory, std::string_view name, std::string uuid,
                              std::string text);
   /// Whether the table of `directory` is known to have its definition and all its parts here.
-  [[nodiscard]] bool is_pooled_table(const Node& directory) const;
+  [[nodiscard]] bool is_pooled_table(const Node& directory) const {
+    return find_pooled_table(directory) != nullptr;
+  }
+  /// The pool table of such a table, or nullptr.
+  [[nodiscard]] const std::string* find_pooled_table(const Node& directory) const;
   /// Whether the disk has shown the table as an own one.
   [[nodiscard]] bool has_binding(std::string_view uuid) const { return bindings_.contains(uuid); }
+  /// The table's directory that `node` is or is in, or nullptr.
+  [[nodiscard]] Node* find_table_directory(const Node& node) const;
   /// True for a table's directory too.
   [[nodiscard]] bool is_in_table_directory(const Node& node) const;
   /// Logs the cause and fails if a new part in `directory` would be lost, or could replace a part

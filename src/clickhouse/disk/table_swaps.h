@@ -4,6 +4,8 @@
 
 namespace blobpool::clickhouse {
 
+class TablesInDoubt;
+
 /// Starts the name of a table that the agent is about to exchange, or has exchanged.
 inline constexpr std::string_view kSwapPrefix = ".swap_";
 /// Refuses inserts into a promoted table until its materialized views are attached.
@@ -17,16 +19,18 @@ inline constexpr std::string_view kPromotionConstraint = "table_is_being_promote
 /// pool's definition never moves, so a crash at any point loses nothing.
 class TableSwaps {
  public:
-  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout)
+  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout, TablesInDoubt& doubts)
       : handovers_(context, layout),
         tree_(context.tree),
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         layout_(layout),
+        doubts_(doubts),
         constrained_uuids_(context.journal, "constrained_tables") {}
 
   auto& get_handovers(this auto& self) { return self.handovers_; }
+  TablesInDoubt& get_tables_in_doubt() { return doubts_; }
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
@@ -81,6 +85,7 @@ class TableSwaps {
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
+  TablesInDoubt& doubts_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
   /// Pool tables. A resumed promotion locks them again.
   std::set<std::string> locked_tables_;

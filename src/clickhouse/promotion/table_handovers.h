@@ -47,6 +47,8 @@ class TableHandovers {
   /// resume_tables() afterwards, also after an error.
   Task<Status> suspend_tables(std::set<std::string>& pool_tables,
                               MountSynchronizer synchronize_mount);
+  /// Only adds those views and sources.
+  Task<Status> add_view_tables(std::set<std::string>& pool_tables);
   /// The replicas must ignore the changes of such a table.
   [[nodiscard]] bool is_suspending(const std::string& pool_table) const {
     return suspending_tables_.contains(pool_table);
@@ -71,6 +73,10 @@ class TableHandovers {
   [[nodiscard]] bool is_own_table(const std::string& pool_table) const {
     return tables_.contains(pool_table) && tables_.at(pool_table).is_own;
   }
+  /// Returns an empty name unless has_table().
+  [[nodiscard]] TableName find_name(const std::string& pool_table) const {
+    return has_table(pool_table) ? tables_.at(pool_table).name : TableName();
+  }
   /// Makes own tables writable in ClickHouse, in the background.
   void start_promotion(const std::vector<std::string>& pool_tables);
 
@@ -86,7 +92,6 @@ class TableHandovers {
   /// Replaces any running promotion of these own tables.
   void resume_promotion(const std::vector<std::string>& pool_tables);
   Task<> wait_for_replaced_tables(TimePoint deadline);
-  Task<Status> add_view_tables(std::set<std::string>& pool_tables);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
   Task<Status> freeze_tables(std::set<std::string>& pool_tables);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);

@@ -124,6 +124,8 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
          directory->get_ref_root().is_followed)) {
       co_return make_errno(EROFS);
     }
+    CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*directory));
+    if (node) CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*node));
     const bool is_table = directory->inode == kRootInode && node && node->is_plain_directory();
     const std::array tables{policy->find_table(*directory, name, node.get()),
                             is_table ? std::optional(get_table_name(name)) : std::nullopt};
@@ -170,9 +172,12 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
       (!ref_root.is_plain_directory() && name != policy->get_traits().last_file_name))
     co_return FileStatus();
   if (!log_.get_status()) co_return make_errno(EIO);
-  co_return co_await gate_.check_store(
-      policy->get_store_check(*directory, name, node.get(), thread),
-      make_caller(directory, StallKind::failable, thread));
+  CO_RETURN_IF_ERROR(policy->check_not_in_doubt(node ? *node : *directory));
+  const StoreCheck check = policy->get_store_check(*directory, name, node.get(), thread);
+  const StallKind kind = check.needs_reload ? StallKind::abandonable_commit : StallKind::failable;
+  const FileStatus status = co_await gate_.check_store(check, make_caller(directory, kind, thread));
+  if (!status && check.needs_reload) get_policy(*directory).abandon_commit(*node, thread);
+  co_return status;
 }
 
 Task<FileStatus> TreeEditor::check_store_for_file(NodePointer file, ThreadId thread) {
@@ -243,8 +248,21 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
                 : get_policy(*node).find_table(*node->parent, node->name, node.get());
   }
   const std::size_t rejection_count = log_.get_rejection_count(table);
-  CO_RETURN_IF_ERROR(co_await gate_.commit_changes(make_caller(node, StallKind::commit, thread)));
+  CO_RETURN_IF_ERROR(co_await commit_change(node, thread));
   co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
+}
+
+Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
+  Policy* policy = node->is_linked() ? state_.policies.find_policy(*node) : nullptr;
+  if (policy == nullptr || !policy->can_abandon_commit(*node))
+    co_return co_await gate_.commit_changes(make_caller(node, StallKind::commit, thread));
+  Caller caller = make_caller(node, StallKind::abandonable_commit, thread);
+  caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };
+  // Another call's abandonment can remove `node`, with the rest of its unfinished statement.
+  const NodePointer directory = node->parent->shared_from_this();
+  const FileStatus status = co_await gate_.commit_changes(std::move(caller));
+  if (!status) policy->abandon_commit(*node, thread);
+  co_return status && !node->is_linked() ? policy->check_not_in_doubt(*directory) : status;
 }
 
 void TreeEditor::record_call(AppliedCall call, const Node& node) {

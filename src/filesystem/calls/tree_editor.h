@@ -71,6 +71,7 @@ class TreeEditor {
   bool record_table_use(Node& node);
   /// The table stays loaded while the caller holds `node`.
   Task<FileStatus> load_table(NodePointer node, ThreadId thread);
+  Task<FileStatus> commit_change(NodePointer node, ThreadId thread);
   Task<FileStatus> fetch_writability(std::string table, ChangedEntry entry);
 
   UploadContext& uploads_;

@@ -74,7 +74,8 @@ OutageMonitor::Stall OutageMonitor::make_stall(const Caller& caller, TimePoint c
            .kind = caller.kind,
            .thread = caller.thread,
            .path = caller.get_path(),
-           .follows_release = follows_release(caller.thread, call_start_time)},
+           .follows_release = follows_release(caller.thread, call_start_time),
+           .dependent_threads = caller.list_dependent_threads()},
           call_start_time,
           call_start_time,
           condition};

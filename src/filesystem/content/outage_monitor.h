@@ -15,8 +15,11 @@ namespace blobpool::filesystem {
 struct Caller {
   StallKind kind = StallKind::failable;
   ThreadId thread = 0;
-  /// Called only if the call stalls.
+  /// Both are called only if the call stalls.
   std::function<std::string()> get_path;
+  std::function<std::vector<ThreadId>()> list_dependent_threads = [] {
+    return std::vector<ThreadId>();
+  };
 };
 
 /// Every call waits for the store through this class, which ends the wait in an outage. The

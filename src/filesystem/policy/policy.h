@@ -48,6 +48,8 @@ struct StoreCheck {
   bool is_refused_in_outage = false;
   /// Its statement waits for a commit first, so it also fails in an outage that has just begun.
   bool needs_probe = false;
+  /// The engine has already changed its memory, so the probe counts as an abandonable commit.
+  bool needs_reload = false;
   /// Its statement continues on another thread, so this thread's next statement probes again.
   bool is_last_call_of_thread = false;
 };
@@ -166,6 +168,17 @@ class Policy {
                                                    ThreadId /*thread*/) const {
     return {};
   }
+  /// Whether the call that commits a change of `node`, or of its entries, can fail without an
+  /// outcome, because the agent can bring the engine up to date later.
+  [[nodiscard]] virtual bool can_abandon_commit(const Node& /*node*/) const { return false; }
+  /// The other threads whose statements could succeed on the strength of that change.
+  [[nodiscard]] virtual std::vector<ThreadId> list_dependent_threads(const Node& /*node*/) const {
+    return {};
+  }
+  /// Called before such a call fails. Its change stays in the tree, and is still committed.
+  virtual void abandon_commit(const Node& /*node*/, ThreadId /*thread*/) {}
+  /// Fails if `node` cannot be opened or changed, because of an abandoned commit.
+  [[nodiscard]] virtual FileStatus check_not_in_doubt(const Node& /*node*/) const { return {}; }
   /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.
   [[nodiscard]] virtual FileStatus check_new_entry(const Node& /*directory*/,
                                                    std::string_view /*name*/, ThreadId /*thread*/) {

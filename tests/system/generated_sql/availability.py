@@ -13,9 +13,13 @@ _CONFLICT_ERRORS = re.compile(
 )
 # A table pattern gets it instead of duplicate rows while a materialized view is exchanged.
 _GUARD_ERROR = "matches a temporary copy of a materialized view"
-# These change ClickHouse's memory before their first call, so the mount cannot refuse them.
-_DROP_PATTERN = re.compile(r"DROP (TABLE|VIEW|DICTIONARY|DATABASE) |DETACH .* PERMANENTLY")
-_SET_TABLE_PATTERN = re.compile(r"CREATE [A-Z ]+ (\S+) .*ENGINE = (?:Set|Join)\b")
+# No reload repairs a definition, or a table of a local database, after an abandoned commit.
+_DEFINITION_PATTERN = re.compile(
+    r"(CREATE|RENAME|EXCHANGE|DROP|ATTACH) |ALTER TABLE \S+ \w+ COLUMN "
+)
+_LOCAL_GROUP_PATTERN = re.compile(r"\blocal\.g\d+")
+# These change ClickHouse's memory before their first call, in a way that no reload repairs.
+_UNREFUSABLE_PATTERN = re.compile(r"DROP (VIEW|DICTIONARY|DATABASE) |DETACH .* PERMANENTLY")
 _DATA_STATEMENT_PATTERN = re.compile(
     r"INSERT |OPTIMIZE |UPDATE |DELETE |ALTER TABLE \S+ (UPDATE|DELETE|[A-Z]+ PART(ITION)?) "
 )
@@ -42,18 +46,14 @@ def check_errors(history: History) -> None:
             raise ViolationError("unexpected_error", f"no fault explains\n{request}")
 
 
-def _may_wait(history: History, request: Request, outage: Interval) -> bool:
-    """Whether it may have sent its commit before the outage, or cannot be refused."""
+def _may_wait(request: Request, outage: Interval) -> bool:
+    """Whether it cannot be refused, or may have sent a commit that cannot be abandoned."""
     statement = request.statement
-    matches = (_SET_TABLE_PATTERN.match(other.statement) for other in history.requests)
-    return (
-        (request.start_time < outage.start_time and not statement.startswith("SELECT"))
-        or bool(_DROP_PATTERN.match(statement))
-        or (
-            statement.startswith(("INSERT", "TRUNCATE"))
-            and any(match[1] in statement.split() for match in matches if match)
-        )
-    )
+    if _UNREFUSABLE_PATTERN.match(statement):
+        return True
+    if request.start_time >= outage.start_time or statement.startswith("SELECT"):
+        return False
+    return bool(_DEFINITION_PATTERN.match(statement) or _LOCAL_GROUP_PATTERN.search(statement))
 
 
 def _may_share_lock(blocker: Request, request: Request) -> bool:
@@ -73,7 +73,7 @@ def classify_outage_waits(history: History) -> Iterator[tuple[OutageWait, Reques
             if min(request.end_time, outage.end_time) - max(request.start_time, outage.start_time)
             > MAX_OUTAGE_WAIT_SECONDS
         ]
-        blockers = [request for request in slow_requests if _may_wait(history, request, outage)]
+        blockers = [request for request in slow_requests if _may_wait(request, outage)]
         for request in slow_requests:
             if request in blockers:
                 yield OutageWait.UNREFUSABLE, request

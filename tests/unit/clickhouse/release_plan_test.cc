@@ -83,6 +83,15 @@ TEST_F(ReleasePlanTest, CommitIsNeverReleased) {
   EXPECT_THAT(make_plan().releases, IsEmpty());
 }
 
+TEST_F(ReleasePlanTest, CommitIsAbandonedAfterTheInsertsThatCouldRelyOnItAreCancelled) {
+  call.kind = StallKind::abandonable_commit;
+  call.dependent_threads = {9};
+  EXPECT_THAT(make_plan().releases, IsEmpty());
+  activity.queries = {{"a", "Insert", {kThread}}, {"b", "Insert", {9}}, {"c", "Insert", {8}}};
+  EXPECT_THAT(make_plan().query_ids, ElementsAre("a", "b"));
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+}
+
 TEST_F(ReleasePlanTest, MergeResultFailsOnlyIfAStatementMayWaitForIt) {
   call.kind = StallKind::background_result;
   call.path = ".clickhouse/t/tmp_merge_all_1_2_1";

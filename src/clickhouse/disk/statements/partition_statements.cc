@@ -18,7 +18,13 @@ void PartitionStatements::add_staged_part(Node& part, ThreadId thread,
   }
   Statement& statement = statements_[thread];
   if (statement.group == kNoCommitGroup) statement.group = groups_.allocate_id();
-  statement.last_staged_part = part.inode;
+  const Inode previous_inode = std::exchange(statement.last_staged_part, part.inode);
+  const NodePointer previous_part = tree_.find_node(previous_inode).value_or(nullptr);
+  if (const auto move = moves_.extract(previous_inode)) moves_[part.inode] = move.mapped();
+  if (previous_part && previous_part->is_linked() && previous_part->parent != part.parent &&
+      StagingName::parse(previous_part->name).origin == PartOrigin::move) {
+    moves_[part.inode] = {part.parent->inode, previous_part->parent->inode};
+  }
   groups_.add_member(statement.group, part, std::move(undo));
 }
 
@@ -78,6 +84,22 @@ FileStatus PartitionStatements::check_publication(const Node& part) const {
     }
   }
   return {};
+}
+
+std::vector<NodePointer> PartitionStatements::list_move_partners(const Node& directory) const {
+  std::vector<NodePointer> partners;
+  for (const auto& [source, target] : std::views::values(moves_)) {
+    if (source != directory.inode && target != directory.inode) continue;
+    if (const auto partner = tree_.find_node(source == directory.inode ? target : source))
+      partners.push_back(*partner);
+  }
+  return partners;
+}
+
+void PartitionStatements::reset_table(const Node& directory) {
+  moves_.erase_if([&](const auto& move) {
+    return move.second.first == directory.inode || move.second.second == directory.inode;
+  });
 }
 
 bool PartitionStatements::has_open_statement(ThreadId thread) const {

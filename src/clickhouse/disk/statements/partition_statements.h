@@ -13,7 +13,10 @@ namespace blobpool::clickhouse {
 class PartitionStatements {
  public:
   PartitionStatements(Journal& journal, Tree& tree, CommitGroups& groups)
-      : tree_(tree), groups_(groups), statements_(journal, "partition_statements") {}
+      : tree_(tree),
+        groups_(groups),
+        statements_(journal, "partition_statements"),
+        moves_(journal, "partition_moves") {}
 
   void add_staged_part(Node& part, ThreadId thread, filesystem::UndoRecord undo);
   /// `part` stays in its group only if its statement has yet to publish another.
@@ -28,6 +31,12 @@ class PartitionStatements {
   /// fails before it has published any.
   [[nodiscard]] FileStatus check_publication(const Node& part) const;
   [[nodiscard]] bool has_open_statement(ThreadId thread) const;
+
+  /// The directories of the tables that share a MOVE PARTITION with `directory`, until the reply to
+  /// its last rename.
+  [[nodiscard]] std::vector<NodePointer> list_move_partners(const Node& directory) const;
+  void observe_reply(const Node& part) { moves_.erase(part.inode); }
+  void reset_table(const Node& directory);
 
  private:
   struct Statement {
@@ -44,6 +53,8 @@ class PartitionStatements {
   Tree& tree_;
   CommitGroups& groups_;
   Statements statements_;
+  /// Both directories of each MOVE PARTITION, by its last staged part.
+  JournaledMap<Inode, std::pair<Inode, Inode>> moves_;
 };
 
 }  // namespace blobpool::clickhouse

@@ -49,4 +49,12 @@ std::vector<NodePointer> StagedInserts::list_committed_successors(const Node& in
   return inserts;
 }
 
+std::vector<ThreadId> StagedInserts::list_creators(const Node& directory) const {
+  std::vector<ThreadId> threads;
+  for (const Node* insert : list_entries(directory, "tmp_insert_")) {
+    if (creators_.contains(insert->inode)) threads.push_back(creators_.at(insert->inode));
+  }
+  return threads;
+}
+
 }  // namespace blobpool::clickhouse

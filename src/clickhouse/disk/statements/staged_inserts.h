@@ -19,6 +19,7 @@ class StagedInserts {
   [[nodiscard]] std::vector<NodePointer> list_successors(const Node& insert, ThreadId caller) const;
   /// Returns those that have been committed.
   [[nodiscard]] std::vector<NodePointer> list_committed_successors(const Node& insert) const;
+  [[nodiscard]] std::vector<ThreadId> list_creators(const Node& directory) const;
 
  private:
   [[nodiscard]] std::vector<NodePointer> list_later_inserts(const Node& insert) const;

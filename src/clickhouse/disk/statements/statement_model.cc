@@ -1,5 +1,7 @@
 #include "clickhouse/disk/statements/statement_model.h"
 
+#include "clickhouse/disk/file_engines.h"
+
 #include "clickhouse/disk/table_directory.h"
 
 namespace blobpool::clickhouse {
@@ -89,6 +91,8 @@ Durability StatementModel::observe_creation(Node& node, ThreadId thread, const N
   }
   if (layout_.is_pooled_table(*node.parent)) replacements_.observe_creation(node, thread);
   if (is_group_member) partitions_.add_staged_part(node, thread, filesystem::RemoveEntry());
+  if (node.name == kSetStagingDirectory && layout_.is_pooled_table(*node.parent))
+    return Durability::immediate;
   return node.name.ends_with(".sql.detached") ? get_default_durability(node) : Durability::deferred;
 }
 
@@ -102,7 +106,8 @@ Durability StatementModel::observe_removal(Node& node, ThreadId thread) {
   }
   staged_inserts_.remove_insert(ref_root);
   if (ref_root.is_plain_directory()) reset_table(ref_root);
-  if (rewrites_.observe_removal(ref_root)) return Durability::immediate;
+  // TRUNCATE of a pooled Set or Join table waits when it creates its directories again.
+  if (rewrites_.observe_removal(ref_root)) return to_durability(!layout_.is_pooled_table(ref_root));
   if (FileTableRewrites::is_data_file(ref_root) && engine_.has_thread(thread)) {
     engine_.record_thread(thread);
     rewrites_.add_removal(ref_root);
@@ -136,7 +141,18 @@ void StatementModel::observe_table_load(Node& directory) {
   }
 }
 
+std::vector<NodePointer> StatementModel::abort_statements(Node& directory) {
+  std::vector<NodePointer> other_directories = partitions_.list_move_partners(directory);
+  for (Node* staging : list_entries(directory, "tmp_")) {
+    if (std::exchange(staging->is_committed_early, false)) tree_.mark_dirty(*staging);
+  }
+  groups_.end_groups(directory, GroupOutcome::aborted);
+  reset_table(directory);
+  return other_directories;
+}
+
 void StatementModel::reset_table(const Node& directory) {
+  partitions_.reset_table(directory);
   replacements_.reset_table(directory);
   deduplication_.reset_table(directory);
   inserts_.reset_table(directory);
@@ -282,6 +298,7 @@ Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
 }
 
 Task<> StatementModel::prepare_reply(NodePointer node) {
+  if (node->role != DirectoryRole::staging) partitions_.observe_reply(*node);
   if (node->has_state<ProvisionalState>()) {
     replacements_.observe_reply(*node);
   } else if (node->is_committed_early && node->ref &&

@@ -23,7 +23,7 @@ namespace blobpool::clickhouse {
 /// one.
 ///
 /// A group is aborted only when ClickHouse's own state of the table is gone: at its next start, at
-/// the table's load, or at a handover.
+/// the table's load, at a handover, or once the table is in doubt.
 class StatementModel {
  public:
   StatementModel(const filesystem::PolicyContext& context, const DiskLayout& layout,
@@ -54,6 +54,13 @@ class StatementModel {
   Durability observe_rename(const CompletedRename& rename);
   Task<> prepare_reply(NodePointer node);
 
+  /// Ends the unfinished statements on the table in `directory`, whose next calls will fail.
+  /// Returns the directories of the other tables that its statements have changed.
+  std::vector<NodePointer> abort_statements(Node& directory);
+  /// Those that have staged a part in `directory`, which ClickHouse may discard as a duplicate.
+  [[nodiscard]] std::vector<ThreadId> list_inserting_threads(const Node& directory) const {
+    return staged_inserts_.list_creators(directory);
+  }
   /// Call it before the commit of a new definition of the table in `directory`.
   void begin_definition_commit(const Node& directory);
 

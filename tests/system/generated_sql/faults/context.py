@@ -10,7 +10,7 @@ from generated_sql.clients import fetch_answer, list_servers, list_sources
 from generated_sql.consistency import find_staleness
 from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER, Deployment
 from generated_sql.history import ViolationError
-from generated_sql.metrics import fetch_counter
+from generated_sql.metrics import fetch_counter, fetch_problem_kinds
 from generated_sql.table_group import TableGroup
 from harness import Cluster, ServerProcess
 from harness.clickhouse_fleet import Server
@@ -86,6 +86,8 @@ class FaultContext:
             status = self.get_server(server).member.poll_status()
             if not status or status.state != "live":
                 return f"the member of {server} is not live"
+            if "clickhouse_table_in_doubt" in fetch_problem_kinds(self.get_server(server).member):
+                return f"{server} has a table in doubt"
         for group in self.groups:
             for table, source in (
                 list_sources(group, server) if server in list_servers(group) else []

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "clickhouse/agent/table_restorer.h"
+
+namespace blobpool::clickhouse {
+
+class TablesInDoubt;
+
+/// Reloads the tables in doubt under a running ClickHouse, once their commits have an outcome.
+class TableReloader {
+ public:
+  TableReloader(Member& member, TableHandovers& handovers, TableRestorer& restorer,
+                MountSynchronizer synchronize_mount)
+      : member_(member),
+        handovers_(handovers),
+        restorer_(restorer),
+        synchronize_mount_(std::move(synchronize_mount)) {}
+
+  /// Runs until the runtime stops.
+  Task<> serve_tables();
+  /// Reports the tables that are in doubt, or not yet writable again.
+  [[nodiscard]] std::optional<HealthProblem> find_problem() const;
+  [[nodiscard]] bool has_table(const std::string& pool_table) const {
+    return pool_tables_.contains(pool_table);
+  }
+
+ private:
+  [[nodiscard]] bool is_promoted(const std::string& pool_table) const {
+    return handovers_.get_promoter().check_promoted(pool_table).has_value();
+  }
+  Task<Status> reload_tables();
+  /// Ends those whose tables are writable again. Requires the restorer's lock.
+  Task<Status> end_reloads();
+  Task<Status> update_listing();
+  Task<Status> update_disk(std::function<void(TablesInDoubt&)> function);
+
+  Member& member_;
+  TableHandovers& handovers_;
+  const HandoverContext& context_ = handovers_.get_context();
+  TableRestorer& restorer_;
+  MountSynchronizer synchronize_mount_;
+  /// The own pool tables, by UUID.
+  std::map<std::string, std::string> tables_in_doubt_;
+  /// Those, and the ones that are being reloaded.
+  std::set<std::string> pool_tables_;
+};
+
+}  // namespace blobpool::clickhouse

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "clickhouse/disk/statements/statement_model.h"
+
+namespace blobpool::clickhouse {
+
+/// A table is *in doubt* once an outage has failed a call whose change is still being committed.
+/// ClickHouse then has the state before that statement, and would roll the files back to it. So no
+/// file of the table can be opened or changed until ClickHouse has unloaded it. The disk keeps what
+/// a kill of ClickHouse inside that call would have left. journal/failed-reads.md has the reasons.
+class TablesInDoubt {
+ public:
+  TablesInDoubt(const filesystem::PolicyContext& context, const DiskLayout& layout,
+                StatementModel& statements)
+      : find_process_(context.find_process),
+        layout_(layout),
+        statements_(statements),
+        processes_(context.journal, "tables_in_doubt"),
+        reloads_(context.journal, "table_reloads") {}
+
+  /// The directory of the pooled table that `node` defines or is in, or nullptr.
+  [[nodiscard]] Node* find_pooled_directory(const Node& node) const;
+  void add_table(Node& directory, ThreadId thread);
+  /// Call it once ClickHouse has unloaded the table.
+  void remove_table(const std::string& uuid) { processes_.erase(uuid); }
+  /// Fails with EAGAIN if `node` defines or is in a table in doubt.
+  [[nodiscard]] FileStatus check_node(const Node& node) const;
+  /// Returns the pool tables, by UUID.
+  std::map<std::string, std::string> list_tables();
+
+  /// During a reload, the name of a table can be that of its read-only copy in ClickHouse. A DROP
+  /// or RENAME of that copy would move the table's own definition.
+  void begin_reload(const std::string& pool_table) { reloads_.try_emplace(pool_table); }
+  void end_reload(const std::string& pool_table) { reloads_.erase(pool_table); }
+  [[nodiscard]] const auto& get_reloads() const { return reloads_.get_map(); }
+
+ private:
+  [[nodiscard]] bool has_exited(ProcessId process) const {
+    return find_process_(process) == filesystem::kExitedProcess;
+  }
+
+  ProcessFinder find_process_;
+  const DiskLayout& layout_;
+  StatementModel& statements_;
+  /// By UUID, the ClickHouse that has the outdated state.
+  JournaledMap<std::string, ProcessId> processes_;
+  /// By pool table.
+  JournaledMap<std::string, std::monostate> reloads_;
+};
+
+}  // namespace blobpool::clickhouse

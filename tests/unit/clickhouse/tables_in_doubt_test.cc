@@ -1,0 +1,76 @@
+// Fails the commit of a statement in an outage, as the agent does.
+
+#include "clickhouse/disk/clickhouse_policy.h"
+#include "clickhouse_fixture.h"
+
+namespace blobpool::clickhouse {
+namespace {
+
+using ::testing::ElementsAre;
+
+constexpr Duration kOutageDuration = 40s;
+
+struct TablesInDoubtTest : ClickHouseFixture, ::testing::Test {
+  TablesInDoubtTest() {
+    stage_part("tmp_insert_1_1_1_0");
+    rename_part("tmp_insert_1_1_1_0", "1_1_1_0");
+    fixture.time.run_for(1s);
+  }
+
+  /// Returns after the outage.
+  void abandon_rename(const std::string& source, const std::string& target) {
+    fixture.bucket.add_fault({.duration = kOutageDuration});
+    const auto result = FileSystemFixture::start_call(*mount, mount->rename_path(source, target));
+    fixture.time.run_for(10s);
+    filesystem::OutageMonitor& outages = mount->file_system->get_outage_monitor();
+    const filesystem::StalledCall call = outages.list_stalled_calls().at(0);
+    ASSERT_EQ(call.kind, filesystem::StallKind::abandonable_commit);
+    outages.release_calls({{call.id, make_errno(EAGAIN)}});
+    fixture.time.run_for(2 * kOutageDuration);
+    EXPECT_EQ(result.get_value(), make_errno(EAGAIN));
+  }
+
+  FileStatus roll_back_part(std::string_view uuid, const std::string& name) {
+    return fixture.time.run(mount->rename_path(make_store_path(uuid, name),
+                                               make_store_path(uuid, "delete_tmp_" + name)));
+  }
+};
+
+TEST_F(TablesInDoubtTest, FailedStatementIsCommittedAndItsRollbackIsRefusedUntilTheUnload) {
+  stage_part("tmp_empty_1_1_1_1", 0);
+  abandon_rename(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1"));
+  mount = &fixture.resume_mount(*mount, [](const Status& status) { EXPECT_TRUE(status); });
+  fixture.time.run_for(1s);
+  EXPECT_EQ(roll_back_part(kTableUuid, "1_1_1_1"), make_errno(EAGAIN));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1"));
+
+  ASSERT_TRUE(fixture.time.run(
+      mount->file_system->call_policy(std::string(kClickHouseDisk), [](filesystem::Policy& policy) {
+        dynamic_cast<ClickHousePolicy&>(policy).get_table_swaps().release_table(
+            std::string(kTableUuid));
+      })));
+  EXPECT_TRUE(roll_back_part(kTableUuid, "1_1_1_1"));
+}
+
+TEST_F(TablesInDoubtTest, InsertThatCanNoLongerBePublishedLosesItsRef) {
+  stage_part("tmp_insert_2_2_2_0");
+  stage_part("tmp_empty_1_1_1_1", 0);
+  abandon_rename(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1"));
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1"));
+}
+
+TEST_F(TablesInDoubtTest, MovePartitionLeavesBothTablesInDoubt) {
+  constexpr std::string_view kTargetUuid = "cccccccc-0000-4000-8000-000000000000";
+  run(mount->write_directory(make_store_path(kTargetUuid, ""), {{"format_version.txt", "1"}}));
+  publish_file(make_database_path("u.sql"), make_definition("a", kTargetUuid));
+  const std::string staging_path = make_store_path(kTargetUuid, "tmp_move_from_1_1_1_0");
+  run(mount->write_directory(staging_path, {{"data.bin", "x"}}));
+  stage_part("tmp_empty_1_1_1_1", 0);
+  run(mount->rename_path(staging_path, make_store_path(kTargetUuid, "1_1_1_0")));
+  abandon_rename(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1"));
+  EXPECT_EQ(roll_back_part(kTargetUuid, "1_1_1_0"), make_errno(EAGAIN));
+  EXPECT_THAT(list_refs("d.u"), ElementsAre("1_1_1_0"));
+}
+
+}  // namespace
+}  // namespace blobpool::clickhouse
