@@ -67,7 +67,7 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 
 | Fault | Seeds |
 |---|---|
-| Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 10 of 94 outages |
+| Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 9 of 80 outage scripts |
 
 ## Wrong guesses
 

@@ -286,10 +286,11 @@ FileSystemStatistics FileSystem::get_statistics() const {
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));
-  Node* node = directory->find_child(entry.name);
+  Policy* policy = state_.policies.find_policy(*directory);
+  Node* node = policy != nullptr ? policy->find_entry(*directory, entry.name)
+                                 : directory->find_child(entry.name);
   if (node != nullptr) co_return describe_node(*node);
-  if (const Policy* policy = state_.policies.find_policy(*directory))
-    CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
+  if (policy != nullptr) CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
   co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
 }
 

@@ -13,6 +13,13 @@ namespace blobpool::filesystem {
 using Inode = std::uint64_t;
 inline constexpr Inode kRootInode = 1;
 
+struct EntryName {
+  Inode directory = 0;
+  std::string name;
+
+  friend bool operator==(const EntryName&, const EntryName&) = default;
+};
+
 using CommitGroupId = std::uint64_t;
 inline constexpr CommitGroupId kNoCommitGroup = 0;
 

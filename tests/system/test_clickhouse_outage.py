@@ -199,18 +199,19 @@ def test_uncached_queries_fail(fleet, fault, key_prefix):
             f" SELECT {columns} FROM numbers(100000)"
         )
         wait_for_rows(reader, f"SELECT count() FROM {table}", [[100000]])
+    queries = [f"SELECT sum(cityHash64(*)) FROM {table}" for table in tables]
+    expected_rows = {query: writer.run_query(query) for query in queries}
     # Otherwise the writer's cache would answer during the outage.
     writer.stop_with_member()
     writer.restart_with_member(empty_disk=True)
     reader.run_query("SYSTEM PREWARM MARK CACHE d.prewarmed")
-    queries = [f"SELECT sum(cityHash64(*)) FROM {table}" for table in tables]
     kind, rule = FAULTS[fault]
     with fleet.cluster.emulator.inject_fault(kind, key_prefix=key_prefix, **rule):
         # Embedded ClickHouse does not report the errno of a read.
         pattern = f"{TRANSIENT_ERROR}|CANNOT_READ_ALL_DATA"
         run_concurrently(functools.partial(expect_failure, pattern=pattern), reader, queries * 4)
     for query in queries:
-        wait_for_rows(reader, query, writer.run_query(query))
+        wait_for_rows(reader, query, expected_rows[query])
     assert count_detached_parts(reader) == 0
 
 

@@ -1,59 +1,58 @@
-"""A statement that cannot be refused fails in an outage too, and its table is reloaded later."""
+"""A statement whose commit an outage interrupts fails, and takes effect once afterwards."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from clickhouse_checks import run_statements, wait_for_rows
-from harness import wait_until
+from clickhouse_checks import run_statements, summarize_server, wait_for_rows, wait_for_summary
+from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from raw_api import list_problem_kinds
 
 PROBLEM = "clickhouse_table_in_doubt"
-STATEMENTS = [
-    "INSERT INTO d.keys VALUES (2)",
-    "INSERT INTO d.pairs VALUES (2)",
-    "TRUNCATE TABLE d.truncated",
-    "DROP TABLE e.source",
-]
-QUERY = (
-    "SELECT (SELECT count() FROM numbers(9) WHERE number IN d.keys),"
-    " (SELECT count() FROM d.pairs), (SELECT count() FROM d.truncated),"
-    " (SELECT sum(id) FROM e.source), (SELECT sum(id) FROM e.copy)"
-)
+HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
+DEFINITION_QUERY = "SELECT create_table_query FROM system.tables WHERE database = 'd' ORDER BY name"
 
 
-def expect_failures(server):
+def expect_failures(server, *statements):
     def expect_failure(statement):
         with pytest.raises(ClickHouseError, match=r"temporarily unavailable|QUERY_WAS_CANCELLED"):
             server.run_query(statement, timeout=60)
 
-    with ThreadPoolExecutor(len(STATEMENTS)) as executor:
-        list(executor.map(expect_failure, STATEMENTS))
+    with ThreadPoolExecutor(len(statements)) as executor:
+        list(executor.map(expect_failure, statements))
+
+
+def wait_for_reloads(writer):
+    wait_for_rows(writer, "CREATE OR REPLACE VIEW default.recovered AS SELECT 1", [])
+    wait_until(lambda: PROBLEM not in list_problem_kinds(writer.member), "no table is in doubt")
 
 
 @pytest.mark.fleet
 @pytest.mark.parametrize("restarted_process", [None, "member", "clickhouse"])
-def test_failed_statement_takes_effect_at_most_once(fleet, restarted_process):
+def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_process):
     writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
     run_statements(writer, "CREATE DATABASE d", "CREATE DATABASE e")
-    engines = {"keys": "Set", "pairs": "Join(ALL, LEFT, id)", "truncated": "Join(ANY, LEFT, id)"}
+    engines = {
+        "d.keys": "Set",
+        "d.pairs": "Join(ALL, LEFT, id)",
+        "d.truncated": "Join(ANY, LEFT, id)",
+        "e.dropped": "Log",
+    }
     for table, engine in engines.items():
         run_statements(
             writer,
-            f"CREATE TABLE d.{table} (id UInt64) ENGINE = {engine} SETTINGS disk = 'blobpool'",
-            f"INSERT INTO d.{table} VALUES (1)",
+            f"CREATE TABLE {table} (id UInt64) ENGINE = {engine} SETTINGS disk = 'blobpool'",
+            f"INSERT INTO {table} VALUES (1)",
         )
-    run_statements(
-        writer,
-        "CREATE TABLE e.source (id UInt64) ORDER BY id",
-        "CREATE MATERIALIZED VIEW e.copy ORDER BY id AS SELECT id FROM e.source",
-        "INSERT INTO e.source VALUES (1)",
-    )
     with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
         # The retries have no effect.
         for _ in range(2):
-            expect_failures(writer)
+            expect_failures(
+                writer,
+                *["INSERT INTO d.keys VALUES (2)", "INSERT INTO d.pairs VALUES (2)"],
+                *["TRUNCATE TABLE d.truncated", "DROP TABLE IF EXISTS e.dropped"],
+            )
         wait_until(lambda: PROBLEM in list_problem_kinds(writer.member), "a table is in doubt")
         if restarted_process:
             (writer.member if restarted_process == "member" else writer).kill()
@@ -61,9 +60,61 @@ def test_failed_statement_takes_effect_at_most_once(fleet, restarted_process):
         writer.member.restart(keep_mount=True)
     elif restarted_process:
         writer.restart()
-    wait_for_rows(writer, QUERY, [[2, 2, 0, 1, 1]])
-    wait_until(lambda: PROBLEM not in list_problem_kinds(writer.member), "the tables are reloaded")
-    for table in ["d.keys", "d.pairs", "d.truncated", "e.source"]:
+    query = (
+        "SELECT (SELECT count() FROM numbers(9) WHERE number IN d.keys),"
+        " (SELECT count() FROM d.pairs), (SELECT count() FROM d.truncated),"
+        " (SELECT count() FROM system.tables WHERE database = 'e')"
+    )
+    wait_for_rows(writer, query, [[2, 2, 0, 0]])
+    wait_for_reloads(writer)
+    for table in ["d.keys", "d.pairs", "d.truncated"]:
         writer.run_query(f"INSERT INTO {table} VALUES (3)")
     for server in [writer, reader]:
-        wait_for_rows(server, QUERY, [[3, 3, 1, 4, 4]])
+        wait_for_rows(server, query, [[3, 3, 1, 0]])
+
+
+@pytest.mark.fleet
+@pytest.mark.parametrize(
+    ("statement", "has_failover"),
+    [
+        ("CREATE TABLE IF NOT EXISTS d.c (id UInt8) ORDER BY id", False),
+        ("ALTER TABLE d.a RENAME COLUMN IF EXISTS value TO renamed", False),
+        ("RENAME TABLE IF EXISTS d.a TO d.c", False),
+        ("EXCHANGE TABLES d.a AND d.b", False),
+        ("EXCHANGE TABLES d.a AND d.b", True),
+    ],
+)
+def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, has_failover):
+    writer, reader = fleet.start_servers({"writer": ["reader"], "reader": ["writer"]})
+    run_statements(
+        writer,
+        "CREATE DATABASE d",
+        "CREATE TABLE d.a ORDER BY id AS SELECT 1 AS id, 2 AS value",
+        "CREATE TABLE d.b ORDER BY id AS SELECT 3 AS id",
+        "CREATE VIEW default.recovered AS SELECT 1",
+    )
+    definitions = writer.run_query(DEFINITION_QUERY)
+    # The write that passes is the statement's probe, unless a lease renewal precedes that.
+    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": 1}
+    with fleet.cluster.emulator.inject_fault(
+        "throttle", access_key=writer.member.access_key, **rule
+    ):
+        for _ in range(2):
+            expect_failures(writer, statement)
+        assert writer.run_query(DEFINITION_QUERY) == definitions
+        if PROBLEM in writer.member.log_path.read_text():
+            wait_until(lambda: PROBLEM in list_problem_kinds(writer.member), "a table is in doubt")
+        if has_failover:
+            fleet.cluster.run_cli("promote", "--from", "writer", "--server", reader.member.url)
+    if has_failover:
+        wait_for_summary(writer, summarize_server(reader))
+        reader.run_query("INSERT INTO d.a (id) VALUES (4)")
+        wait_for_summary(writer, summarize_server(reader))
+        return
+    wait_for_reloads(writer)
+    for [table] in writer.run_query("SHOW TABLES FROM d"):
+        writer.run_query(f"INSERT INTO d.{table} (id) VALUES (4)")
+    summary = summarize_server(writer)
+    wait_for_summary(reader, summary)
+    writer.restart_with_member(empty_disk=True)
+    assert summarize_server(writer) == summary

@@ -168,7 +168,7 @@ def test_statement_must_end_within_10_seconds_of_an_outage(
         ("INSERT INTO local.g0_main", "first", "SELECT * FROM local.g0_copy", "queued"),
         ("INSERT INTO local.g0_main", "first", "SELECT * FROM local.g1_main", "unexplained"),
         ("INSERT INTO local.g0_main", "second", "INSERT INTO local.g0_main", "unexplained"),
-        ("DROP TABLE d.g0_main", "first", "SELECT * FROM d.g1_main", "queued"),
+        ("DROP DATABASE d", "first", "SELECT * FROM d.g1_main", "queued"),
     ],
 )
 def test_only_an_unrefusable_statement_with_a_shared_lock_explains_a_wait(

@@ -16,11 +16,6 @@ namespace {
 // Loading a table mostly waits for the store, and ClickHouse admits 1,000 queries by default.
 constexpr std::size_t kMaxConcurrentStatementCount = 48;
 
-// A followed table must be replaceable whatever its size, and whatever depends on it.
-constexpr std::string_view kDdlSettings =
-    "SETTINGS check_table_dependencies = 0, check_referential_table_dependencies = 0, "
-    "max_table_size_to_drop = 0";
-
 std::string_view get_keyword(TableKind kind) {
   return kind == TableKind::dictionary ? "DICTIONARY" : "TABLE";
 }

@@ -72,8 +72,8 @@ class ReleasePlanner {
     // Background work commits under the parts lock, for which any query can wait.
     if (queries.empty() && std::ranges::none_of(activity_.queries, is_overdue_query)) return;
     // DROP DATABASE has shut down its other tables too.
-    if (call.path.ends_with("/metadata_dropped") &&
-        (queries.empty() || !std::ranges::all_of(queries, &QueryActivity::is_table_drop))) {
+    if (call.path.contains("/metadata_dropped/") &&
+        std::ranges::none_of(queries, &QueryActivity::is_table_drop)) {
       return;
     }
     for (const QueryActivity* query : queries) cancel_query(*query);

@@ -24,6 +24,7 @@ struct QueryActivity {
   bool is_own = false;
   /// A failed read would be a SIGBUS.
   bool uses_mmap = false;
+  /// Any table that it drops is dropped on its own, not with a database.
   bool is_table_drop = false;
 };
 

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "clickhouse/agent/table_restorer.h"
+#include "filesystem/types.h"
 
 namespace blobpool::clickhouse {
 
 class TablesInDoubt;
 
-/// Reloads the tables in doubt under a running ClickHouse, once their commits have an outcome.
+/// Brings a running ClickHouse up to date with the abandoned commits, once those have an outcome.
+/// It replays the definitions in doubt, and then reloads the tables in doubt.
 class TableReloader {
  public:
   TableReloader(Member& member, TableHandovers& handovers, TableRestorer& restorer,
@@ -29,6 +31,7 @@ class TableReloader {
     return handovers_.get_promoter().check_promoted(pool_table).has_value();
   }
   Task<Status> reload_tables();
+  Task<Status> replay_statement(filesystem::Inode id, std::vector<TableName> names);
   /// Ends those whose tables are writable again. Requires the restorer's lock.
   Task<Status> end_reloads();
   Task<Status> update_listing();
@@ -36,12 +39,14 @@ class TableReloader {
 
   Member& member_;
   TableHandovers& handovers_;
-  const HandoverContext& context_ = handovers_.get_context();
+  HandoverContext context_ = handovers_.get_context();
   TableRestorer& restorer_;
   MountSynchronizer synchronize_mount_;
   /// The own pool tables, by UUID.
   std::map<std::string, std::string> tables_in_doubt_;
-  /// Those, and the ones that are being reloaded.
+  /// See DefinitionsInDoubt::list_statements().
+  std::map<filesystem::Inode, std::vector<TableName>> statements_in_doubt_;
+  /// The tables of both, and those that are being reloaded.
   std::set<std::string> pool_tables_;
 };
 

@@ -3,40 +3,20 @@
 #include <absl/strings/str_replace.h>
 
 #include "clickhouse/disk/file_engines.h"
+#include "clickhouse/disk/file_text.h"
 #include "clickhouse/disk/refusal.h"
 #include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_directory.h"
 #include "clickhouse/sql/definition_syntax.h"
 #include "clickhouse/sql/mutation_file.h"
-#include "clickhouse/sql/view_links.h"
 
 namespace blobpool::clickhouse {
 namespace {
-
-std::optional<std::string> find_text(const Node& file) {
-  return (file.content ? file.content->find_in_memory() : std::nullopt)
-      .transform([](const ByteChain& bytes) { return std::string(bytes.flatten().get_view()); });
-}
 
 /// An INSERT into a Log table begins by saving the unchanged sizes, under the table's lock.
 bool has_same_text(const Node& sizes, const Node* replaced) {
   const std::optional<std::string> text = replaced != nullptr ? find_text(*replaced) : std::nullopt;
   return text && text == find_text(sizes);
-}
-
-bool is_alter_reverted_on_error(const Node& old_definition, const Node& new_definition) {
-  const std::optional<std::string> old_text = find_text(old_definition);
-  const std::optional<std::string> new_text = find_text(new_definition);
-  return old_text && new_text &&
-         (old_text == new_text || extract_structure(*old_text) != extract_structure(*new_text));
-}
-
-// Inserts skip a materialized view that has been shut down. A hidden table is dropped with such a
-// view, or as the last step of a replacement.
-bool can_refuse_drop(const Node& definition) {
-  const std::optional<std::string> text = definition.ref ? find_text(definition) : std::nullopt;
-  return text && !parse_view_links(*text, "") && !definition.name.starts_with("%2E") &&
-         !definition.name.starts_with("_tmp_replace_");
 }
 
 /// The agent moves a follower's table only into or out of the scratch database.
@@ -172,21 +152,29 @@ filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_ro
                                                                        : failable;
 }
 
-// ClickHouse keeps no state of FREEZE. It would show a definition from its file at once.
+// ClickHouse keeps no state of FREEZE.
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (const Path path = node.get_path(); path.size() > 1 && path[1] == "shadow") return true;
-  return !node.has_state<DefinitionState>() && doubts_.find_pooled_directory(node) != nullptr;
+  return node.has_state<DefinitionState>()
+             ? definitions_in_doubt_.can_abandon_commit(node)
+             : tables_in_doubt_.find_pooled_directory(node) != nullptr;
+}
+
+void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
+  if (node.has_state<DefinitionState>()) definitions_in_doubt_.abandon_commit(node, thread);
+  if (Node* directory = tables_in_doubt_.find_pooled_directory(node))
+    tables_in_doubt_.add_table(*directory, thread);
 }
 
 std::vector<ThreadId> ClickHousePolicy::list_dependent_threads(const Node& node) const {
-  const Node* directory = doubts_.find_pooled_directory(node);
+  const Node* directory = tables_in_doubt_.find_pooled_directory(node);
   return directory != nullptr ? statements_.list_inserting_threads(*directory)
                               : std::vector<ThreadId>();
 }
 
-// A refusal leaves no table in doubt, unless the statement has changed ClickHouse's memory by its
-// first call: DROP TABLE and DETACH TABLE have shut the table down, an ALTER has set a comment or a
-// setting, and an INSERT has filled a Set or Join.
+// A statement that has changed ClickHouse's memory by its first call is never refused: DROP TABLE
+// and DETACH TABLE have shut the table down, an ALTER has set a comment or a setting, and an INSERT
+// has filled a Set or Join.
 filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
                                                          std::string_view name,
                                                          const Node* moved_node,
@@ -215,9 +203,6 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
     if (has_same_text(*moved_node, replaced))
       return {.is_refused_in_outage = true, .is_last_call_of_thread = true};
     return {.needs_probe = replaced == nullptr};
-  } else if (directory.name == "metadata_dropped") {
-    const bool is_refusable = can_refuse_drop(*moved_node);
-    return {.needs_probe = is_refusable, .needs_reload = is_refusable};
   } else if (layout_.is_definition(directory, name)) {
     const Node* replaced = directory.find_child(name);
     const bool is_refusable = replaced == nullptr || !moved_node->name.ends_with(".tmp") ||
@@ -340,7 +325,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   CO_RETURN_IF_ERROR(layout_.check_database_directory(*new_parent, new_name));
   CO_RETURN_IF_ERROR(co_await swaps_.prepare_rename(node, new_parent, new_name));
   if (node->ref && node->has_state<DefinitionState>() && !new_name.ends_with(".tmp") &&
-      doubts_.get_reloads().contains(node->ref->get_table())) {
+      tables_in_doubt_.get_reloads().contains(node->ref->get_table())) {
     co_return make_errno(EAGAIN);
   }
   if (new_parent->name == kScratchDatabaseUuid && locate_ref(*node)) co_return make_errno(EPERM);
@@ -385,6 +370,7 @@ Durability ClickHousePolicy::observe_rename(const CompletedRename& rename) {
   }
   if (!get_definition_uuid(node).empty()) {
     layout_.rebind_definition(node);
+    definitions_in_doubt_.observe_rename(rename);
     if (const Node* directory = layout_.find_uuid_directory(get_definition_uuid(node))) {
       statements_.begin_definition_commit(*directory);
     }

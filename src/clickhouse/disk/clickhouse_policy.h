@@ -1,11 +1,11 @@
 #pragma once
 
 #include "clickhouse/disk/definition_checker.h"
+#include "clickhouse/disk/definitions_in_doubt.h"
 #include "clickhouse/disk/disk_layout.h"
 #include "clickhouse/disk/placeholders.h"
 #include "clickhouse/disk/statements/statement_model.h"
 #include "clickhouse/disk/table_swaps.h"
-#include "clickhouse/disk/tables_in_doubt.h"
 #include "clickhouse/disk/writer_checks.h"
 #include "filesystem/view_host.h"
 
@@ -23,12 +23,15 @@ class ClickHousePolicy final : public filesystem::Policy {
         loads_(context.journal, context.find_process),
         layout_(runtime_, context.journal, tree_, context.refs, loads_, context.private_table),
         statements_(context, layout_, run_query),
-        doubts_(context, layout_, statements_),
-        swaps_(context, layout_, doubts_),
+        tables_in_doubt_(context, layout_, statements_),
+        definitions_in_doubt_(context, layout_, tables_in_doubt_),
+        swaps_(context, layout_, tables_in_doubt_),
         placeholders_(context, layout_, /*has_agent=*/run_query != nullptr),
         writer_checks_(context, layout_, std::move(run_query)) {}
 
   TableSwaps& get_table_swaps() { return swaps_; }
+  TablesInDoubt& get_tables_in_doubt() { return tables_in_doubt_; }
+  DefinitionsInDoubt& get_definitions_in_doubt() { return definitions_in_doubt_; }
   Placeholders& get_placeholders() { return placeholders_; }
   WriterChecks& get_writer_checks() { return writer_checks_; }
 
@@ -74,12 +77,16 @@ class ClickHousePolicy final : public filesystem::Policy {
                                                        ThreadId thread) const override;
   [[nodiscard]] bool can_abandon_commit(const Node& node) const override;
   [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
-  void abandon_commit(const Node& node, ThreadId thread) override {
-    if (Node* directory = doubts_.find_pooled_directory(node))
-      doubts_.add_table(*directory, thread);
+  void abandon_commit(const Node& node, ThreadId thread) override;
+  Node* find_entry(const Node& directory, std::string_view name) override {
+    return definitions_in_doubt_.find_entry(directory, name);
+  }
+  FileStatus intercept_rename(const filesystem::EntryName& source,
+                              const filesystem::EntryName& target) override {
+    return definitions_in_doubt_.intercept_rename(source, target);
   }
   [[nodiscard]] FileStatus check_not_in_doubt(const Node& node) const override {
-    return doubts_.check_node(node);
+    return tables_in_doubt_.check_node(node);
   }
   [[nodiscard]] FileStatus check_new_entry(const Node& directory, std::string_view name,
                                            ThreadId thread) override;
@@ -128,7 +135,8 @@ class ClickHousePolicy final : public filesystem::Policy {
   DiskLayout layout_;
   DefinitionChecker definitions_{layout_, contents_};
   StatementModel statements_;
-  TablesInDoubt doubts_;
+  TablesInDoubt tables_in_doubt_;
+  DefinitionsInDoubt definitions_in_doubt_;
   TableSwaps swaps_;
   Placeholders placeholders_;
   WriterChecks writer_checks_;

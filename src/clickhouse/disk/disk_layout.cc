@@ -196,6 +196,16 @@ FileStatus DiskLayout::check_data_directory(const Node& directory, std::string_v
       make_pool_table_name(directory.name, name));
 }
 
+std::optional<TableName> DiskLayout::find_table_name(const Node& directory,
+                                                     std::string_view name) const {
+  const Node* database = find_database(directory.name);
+  if (database == nullptr || !name.ends_with(kDefinitionSuffix) ||
+      is_system_database(get_stem(database->name)))
+    return std::nullopt;
+  return TableName{unescape_file_name(get_stem(database->name)),
+                   unescape_file_name(get_stem(name))};
+}
+
 std::string DiskLayout::describe_definition(const Node& directory, std::string_view name) const {
   const Node* database = find_database(directory.name);
   return database == nullptr

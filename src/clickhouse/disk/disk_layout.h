@@ -39,6 +39,9 @@ class DiskLayout {
                                                              std::string_view uuid) const;
   /// Call it after a node with a DefinitionState has moved.
   void rebind_definition(Node& definition);
+  /// Returns nullopt unless that entry would define a table outside the system databases.
+  [[nodiscard]] std::optional<TableName> find_table_name(const Node& directory,
+                                                         std::string_view name) const;
   /// Returns "database=NAME" or "table=NAME", for a message.
   [[nodiscard]] std::string describe_definition(const Node& directory, std::string_view name) const;
   /// Whether the database has a table other than a follower's.

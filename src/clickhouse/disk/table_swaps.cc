@@ -106,7 +106,7 @@ void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
 
 void TableSwaps::release_table(const std::string& uuid) {
   handovers_.end_demotion(uuid);
-  doubts_.remove_table(uuid);
+  tables_in_doubt_.remove_table(uuid);
   Node* directory = layout_.find_uuid_directory(uuid);
   // An entry is not followed until its pending commit has ended, so only the definition tells.
   const bool is_own = layout_.is_own_table(uuid);
@@ -182,7 +182,7 @@ Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer
     moved.content = swap_file->content;
     moved.is_listed = true;
   }
-  if (is_promotion) doubts_.end_reload(definition->ref->get_table());
+  if (is_promotion) tables_in_doubt_.end_reload(definition->ref->get_table());
   replace_with_stub(*directory, swap_name, is_promotion ? kFollowerStubUuid : kWritableStubUuid);
   co_return make_errno(filesystem::kCallIsComplete);
 }

@@ -19,18 +19,18 @@ inline constexpr std::string_view kPromotionConstraint = "table_is_being_promote
 /// pool's definition never moves, so a crash at any point loses nothing.
 class TableSwaps {
  public:
-  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout, TablesInDoubt& doubts)
+  TableSwaps(const filesystem::PolicyContext& context, DiskLayout& layout,
+             TablesInDoubt& tables_in_doubt)
       : handovers_(context, layout),
         tree_(context.tree),
         refs_(context.refs),
         contents_(context.contents),
         rename_gate_(context.rename_gate),
         layout_(layout),
-        doubts_(doubts),
+        tables_in_doubt_(tables_in_doubt),
         constrained_uuids_(context.journal, "constrained_tables") {}
 
   auto& get_handovers(this auto& self) { return self.handovers_; }
-  TablesInDoubt& get_tables_in_doubt() { return doubts_; }
 
   /// The UUID under which the disk shows an own table, or an empty string.
   [[nodiscard]] std::string find_own_uuid(const TableName& name) const;
@@ -85,7 +85,7 @@ class TableSwaps {
   ContentStore& contents_;
   filesystem::RenameGate& rename_gate_;
   DiskLayout& layout_;
-  TablesInDoubt& doubts_;
+  TablesInDoubt& tables_in_doubt_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
   /// Pool tables. A resumed promotion locks them again.
   std::set<std::string> locked_tables_;

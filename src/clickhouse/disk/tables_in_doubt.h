@@ -18,7 +18,7 @@ class TablesInDoubt {
         processes_(context.journal, "tables_in_doubt"),
         reloads_(context.journal, "table_reloads") {}
 
-  /// The directory of the pooled table that `node` defines or is in, or nullptr.
+  /// The directory of the pooled table that `node` is or is in, or nullptr.
   [[nodiscard]] Node* find_pooled_directory(const Node& node) const;
   void add_table(Node& directory, ThreadId thread);
   /// Call it once ClickHouse has unloaded the table.

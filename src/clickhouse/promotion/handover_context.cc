@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/retry.h"
 #include "clickhouse/disk/clickhouse_policy.h"
 #include "clickhouse/sql/view_links.h"
 
@@ -27,6 +28,17 @@ TableName format_swap_name(const TableName& name, std::size_t digit_count) {
 Task<Status> HandoverContext::update_disk(std::function<void(TableSwaps&)> function) const {
   co_return co_await call_disk_policy(
       host, [&](ClickHousePolicy& policy) { function(policy.get_table_swaps()); });
+}
+
+Task<Status> HandoverContext::wait_for_replays(TableName name) const {
+  for (Backoff backoff(runtime, 5ms, 100ms);; co_await backoff.wait()) {
+    bool is_in_doubt = false;
+    CO_RETURN_IF_ERROR(co_await call_disk_policy(host, [&](ClickHousePolicy& policy) {
+      const auto statements = policy.get_definitions_in_doubt().list_statements();
+      is_in_doubt = std::ranges::contains(statements | std::views::values | std::views::join, name);
+    }));
+    if (!is_in_doubt) co_return Status();
+  }
 }
 
 Task<Status> HandoverContext::add_stub(TableName name, std::string text) const {

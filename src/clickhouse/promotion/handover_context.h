@@ -13,6 +13,8 @@ class TableSwaps;
 struct HandoverContext {
   /// Runs `function` on the mount's thread, once the mount shows all that the member does.
   Task<Status> update_disk(std::function<void(TableSwaps&)> function) const;
+  /// Returns once `name` has no definition in doubt.
+  Task<Status> wait_for_replays(TableName name) const;
   /// As in TableSwaps.
   Task<Status> add_stub(TableName name, std::string text) const;
   Task<Status> remove_stub(TableName name) const;

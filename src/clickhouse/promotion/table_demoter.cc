@@ -49,6 +49,7 @@ Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction at
 Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string text,
                                                  TableName swap_name,
                                                  AttachFunction attach_replica) {
+  CO_RETURN_IF_ERROR(co_await context_.wait_for_replays(name));
   CO_ASSIGN_OR_RETURN(std::string uuid, co_await context_.catalog.find_table_uuid(name));
   if (uuid.empty()) {
     CO_RETURN_IF_ERROR(co_await context_.statements.wait_for_attachment(name));

@@ -12,6 +12,10 @@ namespace blobpool::clickhouse {
 
 /// Identifies the statements of the member in system.processes.
 inline constexpr std::string_view kOwnStatementPrefix = "/* blobpool */ ";
+/// For the member's statements, which repeat what ClickHouse has already allowed a client.
+inline constexpr std::string_view kDdlSettings =
+    "SETTINGS check_table_dependencies = 0, check_referential_table_dependencies = 0, "
+    "max_table_size_to_drop = 0";
 
 /// Both accept any bytes.
 std::string quote_identifier(std::string_view name);

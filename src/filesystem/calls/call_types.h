@@ -36,11 +36,6 @@ struct DirectoryEntry {
   NodeStatus status;
 };
 
-struct EntryName {
-  Inode directory = 0;
-  std::string name;
-};
-
 struct AttributeChange {
   std::optional<std::uint16_t> mode;
   std::optional<std::uint64_t> size;

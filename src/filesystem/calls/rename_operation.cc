@@ -59,6 +59,12 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
                       co_await editor_.load_directory(source.directory, thread_));
   CO_ASSIGN_OR_RETURN(const NodePointer new_parent,
                       co_await editor_.load_directory(target.directory, thread_));
+  if (Policy* policy = state_.policies.find_policy(*new_parent)) {
+    const FileStatus status = policy->intercept_rename(source, target);
+    if (status == make_errno(kCallIsComplete))
+      co_return to_status(co_await editor_.finish_change({call}, new_parent, thread_));
+    CO_RETURN_IF_ERROR(status);
+  }
   const NodePointer node = find_entry_node(*old_parent, source.name);
   const NodePointer replaced = find_entry_node(*new_parent, target.name);
   if (!node) co_return make_errno(ENOENT);
@@ -111,9 +117,9 @@ Task<FileStatus> RenameOperation::rename_entry(EntryName source, EntryName targe
   if (replaced && mode != RenameMode::exchange) tree_.remove_node(*replaced);
   for (const ChangedEntry& move : moves) Tree::unlink_node(*move.node);
   for (const ChangedEntry& move : moves) Tree::link_node(*move.directory, move.name, move.node);
-  Durability durability = finish_move(*node, source.name, replaced.get());
+  Durability durability = finish_move(*node, source, replaced.get());
   if (mode == RenameMode::exchange) {
-    durability = std::max(durability, finish_move(*replaced, target.name, node.get()));
+    durability = std::max(durability, finish_move(*replaced, target, node.get()));
   }
   for (const NodePointer& parent : {old_parent, new_parent}) {
     durability = std::max(durability, editor_.record_entry_change(*parent));
@@ -154,8 +160,7 @@ bool RenameOperation::is_merged_by_move(const ChangedEntry& move) {
                                               get_role_at(move) == DirectoryRole::discarded));
 }
 
-Durability RenameOperation::finish_move(Node& node, std::string_view old_name,
-                                        const Node* replaced) {
+Durability RenameOperation::finish_move(Node& node, const EntryName& source, const Node* replaced) {
   const bool was_committed_early = std::exchange(node.is_committed_early, false);
   const ChangedEntry entry{node.parent->shared_from_this(), node.name, node.shared_from_this()};
   Policy& policy = editor_.get_policy(node);
@@ -176,8 +181,8 @@ Durability RenameOperation::finish_move(Node& node, std::string_view old_name,
     node.role = role == DirectoryRole::discarded ? role : DirectoryRole::part;
   }
   tree_.mark_subtree_dirty(node);
-  const Durability durability =
-      policy.observe_rename({node, old_name, was_committed_early, thread_, replaced});
+  const Durability durability = policy.observe_rename(
+      {node, source.directory, source.name, was_committed_early, thread_, replaced});
   if (durability == Durability::deferred && node.role == DirectoryRole::part && !node.version &&
       policy.locate_ref(node)) {
     get_current_version(uploads_, node)->prepare_commit();

@@ -18,7 +18,7 @@ class RenameOperation {
   DirectoryRole get_role_at(const ChangedEntry& entry);
   /// Whether the ref roots in the node's subtree become one, or part of another.
   bool is_merged_by_move(const ChangedEntry& move);
-  Durability finish_move(Node& node, std::string_view old_name, const Node* replaced);
+  Durability finish_move(Node& node, const EntryName& source, const Node* replaced);
 
   UploadContext& uploads_;
   TreeState& state_;

@@ -173,11 +173,9 @@ Task<FileStatus> TreeEditor::check_store(ChangedEntry entry, ThreadId thread) {
     co_return FileStatus();
   if (!log_.get_status()) co_return make_errno(EIO);
   CO_RETURN_IF_ERROR(policy->check_not_in_doubt(node ? *node : *directory));
-  const StoreCheck check = policy->get_store_check(*directory, name, node.get(), thread);
-  const StallKind kind = check.needs_reload ? StallKind::abandonable_commit : StallKind::failable;
-  const FileStatus status = co_await gate_.check_store(check, make_caller(directory, kind, thread));
-  if (!status && check.needs_reload) get_policy(*directory).abandon_commit(*node, thread);
-  co_return status;
+  co_return co_await gate_.check_store(
+      policy->get_store_check(*directory, name, node.get(), thread),
+      make_caller(directory, StallKind::failable, thread));
 }
 
 Task<FileStatus> TreeEditor::check_store_for_file(NodePointer file, ThreadId thread) {
@@ -254,15 +252,20 @@ Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node
 
 Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
   Policy* policy = node->is_linked() ? state_.policies.find_policy(*node) : nullptr;
-  if (policy == nullptr || !policy->can_abandon_commit(*node))
-    co_return co_await gate_.commit_changes(make_caller(node, StallKind::commit, thread));
-  Caller caller = make_caller(node, StallKind::abandonable_commit, thread);
-  caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };
-  // Another call's abandonment can remove `node`, with the rest of its unfinished statement.
-  const NodePointer directory = node->parent->shared_from_this();
-  const FileStatus status = co_await gate_.commit_changes(std::move(caller));
-  if (!status) policy->abandon_commit(*node, thread);
-  co_return status && !node->is_linked() ? policy->check_not_in_doubt(*directory) : status;
+  if (policy != nullptr && policy->can_abandon_commit(*node)) {
+    Caller caller = make_caller(node, StallKind::abandonable_commit, thread);
+    caller.list_dependent_threads = [&] { return policy->list_dependent_threads(*node); };
+    const NodePointer directory = node->parent->shared_from_this();
+    const FileStatus status = co_await gate_.commit_changes(std::move(caller));
+    // Another call's abandonment can remove `node`, with the rest of its unfinished statement.
+    if (!node->is_linked()) CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*directory));
+    if (status != make_errno(EAGAIN)) co_return status;
+    if (node->is_linked() && policy->can_abandon_commit(*node)) {
+      policy->abandon_commit(*node, thread);
+      co_return status;
+    }
+  }
+  co_return co_await gate_.commit_changes(make_caller(node, StallKind::commit, thread));
 }
 
 void TreeEditor::record_call(AppliedCall call, const Node& node) {

@@ -48,8 +48,6 @@ struct StoreCheck {
   bool is_refused_in_outage = false;
   /// Its statement waits for a commit first, so it also fails in an outage that has just begun.
   bool needs_probe = false;
-  /// The engine has already changed its memory, so the probe counts as an abandonable commit.
-  bool needs_reload = false;
   /// Its statement continues on another thread, so this thread's next statement probes again.
   bool is_last_call_of_thread = false;
 };
@@ -66,6 +64,7 @@ enum class CommitState : std::uint8_t {
 
 struct CompletedRename {
   Node& node;
+  Inode old_directory = 0;
   std::string_view old_name;
   bool was_committed_early = false;
   ThreadId thread = 0;
@@ -177,6 +176,14 @@ class Policy {
   }
   /// Called before such a call fails. Its change stays in the tree, and is still committed.
   virtual void abandon_commit(const Node& /*node*/, ThreadId /*thread*/) {}
+  /// The result of a lookup. It can differ from the tree after an abandoned commit.
+  virtual Node* find_entry(const Node& directory, std::string_view name) {
+    return directory.find_child(name);
+  }
+  /// Fails or completes a rename of such an entry, as prepare_rename() does.
+  virtual FileStatus intercept_rename(const EntryName& /*source*/, const EntryName& /*target*/) {
+    return {};
+  }
   /// Fails if `node` cannot be opened or changed, because of an abandoned commit.
   [[nodiscard]] virtual FileStatus check_not_in_doubt(const Node& /*node*/) const { return {}; }
   /// Fails if the engine would lose what it stores in the new entry `name` of `directory`.

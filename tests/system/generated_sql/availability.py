@@ -13,13 +13,13 @@ _CONFLICT_ERRORS = re.compile(
 )
 # A table pattern gets it instead of duplicate rows while a materialized view is exchanged.
 _GUARD_ERROR = "matches a temporary copy of a materialized view"
-# No reload repairs a definition, or a table of a local database, after an abandoned commit.
-_DEFINITION_PATTERN = re.compile(
-    r"(CREATE|RENAME|EXCHANGE|DROP|ATTACH) |ALTER TABLE \S+ \w+ COLUMN "
-)
-_LOCAL_GROUP_PATTERN = re.compile(r"\blocal\.g\d+")
+# The mount cannot abandon the commit of these, or of any statement in a local database.
+_UNABANDONABLE_PATTERN = re.compile(r"ATTACH |.*\blocal\.g\d+")
+# Nor of these, if their table is local.
+_RELOADING_PATTERN = re.compile(r"CREATE OR REPLACE TABLE (\S+) |ALTER TABLE (\S+) \w+ COLUMN ")
+_LOCAL_TABLE_PATTERN = re.compile(r"CREATE TABLE (\S+) .* = '(?:default|encrypted_local)'")
 # These change ClickHouse's memory before their first call, in a way that no reload repairs.
-_UNREFUSABLE_PATTERN = re.compile(r"DROP (VIEW|DICTIONARY|DATABASE) |DETACH .* PERMANENTLY")
+_UNREFUSABLE_PATTERN = re.compile(r"DROP DATABASE |DETACH .* PERMANENTLY")
 _DATA_STATEMENT_PATTERN = re.compile(
     r"INSERT |OPTIMIZE |UPDATE |DELETE |ALTER TABLE \S+ (UPDATE|DELETE|[A-Z]+ PART(ITION)?) "
 )
@@ -46,14 +46,18 @@ def check_errors(history: History) -> None:
             raise ViolationError("unexpected_error", f"no fault explains\n{request}")
 
 
-def _may_wait(request: Request, outage: Interval) -> bool:
+def _may_wait(history: History, request: Request, outage: Interval) -> bool:
     """Whether it cannot be refused, or may have sent a commit that cannot be abandoned."""
     statement = request.statement
     if _UNREFUSABLE_PATTERN.match(statement):
         return True
     if request.start_time >= outage.start_time or statement.startswith("SELECT"):
         return False
-    return bool(_DEFINITION_PATTERN.match(statement) or _LOCAL_GROUP_PATTERN.search(statement))
+    if reloading := _RELOADING_PATTERN.match(statement):
+        matches = (_LOCAL_TABLE_PATTERN.match(other.statement) for other in history.requests)
+        if any(match[1] in reloading.groups() for match in matches if match):
+            return True
+    return bool(_UNABANDONABLE_PATTERN.match(statement))
 
 
 def _may_share_lock(blocker: Request, request: Request) -> bool:
@@ -73,7 +77,7 @@ def classify_outage_waits(history: History) -> Iterator[tuple[OutageWait, Reques
             if min(request.end_time, outage.end_time) - max(request.start_time, outage.start_time)
             > MAX_OUTAGE_WAIT_SECONDS
         ]
-        blockers = [request for request in slow_requests if _may_wait(request, outage)]
+        blockers = [request for request in slow_requests if _may_wait(history, request, outage)]
         for request in slow_requests:
             if request in blockers:
                 yield OutageWait.UNREFUSABLE, request
