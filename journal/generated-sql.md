@@ -67,6 +67,7 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 
 | Fault | Seeds |
 |---|---|
+| On saturated cores, beside constant mutations or Log inserts, a returning server is not ready within 30 s. Where its status was read, reloads kept it 8 to 11 s behind. | 404444, 404446, narrowed to failovers, DDL and mutations |
 | Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 9 of 80 outage scripts |
 
 ## Wrong guesses

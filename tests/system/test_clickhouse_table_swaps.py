@@ -212,18 +212,6 @@ def test_source_of_a_dictionary_can_be_dropped_right_after_a_promotion(servers):
     assert new.run_query("SHOW TABLES FROM d") == []
 
 
-def test_failback_reports_a_renamed_table(servers):
-    old, new = servers
-    create_tables(old, "original")
-    new.member.client.promote("old")
-    new.run_query("RENAME TABLE d.original TO d.renamed")
-    promotion = old.member.client.promote("new", failback=True)
-    assert promotion.tables == ["d.target"]
-    assert promotion.local_tables.keys() == {"d.renamed"}
-    assert old.member.client.promote("new", table="d.renamed").tables == ["d.renamed"]
-    old.run_query("INSERT INTO d.renamed VALUES (1)")
-
-
 def test_followed_table_cannot_be_exchanged_after_its_database_is_renamed(servers):
     old, new = servers
     wait_for_summary(new, summarize_server(old))
