@@ -71,5 +71,6 @@ A later run of 60 s was slower: lags of up to 738 / 5,160 ms and a query p99 of 
   neither: 55 to 220 ms instead of 270 to 450 ms on the `s3` profile, in four inserts each.
 - **Column grants break like row policies.** With the barrier disabled, none of 800 queries beside 40 reloads got a wrong
   decision, nor did one that slept in its planning.
-- **No query names a scratch table.** A user with `SELECT ON *.*` can, and reads revoked columns there, unless that database
-  is revoked too. The agent could create a row policy that throws, but the embedded build has no writable access storage to test it.
+- **No query names a scratch table.** A user with `SELECT ON *.*` could, and read revoked columns there. The agent now creates
+  a row policy that throws; `USING 0` would turn a fault of the barrier into an empty answer. The embedded build accepts the statement but has no
+  storage for it, so the harness defines the same filter in `users.xml` to test it.

@@ -95,7 +95,7 @@ Task<FileStatus> FollowerProcess::run_command(std::string statement) {
       R"(^(?:EXCHANGE TABLES|RENAME TABLE) `(.*)`\.`(.*)` \w+ `(.*)`\.`(.*)`)");
   static const std::regex kDrop(R"(^DROP TABLE IF EXISTS `(.*)`\.`(.*)` SYNC)");
   static const std::regex kRefresh(R"(^SYSTEM RESTART DISK \w+_(\d+))");
-  static const std::regex kDatabase("^(CREATE|DROP) DATABASE");
+  static const std::regex kIgnored("^(CREATE|DROP) (DATABASE|ROW POLICY)");
   std::smatch match;
   if (std::regex_search(statement, match, kAttach)) {
     co_return co_await attach_table({match[1], match[2]},
@@ -109,7 +109,7 @@ Task<FileStatus> FollowerProcess::run_command(std::string statement) {
     while (table && table.mapped().use_count() > 1) co_await runtime_.sleep_for(100ms);
   } else if (std::regex_search(statement, match, kRefresh)) {
     co_await refresh_tables(match[1]);
-  } else if (!std::regex_search(statement, kDatabase)) {
+  } else if (!std::regex_search(statement, kIgnored)) {
     recorder_.report_violation("statement_not_modeled", "statement={:?}", statement);
   }
   co_return FileStatus();

@@ -249,6 +249,15 @@ def test_restricted_users_cannot_read_the_table_of_a_pending_reload(servers):
             query = create_user_query(reader, user, "value", f"`.blobpool`.`{table}`")
             with pytest.raises(ClickHouseError, match=f"{user}: .*ACCESS_DENIED"):
                 reader.run_query(query)
+        for query in [
+            f"SELECT count() FROM `.blobpool`.`{table}`",
+            f"SELECT max(tenant) FROM `.blobpool`.`{table}`",
+            "SELECT count() FROM merge(REGEXP('^(d|.blobpool)$'), '^(t$|[.])')",
+        ]:
+            with pytest.raises(ClickHouseError, match="this table is internal to blobpool"):
+                reader.run_query(query)
+    # The agent's statement for that policy is valid, but the embedded build cannot store it.
+    assert "ACCESS_STORAGE_FOR_INSERTION_NOT_FOUND" in reader.member.read_log()
 
 
 @pytest.mark.parametrize("is_table_read", [False, True])

@@ -83,8 +83,21 @@ Task<Status> Catalog::connect(std::string view_directory) {
                          "output of `blobpool clickhouse-config` in config.d",
                          view_directory);
   }
+  CO_RETURN_IF_ERROR(co_await create_scratch_policy());
   is_connected_ = true;
   connected_.notify_all();
+  co_return Status();
+}
+
+Task<Status> Catalog::create_scratch_policy() {
+  const Status status = co_await run_command(
+      fmt::format("CREATE ROW POLICY IF NOT EXISTS blobpool ON {}.* AS RESTRICTIVE "
+                  "USING throwIf(1, 'this table is internal to blobpool') TO ALL",
+                  quote_identifier(kScratchDatabase)));
+  if (status || status.error().is_transient()) co_return status;
+  log_event(LogLevel::warning, "clickhouse_policy_missing",
+            "users with SELECT ON *.* can bypass row policies and column grants in database={}: {}",
+            kScratchDatabase, status.error());
   co_return Status();
 }
 

@@ -104,6 +104,9 @@ class Catalog {
   Task<Status> refresh_tables(std::size_t shard);
 
  private:
+  /// Fails every read of a scratch table, to which its real name's row policies and column grants
+  /// do not apply. Only logs a warning if ClickHouse refuses the policy.
+  Task<Status> create_scratch_policy();
   Task<Result<std::string>> run_statement(std::string statement);
   /// Takes none of the statement slots.
   Task<Result<std::string>> send_statement(std::string statement);

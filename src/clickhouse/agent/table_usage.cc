@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "clickhouse/agent/catalog.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -37,7 +38,7 @@ FORMAT TSV)sql";
 // A policy for all tables of a database has an empty `table`.
 constexpr std::string_view kPolicyListing =
     "SELECT hex(table), hex(select_filter), 0 FROM system.row_policies WHERE select_filter != '' "
-    "FORMAT TSV";
+    "AND database != '{}' FORMAT TSV";
 
 /// Table functions that can compute a table's name, and a setting that truncates a query's text.
 constexpr auto kOpaqueWords = std::to_array<std::string_view>(
@@ -99,7 +100,7 @@ Task<Result<std::vector<NamedQuery>>> list_named_queries(Connection& connection)
                       co_await connection.run_statement(std::string(kViewListing)));
   // The agent's user may lack SHOW ROW POLICIES.
   const Result<std::string> policies =
-      co_await connection.run_statement(std::string(kPolicyListing));
+      co_await connection.run_statement(fmt::format(kPolicyListing, kScratchDatabase));
   output += "\n" + policies.value_or("");
   CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, HexField, bool>(output)));
   std::vector<NamedQuery> queries;
