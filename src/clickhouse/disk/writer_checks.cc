@@ -89,7 +89,7 @@ Task<Status> WriterChecks::check_local_tables() {
   });
   for (const auto& [table, file] : definitions) {
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member_.get_table_access(table));
-    if (access.is_writable || !has_other_writer(access)) continue;
+    if (access.is_writable || has_other_writer(access)) continue;
     const auto text = co_await contents_.read_text(*file->content, kMaxStatementSize);
     if (!text || classify_definition(*text).placement != Placement::pool)
       co_return make_error(ErrorCode::overloaded, "the handover includes the local table={}",
