@@ -201,6 +201,9 @@ Task<Status> Promoter::complete_promotion(std::vector<Handover> handovers, std::
     return !lease.is_valid() ||
            !std::ranges::contains(incomplete, old_writer, &Handover::old_writer);
   };
+  // An acceptance by a dropped member of this name arrives as a relink, which may be pending.
+  if (is_decided())
+    CO_RETURN_IF_ERROR(co_await flush_relinks(memory_, *commit_queue, runtime_.get_time()));
   if (co_await memory_.get_change_condition().wait_until(
           is_decided, runtime_.get_time() + kAcceptanceTimeout)) {
     co_return lease.check_validity();
