@@ -108,6 +108,9 @@ Task<> Incidents::restore_earlier_head() {
   co_await liveness_.wait_until_converged();
   if (!own.is_retired()) check_lost_drops(own);
   history_.rolled_back_parts.clear();
+  // A follower that has shown a lost drop without committing it has the original ref again.
+  for (NamespaceHistory& other : history_.namespaces | std::views::values)
+    other.observed.live |= other.observed.seen & history_.undropped_refs & other.states.back().live;
   history_.undropped_refs.reset();
 }
 
