@@ -145,5 +145,30 @@ TEST_F(FormerWriterTest, ActivePartsStayReadableAfterALapse) {
   EXPECT_EQ(fixture.read_tree(*mount, make_table_path("all_2_2_0")), dropped_files);
 }
 
+TEST_F(FormerWriterTest, HandoverThatIncludesALocalTableIsRefused) {
+  struct Listener final : HandoverListener {
+    Task<Status> drain_tables(std::vector<std::string> tables) override {
+      return writer->file_system->drain_tables(std::move(tables));
+    }
+    Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
+      co_return Status();
+    }
+    void notify_access_changed() override {}
+
+    MountedMember* writer = nullptr;
+  };
+  const auto listener = std::make_shared<Listener>();
+  listener->writer = mount;
+  ASSERT_TRUE(fixture.time.run(mount->process.member->set_handover_listener(listener)));
+  publish_file(
+      make_database_path("local.sql"),
+      make_definition("a", "cccccccc-0000-4000-8000-000000000000") + "SETTINGS disk = 'default'\n");
+  Member& member = *successor.process.member;
+
+  EXPECT_FALSE(fixture.time.run(member.promote("writer", "*")));
+  EXPECT_TRUE(
+      fixture.time.run(member.promote("writer", PromotionOptions{.excluded_tables = {"d.local"}})));
+}
+
 }  // namespace
 }  // namespace blobpool::clickhouse
