@@ -107,13 +107,16 @@ A reload cannot repair a name. In 10 of 94 generated outages, a definition's com
 
 | Option | Result |
 |---|---|
-| Refuse `DROP TABLE` after a probe, and reload the table (STEP1) | It covers no commit in flight, costs a head write, and leaves a local table shut down. |
+| Refuse `DROP TABLE` after a probe, and reload the table (ad5c2ae) | It covers no commit in flight, costs a head write, and leaves a local table shut down. |
 | Fail the call, and leave the new files visible | `SHOW CREATE` reads the file, and `CREATE IF NOT EXISTS` succeeds once it exists. A kill would revert both. Not built. |
 | Undo the rename in the tree, and hold its refs | A handover or restart would have to redo it, and an error there drops a definition's ref. Not built. |
 | `DETACH` and `ATTACH` afterwards | A retried `RENAME IF EXISTS` succeeds while neither name exists. It remains for a table that was handed over meanwhile. |
 | **Show stubs with the old definitions, and replay the statement** | The tree stays as after a success. ClickHouse changes its names atomically, and the mount completes that rename without a change. |
 
-The replay of `CREATE` is an `ATTACH` with the same UUID. As after a kill, a failed `CREATE OR REPLACE` can leave its `_tmp_replace_*` table.
+The replay of `CREATE` is an `ATTACH` with the same UUID. The agent also drops the `_tmp_replace_*` table of a failed `CREATE OR REPLACE`.
+
+The canceller used to await its `SYSTEM START CLEANUP`, which needs every database's mutex. It could then not release the call that held
+one (2 of 30 runs of one script).
 
 What still waits has no safe repair. ClickHouse shows a comment or a permanent detachment before its first call. A statement on a database, or on a view
 with an inner table, shuts down several tables first. A local table has no read-only copy that could answer during its reload.

@@ -11,6 +11,12 @@ from raw_api import list_problem_kinds
 
 PROBLEM = "clickhouse_table_in_doubt"
 HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
+ENGINES = {
+    "d.keys": "Set",
+    "d.pairs": "Join(ALL, LEFT, id)",
+    "d.truncated": "Join(ANY, LEFT, id)",
+    "e.dropped": "Log",
+}
 DEFINITION_QUERY = "SELECT create_table_query FROM system.tables WHERE database = 'd' ORDER BY name"
 
 
@@ -33,13 +39,7 @@ def wait_for_reloads(writer):
 def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_process):
     writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
     run_statements(writer, "CREATE DATABASE d", "CREATE DATABASE e")
-    engines = {
-        "d.keys": "Set",
-        "d.pairs": "Join(ALL, LEFT, id)",
-        "d.truncated": "Join(ANY, LEFT, id)",
-        "e.dropped": "Log",
-    }
-    for table, engine in engines.items():
+    for table, engine in ENGINES.items():
         run_statements(
             writer,
             f"CREATE TABLE {table} (id UInt64) ENGINE = {engine} SETTINGS disk = 'blobpool'",
@@ -80,6 +80,7 @@ def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_pro
         ("CREATE TABLE IF NOT EXISTS d.c (id UInt8) ORDER BY id", False),
         ("ALTER TABLE d.a RENAME COLUMN IF EXISTS value TO renamed", False),
         ("RENAME TABLE IF EXISTS d.a TO d.c", False),
+        ("CREATE OR REPLACE TABLE d.a (id UInt8) ORDER BY id", False),
         ("EXCHANGE TABLES d.a AND d.b", False),
         ("EXCHANGE TABLES d.a AND d.b", True),
     ],
@@ -112,9 +113,21 @@ def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, ha
         wait_for_summary(writer, summarize_server(reader))
         return
     wait_for_reloads(writer)
+    wait_for_rows(writer, "SHOW TABLES FROM d LIKE '%tmp_replace%'", [])
     for [table] in writer.run_query("SHOW TABLES FROM d"):
         writer.run_query(f"INSERT INTO d.{table} (id) VALUES (4)")
     summary = summarize_server(writer)
     wait_for_summary(reader, summary)
     writer.restart_with_member(empty_disk=True)
     assert summarize_server(writer) == summary
+
+
+@pytest.mark.fleet
+def test_drop_fails_although_the_cleanup_after_a_failed_merge_waits_for_its_database(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    for table in ["merged", "dropped"]:
+        writer.run_query(f"CREATE TABLE default.{table} ORDER BY id AS SELECT 1 AS id")
+    with fleet.cluster.emulator.inject_fault("throttle", operations=["put"]):
+        expect_failures(writer, "OPTIMIZE TABLE default.merged FINAL")
+        expect_failures(writer, "DROP TABLE default.dropped")
+    wait_for_rows(writer, "SHOW TABLES FROM default", [["merged"]])

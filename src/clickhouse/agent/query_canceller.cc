@@ -77,7 +77,7 @@ Task<Status> QueryCanceller::release_calls(std::vector<filesystem::StalledCall> 
   }
   const ReleasePlan plan = plan_releases(server_calls, activity);
   CO_RETURN_IF_ERROR(co_await cancel_queries(plan.query_ids));
-  co_await remove_ended_merges(activity, request_time);
+  remove_ended_merges(activity, request_time);
   for (const std::string& path : plan.failed_merges) failed_merges_[path] = {runtime_.get_time()};
   std::set<std::string> refused_paths;
   for (const auto& [path, failure] : failed_merges_)
@@ -105,9 +105,10 @@ Task<Status> QueryCanceller::cancel_queries(const std::set<std::string>& query_i
   co_return Status();
 }
 
-Task<> QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoint request_time) {
+void QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimePoint request_time) {
   // Covers the resolution of ClickHouse's clock.
   constexpr Duration kClockError = 20ms;
+  std::map<std::string, FailedMerge> ended_merges;
   for (const auto& [path, failure] : auto(failed_merges_)) {
     const auto is_failed_attempt = [&](const MergeActivity& merge) {
       return get_mount_path(merge.result_path) == path &&
@@ -116,14 +117,23 @@ Task<> QueryCanceller::remove_ended_merges(const ServerActivity& activity, TimeP
     if (std::ranges::any_of(activity.merges, is_failed_attempt)) continue;
     if (failure.is_cleanup_started) {
       failed_merges_.erase(path);
-      continue;
-    }
-    // After a failed publication, the part's name is reserved until the table's next cleanup.
-    if (const auto output = co_await connection_.run_statement("SYSTEM START CLEANUP")) {
-      failed_merges_[path] = {runtime_.get_time(), true};
     } else {
-      log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", output.error());
+      ended_merges[path] = failure;
     }
+  }
+  if (!ended_merges.empty() && !std::exchange(is_starting_cleanup_, true))
+    runtime_.spawn(start_cleanup(std::move(ended_merges)));
+}
+
+// After a failed publication, the part's name is reserved until the table's next cleanup.
+Task<> QueryCanceller::start_cleanup(std::map<std::string, FailedMerge> ended_merges) {
+  const Result<std::string> output = co_await connection_.run_statement("SYSTEM START CLEANUP");
+  is_starting_cleanup_ = false;
+  if (!output)
+    co_return log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", output.error());
+  for (const auto& [path, failure] : ended_merges) {
+    FailedMerge& latest = failed_merges_.at(path);
+    if (latest.failure_time == failure.failure_time) latest = {runtime_.get_time(), true};
   }
 }
 

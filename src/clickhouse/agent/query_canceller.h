@@ -31,7 +31,9 @@ class QueryCanceller {
   /// Succeeds only if each of the queries is cancelled or has ended.
   Task<Status> cancel_queries(const std::set<std::string>& query_ids);
   /// `activity` was requested at `request_time`.
-  Task<> remove_ended_merges(const ServerActivity& activity, TimePoint request_time);
+  void remove_ended_merges(const ServerActivity& activity, TimePoint request_time);
+  /// It waits for every database's mutex, which a stalled call can hold.
+  Task<> start_cleanup(std::map<std::string, FailedMerge> ended_merges);
   /// Returns 0 if it is unknown.
   [[nodiscard]] filesystem::ProcessId find_server_process(const ServerActivity& activity) const;
 
@@ -40,6 +42,7 @@ class QueryCanceller {
   filesystem::StallHost& host_;
   /// By the path of the result.
   std::map<std::string, FailedMerge> failed_merges_;
+  bool is_starting_cleanup_ = false;
 };
 
 }  // namespace blobpool::clickhouse

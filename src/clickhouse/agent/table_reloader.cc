@@ -126,13 +126,26 @@ Task<Status> TableReloader::update_listing() {
   std::erase_if(tables,
                 [this](const auto& table) { return !handovers_.is_own_table(table.second); });
   tables_in_doubt_ = std::move(tables);
+  const std::set<std::string> previous_tables = pool_tables_;
   std::erase_if(pool_tables_, std::bind_front(&TableReloader::is_promoted, this));
   pool_tables_.merge(reloads);
   statements_in_doubt_ = std::move(statements);
   for (const TableName& name : statements_in_doubt_ | std::views::values | std::views::join)
     pool_tables_.insert(make_pool_table_name(name));
   pool_tables_.insert_range(tables_in_doubt_ | std::views::values);
+  for (const std::string& pool_table : previous_tables) {
+    const TableName name = handovers_.find_name(pool_table);
+    if (name.table.starts_with(kReplacementPrefix) && !has_table(pool_table) &&
+        handovers_.is_own_table(pool_table))
+      context_.runtime.spawn(drop_replacement(name));
+  }
   co_return Status();
+}
+
+Task<> TableReloader::drop_replacement(TableName name) {
+  const Status status = co_await context_.statements.run_command(
+      fmt::format("DROP TABLE IF EXISTS {} {}", name, kDdlSettings));
+  if (!status) log_event(LogLevel::warning, "clickhouse_reload_failed", "{}", status.error());
 }
 
 Task<Status> TableReloader::update_disk(std::function<void(TablesInDoubt&)> function) {

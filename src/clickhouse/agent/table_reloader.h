@@ -35,6 +35,8 @@ class TableReloader {
   /// Ends those whose tables are writable again. Requires the restorer's lock.
   Task<Status> end_reloads();
   Task<Status> update_listing();
+  /// A failed CREATE OR REPLACE could not drop its temporary table while that was in doubt.
+  Task<> drop_replacement(TableName name);
   Task<Status> update_disk(std::function<void(TablesInDoubt&)> function);
 
   Member& member_;

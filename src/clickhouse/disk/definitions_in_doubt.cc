@@ -10,8 +10,6 @@ namespace {
 
 using filesystem::EntryName;
 
-constexpr std::string_view kReplacementPrefix = "_tmp_replace_";
-
 /// A file with this suffix is never committed.
 EntryName make_stub_name(const EntryName& entry) {
   return {entry.directory, entry.name + ".stub.tmp"};

@@ -30,6 +30,9 @@ inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-800
 /// ClickHouse's memory. Its definition is discarded, because the next start would load the UUID
 /// twice.
 inline constexpr std::string_view kUuidReservationPrefix = "uuid_reservation_";
+/// Starts the name under which CREATE OR REPLACE creates its table, and then drops the previous
+/// one.
+inline constexpr std::string_view kReplacementPrefix = "_tmp_replace_";
 
 /// The table's `.sql` file, and the flag of DETACH TABLE PERMANENTLY.
 inline constexpr std::string_view kDefinitionRef = "table.sql";

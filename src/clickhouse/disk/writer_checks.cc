@@ -14,8 +14,6 @@
 namespace blobpool::clickhouse {
 namespace {
 
-constexpr std::string_view kReplacementPrefix = "_tmp_replace_";
-
 /// CREATE OR REPLACE and a view's refresh rename a table only to drop it.
 bool is_temporary_table(std::string_view pool_table) {
   const std::string_view table = pool_table.substr(pool_table.find('.') + 1);
