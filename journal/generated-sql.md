@@ -60,7 +60,6 @@ At e87e490, 25 of the seeds 60000 to 62047 fail, with seven scripts at once on 8
 
 | Check | Seeds |
 |---|---|
-| `unexpected_error` | 61149 |
 | `outage_wait`; `hang` | 60627, 61131, 61245; 60672 |
 
 At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and few were replayed.
@@ -69,6 +68,8 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 |---|---|
 | On saturated cores, beside constant mutations or Log inserts, a returning server is not ready within 30 s. Where its status was read, reloads kept it 8 to 11 s behind. | 404444, 404446, narrowed to failovers, DDL and mutations |
 | Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 9 of 80 outage scripts |
+| A former writer's `SELECT` of a Log table fails with `EAGAIN` until its demotion, if the handover has refused an `INSERT`. | 1 of about 200 scripts with restarts in handovers |
+| After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays |
 
 ## Wrong guesses
 
