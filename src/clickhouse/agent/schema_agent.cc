@@ -261,21 +261,24 @@ Task<Status> SchemaAgent::audit_tables(TimePoint horizon) {
     replica.start_update();
     replica.check_listing(tables, listing_time);
   }
-  if (was_idle) adopt_placeholders(tables);
+  if (was_idle) adopt_orphans(tables);
   CO_RETURN_IF_ERROR(co_await views_.collect_unused_parts(tables));
   CO_RETURN_IF_ERROR(co_await views_.collect_views(horizon, ddl_horizon, tables, listing_time));
   CO_RETURN_IF_ERROR(co_await update_view_problem());
   co_return co_await update_retention_problem();
 }
 
-void SchemaAgent::adopt_placeholders(const std::map<std::string, Catalog::LocalTable>& tables) {
+void SchemaAgent::adopt_orphans(const std::map<std::string, Catalog::LocalTable>& tables) {
   if (!has_listing_.is_ready() || replica_context_.new_replica_count > 0 || !handovers_.is_idle())
     return;
   std::size_t drop_count = 0;
   std::vector<std::string> own_tables;
   for (const auto& [uuid, table] : tables) {
-    if (!is_placeholder_uuid(uuid) || table.is_detached) continue;
     const TableName& name = table.name;
+    // The ATTACH of the member's previous process can end after inherit_views().
+    const bool is_orphaned_view = views_.is_retired(uuid) && name.database != kScratchDatabase &&
+                                  !name.table.starts_with(kSwapPrefix);
+    if ((!is_placeholder_uuid(uuid) && !is_orphaned_view) || table.is_detached) continue;
     if (name.database == kScratchDatabase) {
       if (drop_count++ < kMaxPlaceholderDropCount) views_.retire_placeholder(uuid);
     } else if (handovers_.is_own_table(make_pool_table_name(name))) {

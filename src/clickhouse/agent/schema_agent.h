@@ -52,8 +52,9 @@ class SchemaAgent {
   /// Reloads the tables that a user has dropped, and removes the views that ClickHouse has
   /// released.
   Task<Status> audit_tables(TimePoint horizon);
-  /// Has the placeholders among `tables` replaced or dropped, unless that is in progress.
-  void adopt_placeholders(const std::map<std::string, Catalog::LocalTable>& tables);
+  /// Has the placeholders and retired views among `tables` replaced or dropped, unless that is in
+  /// progress.
+  void adopt_orphans(const std::map<std::string, Catalog::LocalTable>& tables);
   /// Tells the mount that ClickHouse answers, and reloads the tables whose DROP it has refused.
   Task<Status> synchronize_disk();
   Task<Status> update_view_problem();

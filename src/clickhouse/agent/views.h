@@ -53,6 +53,9 @@ class Views {
   /// Lets collect_views() remove the view once ClickHouse has stopped using it. An unknown `uuid`
   /// is ignored.
   void retire_view(const std::string& uuid);
+  [[nodiscard]] bool is_retired(const std::string& uuid) const {
+    return retirement_times_.contains(uuid);
+  }
   /// Undoes retire_view().
   void retain_view(const std::string& uuid) { retirement_times_.erase(uuid); }
   /// Whether a view that was retired after `time` awaits collect_views().
