@@ -8,7 +8,8 @@ import random
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -26,6 +27,8 @@ from harness.clickhouse_fleet import Fleet, Server
 JOIN_SECONDS = 4
 RANGE_SIZE = 200_000
 COLUMNS = {f"c{index}.bin": SyntheticFile(str(index), 30 * MIB) for index in range(3)}
+SHAPE = Shape(10, 1_500_000)
+ROW_COUNT = 5 * SHAPE.row_count
 
 
 def start_members(cluster: Cluster, reader_count: int, group: str) -> tuple[Member, list[Member]]:
@@ -106,37 +109,71 @@ def measure_ranges(
     return summarize_latencies(latencies) | {"max_ms": 1e3 * max(latencies)}
 
 
-def measure_queries(cluster: Cluster, reader_count: int, group: str) -> Report:
-    """Every reader's ClickHouse reads the same 3 of 10 columns of a merged part."""
-    shape, insert_count = Shape(10, 1_500_000), 5
-    is_right = " AND ".join(f"c{index} = {format_value(index)}" for index in (1, 2))
-
-    def verify_rows(reader: Server) -> None:
-        row_count = reader.fetch_value(f"SELECT countIf({is_right}) FROM d.t")
-        if row_count != insert_count * shape.row_count:
-            raise AssertionError(f"{reader} has {row_count=}")
-
+@contextmanager
+def start_sql_readers(cluster: Cluster, reader_count: int, group: str) -> Iterator[list[Server]]:
+    """Yields readers whose table d.t has one merged part of ROW_COUNT rows."""
     with Fleet(cluster) as fleet:
-        follows: dict[str, list[str]] = {"writer": []}
-        follows |= {f"reader-{index}": ["writer"] for index in range(reader_count)}
-        writer, *readers = fleet.start_servers(follows, arguments=["--cache-group", group])
+        (writer,), readers = fleet.start_writers_and_readers(
+            1, reader_count, arguments=["--cache-group", group]
+        )
         writer.run_query("CREATE DATABASE d")
-        shape.create_table(writer, "d.t")
-        for index in range(insert_count):
-            shape.insert_rows(writer, "d.t", index * shape.row_count)
+        SHAPE.create_table(writer, "d.t")
+        for first_id in range(0, ROW_COUNT, SHAPE.row_count):
+            SHAPE.insert_rows(writer, "d.t", first_id)
         writer.run_query("OPTIMIZE TABLE d.t FINAL")
         query = "SELECT max(rows) FROM system.parts WHERE database = 'd' AND active"
         wait_until(
-            lambda: all(
-                one.fetch_value(query) == insert_count * shape.row_count for one in readers
-            ),
+            lambda: all(one.fetch_value(query) == ROW_COUNT for one in readers),
             "every reader has the merged part",
         )
-        return measure_traffic(cluster, lambda: map_in_parallel(verify_rows, readers))
+        yield readers
+
+
+def verify_rows(reader: Server, column_indexes: Iterable[int], ids: range) -> None:
+    is_right = " AND ".join(f"c{index} = {format_value(index)}" for index in column_indexes)
+    row_count = reader.fetch_value(
+        f"SELECT countIf({is_right}) FROM d.t WHERE id >= {ids.start} AND id < {ids.stop}"
+    )
+    if row_count != len(ids):
+        raise AssertionError(f"{reader} has {row_count=} for {ids=}")
+
+
+def measure_queries(cluster: Cluster, reader_count: int, group: str) -> Report:
+    """Every reader's ClickHouse reads the same 3 of 10 columns of a merged part."""
+    run_query = partial(verify_rows, column_indexes=(1, 2), ids=range(ROW_COUNT))
+    with start_sql_readers(cluster, reader_count, group) as readers:
+        return measure_traffic(cluster, lambda: map_in_parallel(run_query, readers))
+
+
+def measure_point_queries(cluster: Cluster, reader_count: int, group: str) -> Report:
+    """Readers run 50 queries a second for rows that another has read, in phases of 8 s: without a
+    fault, from the death of one peer, and from the pause of another."""
+    with start_sql_readers(cluster, reader_count, group) as (killed_peer, paused_peer, *readers):
+        generator = random.Random(1)
+
+        def query_row(_: int) -> None:
+            row_id = generator.randrange(ROW_COUNT)
+            column_index = generator.randrange(1, SHAPE.column_count)
+            verify_rows(generator.choice(readers), [column_index], range(row_id, row_id + 1))
+
+        def run_phase(name: str) -> Report:
+            latencies = run_open_loop(query_row, 400, 50)
+            return summarize_latencies(latencies, f"{name}_") | {
+                f"{name}_max_ms": 1e3 * max(latencies)
+            }
+
+        verify_rows(killed_peer, range(1, SHAPE.column_count), range(ROW_COUNT))
+        run_closed_loop(query_row, 100, 1)
+        report = run_phase("no_fault")
+        killed_peer.member.kill()
+        report |= run_phase("killed")
+        paused_peer.member.pause()
+        return report | run_phase("paused")
 
 
 SCENARIOS: dict[str, Callable[[Cluster, int, str], Report]] = {
     "query": measure_queries,
+    "point-queries": measure_point_queries,
     "fresh-scan": partial(measure_scans, is_fresh=True),
     "cold-scan": partial(measure_scans, is_fresh=False),
     "new-reader": measure_new_reader,

@@ -3,7 +3,7 @@
 The writers follow each other, so every server has every table. By default the fleet runs on this
 machine. For separate machines, start the emulator, the members and the servers yourself, and pass
 their URLs; the emulator's secret key is $AWS_SECRET_ACCESS_KEY. The phases lost_writer, promote and
-lost_reader run only on this machine, and need HAProxy.
+lost_reader need HAProxy. They and new_reader run only on this machine.
 """
 
 import argparse
@@ -24,7 +24,16 @@ from harness import Cluster, EmulatorControl, map_in_parallel
 from harness.clickhouse import ClickHouse, ClickHouseClient
 from harness.clickhouse_fleet import Fleet, Server
 
-PHASES = ["steady", "storm", "outage", "lost_writer", "promote", "lost_reader", "ceiling"]
+PHASES = [
+    "steady",
+    "new_reader",
+    "storm",
+    "outage",
+    "lost_writer",
+    "promote",
+    "lost_reader",
+    "ceiling",
+]
 WARM_UP_SECONDS = 10
 
 
@@ -34,6 +43,7 @@ def run_phases(
     groups: ProcessGroups,
     options: argparse.Namespace,
     servers: Sequence[Server] = (),
+    new_reader: Server | None = None,
 ) -> None:
     def run_phase(name: str, function: Callable[..., Report], *arguments: object) -> None:
         if name in (options.phase or PHASES):
@@ -48,6 +58,8 @@ def run_phases(
         run_phase(
             "steady", phases.measure_steady_state, traffic.samples, emulator, options.duration
         )
+        if new_reader:
+            run_phase("new_reader", phases.measure_new_reader, traffic, new_reader)
         if traffic.readers:
             print_report("without a fault", phases.measure_readiness(traffic))
             run_phase("storm", phases.measure_recovery, traffic, emulator, options.duration, 0.8)
@@ -79,7 +91,7 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
     writer_names = [f"writer-{index}" for index in range(options.writers)]
     names = writer_names + [f"reader-{index}" for index in range(options.readers)]
     with Fleet(cluster) as fleet:
-        servers = [
+        *servers, new_reader = [
             fleet.create_server(
                 name,
                 follow=[other for other in writer_names if other != name],
@@ -90,7 +102,7 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
                 ]
                 + ["--failover-for", "writer-0"] * (name == "reader-0"),
             )
-            for name in names
+            for name in [*names, "new-reader"]
         ]
         map_in_parallel(Server.restart_with_member, servers)
         writers, readers = servers[: options.writers], servers[options.writers :]
@@ -101,9 +113,8 @@ def run_on_pool(cluster: Cluster, options: argparse.Namespace) -> None:
             "reader_member": [server.member for server in readers],
             "store": [cluster.store],
         }
-        run_phases(
-            Traffic(writers, servers, options.tables), cluster.emulator, groups, options, servers
-        )
+        traffic = Traffic(writers, servers, options.tables)
+        run_phases(traffic, cluster.emulator, groups, options, servers, new_reader)
 
 
 def run_directly(cluster: Cluster, options: argparse.Namespace) -> None:

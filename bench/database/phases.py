@@ -4,13 +4,17 @@ import time
 
 from data_path.measurement import Report
 
-from database.arrivals import Sample, summarize_samples
+from database.arrivals import Sample, run_arrivals, summarize_samples
 from database.shapes import Shape
 from database.traffic import LARGE_INSERT, SMALL_INSERT, Table, Traffic
 from harness import BLOB_PREFIX, EmulatorControl, map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseError
+from harness.clickhouse_fleet import Server
 
 SECONDS_PER_MONTH = 30 * 24 * 3600
+# A window then has the 200 queries that a p99 needs.
+NEW_READER_QUERY_RATE, WINDOW_SECONDS = 40, 5
+MAX_WINDOW_COUNT = 24
 
 
 def try_insert(traffic: Traffic, table: Table, shape: Shape) -> bool:
@@ -67,6 +71,28 @@ def measure_recovery(
     with emulator.inject_fault("throttle", probability=failure_probability):
         time.sleep(seconds)
     return measure_readiness(traffic)
+
+
+def measure_new_reader(traffic: Traffic, server: Server) -> Report:
+    """Starts `server` with an empty disk, and queries it once it has every table. `warm_s` ends
+    with the first window in which its query p99 is within twice that of the other servers."""
+    start_time = time.monotonic()
+    server.restart_with_member()
+    report = {"started_s": time.monotonic() - start_time}
+    traffic.wait_for_acknowledged_rows(server)
+    report["every_table_current_s"] = time.monotonic() - start_time
+    report["warm_s"] = float("inf")
+    operations = {"new": lambda: traffic.verify_recent_rows(traffic.select_table(), server)}
+    with run_arrivals(operations, {"new": NEW_READER_QUERY_RATE}, traffic.samples):
+        for _ in range(MAX_WINDOW_COUNT):
+            first_sample_index = len(traffic.samples)
+            time.sleep(WINDOW_SECONDS)
+            window = summarize_samples(traffic.samples[first_sample_index:])
+            if window["failed_count"] == 0 and window["new_p99_ms"] <= 2 * window["query_p99_ms"]:
+                report["warm_s"] = time.monotonic() - start_time
+                break
+    server.stop_with_member()
+    return report | window
 
 
 def measure_ingest_ceiling(

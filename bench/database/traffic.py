@@ -114,8 +114,10 @@ class Traffic:
         )
 
     def _run_query(self, table: Table) -> None:
+        self.verify_recent_rows(table, self._generator.choice(self.readers or [table.writer]))
+
+    def verify_recent_rows(self, table: Table, server: ClickHouseClient) -> None:
         """Verifies one column of the table's rows among the fleet's newest 5 million."""
-        server = self._generator.choice(self.readers or [table.writer])
         [[row_count, wrong_count]] = server.run_query(
             f"SELECT count(), countIf(c1 != {format_value(1)}) FROM {table.name}"
             f" WHERE id + 5000000 > {self._next_id}"

@@ -16,6 +16,8 @@ TABLE_CLAUSES = (
     f"PARTITION BY id % {PARTITION_COUNT} SETTINGS max_bytes_to_merge_at_max_space_in_pool=1"
 )
 START_TIMEOUT_SECONDS = 600
+# Each INSERT keeps about 1,000 files open.
+FILL_THREAD_COUNT = 12
 
 
 def measure_warm_start(fleet: Fleet, scale: float) -> dict[str, Report]:
@@ -32,7 +34,7 @@ def measure_warm_start(fleet: Fleet, scale: float) -> dict[str, Report]:
             SHAPE.insert_rows(server, f"d.t{index}", index * SHAPE.row_count)
 
         with suspend_latency(fleet.cluster.emulator):
-            map_in_parallel(fill_table, range(table_count), thread_count=32)
+            map_in_parallel(fill_table, range(table_count), thread_count=FILL_THREAD_COUNT)
         (server.stop_with_member if isinstance(server, Server) else server.kill)()
         initial_count, start_time = variant.count_requests("GET"), time.monotonic()
         (server.restart_with_member if isinstance(server, Server) else server.restart)()
