@@ -373,6 +373,9 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   if (node->ref && node->content && node->is_linked())
     co_await editor_.get_policy(*node).prepare_open(node);
   if (node->ref && node->content) CO_RETURN_IF_ERROR(co_await load_inlined_file(node, thread));
+  if (mode == OpenMode::read && node->content && state_.policies.caches_failed_reads(*node))
+    CO_RETURN_IF_ERROR(
+        co_await files_.verify_stored_bytes(*node, 0, node->content->get_size(), thread));
   // An engine may ignore a failed write, so its append must not need the store.
   if (mode == OpenMode::write && node->content && state_.policies.is_engine_node(*node)) {
     CO_RETURN_IF_ERROR(co_await editor_.check_store_for_file(node, thread));

@@ -216,6 +216,26 @@ def test_uncached_queries_fail(fleet, fault, key_prefix):
 
 
 @pytest.mark.fleet
+def test_log_table_keeps_its_rows_after_its_first_query_has_failed(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    engines = ["Log", "StripeLog", "TinyLog"]
+    for engine in engines:
+        writer.run_query(
+            f"CREATE TABLE default.{engine} ENGINE = {engine} SETTINGS disk = 'blobpool'"
+            " AS SELECT number AS id, rand64() AS value FROM numbers(20000)"
+            " SETTINGS max_block_size = 1, min_insert_block_size_rows = 1"
+        )
+    writer.stop_with_member()
+    writer.restart_with_member(empty_disk=True)
+    queries = [f"SELECT max(id) FROM default.{engine}" for engine in engines]
+    with fleet.cluster.emulator.inject_fault("throttle"):
+        pattern = f"{TRANSIENT_ERROR}|CANNOT_READ_ALL_DATA"
+        run_concurrently(functools.partial(expect_failure, pattern=pattern), writer, queries)
+    for query in queries:
+        wait_for_rows(writer, query, [[19999]])
+
+
+@pytest.mark.fleet
 @pytest.mark.parametrize("has_agent", [True, False])
 def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
     [writer] = fleet.start_servers({"writer": []}, has_agent=has_agent)

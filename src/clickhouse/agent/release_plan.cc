@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "clickhouse/disk/file_engines.h"
 #include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
@@ -19,6 +20,14 @@ bool can_wait_for_merge(const QueryActivity* query) {
 }
 bool is_overdue_query(const QueryActivity& query) {
   return !query.is_own && query.elapsed_seconds >= to_seconds(filesystem::kOutageTimeout);
+}
+
+// ClickHouse reads these to their end, once. The embedded build takes a failure for that end, and
+// the table would keep the truncated content after its query's cancellation.
+bool is_kept_in_memory(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name == kStripeLogIndexFile || is_set_file_name(name) ||
+         name.starts_with("deduplication_log_");
 }
 
 bool can_load_parts(const QueryActivity* query) {
@@ -100,6 +109,7 @@ class ReleasePlanner {
   void release_read(const StalledCall& call, const QueryList& queries) {
     constexpr Duration kInterruptInterval = 500ms;
     if (std::ranges::any_of(queries, &QueryActivity::uses_mmap)) return;
+    if (call.error_number == EAGAIN && is_kept_in_memory(call.path)) return;
     if (call.follows_release && (try_fail(call, queries) || call.age < kInterruptInterval)) return;
     plan_.releases.push_back({call.id, filesystem::make_errno(EINTR)});
   }

@@ -144,6 +144,10 @@ bool ClickHousePolicy::ignores_failed_reads(const Node& file) const {
   return file.name.ends_with(".bin") && file.parent->find_child("data.cmrk4") == nullptr;
 }
 
+bool ClickHousePolicy::caches_failed_reads(const Node& file) const {
+  return file.name == kStripeLogIndexFile;
+}
+
 filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_root) const {
   using enum filesystem::StallKind;
   if (is_set_file_name(ref_root.name)) return commit;

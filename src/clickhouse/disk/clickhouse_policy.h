@@ -72,6 +72,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_entry_listed(const Node& entry) const override;
   [[nodiscard]] bool is_opened_for_writing_at_load(const Node& file) const override;
   [[nodiscard]] bool ignores_failed_reads(const Node& file) const override;
+  [[nodiscard]] bool caches_failed_reads(const Node& file) const override;
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,
                                                        ThreadId thread) const override;

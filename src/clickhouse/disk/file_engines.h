@@ -11,6 +11,8 @@ namespace blobpool::clickhouse {
 /// Log, TinyLog and StripeLog append to their files, and end an INSERT by replacing this one.
 inline constexpr std::string_view kLogSizesFile = "sizes.json";
 inline constexpr std::string_view kLogStagingSizesFile = "tmp_sizes.json";
+/// The first query of a StripeLog table reads it to its end.
+inline constexpr std::string_view kStripeLogIndexFile = "index.mrk";
 /// Set and Join write each INSERT's file here first. Without the directory they load no file.
 inline constexpr std::string_view kSetStagingDirectory = "tmp";
 

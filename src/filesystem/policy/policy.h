@@ -154,6 +154,9 @@ class Policy {
   /// policy's directory or in a view.
   [[nodiscard]] virtual bool ignores_failed_reads(const Node& /*file*/) const { return false; }
 
+  /// Whether the engine would also keep that data for later queries. The open then reads the file,
+  /// and fails in place of the read.
+  [[nodiscard]] virtual bool caches_failed_reads(const Node& /*file*/) const { return false; }
   /// How a call waits for the upload of a ref root that is being written.
   [[nodiscard]] virtual StallKind get_upload_stall_kind(const Node& /*ref_root*/) const {
     return StallKind::failable;

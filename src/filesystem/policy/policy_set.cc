@@ -36,6 +36,13 @@ bool PolicySet::is_engine_node(const Node& node) const {
   return node.is_engine_file || top_name == kViewDirectory || registered_.contains(top_name);
 }
 
+bool PolicySet::caches_failed_reads(const Node& file) const {
+  return std::ranges::any_of(
+             std::views::values(registered_),
+             [&](const auto& policy) { return policy->caches_failed_reads(file); }) &&
+         is_engine_node(file);
+}
+
 void PolicySet::observe_open(Node& node, ThreadId thread) {
   node.is_engine_file = is_engine_node(node);
   const std::string_view top_name = get_top_name(node);

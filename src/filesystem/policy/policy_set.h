@@ -17,6 +17,7 @@ class PolicySet {
   Policy* find_policy(const Node& node);
   /// Whether the node is under the directory of a registered policy, or that of the views.
   [[nodiscard]] bool is_engine_node(const Node& node) const;
+  [[nodiscard]] bool caches_failed_reads(const Node& file) const;
   void observe_open(Node& node, ThreadId thread);
   void observe_ref_change(const VisibleChange& change);
   /// Returns nullopt if the ref is not shown.

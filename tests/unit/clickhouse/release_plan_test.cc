@@ -45,6 +45,14 @@ TEST_F(ReleasePlanTest, PossibleReadAheadIsOnlyInterrupted) {
   EXPECT_THAT(make_plan().releases, IsEmpty());
 }
 
+TEST_F(ReleasePlanTest, ReadOfAFileThatStaysInMemoryWaits) {
+  activity.queries = {{"a", "Create", {kThread}}};
+  for (const char* name : {"index.mrk", "1.bin", "deduplication_logs/deduplication_log_1.txt"}) {
+    call.path = std::string(".clickhouse/t/") + name;
+    EXPECT_THAT(make_plan().releases, IsEmpty()) << name;
+  }
+}
+
 TEST_F(ReleasePlanTest, LoadWaitsOrGetsARetryableError) {
   call.kind = StallKind::lookup;
   call.path = ".clickhouse/t/all_1_1_0";
