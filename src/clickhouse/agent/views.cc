@@ -17,8 +17,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentPrefetchCount = 256;
 constexpr std::size_t kMaxConcurrentFileCount = 8;
 
-// A refresh needs only CPU time. Beyond this, a backlog's steps wait, and so share refreshes.
-constexpr std::size_t kMaxConcurrentRefreshCount = 8;
+// Below the catalog's limit of statements. Further steps wait, and so share refreshes.
+constexpr std::size_t kMaxConcurrentRefreshCount = 32;
 constexpr std::size_t kMaxConcurrentDropCount = 8;
 // A DROP that takes longer waits for a query, and continues in the background.
 constexpr Duration kDropWaitTime = 100ms;

@@ -58,8 +58,8 @@ TEST(ViewsTest, BacklogNeedsOneRefreshForEachShard) {
     co_return Status();
   };
   ASSERT_TRUE(time.run(run_in_parallel(runtime, kTableCount, kTableCount, load_part)));
-  // The first eight steps do not wait.
-  EXPECT_EQ(server.refresh_count, filesystem::kViewShardCount + 8);
+  // The first 32 steps do not wait.
+  EXPECT_EQ(server.refresh_count, filesystem::kViewShardCount + 32);
 }
 
 }  // namespace
