@@ -19,17 +19,20 @@ The recovery time is that of the *reloads*. Each costs about 40 ms of CPU time, 
 |---|---|
 | A refresh whose reads had timed out became a reload, so a storm reloaded over 200 tables | The reads are repeated, since they have not changed the view: 5 reloads |
 | The test server's user lacked `SHOW ROW POLICIES`, so one slow query postponed the reloads of all tables | It has `access_management`, as in ClickHouse's packages |
-| Each table's step had its own refresh, although that scans the four tables of a disk; 48 at a time starved the barrier | Eight run at a time, and the waiting steps of a disk share one |
+| Each table's step had its own refresh, although that scans the four tables of a disk | The waiting steps of a disk share one |
 
-Seconds until the last failed `/readyz?read`, in single runs on a machine of 8 cores, of which the reader has two:
+Seconds until the last failed `/readyz?read`, with `--intervals 2` (3 in the first run), on a machine of 8 cores. The reader has two, or three where marked †.
+The host's speed varied: the same steady load took 0.53 to 0.73 of a core in ClickHouse.
 
-| | 40 s of 80% 503s | The reader is cut off for 40 s | Query p99 after that, ms |
-|---|---|---|---|
-| fc522b1 | 11.8 | 21.4 | 713 |
-| Repeated reads, and the grant | 3.0 | 18.3 | 1,323 |
-| Shared refreshes too | 3.4 | 17.8 | 818 |
+| | 40 s of 80% 503s | The reader is cut off for 40 s |
+|---|---|---|
+| fc522b1 | 11.8, 36.8† | 21.4, 28.6† |
+| Repeated reads, and the grant (not timed separately) | 3.0 | 18.3 |
+| Shared refreshes too, 8 at a time | 3.4, 23.2, 2.5† | 17.8, 24.2, 26.2† |
+| **32 at a time** | 2.8 | 14.3 |
 
-So shared refreshes gain no measurable time. They stay because they bound a round of any number of tables at 256 statements.
+In the slow runs all eight were busy, for 110 to 280 ms each, beside idle cores. The gain of sharing is within the noise. It stays because it bounds
+a round of any number of tables at 256 statements.
 
 After its lease has lapsed, a member learns only the difference between two states. A refresh cannot load several parts atomically, or remove one
 with rows, so about 240 tables need a reload. That is the remaining time. Not built: replaying the source's transactions, whose parts may be collected by then.
@@ -51,6 +54,14 @@ Now the tables with the most are reloaded once all have 20,000. A lower limit fo
 | An insert waited only 100 ms for [its predecessor](statement-model.md). While one commit held the table's lock, all gave up and queued at that lock. They were renamed in any order, so each held it for another commit | The timeout starts again after the pending commits: 268 inserts drained in 2.8 s |
 | The inserts of a commit that took over 1 s resumed in any order | All register before any proceeds |
 | A [parallel commit](parallel-commit.md) depended on an upload that the scheduler's LIFO order kept behind the backlog, in one storm for 41 s. The mount commits in order | A part is staged before its upload only if the store has been healthy since that began |
+
+With TLS on `s3-strict`, three alternating runs on 32 cores. Only the last run had an uncontended host; in the others the cores waited for it for 231 to 804 s in all.
+
+| Seconds | fc522b1 | All changes, with 8 refreshes at a time |
+|---|---|---|
+| Until every writer has inserted | no result, 17.0, 7.1 | 2.3, 3.9, 1.6 |
+| Until every table is current | no result in a run of 160 s, 33.0, 10.8 | 5.2, 8.3, 2.2 |
+| The same check without a fault | 1.8, 3.5, 1.4 | 1.7, 3.2, 1.0 |
 
 Not built: a priority for the pack that a commit's small parts share. Under 80% 503s it still waits for up to 16 s, and for about 1 s after them.
 
