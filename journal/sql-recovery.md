@@ -29,7 +29,7 @@ The host's speed varied: the same steady load took 0.53 to 0.73 of a core in Cli
 | fc522b1 | 11.8, 36.8† | 21.4, 28.6† |
 | Repeated reads, and the grant (not timed separately) | 3.0 | 18.3 |
 | Shared refreshes too, 8 at a time | 3.4, 23.2, 2.5† | 17.8, 24.2, 26.2† |
-| **32 at a time** | 2.8 | 14.3 |
+| **32 at a time** | 2.8, 7.5 | 14.3, 16.2 |
 
 In the slow runs all eight were busy, for 110 to 280 ms each, beside idle cores. The gain of sharing is within the noise. It stays because it bounds
 a round of any number of tables at 256 statements.
