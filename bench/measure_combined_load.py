@@ -2,14 +2,16 @@
 
 The writers follow each other and ingest 2 GB/s, the readers serve 2,000 verified reads a second of
 parts of every size, and the collector runs a full round. The store then answers 80% of requests
-with 503 for 40 s. After the recovery, a writer is killed under full load and restarted. Each phase
-prints one JSON line. 100 million blobs need 70 GB of memory.
+with 503 for 40 s. After the recovery, a writer is killed under full load and restarted. The load
+continues until the round has ended. Each phase prints one JSON line. 100 million blobs need 70 GB
+of memory.
 """
 
 import argparse
 import time
+from typing import Any
 
-from collector.fleet import print_report
+from collector.fleet import TIMEOUT, print_report
 from common.compact_pool import start_compact_pool
 from common.fleet import READER_COUNT, WRITER_NAMES, Fleet, create_follower, sleep_until
 from recovery.load import FULL_LOAD, run_load
@@ -27,6 +29,8 @@ from harness import Cluster, Member, wait_until
 ORPHAN_SHARE = 0.05
 # The 24 caches share one disk.
 MEMBER_ARGUMENTS = ("--follow", "loader", "--cache-size", "1GiB")
+# The load generator's connections to all 24 members must fit in its limit of open files.
+CONNECTIONS_PER_MEMBER = 512
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -58,8 +62,12 @@ def start_members(cluster: Cluster, reader_count: int) -> Fleet:
     return fleet
 
 
+def get_collector_status(fleet: Fleet) -> Any:
+    return fleet.writers[0].client.request_json("GET", "/v1/gc")
+
+
 def report_collector(fleet: Fleet, phase: str) -> None:
-    status = fleet.writers[0].client.request_json("GET", "/v1/gc")
+    status = get_collector_status(fleet)
     errors = [entry["error"] for entry in status["rounds"] if entry["error"]]
     print_report(phase, progress=status["progress"], rounds=len(status["rounds"]), errors=errors)
 
@@ -94,6 +102,24 @@ def measure_killed_writer(fleet: Fleet) -> None:
     print_figures("killed writer", recovery | fleet.summarize_health())
 
 
+def measure_remaining_phases(fleet: Fleet) -> None:
+    """Reports each further phase of the first round, with the ingest beside it."""
+
+    def get_phase() -> str | None:
+        status = get_collector_status(fleet)
+        return None if status["rounds"] else str(status["progress"]["phase"])
+
+    while (phase := get_phase()) is not None:
+        start_time, initial_bytes = time.monotonic(), fleet.sum_metric("written_bytes_total")
+        wait_until(lambda: get_phase() != phase, f"{phase=} ends", timeout=TIMEOUT, interval=0.5)
+        seconds = time.monotonic() - start_time
+        written_bytes = fleet.sum_metric("written_bytes_total") - initial_bytes
+        print_figures(phase, {"seconds": seconds, "mb_per_second": written_bytes / seconds / 1e6})
+    print_report(
+        "full round", **get_collector_status(fleet)["rounds"][0], **fleet.summarize_health()
+    )
+
+
 def main() -> None:
     arguments = parse_arguments()
     options = {
@@ -105,6 +131,7 @@ def main() -> None:
     workload = [
         *FULL_LOAD,
         *("--rate", str(arguments.part_rate), "--read-rate", str(arguments.read_rate)),
+        *("--connections", str(CONNECTIONS_PER_MEMBER)),
     ]
     with start_compact_pool(options) as cluster:
         cluster.run_cli("gc", "pause", *cluster.pool_arguments)
@@ -113,8 +140,8 @@ def main() -> None:
         with run_load(fleet, workload) as load_report:
             measure_storm(fleet)
             measure_killed_writer(fleet)
+            measure_remaining_phases(fleet)
         print_figures("load", load_report)
-        report_collector(fleet, "collector at the end")
 
 
 if __name__ == "__main__":
