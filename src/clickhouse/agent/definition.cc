@@ -32,11 +32,25 @@ constexpr auto kFollowerSettings = std::to_array<DefinitionSyntax::Setting>({
 
 constexpr std::string_view kReadOnlyConstraint = "table_is_written_by_another_member CHECK 0";
 
+/// A follower's disk has no destination of a TTL move, so each one gets IF EXISTS.
+std::string rewrite_ttl(Tokens clause) {
+  std::string text(get_text(clause));
+  for (std::size_t index = clause.size() - 1; index >= 2; --index) {
+    if (clause[index - 2] == "TO" &&
+        (clause[index - 1] == "DISK" || clause[index - 1] == "VOLUME") && clause[index] != "IF") {
+      text.insert(clause[index].data() - clause.front().data(), "IF EXISTS ");
+    }
+  }
+  return text;
+}
+
 /// Returns the clauses whose first token satisfies `predicate`, each with a final line break.
 std::string join_clauses(const DefinitionSyntax& syntax, const auto& predicate) {
   std::string text;
   for (const DefinitionSyntax::Clause& clause : syntax.clauses) {
-    if (predicate(clause.front())) absl::StrAppend(&text, get_text(clause), "\n");
+    if (!predicate(clause.front())) continue;
+    text += clause.front() == "TTL" ? rewrite_ttl(clause) : std::string(get_text(clause));
+    text += '\n';
   }
   return text;
 }

@@ -42,6 +42,15 @@ TEST(DefinitionTest, MergeTreeTableMovesToTheViewDisk) {
             "old_parts_lifetime = 0, disk = 'view'\nCOMMENT 'SETTINGS {}'");
 }
 
+TEST(DefinitionTest, TtlMovesNeedNoDestination) {
+  EXPECT_THAT(
+      rewrite_statement("ATTACH TABLE _ UUID 'u'\n(\n a Date\n)\nENGINE = MergeTree\n"
+                        "ORDER BY a\nTTL a TO VOLUME 'main', a TO DISK IF EXISTS 'cold', "
+                        "a TO DISK 'blobpool'\n"),
+      ::testing::HasSubstr("\nTTL a TO VOLUME IF EXISTS 'main', a TO DISK IF EXISTS 'cold', "
+                           "a TO DISK IF EXISTS 'blobpool'\n"));
+}
+
 TEST(DefinitionTest, MaterializedViewOnlyReadsItsTarget) {
   EXPECT_EQ(
       rewrite_statement("ATTACH MATERIALIZED VIEW _ UUID 'u' TO INNER UUID 'i'\n(\n a UInt8\n)\n"
