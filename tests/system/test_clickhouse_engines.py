@@ -35,6 +35,12 @@ def test_statements_survive_kills_and_a_promotion(fleet, table):
     old.restart_with_member()
     assert list_ids(old, table) == []
 
+    if table == "d.join":
+        # This leaves an empty file, which ClickHouse does not open at its start.
+        run_statements(old, "INSERT INTO d.join VALUES (1)", "ALTER TABLE d.join DELETE WHERE 1")
+        old.restart_with_member()
+        old.run_query("INSERT INTO d.join VALUES (1)")
+
     run_statements(old, f"TRUNCATE {table}", f"INSERT INTO {table} VALUES (4)")
     new.member.client.promote("old")
     new.restart()

@@ -18,8 +18,12 @@ FileStatus refuse_change(std::string_view uuid) {
   return make_errno(EROFS);
 }
 
+// ClickHouse opens no empty file of a Set or Join table.
 bool has_loadable_state(const Node& directory) {
-  return std::ranges::any_of(std::views::keys(directory.children), is_read_at_table_load);
+  return std::ranges::any_of(std::views::values(directory.children), [](const NodePointer& file) {
+    const bool is_empty = file->content && file->content->get_size() == 0;
+    return is_read_at_table_load(file->name) && !(is_empty && is_set_file_name(file->name));
+  });
 }
 
 }  // namespace
