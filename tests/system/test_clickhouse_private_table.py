@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from clickhouse_checks import run_statements
-from clickhouse_tables import MERGE_TREE, create_tables
+from clickhouse_tables import MERGE_TREE, create_tables, list_ids
 from harness import wait_until
 from harness.clickhouse import ClickHouseError
 
@@ -45,3 +45,23 @@ def test_drop_in_a_local_database_is_completed_after_a_restart(fleet):
 
     wait_until(lambda: "dropped" not in list_databases_with_refs(), "the refs are dropped")
     assert list_databases_with_refs() == ["detached", "attached"]
+
+
+@pytest.mark.parametrize("database_disk", ["blobpool", "default"])
+def test_drop_on_the_local_disk_is_completed_after_the_mount_has_ended(fleet, database_disk):
+    [writer] = fleet.start_servers({"writer": []})
+    writer.run_query(f"CREATE DATABASE d ENGINE = Atomic SETTINGS disk = '{database_disk}'")
+    for table in ("dropped", "undropped"):
+        writer.run_query(f"CREATE TABLE d.{table} {MERGE_TREE} SETTINGS disk = 'default'")
+        writer.run_query(f"INSERT INTO d.{table} VALUES (1)")
+    part = Path(writer.fetch_value("SELECT path FROM system.parts WHERE table = 'dropped'"))
+    run_statements(writer, "DROP TABLE d.dropped, d.undropped", "UNDROP TABLE d.undropped")
+    setting = "database_atomic_delay_before_drop_table_sec"
+    writer.kill()
+    writer.write_configuration("drop_delay", f"<clickhouse><{setting}>0</{setting}></clickhouse>")
+    assert part.exists()
+
+    writer.restart_with_member()
+
+    wait_until(lambda: not part.parent.exists(), "the table's directory is removed")
+    assert list_ids(writer, "undropped") == [1]

@@ -9,36 +9,49 @@ namespace {
 
 constexpr Duration kCheckInterval = 5s;
 
-/// Returns those of `uuids` that have a file `metadata_dropped/DATABASE.TABLE.UUID.sql`.
-std::set<std::string> select_dropped_uuids(const std::vector<std::tuple<HexField>>& disk_paths,
-                                           const std::set<std::string>& uuids) {
-  std::set<std::string> dropped_uuids;
+using Paths = std::set<std::filesystem::path>;
+
+/// Returns the files `metadata_dropped/DATABASE.TABLE.UUID.sql`, except `completed_drops`.
+Paths list_dropped_definitions(const std::vector<std::tuple<HexField>>& disk_paths,
+                               const Paths& completed_drops) {
+  Paths definitions;
   for (const auto& [path] : disk_paths) {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(path.value + "metadata_dropped", error);
          entry != std::default_sentinel; entry.increment(error)) {
-      const std::string stem = entry->path().stem();
-      const std::string uuid = stem.substr(stem.rfind('.') + 1);
-      if (uuids.contains(uuid)) dropped_uuids.insert(uuid);
+      if (entry->path().extension() == ".sql" && !completed_drops.contains(entry->path()))
+        definitions.insert(entry->path());
     }
   }
-  return dropped_uuids;
+  return definitions;
+}
+
+// The DROP of any table removes the directory of its UUID from every disk, also from remote ones.
+// ClickHouse refuses the ATTACH if a table has that UUID.
+Task<Status> remove_table_files(HandoverContext context, std::string uuid) {
+  CO_RETURN_IF_ERROR(
+      co_await context.update_disk([&](TableSwaps& swaps) { swaps.remove_local_table(uuid); }));
+  const TableName name = make_scratch_name(uuid);
+  CO_RETURN_IF_ERROR(co_await context.catalog.create_database(name.database));
+  CO_RETURN_IF_ERROR(co_await context.statements.run_command(
+      fmt::format("ATTACH TABLE IF NOT EXISTS {} UUID {} (unused UInt8) ENGINE = Null", name,
+                  quote_string(uuid))));
+  co_return co_await context.catalog.drop_scratch_table(name.table, TableKind::dataless_table);
 }
 
 Task<Status> remove_dropped_tables(const HandoverContext& context, Connection& connection,
-                                   const std::filesystem::path& mount_directory) {
-  std::set<std::string> uuids;
-  CO_RETURN_IF_ERROR(
-      co_await context.update_disk([&](TableSwaps& swaps) { uuids = swaps.list_local_tables(); }));
-  if (uuids.empty()) co_return Status();
+                                   const std::filesystem::path& mount_directory,
+                                   Paths& completed_drops) {
   CO_ASSIGN_OR_RETURN(const std::string disks,
                       co_await connection.run_statement(fmt::format(
                           "SELECT hex(path) FROM system.disks WHERE NOT startsWith(path, {}) "
                           "SETTINGS log_queries = 0 FORMAT TSV",
                           quote_string((mount_directory / "").string()))));
   CO_ASSIGN_OR_RETURN(const auto disk_paths, parse_rows<HexField>(disks));
-  const auto select_uuids = [=] { return select_dropped_uuids(disk_paths, uuids); };
-  if ((co_await context.runtime.offload(select_uuids)).empty()) co_return Status();
+  const auto list_definitions = [=] {
+    return list_dropped_definitions(disk_paths, completed_drops);
+  };
+  if ((co_await context.runtime.offload(list_definitions)).empty()) co_return Status();
 
   // While one of these statements moves a table, no system table lists it.
   CO_ASSIGN_OR_RETURN(const std::string statement_count,
@@ -50,15 +63,21 @@ Task<Status> remove_dropped_tables(const HandoverContext& context, Connection& c
       const std::string known_uuids,
       co_await connection.run_statement(
           "WITH atomic AS (SELECT name FROM system.databases WHERE engine IN ('Atomic', "
-          "'Replicated')) SELECT uuid "
+          "'Replicated') AND name != " +
+          quote_string(kScratchDatabase) +
+          ") SELECT uuid "
           "FROM system.dropped_tables UNION ALL SELECT uuid FROM system.tables WHERE database IN "
           "atomic UNION ALL SELECT uuid FROM system.detached_tables WHERE database IN atomic "
           "FORMAT TSV"));
   // An UNDROP may have moved a file back since.
-  for (const std::string& uuid : co_await context.runtime.offload(select_uuids)) {
+  for (const std::filesystem::path& file : co_await context.runtime.offload(list_definitions)) {
+    const std::string stem = file.stem();
+    const std::string uuid = stem.substr(stem.rfind('.') + 1);
     if (known_uuids.contains(uuid)) continue;
-    CO_RETURN_IF_ERROR(
-        co_await context.update_disk([&](TableSwaps& swaps) { swaps.remove_local_table(uuid); }));
+    CO_RETURN_IF_ERROR(co_await remove_table_files(context, uuid));
+    // The member may lack the permission.
+    if (!co_await context.runtime.offload([file] { return std::remove(file.c_str()) == 0; }))
+      completed_drops.insert(file);
     log_event(LogLevel::info, "clickhouse_drop_completed", "uuid={}", uuid);
   }
   co_return Status();
@@ -68,9 +87,11 @@ Task<Status> remove_dropped_tables(const HandoverContext& context, Connection& c
 
 Task<> complete_abandoned_drops(const HandoverContext& context, Connection& connection,
                                 std::filesystem::path mount_directory) {
+  Paths completed_drops;
   while (true) {
     co_await context.catalog.wait_until_connected();
-    const Status status = co_await remove_dropped_tables(context, connection, mount_directory);
+    const Status status =
+        co_await remove_dropped_tables(context, connection, mount_directory, completed_drops);
     if (!status && !status.error().is_transient())
       log_event(LogLevel::warning, "clickhouse_check_failed", "error={}", status.error());
     co_await context.runtime.sleep_for(kCheckInterval);

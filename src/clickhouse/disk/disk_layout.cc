@@ -24,6 +24,9 @@ constexpr std::size_t kUuidPathSize = 4;
 constexpr std::string_view kSystemDatabase = "system";
 // With the table's UUID, the tag of a definition in that database. No other member reads it.
 constexpr std::string_view kSystemTagPrefix = "ch_system ";
+constexpr std::string_view kDroppedDirectory = "metadata_dropped";
+// The same for the definition of a dropped local table.
+constexpr std::string_view kDroppedTagPrefix = "ch_dropped ";
 
 bool is_local_uuid(std::string_view uuid) { return uuid.starts_with(kLocalUuidPrefix); }
 
@@ -241,7 +244,7 @@ bool DiskLayout::is_definition(const Node& directory, std::string_view name) con
 }
 
 std::optional<std::string> DiskLayout::find_table(const Path& path) const {
-  if (path.size() <= 2 || path[1] == "metadata_dropped") return std::nullopt;
+  if (path.size() <= 2 || path[1] == kDroppedDirectory) return std::nullopt;
   if (path[1] == kMetadataDirectory && path.size() == 3) return std::nullopt;
   if (path[1] != kStoreDirectory) {
     return path.size() <= kUuidPathSize && path[1] == "data" ? std::nullopt
@@ -279,6 +282,14 @@ std::optional<RefLocation> DiskLayout::locate_ref(const Node& ref_root) const {
     }
   }
   const Path path = ref_root.get_path();
+  // ClickHouse needs this file after a restart, to remove the table's files from its other disks.
+  if (const auto* state = std::get_if<DefinitionState>(&ref_root.policy_state);
+      state != nullptr && path[1] == kDroppedDirectory && !state->is_pooled &&
+      !is_local_uuid(state->uuid)) {
+    return RefLocation{{private_table_, absl::StrJoin(path, "/")},
+                       fmt::format("{}{}", kDroppedTagPrefix, state->uuid),
+                       true};
+  }
   const std::optional<std::string> table = find_table(path);
   if (!table) return std::nullopt;
   if (*table == private_table_) {
@@ -395,14 +406,21 @@ std::string DiskLayout::resolve_uuid(const std::string& pool_table, std::string 
 }
 
 bool DiskLayout::owns_ref(const PartHandle& part) {
-  return parse_clickhouse_ref(part.get_table(), part.get_info()) ||
-         filesystem::decode_attributes(part.get_info()).tag.starts_with(kSystemTagPrefix);
+  if (parse_clickhouse_ref(part.get_table(), part.get_info())) return true;
+  const std::string tag = filesystem::decode_attributes(part.get_info()).tag;
+  return tag.starts_with(kSystemTagPrefix) || tag.starts_with(kDroppedTagPrefix);
 }
 
-std::optional<RefPath> DiskLayout::find_system_definition_path(const PartHandle& part) {
+std::optional<RefPath> DiskLayout::find_private_definition_path(const PartHandle& part) {
   if (part.get_table() != private_table_) return std::nullopt;
   const PartInfo& info = part.get_info();
-  const std::string uuid = filesystem::decode_attributes(info).tag.substr(kSystemTagPrefix.size());
+  const std::string tag = filesystem::decode_attributes(info).tag;
+  const std::string uuid = tag.substr(tag.find(' ') + 1);
+  if (tag.starts_with(kDroppedTagPrefix)) {
+    // A snapshot can have restored the table from before it became local.
+    if (bindings_.try_emplace(uuid).first->second) return std::nullopt;
+    return RefPath{info.name, DefinitionState{uuid}};
+  }
   bindings_[uuid] = private_table_;
   return RefPath{
       fmt::format("{}/{}", format_uuid_path(ensure_database(std::string(kSystemDatabase))),
@@ -414,7 +432,7 @@ std::optional<RefPath> DiskLayout::find_ref_path(const VisibleChange& change) {
   const std::string& pool_table = change.part->get_table();
   const std::string& name = change.part->get_info().name;
   const auto parsed_ref = parse_clickhouse_ref(pool_table, change.part->get_info());
-  if (!parsed_ref) return find_system_definition_path(*change.part);
+  if (!parsed_ref) return find_private_definition_path(*change.part);
   const ClickHouseRef& ref = *parsed_ref;
   const bool is_metadata = name == kDefinitionRef || name == kDetachedFlagRef;
   if (!change.is_own) {

@@ -101,7 +101,7 @@ class DiskLayout {
   [[nodiscard]] std::string resolve_uuid(const std::string& pool_table, std::string uuid) const;
   /// Returns the database's UUID. Its definition is a local one if the pool has none.
   std::string ensure_database(const std::string& database);
-  std::optional<RefPath> find_system_definition_path(const PartHandle& part);
+  std::optional<RefPath> find_private_definition_path(const PartHandle& part);
   std::optional<RefPath> find_database_path(const ClickHouseRef& ref, const PartInfo& part);
 
   Runtime& runtime_;
