@@ -16,7 +16,9 @@
 An open for reading asks the policy whether the file has bytes that the pool lacks. If so, it fails with `EAGAIN` once the table is not writable. For a part
 of an open commit group it first waits for the commit, for at most 7 s.
 
-A query that opens no file, such as `SELECT count()`, can still count those rows until the table is replaced.
+`SELECT count()` opens no file. In a planned promotion it counted 159 rows of a failed `ATTACH PARTITION` of 300 parts for 0.45 s, and then 0.
+A handover therefore lets a statement end once its first part is active, and waits up to 2 s for that. If ClickHouse is paused for longer, or the lease lapses
+between those renames, such a query still counts the rows until the table is replaced. A Log table counts no failed `INSERT`.
 
 `FREEZE` fails at the first call after each part's copy, a lookup, if the copy has an empty directory.
 
@@ -30,5 +32,16 @@ A query that opens no file, such as `SELECT count()`, can still count those rows
 ## Tables of local databases
 
 Seeds 50638 and 51158 leaked a table that `CREATE OR REPLACE` had dropped before a restart. ClickHouse looks for unfinished drops before it loads the user's
-databases, and so only on the pool's disk. The agent now removes such a table if `metadata_dropped` on another disk has its UUID. Its absence from
+databases, and so only on the pool's disk. The agent removes such a table if `metadata_dropped` on another disk has its UUID. Its absence from
 `system.tables` is no evidence: that also holds for a detached database, and after the loss of the local disk.
+
+## Dropped tables on other disks
+
+A table with `disk = 'default'` kept its files for ever if the server restarted within 8 minutes of its `DROP`. In a local database the cause is the one above.
+In a pooled one, `metadata_dropped` ended with the mount. The dropped definition of a local table is now a ref of `.mount.MEMBER`, so ClickHouse resumes the drop.
+For a local database, the agent attaches and drops a `Null` table with the same UUID.
+
+| Option | Why it lost |
+|---|---|
+| Enable ClickHouse's cleanup of unused directories | It would also remove the databases that the pool's configuration hides. |
+| The agent removes the directories itself | It may lack the permission, and the objects of an `s3` disk would stay. |

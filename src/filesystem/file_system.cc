@@ -23,6 +23,9 @@ constexpr std::uint64_t kMaxPrefetchedFileSize = 64 * kKiB;
 constexpr std::uint64_t kMaxStagingCount = 256;
 // Bounds the wait for the runtime's tasks, if it stops before the member does.
 constexpr Duration kFeedTimeout = 1s;
+// After this, a handover aborts a statement of a paused or killed engine.
+constexpr Duration kVisibleStatementTimeout = 2s;
+constexpr Duration kVisibleStatementPollInterval = 5ms;
 constexpr Duration kCommitPollInterval = 5ms;
 
 std::uint64_t get_memory_share(const FileSystemOptions& options, double share) {
@@ -154,9 +157,31 @@ void FileSystem::suspend() {
   log_.set_failure({ErrorCode::not_mounted, "the mount is suspended"});
 }
 
+Task<> FileSystem::wait_for_visible_statements(std::set<std::string> tables) {
+  std::set<CommitGroupId> groups;
+  tree_.get_root().visit_subtree([&](Node& node) {
+    if (node.commit_group != kNoCommitGroup && node.has_state<UncommittedState>() &&
+        tables.contains(
+            editor_.get_policy(node).find_table(*node.parent, node.name, &node).value_or(""))) {
+      groups.insert(node.commit_group);
+    }
+    return node.is_plain_directory();
+  });
+  state_.draining_groups.insert_range(groups);
+  const TimePoint deadline = runtime_.get_time() + kVisibleStatementTimeout;
+  for (const CommitGroupId group : groups) {
+    while (state_.groups.is_open(group) && runtime_.get_time() < deadline)
+      co_await runtime_.sleep_for(kVisibleStatementPollInterval);
+    state_.draining_groups.erase(group);
+  }
+}
+
 Task<Status> FileSystem::drain_tables(std::optional<std::vector<std::string>> tables) {
   state_.access.invalidate_tables();
-  if (tables) CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
+  if (tables) {
+    co_await wait_for_visible_statements({std::from_range, *tables});
+    CO_RETURN_IF_ERROR(co_await state_.policies.check_handover(*tables));
+  }
   for (const auto& [inode, node] : state_.open_nodes) files_.flush_writes(*node);
   const auto table_set =
       tables.transform([](auto& names) { return std::set(std::from_range, names); });

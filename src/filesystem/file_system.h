@@ -129,6 +129,8 @@ class FileSystem {
   void finish_restore();
   Task<Status> save_checkpoint();
   Task<> follow_feed();
+  /// Lets the statements on `tables` end whose first changes the engine already shows.
+  Task<> wait_for_visible_statements(std::set<std::string> tables);
   /// Reads a file into memory if its RefLocation is inlined.
   Task<FileStatus> load_inlined_file(NodePointer node, ThreadId thread);
   /// Fails with EAGAIN if the engine would read bytes that can no longer be committed.

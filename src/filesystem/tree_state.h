@@ -34,6 +34,8 @@ struct TreeState {
   std::map<Inode, NodePointer> open_nodes;
   TreeJournal tree_journal;
   CommitGroups groups;
+  /// A handover waits for these groups, so their members stay writable.
+  std::set<CommitGroupId> draining_groups;
   PartLoader loader;
   TableAccessCache access;
   RenameGate rename_gate;

@@ -130,6 +130,8 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
     const std::array tables{policy->find_table(*directory, name, node.get()),
                             is_table ? std::optional(get_table_name(name)) : std::nullopt};
     ++entry;
+    if (state_.draining_groups.contains((node ? node : directory)->get_ref_root().commit_group))
+      continue;
     for (const std::optional<std::string>& table : tables) {
       if (!table || state_.access.find_writability(*table) == true) continue;
       CO_RETURN_IF_ERROR(co_await fetch_writability(*table, {directory, name, node}));

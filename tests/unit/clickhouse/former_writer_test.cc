@@ -29,6 +29,22 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
     fixture.time.run(call.wait());
     return call.get_value();
   }
+  void drain_mount_in_handovers() {
+    struct Listener final : HandoverListener {
+      Task<Status> drain_tables(std::vector<std::string> tables) override {
+        return writer->file_system->drain_tables(std::move(tables));
+      }
+      Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
+        co_return Status();
+      }
+      void notify_access_changed() override {}
+
+      MountedMember* writer = nullptr;
+    };
+    const auto listener = std::make_shared<Listener>();
+    listener->writer = mount;
+    ASSERT_TRUE(fixture.time.run(mount->process.member->set_handover_listener(listener)));
+  }
   void start_promotion() {
     successor.process.runtime.spawn([this]() -> Task<> {
       std::ignore = co_await successor.process.member->promote("writer", "*");
@@ -58,6 +74,17 @@ TEST_F(FormerWriterTest, ReadOfAnAttachedPartFailsOnceItsStatementCannotCommit) 
   while (has_definition()) fixture.time.run_for(100ms);
   ASSERT_TRUE(read.is_ready());
   EXPECT_EQ(read.get_value(), make_errno(EAGAIN));
+}
+
+TEST_F(FormerWriterTest, HandoverCompletesAStatementWhoseFirstPartIsActive) {
+  drain_mount_in_handovers();
+  start_attach();
+  start_promotion();
+  fixture.time.run_for(1s);
+  ASSERT_FALSE(fixture.time.run(mount->make_directories(make_table_path("tmp_insert_1_9_9_0"))));
+  rename_part("detached/attaching_1_2_2_0", "1_4_4_0");
+  while (has_definition()) fixture.time.run_for(100ms);
+  EXPECT_THAT(list_refs(), ::testing::ElementsAre("1_3_3_0", "1_4_4_0"));
 }
 
 TEST_F(FormerWriterTest, ReadOfALogFailsAsSoonAsAHandoverFailsItsInsert) {
@@ -146,20 +173,7 @@ TEST_F(FormerWriterTest, ActivePartsStayReadableAfterALapse) {
 }
 
 TEST_F(FormerWriterTest, HandoverThatIncludesALocalTableIsRefused) {
-  struct Listener final : HandoverListener {
-    Task<Status> drain_tables(std::vector<std::string> tables) override {
-      return writer->file_system->drain_tables(std::move(tables));
-    }
-    Task<Status> recover_tables(std::vector<std::string> /*tables*/) override {
-      co_return Status();
-    }
-    void notify_access_changed() override {}
-
-    MountedMember* writer = nullptr;
-  };
-  const auto listener = std::make_shared<Listener>();
-  listener->writer = mount;
-  ASSERT_TRUE(fixture.time.run(mount->process.member->set_handover_listener(listener)));
+  drain_mount_in_handovers();
   publish_file(
       make_database_path("local.sql"),
       make_definition("a", "cccccccc-0000-4000-8000-000000000000") + "SETTINGS disk = 'default'\n");
