@@ -12,7 +12,7 @@ namespace {
 
 bool is_null_table(std::string_view text) {
   const Result<DefinitionSyntax> syntax = DefinitionSyntax::parse(text);
-  return syntax && syntax->engine == "Null";
+  return syntax && syntax->keywords.ends_with("TABLE") && syntax->engine == "Null";
 }
 
 }  // namespace
@@ -29,8 +29,9 @@ Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction at
       return std::ranges::none_of(tables_ | std::views::values, &Table::may_be_null_table);
     });
   }
-  // A writable view finds its inner table only if both the name and the UUID match.
-  if (name.table.starts_with(kInnerTablePrefix)) {
+  // A writable view finds its inner table only if both the name and the UUID match. But the view
+  // waits for a Null table.
+  if (name.table.starts_with(kInnerTablePrefix) && !is_null_table(text)) {
     const auto is_its_view = [&](const Table& table) {
       return name.table.ends_with(table.definition.uuid);
     };
