@@ -133,6 +133,8 @@ before the rename, and adds them again after it has released the database, so a 
 A `Null` table cannot drop a constraint, so it is attached after its views, and detached before them. A `RENAME` of the follower's
 table took the attached views along, and lost every insert. A view is demoted before its inner table, which it otherwise fails to find
 (`TABLE_UUID_MISMATCH`). A restore takes the same two steps, after the mount has frozen the table's parts.
+It also keeps clients from moving the restored names. Before, the `EXCHANGE` of a refreshable view could move a table out of its demotion,
+and the writer showed no rows where the pool had three.
 
 Log tables first took the `Null` table's way, and `merge()` lacked their rows in 10 of 243 answers. They now take the second option.
 A `Join` table can take none, because it keeps the rows of a refused `INSERT` in memory, so its view is refused.

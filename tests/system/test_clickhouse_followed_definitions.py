@@ -172,3 +172,35 @@ def test_follower_refuses_to_drop_a_dictionary_and_loads_it_again(fleet):
     wait_for_rows(reader, query, [[1]])
     wait_for_rows(reader, "SHOW TABLES FROM `.blobpool`", [])
     assert reader.fetch_value(query) == 1
+
+
+def test_refused_change_of_a_followed_view_blocks_no_promotion(fleet):
+    first, second = fleet.start_servers({"first": ["second"], "second": ["first"]})
+    run_statements(
+        first,
+        "CREATE DATABASE d",
+        f"CREATE TABLE d.t (id UInt8) {ENGINE}",
+        f"CREATE MATERIALIZED VIEW d.view {ENGINE} AS SELECT id FROM d.t",
+    )
+    wait_for_summary(second, summarize_server(first))
+    # ClickHouse keeps the new dependency after the error.
+    with pytest.raises(ClickHouseError, match="Read-only file system"):
+        second.run_query("ALTER TABLE d.view MODIFY QUERY SELECT id FROM d.t")
+    for old, new in [(first, second), (second, first)]:
+        new.member.client.promote(old.name)
+        new.run_query("INSERT INTO d.t VALUES (1)")
+    assert first.fetch_value("SELECT count() FROM d.view") == 2
+
+
+def test_view_with_an_inner_null_table_is_promoted_and_returned(fleet):
+    first, second = fleet.start_servers({"first": ["second"], "second": ["first"]})
+    run_statements(
+        first,
+        f"CREATE TABLE default.t (id UInt8) {ENGINE}",
+        "CREATE MATERIALIZED VIEW default.stage ENGINE = Null AS SELECT id FROM default.t",
+        f"CREATE MATERIALIZED VIEW default.view {ENGINE} AS SELECT id FROM default.t",
+    )
+    for row_count, old, new in [(1, first, second), (2, second, first)]:
+        new.member.client.promote(old.name)
+        new.run_query("INSERT INTO default.t VALUES (1)")
+        wait_for_rows(old, "SELECT count() FROM default.view", [[row_count]])

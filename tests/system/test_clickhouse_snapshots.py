@@ -288,3 +288,44 @@ def test_file_table_that_is_restored_empty_accepts_inserts(fleet, engine):
     fleet.cluster.run_cli("snapshot", "restore", "empty", "--table", "d.t", *server_arguments)
     writer.run_query("INSERT INTO d.t VALUES (2)")
     assert writer.run_query("SELECT 1 IN d.t, 2 IN d.t") == [[0, 1]]
+
+
+def test_restore_refuses_statements_that_move_its_table_names(servers):
+    writer = servers[0]
+    insert_rows(writer, "d.t", 10)
+    writer.run_query("RENAME TABLE d.other TO d.renamed")
+    query = (
+        "SELECT sum(sleepEachRow(0.1)) FROM numbers(3000) UNION ALL SELECT id FROM d.t"
+        " SETTINGS max_block_size = 1"
+    )
+    condition = "query LIKE 'SELECT sum(sleep%'"
+    with ThreadPoolExecutor() as executor:
+        # The restore waits for this query.
+        executor.submit(writer.run_query, query)
+        try:
+            query = f"SELECT count() FROM system.processes WHERE {condition} AND read_rows > 0"
+            wait_for_rows(writer, query, [[1]])
+            restore = executor.submit(writer.member.client.restore_snapshot, "s")
+            query = "SELECT storage_policy LIKE '%view%' FROM system.tables WHERE name = 't'"
+            wait_for_rows(writer, query, [[1]])
+            for statement in [
+                "CREATE TABLE d.other AS d.renamed",
+                "RENAME TABLE d.renamed TO d.other",
+                "RENAME DATABASE d TO e",
+            ]:
+                with pytest.raises(ClickHouseError, match="Resource temporarily unavailable"):
+                    writer.run_query(statement)
+        finally:
+            writer.run_query(f"KILL QUERY WHERE {condition}")
+        restore.result()
+    check_tables(servers, t=10, other=10, renamed=10)
+    run_statements(writer, "EXCHANGE TABLES d.t AND d.other", "RENAME DATABASE d TO e")
+
+
+def test_whole_restore_skips_the_temporary_table_of_a_replacement(servers):
+    writer = servers[0]
+    writer.run_query("CREATE TABLE d._tmp_replace_1 AS d.t")
+    writer.member.client.create_snapshot("later")
+    run_statements(writer, "DROP TABLE d._tmp_replace_1", "DROP TABLE d.t")
+    writer.member.client.restore_snapshot("later")
+    assert writer.run_query("SHOW TABLES FROM d") == [["other"], ["t"]]

@@ -9,12 +9,9 @@
 #include "clickhouse/agent/connection.h"
 #include "clickhouse/agent/definition.h"
 #include "clickhouse/agent/rename_barrier.h"
+#include "clickhouse/disk/ref_names.h"
 
 namespace blobpool::clickhouse {
-
-/// Holds a table while it loads, and after it has been replaced. The agent drops tables only here,
-/// and the mount lets no durable table in, so the agent cannot destroy a user's table.
-inline constexpr std::string_view kScratchDatabase = ".blobpool";
 
 /// Listing the tables of another engine can need a connection.
 inline constexpr std::string_view kAtomicDatabaseCondition =

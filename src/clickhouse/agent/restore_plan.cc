@@ -97,7 +97,7 @@ Task<Result<std::map<std::string, TargetTable>>> select_targets(Member& member,
                         co_await find_target(member, request.snapshot, source, name));
     if (!target) continue;
     CO_ASSIGN_OR_RETURN(const TableAccess access, co_await member.get_table_access(name));
-    if (access.is_writable) {
+    if (access.is_writable && (is_single_table || !is_temporary_table(source))) {
       targets.emplace(source, *target);
     } else if (is_single_table) {
       co_return make_error(ErrorCode::conflict,

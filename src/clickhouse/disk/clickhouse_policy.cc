@@ -26,6 +26,28 @@ bool is_followed_table_renamed(const Node& definition, const Node& new_parent) {
          new_parent.name != kScratchDatabaseUuid && definition.parent->name != kScratchDatabaseUuid;
 }
 
+/// No ref protects the files of a dropped table, so a lapse of the lease can lose them.
+Task<FileStatus> check_undrop(NodePointer definition, Node* directory) {
+  std::vector<std::shared_ptr<PartHandle>> handles;
+  const auto add_handle = [&](const Node& node) {
+    if (!node.ref && node.version && node.version->get_stored_part() &&
+        !node.has_state<ObsoleteState>()) {
+      handles.push_back(node.version->get_stored_part()->handle);
+    }
+    return node.is_plain_directory();
+  };
+  add_handle(*definition);
+  if (directory != nullptr) directory->visit_subtree(add_handle);
+  for (const std::shared_ptr<PartHandle>& handle : handles) {
+    const auto part = co_await handle->stage_part();
+    if (part) continue;
+    co_return refuse_write(part.error().is_transient() ? EAGAIN : EPERM,
+                           "the UNDROP of table={} is refused: {}", handle->get_table(),
+                           part.error());
+  }
+  co_return FileStatus();
+}
+
 }  // namespace
 
 filesystem::PolicyTraits ClickHousePolicy::make_traits() {
@@ -340,6 +362,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
     // A promotion can have replaced the follower's definition meanwhile.
     if (!node->is_linked()) co_return make_errno(EBUSY);
   }
+  if (node->is_linked() && node->parent->name == "metadata_dropped") {
+    CO_RETURN_IF_ERROR(
+        co_await check_undrop(node, layout_.find_uuid_directory(get_definition_uuid(*node))));
+  }
   if (new_parent->name == "metadata_dropped")
     CO_RETURN_IF_ERROR(co_await writer_checks_.check_drop(node, thread));
   if (is_definition && is_followed_table_renamed(*node, *new_parent)) {
@@ -349,8 +375,10 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   }
   if (is_definition) {
     CO_RETURN_IF_ERROR(co_await definitions_.admit_definition(node, new_parent, new_name));
-    co_return co_await writer_checks_.admit_definition(node, new_parent, new_name);
+    CO_RETURN_IF_ERROR(co_await writer_checks_.admit_definition(node, new_parent, new_name));
   }
+  CO_RETURN_IF_ERROR(
+      swaps_.get_handovers().check_names_not_suspended(*node, *new_parent, new_name));
   if (!parse_mutation_number(new_name)) co_return FileStatus();
   CO_ASSIGN_OR_RETURN(const std::string text,
                       co_await contents_.read_text(*node->content, kMaxStatementSize));

@@ -23,6 +23,36 @@ void PendingHandovers::end_demotion(const std::string& uuid) {
     unloaded_uuids_.try_emplace(uuid);
 }
 
+void PendingHandovers::set_name_suspended(const std::string& pool_table, bool is_suspended) {
+  suspended_names_.erase(pool_table);
+  if (is_suspended) suspended_names_.insert(pool_table);
+}
+
+FileStatus PendingHandovers::check_names_not_suspended(const Node& file, const Node& new_parent,
+                                                       std::string_view new_name) const {
+  const std::string& uuid = get_definition_uuid(file);
+  if (suspended_names_.empty() || !file.is_linked() || uuid.empty() ||
+      uuid.starts_with(kLocalUuidPrefix)) {
+    return {};
+  }
+  const auto is_suspended = [this](const Node& directory, std::string_view name) {
+    const std::optional<TableName> table = layout_.find_table_name(directory, name);
+    return table && suspended_names_.contains(make_pool_table_name(*table));
+  };
+  bool is_refused = is_suspended(*file.parent, file.name) || is_suspended(new_parent, new_name);
+  // RENAME DATABASE renames each of its tables.
+  if (const Node* directory = layout_.find_uuid_directory(uuid)) {
+    for (const std::string_view name : directory->children | std::views::keys)
+      is_refused = is_refused || is_suspended(*directory, name);
+  }
+  return is_refused ? make_errno(EAGAIN) : FileStatus();
+}
+
+void PendingHandovers::freeze_table(const std::string& pool_table) {
+  if (const Node* definition = refs_.find_node({pool_table, std::string(kDefinitionRef)}))
+    frozen_tables_[get_definition_uuid(*definition)] = pool_table;
+}
+
 void PendingHandovers::unfreeze_tables() {
   while (!frozen_tables_.empty())
     promoted_tables_.try_emplace(frozen_tables_.extract(frozen_tables_.begin()->first).mapped());

@@ -36,10 +36,14 @@ class PendingHandovers {
   void end_promotion(const std::string& pool_table) { promoted_tables_.erase(pool_table); }
   void end_demotion(const std::string& uuid);
 
-  /// The table cannot publish or remove a part, so a follower's table can equal it.
-  void freeze_table(const std::string& pool_table, const std::string& uuid) {
-    frozen_tables_[uuid] = pool_table;
-  }
+  /// While it is set, no client's statement can give the name to a table, or take it from one. A
+  /// restore would otherwise replace the parts of a table that it has not unloaded.
+  void set_name_suspended(const std::string& pool_table, bool is_suspended);
+  /// Fails if that forbids the rename of `file`.
+  [[nodiscard]] FileStatus check_names_not_suspended(const Node& file, const Node& new_parent,
+                                                     std::string_view new_name) const;
+  /// The table, if it exists, cannot publish or remove a part, so a follower's table can equal it.
+  void freeze_table(const std::string& pool_table);
   /// Each frozen table then awaits its promotion.
   void unfreeze_tables();
   [[nodiscard]] FileStatus check_not_frozen(const Node& directory) const {
@@ -56,6 +60,7 @@ class PendingHandovers {
   Journal& journal_;
   const RefIndex& refs_;
   const DiskLayout& layout_;
+  std::set<std::string> suspended_names_;
   Journaled<bool> has_agent_{journal_, "has_agent"};
   JournaledMap<std::string, std::monostate> promoted_tables_{journal_, "promoted_tables"};
   // The remaining keys are UUIDs.

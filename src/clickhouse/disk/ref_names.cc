@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/hashing.h"
+#include "clickhouse/sql/view_links.h"
 #include "filesystem/ref_attributes.h"
 #include "format/private_table.h"
 #include "http/url.h"
@@ -65,6 +66,11 @@ std::string make_clickhouse_tag(std::string_view pool_table, std::string_view uu
 
 bool is_system_database(std::string_view name) {
   return name == "system" || name == "information_schema" || name == "INFORMATION_SCHEMA";
+}
+
+bool is_temporary_table(std::string_view pool_table) {
+  const std::string_view table = pool_table.substr(pool_table.find('.') + 1);
+  return table.starts_with(kReplacementPrefix) || table.starts_with(kRefreshTablePrefix);
 }
 
 std::string derive_uuid(std::string_view seed) {

@@ -24,6 +24,9 @@ inline constexpr std::string_view kDictionaryPlaceholderUuidPrefix = "b10b9001-0
 constexpr bool is_placeholder_uuid(std::string_view uuid) {
   return uuid.starts_with(kPlaceholderUuidPrefix);
 }
+/// Holds a table while it loads, and after it has been replaced. The agent drops tables only here,
+/// and the mount lets no durable table in, so the agent cannot destroy a user's table.
+inline constexpr std::string_view kScratchDatabase = ".blobpool";
 /// The schema agent drops tables only in this database, which no durable table can enter.
 inline constexpr std::string_view kScratchDatabaseUuid = "b10b9001-0000-4000-8000-000000000000";
 /// A table of that database whose name starts with this only registers a restored table's UUID in
@@ -69,6 +72,8 @@ std::string make_definition_file_name(std::string_view name);
 
 /// Every server has its own.
 bool is_system_database(std::string_view name);
+/// Whether the name exists only during a CREATE OR REPLACE or a view's refresh.
+bool is_temporary_table(std::string_view pool_table);
 
 std::string derive_uuid(std::string_view seed);
 

@@ -99,6 +99,13 @@ void TableSwaps::set_name_locked(const TableName& name, bool is_locked) {
   if (is_locked) locked_tables_.insert(make_pool_table_name(name));
 }
 
+void TableSwaps::end_suspension(const std::string& pool_table) {
+  handovers_.set_name_suspended(pool_table, false);
+  locked_tables_.erase(pool_table);
+  if (refs_.find_node({pool_table, std::string(kDefinitionRef)}) != nullptr)
+    locked_tables_.insert(pool_table);
+}
+
 void TableSwaps::set_constrained(const std::string& uuid, bool is_constrained) {
   constrained_uuids_.erase(uuid);
   if (is_constrained) constrained_uuids_.try_emplace(uuid);

@@ -50,6 +50,8 @@ class TableSwaps {
   /// While it is set, the definition cannot be renamed, replaced or dropped. ClickHouse may have
   /// the follower's table under that name, and the exchange would then undo such a statement.
   void set_name_locked(const TableName& name, bool is_locked);
+  /// Undoes PendingHandovers::set_name_suspended(). An own table is locked for its promotion.
+  void end_suspension(const std::string& pool_table);
   /// While it is set, the table's definition accepts only the removal of kPromotionConstraint, and
   /// a Log table accepts no INSERT.
   void set_constrained(const std::string& uuid, bool is_constrained);

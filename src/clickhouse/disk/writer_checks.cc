@@ -14,12 +14,6 @@
 namespace blobpool::clickhouse {
 namespace {
 
-/// CREATE OR REPLACE and a view's refresh rename a table only to drop it.
-bool is_temporary_table(std::string_view pool_table) {
-  const std::string_view table = pool_table.substr(pool_table.find('.') + 1);
-  return table.starts_with(kReplacementPrefix) || table.starts_with(kRefreshTablePrefix);
-}
-
 bool is_table_definition(const Node& node) {
   return node.ref && node.ref->get_part_name() == kDefinitionRef;
 }
@@ -114,7 +108,7 @@ Task<Status> WriterChecks::check_handover(std::vector<std::string> tables) {
     const std::string source = make_pool_table_name(source_database, source_name);
     const std::string view = make_pool_table_name(view_database, view_name);
     if (!std::ranges::contains(tables, source) || std::ranges::contains(tables, view) ||
-        view_name.starts_with(kSwapPrefix))
+        view_name.starts_with(kSwapPrefix) || view_database == kScratchDatabase)
       continue;
     co_return make_error(ErrorCode::conflict,
                          "table={} cannot move without its materialized view={}, which is local; "

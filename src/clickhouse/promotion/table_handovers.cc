@@ -230,26 +230,28 @@ Task<Result<VisibleTransaction>> TableHandovers::list_own_refs(
   co_return std::move(transactions.front());
 }
 
-Task<Status> TableHandovers::freeze_tables(std::set<std::string>& pool_tables) {
+Task<Status> TableHandovers::freeze_tables(std::set<std::string>& pool_tables,
+                                           MountSynchronizer synchronize_mount) {
   CO_RETURN_IF_ERROR(co_await add_view_tables(pool_tables));
   const TimePoint deadline = context_.runtime.get_time() + kDemotionTimeout;
   while (!context_.catalog.is_connected()) {
     if (context_.runtime.get_time() >= deadline) co_return make_unreachable_error();
     co_await context_.runtime.sleep_for(kPollInterval);
   }
-  std::map<std::string, std::string> uuids;
-  for (const std::string& pool_table : pool_tables) {
-    if (tables_.contains(pool_table)) uuids[pool_table] = tables_.at(pool_table).uuid;
-  }
+  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+    for (const std::string& pool_table : pool_tables)
+      swaps.get_handovers().set_name_suspended(pool_table, true);
+  }));
+  CO_RETURN_IF_ERROR(co_await synchronize_mount());
   co_return co_await context_.update_disk([&](TableSwaps& swaps) {
-    for (const auto& [pool_table, uuid] : uuids)
-      swaps.get_handovers().freeze_table(pool_table, uuid);
+    for (const std::string& pool_table : pool_tables)
+      swaps.get_handovers().freeze_table(pool_table);
   });
 }
 
 Task<Status> TableHandovers::suspend_tables(std::set<std::string>& pool_tables,
                                             MountSynchronizer synchronize_mount) {
-  Status status = co_await freeze_tables(pool_tables);
+  Status status = co_await freeze_tables(pool_tables, synchronize_mount);
   if (status) status = co_await synchronize_mount();
   if (status) status = co_await demote_frozen_tables(pool_tables);
   CO_RETURN_IF_ERROR(co_await context_.update_disk(
@@ -298,6 +300,9 @@ Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& p
 
 Task<Result<std::vector<std::string>>> TableHandovers::resume_tables(
     std::set<std::string> pool_tables) {
+  CO_RETURN_IF_ERROR(co_await context_.update_disk([&](TableSwaps& swaps) {
+    for (const std::string& pool_table : pool_tables) swaps.end_suspension(pool_table);
+  }));
   CO_ASSIGN_OR_RETURN(const VisibleTransaction own_refs, co_await list_own_refs(pool_tables));
   std::vector<std::string> names;
   for (const VisibleChange& change : own_refs) {

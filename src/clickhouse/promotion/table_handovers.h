@@ -93,7 +93,8 @@ class TableHandovers {
   void resume_promotion(const std::vector<std::string>& pool_tables);
   Task<> wait_for_replaced_tables(TimePoint deadline);
   Task<Result<VisibleTransaction>> list_own_refs(const std::set<std::string>& pool_tables);
-  Task<Status> freeze_tables(std::set<std::string>& pool_tables);
+  Task<Status> freeze_tables(std::set<std::string>& pool_tables,
+                             MountSynchronizer synchronize_mount);
   Task<Status> demote_frozen_tables(const std::set<std::string>& pool_tables);
 
   HandoverContext context_;
