@@ -168,6 +168,8 @@ class GroupDefinition:
             text += " PARTITION BY p ORDER BY (id, n)"
         if "ttl" in self.features:
             text += " TTL day + INTERVAL 1 DAY"
+            if self.storage.placement is Placement.POOLED:
+                text += ", day TO DISK 'blobpool'"
         return f"{text} SETTINGS {', '.join(filter(None, settings))}" if any(settings) else text
 
     def list_view_statements(self) -> list[str]:
@@ -192,6 +194,7 @@ class GroupDefinition:
             "null": [
                 f"CREATE TABLE {source} ({COLUMNS}) ENGINE = Null",
                 f"CREATE {view} TO {main} AS SELECT * FROM {source}",
+                f"CREATE {view}_sink ENGINE = Null AS SELECT id FROM {source}",
             ],
         }[self.materialized_view]
         database, table = main.split(".")

@@ -1,6 +1,8 @@
 """The checks of the servers and of the pool after the clients have stopped."""
 
+import os
 import shutil
+from functools import partial
 
 from generated_sql.clients import fetch_answer, list_servers, list_sources
 from generated_sql.deployment import MAX_RECOVERY_SECONDS, WRITERS, Deployment
@@ -8,6 +10,7 @@ from generated_sql.faults.context import FaultContext
 from generated_sql.history import ViolationError
 from generated_sql.table_group import TableGroup
 from harness import BLOB_PREFIX
+from harness.clickhouse import ClickHouse
 
 RECLAMATION_TIMEOUT_SECONDS = 60
 # The definitions and the probe tables remain, in blobs that may have held small parts too.
@@ -56,8 +59,17 @@ def check_parts(deployment: Deployment, groups: list[TableGroup]) -> None:
                 raise ViolationError("lost_frozen_part", f"{server} lacks path={path}")
 
 
+def find_orphaned_file(server: ClickHouse) -> str | None:
+    """Describes a data file on a local disk of `server` that belongs to no table or FREEZE."""
+    owners = {"shadow"} | {uuid for [uuid] in server.run_query("SELECT uuid FROM system.tables")}
+    for directory, _, names in os.walk(server.directory):
+        if any(name.endswith(".bin") for name in names) and owners.isdisjoint(directory.split("/")):
+            return f"directory={directory} belongs to no table"
+    return None
+
+
 def check_reclamation(context: FaultContext) -> None:
-    """Drops the tables. Their parts must leave every member, and their blobs the bucket."""
+    """Drops the tables. Their parts must leave every member, every disk and the bucket."""
     deployment, cluster = context.deployment, context.cluster
     for group in context.groups:
         # An interrupted CREATE OR REPLACE leaves a table with a temporary name.
@@ -86,3 +98,6 @@ def check_reclamation(context: FaultContext) -> None:
         return f"blobs have stored_bytes={stored_bytes}, and the members have tables={tables}"
 
     deployment.wait_until("not_reclaimed", find_remaining_data, RECLAMATION_TIMEOUT_SECONDS)
+    for name in WRITERS:
+        find_file = partial(find_orphaned_file, context.get_server(name))
+        deployment.wait_until("not_reclaimed", find_file, RECLAMATION_TIMEOUT_SECONDS)

@@ -9,7 +9,7 @@ from generated_sql.faults.context import FaultContext
 from generated_sql.faults.failovers import fail_writer
 from generated_sql.faults.promotions import promote_writer
 from generated_sql.faults.repacking import repack_part
-from generated_sql.faults.restores import restore_snapshot
+from generated_sql.faults.restores import restore_replaced_table, restore_snapshot
 
 
 class FaultKind(NamedTuple):
@@ -49,5 +49,6 @@ FAULTS = {
         partial(promote_writer, old_writer_state="live", restarts_members=True), 3
     ),
     "restart_member_in_restore": FaultKind(partial(restore_snapshot, restarts_member=True), 2),
+    "restore_replaced_table": FaultKind(restore_replaced_table, 1),
 }
 LOCAL_DISK_FAULTS = ("kill_clickhouse", "pause_clickhouse")

@@ -1,9 +1,13 @@
 """Restores of a group's tables from a snapshot."""
 
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 
 from generated_sql.claims import Claim
+from generated_sql.deployment import MAX_RECOVERY_SECONDS, READER
 from generated_sql.faults.context import FaultContext
 from generated_sql.faults.restarts import restart_members_concurrently
 from generated_sql.operations.context import remove_keys
@@ -51,3 +55,39 @@ def restore_snapshot(context: FaultContext, *, restarts_member: bool = False) ->
                 context.run_command(*arguments, *server_arguments)
             group.commit_operation(operation)
     context.run_command("snapshot", "delete", name, *server_arguments)
+
+
+def restore_replaced_table(context: FaultContext) -> None:
+    """Rolls back a table outside the model, which a client keeps replacing."""
+    deployment, group = context.deployment, context.groups[0]
+    table = group.definition.get_name(f"replaced_{next(group.ids)}")
+    snapshot = f"snapshot-{next(group.ids)}"
+    server_arguments = ["--server", context.get_server(group.writer).member.url]
+    send_statement = partial(deployment.send_statement, group.writer)
+    replacement = f"CREATE OR REPLACE TABLE {table} ENGINE = MergeTree ORDER BY id AS SELECT"
+    is_restored = threading.Event()
+
+    def replace_table() -> None:
+        while not is_restored.is_set():
+            send_statement(f"{replacement} {next(group.ids)}::UInt32 AS id", "Code:")
+
+    def find_difference() -> str | None:
+        query = f"SELECT * FROM {table}"
+        rows, reader_rows = send_statement(query), deployment.servers[READER].run_query(query)
+        return None if rows == reader_rows else f"{table} has {rows=}, but {reader_rows=}"
+
+    send_statement(f"{replacement} 0::UInt32 AS id")
+    context.run_command("snapshot", "create", snapshot, *server_arguments)
+    with ThreadPoolExecutor() as executor:
+        client = executor.submit(replace_table)
+        try:
+            context.record_event(f"restore {table}")
+            context.run_command(
+                "snapshot", "restore", snapshot, "--table", table, *server_arguments
+            )
+        finally:
+            is_restored.set()
+        client.result()
+    deployment.wait_until("not_current", find_difference, MAX_RECOVERY_SECONDS)
+    send_statement(f"DROP TABLE {table} SYNC")
+    context.run_command("snapshot", "delete", snapshot, *server_arguments)

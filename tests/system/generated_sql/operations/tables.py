@@ -9,8 +9,11 @@ from generated_sql.table_group import TableGroup
 
 
 def truncate_table(context: Context) -> None:
+    statement = f"TRUNCATE TABLE {context.table}"
+    if context.group.definition.engine.startswith("Join") and context.generator.random() < 0.5:
+        statement = f"ALTER TABLE {context.table} DELETE WHERE 1"
     context.group.apply_once(
-        [f"TRUNCATE TABLE {context.table}"],
+        [statement],
         remove_keys(context.get_batches()),
         Guarantee.ATOMIC_UNLESS_CRASHED,
     )
