@@ -84,6 +84,20 @@ Generated SQL with restarts during these steps found the following.
 | A former writer's merge, or the load of a `Set` table, retried the read of a collected blob forever. | Both fail. |
 | The `DROP` of a local database's table removed a merged part first. The mount took that for a rollback, could not commit the collected sources, and stopped. | It asks whether ClickHouse still has the table. `system.dropped_tables` was the first guess, and lacks it by then. |
 
+## Dropped parts
+
+A query of a table that was being restored failed with `not_found` after restarts. The first guess blamed the scripts' grace window
+of 1 s, and paused the collector. But a new epoch begins in the pool's generation without a touch, and the journal had the oldest
+accepted evidence. So one restart across the start of a generation lost the pin of every part that had been dropped two
+generations earlier, with any grace window.
+
+| Option | Result |
+|---|---|
+| Touch a dropped part in every generation, not in every second one (chosen) | Its evidence survives one skipped generation. Restarts in two consecutive generations still lose it. |
+| Resume in the head's generation, and keep the lease at SIGTERM | Not built. It has no such limit, but delays a standby. |
+
+Generated SQL runs the collector during restarts, and accepts a failed `SELECT` only in a fault in which a resumed member has logged such a read.
+
 ## Measurements
 
 `bench/measure_mount_resume.py --duration 5`, on 32 cores with a load average of 110 to 150 from other work. The pause is

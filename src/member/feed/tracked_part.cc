@@ -162,14 +162,15 @@ void TrackedPart::mark_dropped(Generation evidence) {
 
 void TrackedPart::renew_pin() {
   if (drop_->pin && drop_->pin->check_lease()) {
-    const Generation generation = drop_->pin->get_generation();
-    mark_dropped(
-        std::max<Generation>(drop_->evidence, generation - std::min(generation, kEvidenceWindow)));
+    mark_dropped(std::max(drop_->evidence, drop_->pin->get_confirmed_evidence()));
   } else if (!std::exchange(drop_->is_pinning, true)) {
     services_.runtime.spawn([self = shared_from_this()]() -> Task<> {
       const Result<UploadedPart> part = co_await self->pin_blobs(self->drop_->evidence);
-      self->drop_->pin = part ? part->pin : nullptr;
-      if (part) self->services_.runtime.record_probe("dropped_part_pinned");
+      self->drop_->pin = part ? std::dynamic_pointer_cast<Pin>(part->pin) : nullptr;
+      if (part) {
+        self->drop_->pin->require_recent_evidence();
+        self->services_.runtime.record_probe("dropped_part_pinned");
+      }
       // Evidence does not get newer, so only an outage is worth another attempt.
       self->drop_->is_pinning =
           !part && (!part.error().is_transient() || has_error(part, ErrorCode::unproven));

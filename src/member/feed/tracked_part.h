@@ -69,7 +69,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
  private:
   struct DropState {
     Generation evidence = 0;
-    std::shared_ptr<WritePin> pin;
+    std::shared_ptr<Pin> pin;
     bool is_pinning = false;
   };
 

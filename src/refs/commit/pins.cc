@@ -11,6 +11,14 @@ Status Pin::check_lease() const { return pin_set_->lease_->check_validity(); }
 
 Generation Pin::get_generation() const { return pin_set_->lease_->get_head().generation; }
 
+void Pin::require_recent_evidence() { first_touch_generation_ = pin_set_->generation_; }
+
+Generation Pin::get_confirmed_evidence() const {
+  const Generation generation = get_generation();
+  if (generation > first_touch_generation_.value_or(generation)) return generation - 1;
+  return generation - std::min(generation, kEvidenceWindow);
+}
+
 bool Pin::add_blob(const BlobKey& key, Generation evidence) {
   if (!pin_set_->accepts_evidence(evidence)) return contains_blob(key);
   if (auto upload = pin_set_->find_upload(key); upload && !contains_blob(key)) {
@@ -124,7 +132,7 @@ std::vector<BlobKey> PinSet::advance_generation() {
   if (!runtime_.is_enforced(SafetyRule::touch_pinned_blobs)) return touched_blobs;
   for (Pin& pin : pins_) {
     for (auto& [key, evidence] : pin.evidence_) {
-      if (is_in_window(evidence, generation_)) continue;
+      if (is_in_window(evidence, generation_ + (pin.first_touch_generation_ ? 1 : 0))) continue;
       runtime_.record_probe("pinned_blob_touched");
       touched_blobs.push_back(key);
       evidence = batch_generation;

@@ -36,6 +36,11 @@ class Pin final : public WritePin,
   [[nodiscard]] bool contains_blob(const BlobKey& key) const { return evidence_.contains(key); }
   /// Records that the write has reached the commit queue.
   void mark_queued() const { is_queued_ = true; }
+  /// Touches the blobs in every generation, so that their evidence is still accepted by a new
+  /// epoch, which begins in the pool's generation and touches nothing.
+  void require_recent_evidence();
+  /// Evidence for every blob, which a confirmed head supports.
+  [[nodiscard]] Generation get_confirmed_evidence() const;
 
  private:
   friend class PinSet;
@@ -44,6 +49,8 @@ class Pin final : public WritePin,
   absl::btree_map<BlobKey, Generation> evidence_;
   UploadList uploads_;
   TimePoint created_at_;
+  /// The generation at the call of require_recent_evidence().
+  std::optional<Generation> first_touch_generation_;
   mutable bool is_queued_ = false;
 };
 

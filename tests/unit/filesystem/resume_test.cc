@@ -19,6 +19,15 @@ struct ResumeTest : ::testing::Test {
     return status.get_value();
   }
 
+  Inode open_dropped_file(const std::string& content) {
+    run(mount->write_file("f", content));
+    run(mount->sync_path("f"));
+    const Inode inode = fixture.time.run(mount->find_path("f")).value().inode;
+    EXPECT_TRUE(fixture.time.run(mount->file_system->open_node(inode, OpenMode::read)));
+    run(mount->remove_path("f"));
+    return inode;
+  }
+
   FileSystemFixture fixture{{.gc_grace = 1s}};
   MountedMember* mount = &fixture.start_mount("writer");
 };
@@ -53,13 +62,27 @@ TEST_F(ResumeTest, RepeatedExchangeHasOneEffectAndOneCommitWheneverItsProcessIsK
   EXPECT_EQ(fixture.read_tree(fixture.start_mount("writer"), ""), expected);
 }
 
+TEST_F(ResumeTest, OpenFileOfADroppedPartSurvivesAGenerationThatBeginsDuringTheRestart) {
+  Maintenance* collector =
+      fixture.time.run(fixture.start_live_member("collector").member->get_maintenance()).value();
+  for (int generation_count = 1; generation_count <= 4; ++generation_count) {
+    const std::string content = make_random_text(generation_count, kMiB);
+    const Inode inode = open_dropped_file(content);
+    fixture.collect_garbage(*mount, generation_count);
+    fixture.time.run_for(2s);
+    mount->process.kill();
+    fixture.runtime.spawn(
+        [collector]() -> Task<> { std::ignore = co_await collector->collect_garbage({}); });
+    fixture.time.run_for(2s);
+    ASSERT_TRUE(resume_mount());
+    fixture.collect_garbage(*mount, 4);
+    EXPECT_TRUE(fixture.time.run(mount->read_node(inode)) == content) << generation_count;
+  }
+}
+
 TEST_F(ResumeTest, OpenFileOfADroppedPartStaysPinned) {
   const std::string content = make_random_text(1, kMiB);
-  run(mount->write_file("f", content));
-  run(mount->sync_path("f"));
-  const Inode inode = fixture.time.run(mount->find_path("f")).value().inode;
-  ASSERT_TRUE(fixture.time.run(mount->file_system->open_node(inode, OpenMode::read)));
-  run(mount->remove_path("f"));
+  const Inode inode = open_dropped_file(content);
   for (int round = 0; round < 12; ++round) {
     ASSERT_TRUE(resume_mount());
     fixture.time.run_for(1s);
