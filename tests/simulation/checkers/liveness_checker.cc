@@ -36,17 +36,20 @@ Task<> LivenessChecker::wait_until(std::string check, Duration timeout,
   // A watchdog, because `find_unmet_condition` itself may hang.
   const Future<bool> is_clear(runtime);
   const auto unmet_condition = std::make_shared<std::string>("a call does not return");
-  runtime.spawn([=, &cluster = cluster_, start_time = fault_end_time_]() -> Task<> {
-    co_await cluster.get_runtime().sleep_until(start_time);
+  runtime.spawn([=, &cluster = cluster_, &fault_end_time = fault_end_time_,
+                 start_time = fault_end_time_]() mutable -> Task<> {
     const auto get_time = [&] {
       return options.scales_offload_delays ? get_scaled_time(cluster) : cluster.get_time();
     };
-    for (int count = 0;; ++count) {
+    for (int count = 0;;) {
+      co_await cluster.get_runtime().sleep_until(start_time);
       for (const TimePoint deadline = get_time() + timeout; get_time() < deadline;) {
         if (co_await is_clear.wait(cluster.get_time() + (deadline - get_time()))) co_return;
       }
+      // The timeout counts from the end of the last fault, which may have begun during the wait.
+      if (std::exchange(start_time, fault_end_time) < fault_end_time) continue;
       const bool is_deleting = cluster.get_delete_generation() + 1 >= cluster.get_generation();
-      if (is_deleting && count < options.max_extension_count) continue;
+      if (is_deleting && count++ < options.max_extension_count) continue;
       cluster.get_recorder().report_violation(check, "{}", *unmet_condition);
     }
   });
