@@ -228,6 +228,21 @@ def test_planning_query_delays_only_its_own_table_and_is_reported(servers):
     wait_for_rows(reader, FETCH_COMMENT, [["new"]])
 
 
+def test_any_planning_query_delays_a_reload_if_the_agent_cannot_list_row_policies(servers):
+    writer, reader = servers
+    access = "<users><default><access_management>0</access_management></default></users>"
+    reader.write_configuration("access", f"<clickhouse>{access}</clickhouse>", "users.d")
+    reader.restart()
+    wait_for_rows(reader, "SELECT count() FROM d.t", [[10]])
+    with pytest.raises(ClickHouseError, match="ACCESS_DENIED"):
+        reader.run_query("SELECT * FROM system.row_policies")
+    with run_planning_query(reader, "system.one") as query_id:
+        writer.run_query("ALTER TABLE d.t MODIFY COMMENT 'new'")
+        wait_until(lambda: query_id in find_problem(reader, "clickhouse_table_stale"), "a cause")
+    wait_for_rows(reader, FETCH_COMMENT, [["new"]])
+    assert reader.run_query("SELECT count() FROM d.t") == [[10]]
+
+
 @pytest.mark.parametrize("engine", [r"Merge('d', '^v\\w+$')", "Alias('d', 'merged')"])
 def test_planning_query_delays_the_table_that_its_engine_reads(servers, engine):
     writer, reader = servers
