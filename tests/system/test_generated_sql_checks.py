@@ -13,7 +13,7 @@ from generated_sql.definitions import (
     MERGE_TREE_ENGINES,
     MERGE_TREE_STORAGES,
 )
-from generated_sql.deployment import Deployment
+from generated_sql.deployment import READER, Deployment
 from generated_sql.faults import FAULTS
 from generated_sql.history import (
     Answer,
@@ -100,6 +100,19 @@ def test_answer_must_be_a_state_of_the_table(case):
     answers, expected_check = ANSWER_CASES[case]
     with expect_violation(expected_check):
         check_answers(History(operations=OPERATION_SEQUENCE, answers=answers))
+
+
+@pytest.mark.parametrize(("server", "expected_check"), [("first", None), (READER, "went_back")])
+def test_restart_reverts_an_interrupted_detach_only_on_a_writer(server, expected_check):
+    creation = OPERATION_SEQUENCE[0]
+    restart = Operation(4, 5, "restart", creation.changes, is_memory_only=True)
+    operations = [creation, Operation(2, 3, "DETACH", {Key("t"): None}), restart]
+    answers = [
+        replace(make_answer(values, 6 + index), server=server)
+        for index, values in enumerate([{}, None, {}])
+    ]
+    with expect_violation(expected_check):
+        check_answers(History(operations=operations, answers=answers))
 
 
 @pytest.mark.parametrize(

@@ -49,7 +49,8 @@ def list_servers(group: TableGroup) -> list[str]:
 
 def fetch_answer(group: TableGroup, server: str, table: str, source: str) -> Answer:
     def is_writer() -> bool:
-        return not group.is_being_promoted and group.writer == server
+        is_ready = not group.is_being_promoted or table in group.ready_tables
+        return is_ready and group.writer == server
 
     history = group.deployment.history
     start_time, was_writer = history.get_time(), is_writer()

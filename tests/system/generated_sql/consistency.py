@@ -15,6 +15,7 @@ from collections import defaultdict
 from dataclasses import replace
 from typing import NamedTuple
 
+from generated_sql.deployment import READER
 from generated_sql.history import Answer, History, Key, Operation, Value, ViolationError
 
 MAX_REPORTED_VERSION_COUNT = 6
@@ -72,6 +73,8 @@ class TableChecker:
         versions, value, bound = self._versions[key], answer.state.get(key), cut[key]
         for index in range(bound.version_index, len(versions)):
             values, operation = versions[index]
+            if operation.is_memory_only and answer.server == READER and index > bound.version_index:
+                continue
             if value in values and operation.start_time <= answer.end_time:
                 if index > bound.version_index:
                     cut[key] = LowerBound(index)

@@ -71,11 +71,11 @@ class Deployment:
             self.sleep(RETRY_INTERVAL_SECONDS)
 
     @contextmanager
-    def record_disruption(self, *servers: str, **properties: bool) -> Iterator[None]:
+    def record_disruption(self, *servers: str, **properties: bool) -> Iterator[Disruption]:
         """`properties` are fields of Disruption."""
         disruption = Disruption(self.history.get_time(), math.inf, frozenset(servers), **properties)
         self.history.disruptions.append(disruption)
-        yield
+        yield disruption
         disruption.end_time = self.history.get_time()
 
     def start_thread(self, function: Callable[..., None], *arguments: object) -> None:

@@ -80,6 +80,8 @@ class Operation(Interval):
     # Whether a query sees all of its changes to a table, or none.
     is_atomic: bool = True
     is_repeated: bool = False
+    # Whether it only reverts a writer's memory, which explains no change on the reader.
+    is_memory_only: bool = False
     # Further values that a key may have before the operation ends.
     intermediate_values: dict[Key, set[Value]] = field(default_factory=dict)
 

@@ -24,6 +24,8 @@ class TableGroup:
         self.definition = definition
         self.writer = writer
         self.is_being_promoted = False
+        # While it is, the tables for which `writer` has already reported its readiness.
+        self.ready_tables: set[str] = set()
         self.is_refused = False
         self.main, self.twin = definition.get_name("main"), definition.get_name("twin")
         self.former_tables: list[str] = []
@@ -195,7 +197,9 @@ class TableGroup:
             operation.is_repeated = True
             if restart_changes and self._history.has_crashed(writer, operation.start_time):
                 self.commit_operation(operation)
-                self.commit_operation(self.begin_operation("restart", restart_changes))
+                restart = self.begin_operation("restart", restart_changes)
+                restart.is_memory_only = True
+                self.commit_operation(restart)
                 operation = replace(
                     operation, start_time=self._history.get_time(), end_time=math.inf
                 )

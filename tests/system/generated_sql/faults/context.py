@@ -1,6 +1,7 @@
 """The arguments of one fault, and the recovery that must follow it."""
 
 import random
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -14,6 +15,10 @@ from generated_sql.metrics import fetch_counter, fetch_problem_kinds
 from generated_sql.table_group import TableGroup
 from harness import Cluster, ServerProcess
 from harness.clickhouse_fleet import Server
+
+# A stopped member pins nothing, and restarts can outlast the scripts' grace window of 1 s. A part
+# that still has a ref gives another error.
+_COLLECTED_PART_PATTERN = re.compile(r"mount_resumed(?s:.*)mount_read_failed.* has no part=")
 
 
 @dataclass
@@ -55,7 +60,11 @@ class FaultContext:
     def disrupt_servers(self, *servers: str, **properties: bool) -> Iterator[None]:
         """Lets statements on `servers` fail, until they have recovered after the block."""
         self.check_processes()
-        with self.deployment.record_disruption(*servers, **properties):
+        with self.deployment.record_disruption(*servers, **properties) as disruption:
+            members = [
+                self.get_server(name).member for name in servers if not disruption.may_fail_selects
+            ]
+            log_sizes = [len(member.read_log()) for member in members]
             yield
             self.record_event("the fault has ended")
             check = partial(self._find_unmet_condition, self.deployment.history.get_time())
@@ -64,6 +73,9 @@ class FaultContext:
                 lambda: next(filter(None, map(check, servers)), None),
                 MAX_RECOVERY_SECONDS,
             )
+            for member, log_size in zip(members, log_sizes, strict=True):
+                if _COLLECTED_PART_PATTERN.search(member.read_log(), log_size):
+                    disruption.may_fail_selects = True
         self.record_event(f"recovered: {', '.join(servers)}")
 
     def check_processes(self) -> None:

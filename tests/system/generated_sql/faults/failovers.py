@@ -18,12 +18,14 @@ def redirect_clients(context: FaultContext, groups: list[TableGroup], server: Se
     """Writes to `server` once a table of each group is ready, and waits for the other tables."""
 
     def list_pending_tables(count_per_group: int | None) -> list[str]:
-        return [
-            table
-            for group in groups
-            for table in group.list_existing_tables()[:count_per_group] or [group.twin]
-            if not server.member.is_ready(f"write={table}")
-        ]
+        pending_tables = []
+        for group in groups:
+            for table in group.list_existing_tables()[:count_per_group] or [group.twin]:
+                if not server.member.is_ready(f"write={table}"):
+                    pending_tables.append(table)
+                elif group.writer == server.name:
+                    group.ready_tables.add(table)
+        return pending_tables
 
     deadline = context.deployment.history.get_time() + MAX_RECOVERY_SECONDS
     context.deployment.wait_until("failover", lambda: list_pending_tables(1), MAX_RECOVERY_SECONDS)
@@ -34,6 +36,7 @@ def redirect_clients(context: FaultContext, groups: list[TableGroup], server: Se
     context.deployment.wait_until("failover", lambda: list_pending_tables(None), timeout)
     for group in groups:
         group.is_being_promoted = False
+        group.ready_tables.clear()
 
 
 def fail_writer(context: FaultContext, cause: Cause, *, kills_successor: bool = False) -> None:

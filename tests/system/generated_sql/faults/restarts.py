@@ -46,16 +46,10 @@ def restart_members_concurrently(
         restart_repeatedly(context, name, generator)
 
     generators = [random.Random(context.generator.random()) for _ in names]
-    # A dropped part outlasts its member by one grace window, which is 1 s here. The default is
-    # longer than the longest pause of a mount.
-    if names:
-        context.run_command("gc", "pause", *context.cluster.pool_arguments)
     with ThreadPoolExecutor() as executor:
         results = executor.map(restart_after_delay, names, generators)
         yield
         list(results)
-    if names:
-        context.run_command("gc", "resume", *context.cluster.pool_arguments)
 
 
 def list_running_kinds(history: History, server: str) -> set[str]:
