@@ -389,8 +389,13 @@ Task<FileStatus> FileSystem::wait_until_readable(NodePointer file, ThreadId thre
 Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (const Policy* policy =
-          node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr)
+          node->content && node->is_linked() ? state_.policies.find_policy(*node) : nullptr) {
     CO_RETURN_IF_ERROR(policy->check_not_in_doubt(*node->parent));
+    if (const StoreCheck check = policy->get_read_check(*node, thread); check.needs_probe) {
+      CO_RETURN_IF_ERROR(co_await editor_.get_commit_gate().check_store(
+          check, editor_.make_caller(node, StallKind::failable, thread)));
+    }
+  }
   if (outages_.has_failed_read(thread) && mode == OpenMode::read && node->content) {
     CO_RETURN_IF_ERROR(
         co_await outages_.check_open(editor_.make_caller(node, StallKind::lookup, thread)));

@@ -101,7 +101,8 @@ def check_agreement(writer, reader):
 def test_statements_fail_without_an_effect(fleet, fault):
     writer, reader = start_with_tables(fleet)
     create_table(writer, "d.renamed")
-    others = ["RENAME TABLE d.renamed TO d.other", "CREATE DATABASE e"]
+    run_statements(writer, "CREATE TABLE d.detached AS d.t0", "DETACH TABLE d.detached PERMANENTLY")
+    others = ["RENAME TABLE d.renamed TO d.other", "CREATE DATABASE e", "ATTACH TABLE d.detached"]
     for index, engine in enumerate(["Log", "StripeLog", "TinyLog"] * 2):
         table = f"d.f{index}"
         writer.run_query(

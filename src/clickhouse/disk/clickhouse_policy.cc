@@ -178,6 +178,13 @@ filesystem::StallKind ClickHousePolicy::get_upload_stall_kind(const Node& ref_ro
                                                                        : failable;
 }
 
+// ATTACH shows a permanently detached table before it removes the flag.
+filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, ThreadId thread) const {
+  return {.needs_probe = file.ref && !file.is_followed && file.has_state<DefinitionState>() &&
+                         file.parent->find_child(file.name + ".detached") != nullptr &&
+                         placeholders_.is_started_server(thread)};
+}
+
 // ClickHouse keeps no state of FREEZE.
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (const Path path = node.get_path(); path.size() > 1 && path[1] == "shadow") return true;

@@ -76,6 +76,8 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] filesystem::StoreCheck get_store_check(const Node& directory, std::string_view name,
                                                        const Node* moved_node,
                                                        ThreadId thread) const override;
+  [[nodiscard]] filesystem::StoreCheck get_read_check(const Node& file,
+                                                      ThreadId thread) const override;
   [[nodiscard]] bool can_abandon_commit(const Node& node) const override;
   [[nodiscard]] std::vector<ThreadId> list_dependent_threads(const Node& node) const override;
   void abandon_commit(const Node& node, ThreadId thread) override;

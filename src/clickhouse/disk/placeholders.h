@@ -32,6 +32,10 @@ class Placeholders {
   /// and any error fails the whole start.
   Task<> wait_for_handover(NodePointer file);
 
+  /// Whether `thread` belongs to a ClickHouse that has completed its start.
+  [[nodiscard]] bool is_started_server(ThreadId thread) const {
+    return !server_->is_starting && find_process_(thread) == server_->listing_process;
+  }
   /// Call it once ClickHouse has answered, and so reads no further definition.
   void end_server_start();
   /// Returns an empty string unless `name` has a placeholder's file.

@@ -170,6 +170,10 @@ class Policy {
                                                    ThreadId /*thread*/) const {
     return {};
   }
+  /// The same for an open of `file` for reading.
+  [[nodiscard]] virtual StoreCheck get_read_check(const Node& /*file*/, ThreadId /*thread*/) const {
+    return {};
+  }
   /// Whether the call that commits a change of `node`, or of its entries, can fail without an
   /// outcome, because the agent can bring the engine up to date later.
   [[nodiscard]] virtual bool can_abandon_commit(const Node& /*node*/) const { return false; }
