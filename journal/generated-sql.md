@@ -70,7 +70,7 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 8 of 128 outage scripts |
 | A former writer's `SELECT` of a Log table fails with `EAGAIN` until its demotion, if the handover has refused an `INSERT`. | 1 of about 200 scripts with restarts in handovers |
 | After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays |
-| One cancelled `INSERT` and one mutation waited through an outage. The causes are unknown. | 605238 and 600245, with `--fault outage` |
+| Two cancelled inserts into several partitions and one mutation waited through an outage. The rollback of such an insert now fails at once, but no replay has confirmed that cause. | 605238, 606272 and 600245, with `--fault outage` |
 
 ## Wrong guesses
 

@@ -78,8 +78,11 @@ class ReleasePlanner {
 
   // The embedded build ignores a failed write, so the statement is cancelled first.
   void abandon_commit(const StalledCall& call, const QueryList& queries) {
-    // Background work commits under the parts lock, for which any query can wait.
-    if (queries.empty() && std::ranges::none_of(activity_.queries, is_overdue_query)) return;
+    // Background work commits under the parts lock, for which any query can wait. A failed INSERT
+    // may no longer be listed when it removes its parts.
+    if (queries.empty() && !call.path.contains("tmp_insert_") &&
+        std::ranges::none_of(activity_.queries, is_overdue_query))
+      return;
     // DROP DATABASE has shut down its other tables too.
     if (call.path.contains("/metadata_dropped/") &&
         std::ranges::none_of(queries, &QueryActivity::is_table_drop)) {

@@ -190,6 +190,8 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
 
 // The upload comes before the transaction, so a large part delays no other.
 Task<FileStatus> FileWriter::commit_staging(NodePointer staging, ThreadId thread) {
+  // The close of each remaining part of a failed INSERT would otherwise wait for an upload.
+  CO_RETURN_IF_ERROR(editor_.get_policy(*staging).check_not_in_doubt(*staging));
   if (const auto durable = durable_successors_.extract(staging->inode);
       durable && staging->is_committed_early && durable.mapped().lock() == staging->version) {
     co_return FileStatus();

@@ -100,6 +100,12 @@ TEST_F(ReleasePlanTest, CommitIsAbandonedAfterTheInsertsThatCouldRelyOnItAreCanc
   EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
 }
 
+TEST_F(ReleasePlanTest, RollbackOfAnInsertFailsWithoutAListedQuery) {
+  call.kind = StallKind::abandonable_commit;
+  call.path = ".clickhouse/t/tmp_insert_all_1_1_0";
+  EXPECT_THAT(make_plan().releases, ElementsAre(CallRelease{1, make_errno(EAGAIN)}));
+}
+
 TEST_F(ReleasePlanTest, MergeResultFailsOnlyIfAStatementMayWaitForIt) {
   call.kind = StallKind::background_result;
   call.path = ".clickhouse/t/tmp_merge_all_1_2_1";

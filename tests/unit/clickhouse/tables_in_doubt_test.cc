@@ -57,6 +57,11 @@ TEST_F(TablesInDoubtTest, InsertThatCanNoLongerBePublishedLosesItsRef) {
   stage_part("tmp_empty_1_1_1_1", 0);
   abandon_rename(make_table_path("tmp_empty_1_1_1_1"), make_table_path("1_1_1_1"));
   EXPECT_THAT(list_refs(), ElementsAre("1_1_1_1"));
+  fixture.bucket.add_fault({.duration = kOutageDuration});
+  const auto result = FileSystemFixture::start_call(
+      *mount, mount->sync_path(make_table_path("tmp_insert_2_2_2_0")));
+  fixture.time.run_for(1ms);
+  EXPECT_TRUE(result.is_ready() && result.get_value() == make_errno(EAGAIN));
 }
 
 TEST_F(TablesInDoubtTest, MovePartitionLeavesBothTablesInDoubt) {
