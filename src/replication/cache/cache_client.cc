@@ -7,7 +7,8 @@
 namespace blobpool {
 namespace {
 
-// A peer that is silent for this long is overdue. A GET of one chunk takes as long.
+// In an idle group, a peer that is silent for this long is overdue. A GET of one chunk takes as
+// long.
 constexpr Duration kHedgeDelay = kMaxItemReplyDelay + 50ms;
 // In bytes per second. Concurrent replies share the member's link, which extends that delay.
 constexpr double kExpectedTransferRate = 512 * kMiB;
@@ -15,7 +16,13 @@ constexpr double kExpectedTransferRate = 512 * kMiB;
 // writer one read of its disk.
 constexpr Duration kOwnerTimeout = 500ms;
 constexpr Duration kWriterTimeout = 100ms;
-constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kRequestTimeout = 3s;
+// Each of these timeouts grows by this multiple of the other peers' median latency above
+// kMaxItemReplyDelay. A delay that all peers share is queueing for a CPU or a link, to which a GET
+// would only add.
+constexpr int kGroupLatencyFactor = 8;
+// Limits the hedge delay's growth while no peer replies, as in a network partition.
+constexpr Duration kMaxGroupSilence = 500ms;
 constexpr Duration kCorruptPeerSuspension = 60s;
 
 }  // namespace
@@ -24,8 +31,8 @@ struct CacheClient::Fetch {
   ItemRequest request;
   std::shared_ptr<CachePeer> peer;
   Condition has_changed;
-  /// When the pending request to the peer becomes overdue.
-  TimePoint hedge_time = kNoDeadline;
+  /// When the pending request to the peer becomes overdue in an idle group.
+  TimePoint min_hedge_time = kNoDeadline;
   bool is_overdue = false;
   bool is_polling = true;
   /// The first content, or the store's error.
@@ -54,8 +61,10 @@ Task<Result<Bytes>> CacheClient::fetch_item(CacheItem item, Requester requester,
   const std::uint64_t size = fetch->request.item.get_blob_range().length;
   pending_bytes_ += size;
   runtime_.spawn(poll_peer(fetch));
-  while (fetch->is_polling && runtime_.get_time() < fetch->hedge_time) {
-    co_await fetch->has_changed.wait(fetch->hedge_time);
+  while (fetch->is_polling) {
+    const TimePoint hedge_time = get_hedge_time(*fetch);
+    if (runtime_.get_time() >= hedge_time) break;
+    co_await fetch->has_changed.wait(hedge_time);
   }
   pending_bytes_ -= size;
   if (fetch->is_polling) {
@@ -73,12 +82,26 @@ Task<Result<Bytes>> CacheClient::fetch_item(CacheItem item, Requester requester,
   co_return fetch->result.value();
 }
 
+Duration CacheClient::get_timeout_extension(const CachePeer& peer) const {
+  // Peers that stay unreachable must not extend each other's timeouts after every suspension.
+  if (peer.has_last_request_failed) return {};
+  return kGroupLatencyFactor *
+         std::max(Duration(), group_.get_median_latency(peer) - kMaxItemReplyDelay);
+}
+
+TimePoint CacheClient::get_hedge_time(const Fetch& fetch) const {
+  if (runtime_.get_time() < fetch.min_hedge_time) return fetch.min_hedge_time;
+  return std::min(fetch.min_hedge_time + get_timeout_extension(*fetch.peer),
+                  std::max(fetch.min_hedge_time, expected_reply_time_) + kMaxGroupSilence);
+}
+
 Task<> CacheClient::poll_peer(std::shared_ptr<Fetch> fetch) {
   const TimePoint deadline =
       runtime_.get_time() + (fetch->request.is_cache_only ? kWriterTimeout : kOwnerTimeout);
   Result<Bytes> content;
   while (content && content->empty() && !fetch->is_overdue) {
-    if (runtime_.get_time() >= deadline) {
+    if (runtime_.get_time() >= deadline &&
+        runtime_.get_time() >= deadline + get_timeout_extension(*fetch->peer)) {
       ++statistics_.hedge_count;
       break;
     }
@@ -96,14 +119,21 @@ Task<> CacheClient::poll_peer(std::shared_ptr<Fetch> fetch) {
 
 Task<Result<Bytes>> CacheClient::request_item(Fetch& fetch) {
   const TimePoint now = runtime_.get_time();
-  fetch.hedge_time =
+  fetch.min_hedge_time =
       now + kHedgeDelay + from_seconds(static_cast<double>(pending_bytes_) / kExpectedTransferRate);
   fetch.has_changed.notify_all();
-  Result<Bytes> content =
-      co_await channel_.call_peer(fetch.peer->address, PeerMethod::read_cache_item,
-                                  encode_item_request(fetch.request), now + kRequestTimeout);
-  fetch.hedge_time = kNoDeadline;
-  if (!content && !has_error(content, ErrorCode::not_found)) {
+  fetch.peer->latency.begin_request(now);
+  Result<Bytes> content = co_await channel_.call_peer(
+      fetch.peer->address, PeerMethod::read_cache_item, encode_item_request(fetch.request),
+      now + kRequestTimeout + get_timeout_extension(*fetch.peer));
+  fetch.min_hedge_time = kNoDeadline;
+  fetch.peer->has_last_request_failed = !content && !has_error(content, ErrorCode::not_found);
+  if (!fetch.peer->has_last_request_failed) {
+    const TimePoint reply_time = runtime_.get_time();
+    expected_reply_time_ = reply_time + (reply_time - now);
+    fetch.peer->latency.end_request(now, reply_time);
+  } else {
+    fetch.peer->latency.end_request(now, std::nullopt);
     runtime_.record_probe("peer_read_failed");
     log_event(LogLevel::debug, "peer_read_failed", "{}", content.error());
     ++statistics_.failure_count;

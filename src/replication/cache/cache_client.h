@@ -27,6 +27,10 @@ class CacheClient final : public CachePeers {
  private:
   struct Fetch;
 
+  /// What the load of this member or of the whole group adds to the timeouts for `peer`.
+  [[nodiscard]] Duration get_timeout_extension(const CachePeer& peer) const;
+  /// When the pending request of `fetch` becomes overdue. Other requests can postpone it.
+  [[nodiscard]] TimePoint get_hedge_time(const Fetch& fetch) const;
   Task<> poll_peer(std::shared_ptr<Fetch> fetch);
   /// Returns verified content, or empty bytes if the request should be repeated.
   Task<Result<Bytes>> request_item(Fetch& fetch);
@@ -38,6 +42,8 @@ class CacheClient final : public CachePeers {
   PeerCacheStatistics& statistics_;
   /// Of the items that only a peer is being asked for.
   std::uint64_t pending_bytes_ = 0;
+  /// The time of the last reply from any peer, plus its latency.
+  TimePoint expected_reply_time_ = TimePoint::min();
 };
 
 }  // namespace blobpool

@@ -54,6 +54,19 @@ std::size_t CacheGroup::count_available_peers() const {
   return std::ranges::count_if(peers_ | std::views::values, &CachePeer::is_available);
 }
 
+Duration CacheGroup::get_median_latency(const CachePeer& excluded_peer) const {
+  const TimePoint now = runtime_.get_time();
+  std::vector<Duration> latencies;
+  for (const auto& peer : peers_ | std::views::values) {
+    if (peer.get() == &excluded_peer || !peer->is_available()) continue;
+    if (const auto latency = peer->latency.get_estimate(now)) latencies.push_back(*latency);
+  }
+  if (latencies.empty()) return {};
+  const auto median = latencies.begin() + ((std::ssize(latencies) - 1) / 2);
+  std::ranges::nth_element(latencies, median);
+  return *median;
+}
+
 std::shared_ptr<CachePeer> CacheGroup::find_owner(std::uint64_t placement_key) const {
   const std::optional<NamespaceId> own_id = own_namespace_.get_id();
   const bool may_own = own_id && !address_.empty() && !is_busy_writer();

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "replication/cache/peer_latency.h"
 #include "replication/follow/follower.h"
 
 namespace blobpool {
@@ -28,6 +29,8 @@ struct CachePeer {
   TimePoint listed_at;
   TimePoint suspended_until = TimePoint::min();
   std::size_t overdue_request_count = 0;
+  bool has_last_request_failed = false;
+  PeerLatency latency;
 };
 
 /// This member's view of its cache group. It costs no request to the store: each member
@@ -45,6 +48,8 @@ class CacheGroup {
   /// True if this member's uploads need its network link. It then owns no items.
   [[nodiscard]] bool is_busy_writer() const { return runtime_.get_time() < busy_until_; }
   [[nodiscard]] std::size_t count_available_peers() const;
+  /// The median latency of the available peers other than `excluded_peer`, or 0 if none has one.
+  [[nodiscard]] Duration get_median_latency(const CachePeer& excluded_peer) const;
 
   /// Selects an available owner by rendezvous hashing. Returns nullptr for this member.
   [[nodiscard]] std::shared_ptr<CachePeer> find_owner(std::uint64_t placement_key) const;

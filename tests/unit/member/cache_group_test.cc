@@ -10,15 +10,20 @@ namespace {
 
 enum class PeerFault : std::uint8_t { none, slow, refusing, partitioned, lying };
 
-/// A writer and its followers. `fault_` applies to the item requests that reader 0 receives.
+/// A writer and its followers. `fault_` applies to the item requests of `faulty_peers_`.
 class CacheGroupTest : public ::testing::TestWithParam<PeerFault>, public PeerTransport {
  public:
   Task<Result<Bytes>> exchange_message(std::string address, Bytes message,
                                        TimePoint deadline) override {
     const auto method = static_cast<PeerMethod>(message.get_view().at(Hash::kSize + 1));
-    const PeerFault fault =
-        address == "reader-0" && method == PeerMethod::read_cache_item ? fault_ : PeerFault::none;
+    const PeerFault fault = faulty_peers_.contains(address) && method == PeerMethod::read_cache_item
+                                ? fault_
+                                : PeerFault::none;
     co_await fixture_.runtime.sleep_for(fault == PeerFault::slow ? Duration(1s) : 200us);
+    if (is_overloaded_ && method == PeerMethod::read_cache_item) {
+      co_await fixture_.runtime.sleep_for(
+          100ms + std::chrono::milliseconds(fixture_.runtime.get_random().generate_bits() % 400));
+    }
     if (fault == PeerFault::partitioned) co_await fixture_.runtime.sleep_until(deadline);
     if (fault == PeerFault::partitioned || fault == PeerFault::refusing) {
       co_return make_error(ErrorCode::storage_unavailable, "no reply from peer={}", address);
@@ -75,6 +80,11 @@ class CacheGroupTest : public ::testing::TestWithParam<PeerFault>, public PeerTr
     sleep_for(3s);
   }
 
+  /// A read then begins with requests to several peers.
+  void load_manifests() {
+    for (Member* reader : readers_) ASSERT_TRUE(fixture_.time.run(reader->open_part("t", "p", {})));
+  }
+
   void sleep_for(Duration duration) { fixture_.time.run(fixture_.runtime.sleep_for(duration)); }
 
   /// Reads the part on `readers` at once, and returns the multiple of its size that the store sent.
@@ -103,6 +113,9 @@ class CacheGroupTest : public ::testing::TestWithParam<PeerFault>, public PeerTr
           .value();
   PeerChannel lying_channel_{*pool_, *this};
   PeerFault fault_ = PeerFault::none;
+  std::set<std::string> faulty_peers_{"reader-0"};
+  /// Every item request takes 100 to 500 ms.
+  bool is_overloaded_ = false;
   std::map<std::string, std::unique_ptr<Member>> members_;
   Member& writer_ = start_member("writer", {}, "default");
   std::vector<Member*> readers_;
@@ -113,6 +126,25 @@ TEST_F(CacheGroupTest, TwentyReadersDownloadEachByteOnce) {
   start_readers(20);
   insert_files();
   EXPECT_NEAR(measure_downloads(readers_), 1, 0.05);
+}
+
+TEST_F(CacheGroupTest, OverloadedReadersDownloadEachByteOnce) {
+  start_readers(20);
+  insert_files();
+  load_manifests();
+  is_overloaded_ = true;
+  EXPECT_NEAR(measure_downloads(readers_), 1, 0.05);
+}
+
+TEST_F(CacheGroupTest, PartitionFromAllPeersIsHedgedBeforeTheRequestTimeout) {
+  start_readers(4);
+  insert_files();
+  load_manifests();
+  fault_ = PeerFault::partitioned;
+  faulty_peers_ = {"writer", "reader-0", "reader-1", "reader-2"};
+  const TimePoint start_time = fixture_.runtime.get_time();
+  measure_downloads({readers_[3]});
+  EXPECT_LT(fixture_.runtime.get_time() - start_time, 1s);
 }
 
 TEST_F(CacheGroupTest, WriterSendsEachCachedByteOnce) {
