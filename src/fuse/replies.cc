@@ -32,6 +32,7 @@ int get_reply_errno(std::string_view call_name, int error_number) {
 Task<> run_call(fuse_req_t request, PendingCalls::CallId id, std::string_view call_name,
                 Task<filesystem::FileStatus> task) {
   RequestContext& context = get_context(request);
+  context.reply_writer->remove_queued_call();
   CallStatistics& statistics = context.calls[call_name];
   const Runtime& runtime = context.runtime;
   const TimePoint start_time = runtime.get_time();
@@ -108,6 +109,7 @@ void start_call(fuse_req_t request, std::string_view call_name, Task<filesystem:
     return;
   }
   context.pending_calls.add_call(context.request, context.runtime.get_time());
+  context.reply_writer->add_queued_call();
   context.runtime.spawn(run_call(request, context.request->id, call_name, std::move(task)));
 }
 

@@ -1,7 +1,6 @@
 #include "fuse/reply_writer.h"
 
 #include <linux/fuse.h>
-#include <poll.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -11,8 +10,6 @@ namespace blobpool::fuse {
 namespace {
 
 constexpr std::size_t kWorkerCount = 2;
-// A turn answers about one call, so this delays a reply by some 200 microseconds.
-constexpr int kMaxBatchTurnCount = 16;
 // Waking a worker costs as much as writing one reply.
 constexpr std::size_t kMinOffloadedReplyCount = 4;
 // A deferred reply is copied.
@@ -37,9 +34,9 @@ ssize_t ReplyWriter::write_message(std::span<const iovec> segments) {
   if (is_stopped_) return 0;
   if (std::this_thread::get_id() == executor_thread_) journal_.flush();
   RequestPointer request = find_deferrable_request(segments);
-  if (!request || (batch_.empty() && !has_queued_requests()))
+  if (!request || (batch_.empty() && queued_call_count_ == 0))
     return ::writev(device_, segments.data(), static_cast<int>(segments.size()));
-  if (batch_.empty()) schedule_flush(kMaxBatchTurnCount);
+  if (batch_.empty()) schedule_flush();
   std::string& reply = batch_.emplace_back(std::move(request)).bytes;
   for (const iovec& segment : segments)
     reply.append(static_cast<const char*>(segment.iov_base), segment.iov_len);
@@ -55,16 +52,9 @@ RequestPointer ReplyWriter::find_deferrable_request(std::span<const iovec> segme
   return header.len <= kMaxDeferredSize ? pending_calls_.find_request(header.unique) : nullptr;
 }
 
-bool ReplyWriter::has_queued_requests() const {
-  pollfd descriptor{.fd = device_, .events = POLLIN};
-  return ::poll(&descriptor, 1, 0) == 1 && descriptor.revents == POLLIN;
-}
-
-void ReplyWriter::schedule_flush(int turn_count) {
-  asio::post(executor_, [this, turn_count] {
-    if (turn_count > 1 && has_queued_requests()) {
-      schedule_flush(turn_count - 1);
-    } else if (batch_.size() < kMinOffloadedReplyCount) {
+void ReplyWriter::schedule_flush() {
+  asio::post(executor_, [this] {
+    if (batch_.size() < kMinOffloadedReplyCount) {
       write_batch(std::exchange(batch_, {}));
     } else {
       asio::post(workers_, [this, batch = std::exchange(batch_, {})] { write_batch(batch); });

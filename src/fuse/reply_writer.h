@@ -15,7 +15,7 @@
 namespace blobpool::fuse {
 
 /// Writes replies to the device. A write wakes the caller, which is half of a call's cost, so while
-/// requests are queued in the kernel, other threads write the replies, in batches.
+/// further calls are queued, other threads write the replies, in batches.
 ///
 /// Construct it on the thread of `executor`, and destroy it after that has stopped.
 class ReplyWriter {
@@ -29,7 +29,9 @@ class ReplyWriter {
 
   /// Returns as writev() does. Thread-safe, but only the executor's thread flushes the journal.
   ssize_t write_message(std::span<const iovec> segments);
-  [[nodiscard]] bool has_queued_requests() const;
+  /// A call is queued from its dispatch until its task starts.
+  void add_queued_call() { ++queued_call_count_; }
+  void remove_queued_call() { --queued_call_count_; }
   /// Discards all later messages, so that their calls stay unanswered.
   void stop_writing() { is_stopped_ = true; }
 
@@ -41,8 +43,8 @@ class ReplyWriter {
 
   /// Returns nullptr unless the message is a reply that may be written later.
   [[nodiscard]] RequestPointer find_deferrable_request(std::span<const iovec> segments) const;
-  /// The batch grows while requests are queued, for at most `turn_count` turns of the event loop.
-  void schedule_flush(int turn_count);
+  /// The batch grows until the calls that are queued now have started.
+  void schedule_flush();
   void write_batch(const std::vector<Reply>& batch) const;
 
   Executor executor_;
@@ -51,6 +53,7 @@ class ReplyWriter {
   const PendingCalls& pending_calls_;
   filesystem::Journal& journal_;
   std::vector<Reply> batch_;
+  std::size_t queued_call_count_ = 0;
   std::atomic<bool> is_stopped_ = false;
   asio::thread_pool workers_;
 };

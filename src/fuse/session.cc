@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kIdleTimeout = 20ms;
+// Of requests in one turn of the event loop. It delays the first reply by some 400 microseconds.
+constexpr std::size_t kMaxBatchSize = 32;
 
 constexpr fuse_custom_io kDeviceOperations{
     .writev =
@@ -21,7 +24,7 @@ constexpr fuse_custom_io kDeviceOperations{
           return static_cast<RequestContext*>(context)->reply_writer->write_message(
               {segments, static_cast<std::size_t>(count)});
         },
-    // libfuse requires it, although only receive_request() reads the device.
+    // libfuse requires it, although only receive_requests() reads the device.
     .read = [](int device, void* buffer, std::size_t size,
                void* /*context*/) { return ::read(device, buffer, size); }};
 
@@ -55,7 +58,7 @@ Session::Session(Runtime& runtime, filesystem::FileSystem& file_system, const Mo
     dispatch_request(std::move(request));
   }
   runtime.spawn(confirm_resume(std::move(repeated_requests)));
-  receive_request();
+  receive_requests();
   runtime.spawn(run_periodic_checks());
 }
 
@@ -82,7 +85,7 @@ Task<> Session::run_periodic_checks() {
 Task<> Session::wait_until_idle() {
   const TimePoint deadline = context_.runtime.get_time() + kIdleTimeout;
   for (bool is_idle = false; !is_idle && context_.runtime.get_time() < deadline;) {
-    is_idle = device_.is_open() && !context_.reply_writer->has_queued_requests();
+    is_idle = device_.is_open() && !has_queued_requests();
     co_await context_.runtime.sleep_for(kPollInterval);
   }
 }
@@ -94,23 +97,28 @@ void Session::stop_receiving() {
   if (device_.is_open()) device_.release();
 }
 
-void Session::receive_request() {
+void Session::receive_requests(std::size_t max_count) {
   if (!is_receiving_) return;
-  const auto request = context_.connection.get_slots().receive_request();
-  if (request) dispatch_request(*request);
-  if (request && is_large_request(**request) && context_.reply_writer->has_queued_requests()) {
+  filesystem::FileResult<RequestPointer> request;
+  for (std::size_t count = 0; count < max_count; ++count) {
+    request = context_.connection.get_slots().receive_request();
+    if (request) dispatch_request(*request);
+    if (!request || is_large_request(**request)) break;
+  }
+  if (request && is_large_request(**request) && has_queued_requests()) {
     device_.release();
     receivers_.start_burst();
   } else if (request || request.error() == ENOENT || request.error() == EINTR) {
     // ENOENT is a request that was interrupted before its read.
-    asio::post(device_.get_executor(), std::bind_front(&Session::receive_request, this));
+    asio::post(device_.get_executor(),
+               std::bind_front(&Session::receive_requests, this, kMaxBatchSize));
   } else if (request.error() == EAGAIN) {
     device_.async_wait(asio::posix::descriptor_base::wait_read,
-                       [this](const boost::system::error_code& /*error*/) { receive_request(); });
+                       [this](const boost::system::error_code& /*error*/) { receive_requests(); });
   } else if (request.error() == ENOBUFS) {
     context_.runtime.spawn([this]() -> Task<> {
       co_await context_.runtime.sleep_for(kPollInterval);
-      receive_request();
+      receive_requests();
     });
   } else {
     status_ = make_error(ErrorCode::internal, "mount={} was unmounted by another process",
@@ -118,10 +126,15 @@ void Session::receive_request() {
   }
 }
 
+bool Session::has_queued_requests() const {
+  pollfd descriptor{.fd = context_.connection.get_device(), .events = POLLIN};
+  return ::poll(&descriptor, 1, 0) == 1 && descriptor.revents == POLLIN;
+}
+
 void Session::finish_burst() {
   if (!is_receiving_) return;
   device_.assign(context_.connection.get_device());
-  receive_request();
+  receive_requests();
 }
 
 void Session::dispatch_request(RequestPointer request) {

@@ -39,7 +39,9 @@ class Session {
   [[nodiscard]] const auto& get_call_statistics() const { return context_.calls; }
 
  private:
-  void receive_request();
+  /// The default `max_count` lets a lone request run without waiting for another read.
+  void receive_requests(std::size_t max_count = 1);
+  [[nodiscard]] bool has_queued_requests() const;
   void finish_burst();
   void dispatch_request(RequestPointer request);
   Task<> confirm_resume(std::vector<std::weak_ptr<const Request>> repeated_requests);
