@@ -85,7 +85,8 @@ class Traffic:
 
         def has_rows() -> bool:
             query = "SELECT 'd.' || name, total_rows FROM system.tables WHERE database = 'd'"
-            counts = {row[0]: row[1] for row in server.run_query(query)}
+            # A placeholder has no row count.
+            counts = {row[0]: row[1] for row in server.run_query(query) if row[1] is not None}
             return all(
                 expected_count <= counts.get(table.name, -1) <= table.sent_row_count
                 for table, expected_count in zip(self.tables, expected_counts, strict=True)
