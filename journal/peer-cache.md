@@ -44,6 +44,33 @@ because its cost follows what is read. That of pushing follows what is written, 
 | `new-reader`: read of 200 KB, p50 / p99 | 31 / 95 ms | 3 / 57 ms |
 | `new-reader`: from its start until it has read 94 MB | 7.8 s | 2.0 s |
 
-Every hedge is a duplicate download, and the hedge delay is fixed, so members that are starved of CPU
-share less. Without starvation, in the virtual time of `cache_group_test.cc`, 20 readers download
-under 1.05 times a part, and a writer sends it once for 200 readers.
+In the virtual time of `cache_group_test.cc`, 20 readers download under 1.05 times a part, and a writer
+sends it once for 200 readers.
+
+## The hedge delay under load
+
+A fixed delay of 75 ms fired whenever members were busy. Each hedge also made its peer unavailable, so that the
+next owner downloaded that peer's share. The wrong guess was that a peer's own history could set the delay: a burst
+begins in an idle group, and has no reply yet after 75 ms. The signal is the other peers, whose pending requests are
+as old. One silent peer does not move their median.
+
+`measure_cache_group.py` with 20 readers on 8 cores, MB from the store. One reader needs 90 to 94 MB, and
+`query` can need less because the writer has its part cached. Each row adds to the one above.
+
+| Timeouts | `query` | `cold-scan` | `fresh-scan` |
+|---|---|---|---|
+| Fixed | 2,882, 2,802 | 633 | 1,218 |
+| The hedge delay grows by 4 times the median, until 300 ms without any reply | 778 | 115 | 94 |
+| By 8 times its excess over 25 ms, until 500 ms; the request timeout of 2 s grows too | 80, 15 | 94 | 94 |
+| That timeout starts at 3 s | 54, 28 | 94 | |
+
+The second row had 154 request timeouts, each of which suspends a live peer. The queries take 7 to 9 s in every row on
+one machine, where half of the CPU time is the virtual machine's first use of memory pages.
+
+| `point-queries`, p99 / maximum in ms | No fault | A peer is killed | A peer is paused |
+|---|---|---|---|
+| Fixed | 93 / 107 | 63 / 86 | 144 / 208 |
+| Final, two runs | 51 / 78, 52 / 79 | 67 / 187, 46 / 61 | 144 / 305, 133 / 300 |
+
+If all peers with a recent request stop at once, their first reads wait 0.5 s longer than before. A request without
+another to compare with, such as the first for a manifest, is still hedged after 75 ms.
