@@ -437,6 +437,13 @@ std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {
   return file->part->handle->find_cached_range(file->path, {0, file->size});
 }
 
+std::string FileSystem::take_last_page(Inode inode) {
+  const Node& node = *state_.open_nodes.at(inode);
+  std::string page = std::exchange(node.content->last_page, {});
+  if (node.open_count > 1) page.clear();
+  return page;
+}
+
 Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   co_return co_await read_node(uploads_, node, range,

@@ -86,6 +86,12 @@ class FileSystem {
   Task<FileResult<ByteChain>> read_file(Inode inode, ByteRange range, ThreadId thread = 0);
   /// Returns all of a small committed file that is open once, if that needs no wait.
   std::optional<ByteChain> take_prefetched_file(Inode inode);
+  /// Whether the kernel should cache the writes to an open file (journal/merge-data-path.md).
+  [[nodiscard]] bool is_cached_on_write(Inode inode) const {
+    return files_.is_cached_on_write(*state_.open_nodes.at(inode));
+  }
+  /// Returns the incomplete last page of such a file, if it is open once. Otherwise it is empty.
+  std::string take_last_page(Inode inode);
   Task<FileStatus> write_file(Inode inode, std::uint64_t offset, Bytes bytes, ThreadId thread = 0,
                               CallId call = {}) {
     return files_.write_file(inode, offset, std::move(bytes), thread, call);

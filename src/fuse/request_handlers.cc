@@ -71,21 +71,23 @@ void reply_open(fuse_req_t request, const NodeStatus& status, fuse_file_info fil
   file.keep_cache = 1;
   file.noflush = is_created && context.file_system.find_completed_directory(status.inode) ? 0 : 1;
   // A new file then costs no copy in the page cache.
-  file.direct_io = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0 ? 1 : 0;
+  const bool is_new = (file.flags & O_ACCMODE) == O_WRONLY && status.size == 0;
+  file.direct_io = is_new && !context.file_system.is_cached_on_write(status.inode) ? 1 : 0;
   const fuse_entry_param entry = make_entry(status);
   const int result =
       is_created ? fuse_reply_create(request, &entry, &file) : fuse_reply_open(request, &file);
   if (result != 0) close_handle(context, file.fh);
 }
 
-/// Saves the read call. The kernel locks the pages, so no read of the file may be pending.
-void fill_page_cache(RequestContext& context, fuse_ino_t inode) {
-  const std::optional<ByteChain> content = context.file_system.take_prefetched_file(inode);
-  if (!content) return;
-  std::string bytes(content->flatten().get_view());
+/// Saves a read call. The kernel locks the pages, so no read of the file may be pending.
+void cache_file_end(RequestContext& context, fuse_ino_t inode, std::string bytes) {
+  const auto status = context.file_system.get_node_status(inode);
+  if (bytes.empty() || !status) return;
   // NOLINTNEXTLINE(bugprone-invalid-enum-default-initialization): no flag is set.
   fuse_bufvec buffers{.count = 1, .buf = {{.size = bytes.size(), .mem = bytes.data()}}};
-  fuse_lowlevel_notify_store(context.session, inode, 0, &buffers, FUSE_BUF_NO_SPLICE);
+  fuse_lowlevel_notify_store(context.session, inode,
+                             static_cast<off_t>(status->size - bytes.size()), &buffers,
+                             FUSE_BUF_NO_SPLICE);
 }
 
 /// An engine that cannot be protected is refused at its start, and not at its first large part.
@@ -114,13 +116,23 @@ Task<FileStatus> open_file(fuse_req_t request, fuse_ino_t inode, fuse_file_info 
   }
   if (!status) close_handle(context, file.fh);
   CO_RETURN_IF_ERROR(status);
-  if (mode == OpenMode::read) fill_page_cache(context, inode);
+  if (mode == OpenMode::read) {
+    if (const std::optional<ByteChain> content = file_system.take_prefetched_file(inode))
+      cache_file_end(context, inode, std::string(content->flatten().get_view()));
+  }
   reply_open(request, *status, file, /*is_created=*/false);
   co_return FileStatus();
 }
 
 Task<FileStatus> close_node(fuse_req_t request, std::uint64_t handle) {
-  close_handle(get_context(request), handle);
+  RequestContext& context = get_context(request);
+  // The kernel keeps only the whole pages of a write.
+  if (const auto entry = context.handles.get_map().find(handle);
+      entry != context.handles.end() && entry->second.mode == OpenMode::write) {
+    const filesystem::Inode inode = entry->second.inode;
+    cache_file_end(context, inode, context.file_system.take_last_page(inode));
+  }
+  close_handle(context, handle);
   reply_success(request);
   co_return FileStatus();
 }

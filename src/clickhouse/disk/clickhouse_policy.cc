@@ -54,6 +54,7 @@ filesystem::PolicyTraits ClickHousePolicy::make_traits() {
   return {.stores_entry_metadata = false,
           .keeps_abandoned_staging = false,
           .prefetches_parts = true,
+          .reads_written_parts = true,
           // ClickHouse closes a part's files only at its end.
           .write_size_multiple = 4 * kKiB,
           // ClickHouse closes it before it takes the parts lock.

@@ -1,5 +1,7 @@
 #include "filesystem/calls/file_writer.h"
 
+#include <unistd.h>
+
 #include "filesystem/calls/file_reader.h"
 #include "filesystem/tree/part_layout.h"
 
@@ -67,6 +69,11 @@ void FileWriter::close_node(Inode inode, OpenMode mode) {
   if (node->open_count == 0) state_.open_nodes.erase(inode);
 }
 
+bool FileWriter::is_cached_on_write(Node& file) const {
+  return file.is_linked() && file.get_ref_root().role == DirectoryRole::staging &&
+         editor_.get_policy(file).get_traits().reads_written_parts;
+}
+
 void FileWriter::flush_writes(Node& file) {
   if (!std::exchange(file.has_unflushed_writes, false)) return;
   file.mark_changed();
@@ -105,6 +112,11 @@ Task<FileStatus> FileWriter::try_write(NodePointer file, std::uint64_t offset, B
   Durability durability = editor_.invalidate_version(*file);
   FileContent& content = file->get_mutable_content();
   content.apply_write(offset, std::move(write));
+  const std::uint64_t page_offset = content.get_size() - (content.get_size() % ::getpagesize());
+  if (offset <= page_offset && offset + bytes.size() == content.get_size() &&
+      is_cached_on_write(*file)) {
+    content.last_page = bytes.get_view().substr(page_offset - offset);
+  }
   file->metadata.modified_at = tree_.get_time();
   file->has_unflushed_writes = true;
   if (!file->is_linked()) co_return FileStatus();

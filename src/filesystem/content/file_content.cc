@@ -53,6 +53,7 @@ std::optional<ByteChain> FileContent::find_in_memory() const {
 void FileContent::write_extent(std::uint64_t offset, Extent extent) {
   if (extent.range.length == 0) return;
   is_resident_ = false;
+  last_page.clear();
   const std::uint64_t end = offset + extent.range.length;
   if (std::exchange(streamed.tail_id, std::nullopt)) streamed.has_outdated_tail = true;
   if (offset != size_) {
@@ -82,6 +83,7 @@ void FileContent::apply_write(std::uint64_t offset, StoredWrite write) {
 
 void FileContent::set_size(std::uint64_t size) {
   if (size == size_) return;
+  last_page.clear();
   split_extent(size);
   extents_.erase(extents_.lower_bound(size), extents_.end());
   size_ = size;

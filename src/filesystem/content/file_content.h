@@ -102,6 +102,8 @@ class FileContent {
   mutable SpoolCursor spool_cursor;
   /// An open has offered the bytes to the kernel's cache.
   mutable bool was_prefetched = false;
+  /// The bytes after the last page boundary, from their write until the close, or empty.
+  mutable std::string last_page;
 
  private:
   void split_extent(std::uint64_t offset);

@@ -98,6 +98,8 @@ struct PolicyTraits {
   bool keeps_abandoned_staging = true;
   /// Whether the engine opens every own part when it starts.
   bool prefetches_parts = false;
+  /// Whether the engine soon reads the parts that it writes, which the kernel then keeps.
+  bool reads_written_parts = false;
   /// The size of every write to a part's file, except the last, is a multiple of this.
   std::uint64_t write_size_multiple = 1;
   /// The engine writes this file of a part last. Its close counts as an fsync of the directory.
