@@ -5,6 +5,7 @@
 #include "base/lru_cache.h"
 #include "blobs/blob_store.h"
 #include "blobs/read/blob_range.h"
+#include "blobs/write/write_rate.h"
 
 namespace blobpool {
 
@@ -67,6 +68,9 @@ struct BlobContext {
   Semaphore hashing_memory;
   /// Bounds the PUTs from local files, which no memory budget does.
   Semaphore local_upload_slots;
+  /// Of all local chunks, and of those in parts with an expected size.
+  WriteRate local_write_rate;
+  WriteRate merge_write_rate;
   /// The part of `bulk_upload_memory` that PUTs in progress will release.
   std::uint64_t sending_bytes = 0;
   /// Blobs that deduplication must not reuse: those that are being repacked, and those that a read

@@ -23,6 +23,9 @@ constexpr std::size_t kMinContendedWaiterCount = 3;
 // the part does if it has at most a third of the remaining bytes (journal/written-file-cache.md).
 constexpr std::uint64_t kMaxLocalPackFactor = 11;
 constexpr std::uint64_t kRemainingSizeDivisor = 3;
+// A part's smallest packs have what the mount writes in this time. So an idle mount's insert waits
+// for short PUTs, and a busy mount makes few (journal/merge-data-path.md).
+constexpr double kLocalPackSeconds = 0.2;
 constexpr std::uint64_t kMaxPendingBatchCount = 8;
 constexpr std::size_t kMaxPendingUploadCount = 32;
 // Open packs are uploaded early if PUTs in progress hold less than this fraction of the budget.
@@ -38,6 +41,16 @@ Task<> run_owned([[maybe_unused]] std::shared_ptr<ChunkPipeline> owner, Task<> t
   co_await std::move(task);
 }
 
+std::uint64_t choose_local_pack_size(const BlobContext& context) {
+  const auto get_size = [&](const WriteRate& rate, std::uint64_t max_size) {
+    const double size = rate.get_bytes_per_second(context.runtime.get_time()) * kLocalPackSeconds;
+    return std::min(static_cast<std::uint64_t>(size), max_size);
+  };
+  const std::uint64_t small_size = context.options.pack_size;
+  return std::max({small_size / 2, get_size(context.local_write_rate, small_size),
+                   get_size(context.merge_write_rate, kLargePackFactor * small_size)});
+}
+
 }  // namespace
 
 ChunkPipeline::ChunkPipeline(BlobContext& context, Deduplicator& deduplicator,
@@ -45,16 +58,23 @@ ChunkPipeline::ChunkPipeline(BlobContext& context, Deduplicator& deduplicator,
     : context_(context),
       deduplicator_(deduplicator),
       pin_(std::move(pin)),
-      progress_(context.runtime) {}
+      progress_(context.runtime),
+      min_local_pack_size_(choose_local_pack_size(context)) {}
 
 std::shared_ptr<const Chunk> ChunkPipeline::add_chunk(std::size_t file_index, ChunkContent content,
                                                       Semaphore::Permit memory) {
   auto chunk = std::make_shared<Chunk>();
   batch_bytes_ += content.get_size();
   has_local_chunks_ = has_local_chunks_ || content.file;
+  if (content.file) {
+    const TimePoint now = context_.runtime.get_time();
+    context_.local_write_rate.record_write(content.get_size(), now);
+    if (expected_size_ > 0) context_.merge_write_rate.record_write(content.get_size(), now);
+  }
   batch_.push_back({chunk, file_index, std::move(content), std::move(memory)});
-  // More than one chunk, because two are hashed at once.
-  if (batch_bytes_ >= context_.options.chunk_size * 3UL / 2) start_batch();
+  // Two chunks are hashed at once. Local ones hold no memory, so they wait to fill both lanes.
+  const std::uint64_t chunk_size = context_.options.chunk_size;
+  if (batch_bytes_ >= (has_local_chunks_ ? 2 * chunk_size : chunk_size * 3 / 2)) start_batch();
   return chunk;
 }
 
@@ -143,9 +163,9 @@ std::uint64_t ChunkPipeline::get_target_size() const {
     // Without an estimate, as many bytes remain as have been written.
     const std::uint64_t size =
         expected_size_ > sealed_bytes_
-            ? small_size + ((expected_size_ - sealed_bytes_) / kRemainingSizeDivisor)
+            ? min_local_pack_size_ + ((expected_size_ - sealed_bytes_) / kRemainingSizeDivisor)
             : (sealed_bytes_ - expected_size_) / kRemainingSizeDivisor;
-    return std::clamp(size, small_size, kMaxLocalPackFactor * small_size);
+    return std::clamp(size, min_local_pack_size_, kMaxLocalPackFactor * small_size);
   }
   if (context_.bulk_upload_memory.get_waiter_count() >= kMinContendedWaiterCount) return small_size;
   const bool is_large = sealed_bytes_ >= kSmallPackCount * small_size ||
@@ -277,7 +297,7 @@ Task<> ChunkPipeline::finish_batches() {
   if (has_local_chunks_) {
     // The writer now waits for the open packs, so large ones are divided into parallel PUTs.
     final_target_size_ = std::max<std::uint64_t>(
-        context_.options.pack_size + context_.options.chunk_size,
+        min_local_pack_size_ + context_.options.chunk_size,
         (file_stream_.open_bytes + mixed_stream_.open_bytes) / kRemainingSizeDivisor);
     PackStream open_stream = std::exchange(mixed_stream_, {});
     for (PendingChunk& pending : open_stream.chunks)

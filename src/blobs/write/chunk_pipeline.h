@@ -85,6 +85,7 @@ class ChunkPipeline : public std::enable_shared_from_this<ChunkPipeline> {
   std::shared_ptr<WritePin> pin_;
   Status status_;
   Condition progress_;
+  std::uint64_t min_local_pack_size_;
 
   std::vector<PendingChunk> batch_;
   std::uint64_t batch_bytes_ = 0;
