@@ -146,6 +146,8 @@ class PackingBlobStore final : public BlobStore {
     co_return co_await shared_loader_.serve_item(std::move(item), is_cache_only, deadline);
   }
 
+  WrittenParts& get_written_parts() override { return disk_.get_written_parts(); }
+
   Task<CacheTags> list_cache_tags() override {
     CacheTags tags;
     co_await disk_.list_tags(tags);

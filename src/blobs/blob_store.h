@@ -13,6 +13,7 @@
 #include "blobpool/part_feed.h"
 #include "blobpool/statistics.h"
 #include "blobs/cache/cache_tag.h"
+#include "blobs/cache/written_parts.h"
 #include "blobs/deduplication/chunk_locator.h"
 #include "blobs/read/fetch.h"
 #include "blobs/sharing/cache_peers.h"
@@ -150,6 +151,7 @@ class BlobStore : public ChunkLocator {
   virtual Task<Result<std::optional<ByteChain>>> serve_item(CacheItem item, bool is_cache_only,
                                                             TimePoint deadline) = 0;
 
+  virtual WrittenParts& get_written_parts() = 0;
   virtual Task<CacheTags> list_cache_tags() = 0;
   /// Returns once no entry with one of `tags` is in memory or on the disk.
   virtual Task<> evict_cache_tags(CacheTags tags) = 0;

@@ -3,8 +3,10 @@
 import errno
 import os
 import random
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -89,6 +91,9 @@ def test_merge_of_fresh_parts_downloads_nothing(fleet):
         server.run_query("INSERT INTO t (id) SELECT rand64() FROM numbers(100000)")
     checksum_query = "SELECT count(), sum(cityHash64(*)) FROM t"
     expected = server.run_query(checksum_query)
+    for [path] in server.run_query("SELECT path FROM system.parts WHERE table = 't'"):
+        # The kernel has kept the written pages.
+        assert read_files(Path(path)) == read_without_page_cache(Path(path))
 
     server.run_query("OPTIMIZE TABLE t FINAL")
 
@@ -169,3 +174,21 @@ def test_erasure_removes_written_files_from_the_disk(start_cluster):
 
     contents = {path.read_bytes() for path in list_cache_files(member) + list_written_files(member)}
     assert contents == set(kept_files.values()) - {kept_files["tiny"]}
+
+
+def test_removed_part_leaves_the_cache_except_for_the_files_that_another_part_links(member):
+    files, table_directory = make_files(1), member.mount / "events"
+    publish_part(table_directory, "p", files)
+    (table_directory / "tmp_q").mkdir()
+    os.link(table_directory / "p/large", table_directory / "tmp_q/large")
+    (table_directory / "tmp_q").rename(table_directory / "q").rename(table_directory / "r")
+
+    shutil.rmtree((table_directory / "p").rename(table_directory / "delete_tmp_p"))
+
+    def read_large_cache_files():
+        with suppress(FileNotFoundError):
+            return {path.read_bytes() for path in list_cache_files(member)} - {files["small"]}
+
+    wait_until(lambda: read_large_cache_files() == {files["large"]}, "the other files are evicted")
+    assert read_without_page_cache(table_directory / "r") == {"large": files["large"]}
+    assert count_read_requests(member) == 0

@@ -108,11 +108,29 @@ Task<> DiskCache::evict_for_free_space() {
       shrink_to(total_cost_ - std::min(total_cost_, missing_bytes));
       co_await apply_removals();
     }
+    co_await evict_unused_parts();
     if (appended_record_count_ > (2 * entries_.size()) + kMinCompactedRecordCount)
       co_await compact_index();
     co_await context_.runtime.sleep_for(can_evict ? kFullDiskCheckInterval
                                                   : kFreeSpaceCheckInterval);
   }
+}
+
+// The kernel then need not write their pages back.
+Task<> DiskCache::evict_unused_parts() {
+  const auto slot = co_await write_slots_.acquire(1);
+  const auto is_cached = [this](CacheTag tag, const Hash& hash) {
+    const auto entry = entries_.find(hash);
+    return entry != entries_.end() && entry->second.tag == tag;
+  };
+  for (const Hash& hash : written_parts_.take_unused_chunks(is_cached)) {
+    if (entries_.contains(hash)) evict_entry(hash);
+  }
+  co_await apply_removals();
+}
+
+void DiskCache::set_tag(const Hash& hash, CacheTag tag) {
+  if (const auto entry = entries_.find(hash); entry != entries_.end()) entry->second.tag = tag;
 }
 
 CacheEntry* DiskCache::find_entry(const Hash& hash) {
@@ -269,12 +287,13 @@ Task<> DiskCache::adopt_files(std::vector<WrittenFile> files, CacheTag tag) {
     return std::error_code();
   };
   const Future<std::monostate> is_linked(context_.runtime);
-  context_.runtime.spawn(
-      [is_linked,
-       task = write_entries(std::move(all_records), std::move(link_files))]() mutable -> Task<> {
-        co_await std::move(task);
-        is_linked.set_value({});
-      });
+  Task<> write = write_entries(all_records, std::move(link_files));
+  context_.runtime.spawn([this, is_linked, records = std::move(all_records),
+                          write = std::move(write)]() mutable -> Task<> {
+    co_await std::move(write);
+    for (const auto& [hash, entry] : records) written_parts_.add_chunk(entry.tag, hash);
+    is_linked.set_value({});
+  });
   std::ignore = co_await is_linked.wait(context_.runtime.get_time() + kCacheReadTimeout);
 }
 

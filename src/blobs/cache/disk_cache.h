@@ -7,6 +7,7 @@
 
 #include "blobs/blob_context.h"
 #include "blobs/cache/cache_files.h"
+#include "blobs/cache/written_parts.h"
 
 namespace blobpool {
 
@@ -34,6 +35,9 @@ class DiskCache {
   };
   /// Turns `files` into cache files, without copying them. It does not wait for a slow disk.
   Task<> adopt_files(std::vector<WrittenFile> files, CacheTag tag);
+  /// Gives a cached chunk the tag of a new part that shares it.
+  void set_tag(const Hash& hash, CacheTag tag);
+  WrittenParts& get_written_parts() { return written_parts_; }
 
   [[nodiscard]] std::uint64_t get_allocated_bytes() const { return allocated_bytes_; }
 
@@ -51,6 +55,7 @@ class DiskCache {
 
   Task<> load_index();
   Task<> evict_for_free_space();
+  Task<> evict_unused_parts();
   /// Marks the entry as used.
   CacheEntry* find_entry(const Hash& hash);
   void insert_entry(CacheRecord record);
@@ -75,6 +80,7 @@ class DiskCache {
   absl::linked_hash_map<Hash, CacheEntry> entries_;
   absl::flat_hash_map<CacheFileId, FileState> file_states_;
   std::vector<Removal> removals_;
+  WrittenParts written_parts_;
   std::uint64_t allocated_bytes_ = 0;
   std::uint64_t total_cost_ = 0;
   std::uint64_t appended_record_count_ = 0;

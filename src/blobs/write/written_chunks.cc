@@ -19,7 +19,10 @@ void WrittenChunks::add_chunk(std::shared_ptr<const Chunk> chunk, const ChunkCon
 Task<> WrittenChunks::fill_caches(const Manifest& manifest) {
   absl::flat_hash_set<Hash> hashes;
   for (const ManifestFile& file : manifest.files) {
-    for (const Chunk& chunk : file.chunks) hashes.insert(chunk.hash);
+    for (const Chunk& chunk : file.chunks) {
+      hashes.insert(chunk.hash);
+      disk_.set_tag(chunk.hash, manifest.checksum);
+    }
   }
   absl::linked_hash_map<std::shared_ptr<const LocalFile>, std::map<std::uint64_t, Chunk>> by_file;
   for (const auto& [chunk, content] : std::exchange(chunks_, {})) {

@@ -297,6 +297,7 @@ void PartTracker::put_part(const RefName& name, const Ref& ref, ChangedNames& ch
     return;
   }
   definitions_.observe_part(*add_part(name.first, make_part_info(name.second, ref), ref));
+  services_.blobs.get_written_parts().record_ref(ref.manifest.checksum);
   changed.try_emplace(name);
 }
 
@@ -329,6 +330,7 @@ void PartTracker::erase_part(const PartPointer& part) {
 void PartTracker::drop_part(const PartPointer& part, ChangedNames& changed) {
   erase_part(part);
   part->mark_dropped(evidence_);
+  services_.blobs.get_written_parts().record_drop(part->get_cache_tag(), part);
   dropped_parts_.push_back(part);
   PartPointer& previous = changed[part->get_name()];
   if (part->is_visible) previous = part;

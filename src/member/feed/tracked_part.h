@@ -47,6 +47,7 @@ class TrackedPart final : public PartHandle, public std::enable_shared_from_this
     return table_;
   }
   [[nodiscard]] Version get_version() const { return version_; }
+  [[nodiscard]] CacheTag get_cache_tag() const { return manifest_id_.checksum; }
   void set_manifest(const ManifestId& id);
   void set_own(bool is_now_own);
   /// A previous process has saved the part as `saved`.
