@@ -87,7 +87,7 @@ class FileSystem {
   /// Returns all of a small committed file that is open once, if that needs no wait.
   std::optional<ByteChain> take_prefetched_file(Inode inode);
   /// Whether the kernel should cache the writes to an open file (journal/merge-data-path.md).
-  [[nodiscard]] bool is_cached_on_write(Inode inode) const {
+  bool is_cached_on_write(Inode inode) {
     return files_.is_cached_on_write(*state_.open_nodes.at(inode));
   }
   /// Returns the incomplete last page of such a file, if it is open once. Otherwise it is empty.

@@ -47,7 +47,7 @@ std::uint64_t choose_local_pack_size(const BlobContext& context) {
     return std::min(static_cast<std::uint64_t>(size), max_size);
   };
   const std::uint64_t small_size = context.options.pack_size;
-  return std::max({small_size / 2, get_size(context.local_write_rate, small_size),
+  return std::max({small_size * 2 / 3, get_size(context.local_write_rate, small_size),
                    get_size(context.merge_write_rate, kLargePackFactor * small_size)});
 }
 

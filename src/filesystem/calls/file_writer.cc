@@ -13,6 +13,8 @@ constexpr std::uint64_t kMaxFileSize = 1024 * kGiB;
 // The kernel splits a write after 256 pages of the caller's buffer, of which the first may be
 // partial. The file size after a larger call therefore does not show where the write ends.
 constexpr std::uint64_t kMaxUnsplitWriteSize = kMiB - (4 * kKiB);
+// A larger merge's result is not merged again soon, and the kernel's read-ahead suits its files.
+constexpr std::uint64_t kMaxCachedPartSize = 256 * kMiB;
 
 }  // namespace
 
@@ -69,9 +71,10 @@ void FileWriter::close_node(Inode inode, OpenMode mode) {
   if (node->open_count == 0) state_.open_nodes.erase(inode);
 }
 
-bool FileWriter::is_cached_on_write(Node& file) const {
+bool FileWriter::is_cached_on_write(Node& file) {
   return file.is_linked() && file.get_ref_root().role == DirectoryRole::staging &&
-         editor_.get_policy(file).get_traits().reads_written_parts;
+         editor_.get_policy(file).get_traits().reads_written_parts &&
+         get_upload(file.get_ref_root())->get_expected_size() <= kMaxCachedPartSize;
 }
 
 void FileWriter::flush_writes(Node& file) {

@@ -22,7 +22,7 @@ class FileWriter {
   /// then fails the change, and not the commit.
   Task<FileStatus> verify_stored_bytes(Node& file, std::uint64_t offset, std::uint64_t end,
                                        ThreadId thread);
-  [[nodiscard]] bool is_cached_on_write(Node& file) const;
+  bool is_cached_on_write(Node& file);
 
  private:
   Task<FileStatus> try_write(NodePointer file, std::uint64_t offset, Bytes bytes, ThreadId thread,

@@ -45,6 +45,7 @@ class PartUpload : public std::enable_shared_from_this<PartUpload> {
         expected_size_(expected_size),
         progress_(context.runtime) {}
 
+  [[nodiscard]] std::uint64_t get_expected_size() const { return expected_size_; }
   void record_write(std::uint64_t byte_count) { written_size_ += byte_count; }
 
   /// Starts the upload of the file's new whole chunks, and of the rest too if `is_complete`.
