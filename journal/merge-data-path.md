@@ -35,6 +35,7 @@ Each row is one change by itself. Several values are separate runs.
 | On an idle mount, they have at least 6 MiB | INSERT of 39 MB: p50 ms; PUTs | 603; 6.6 | 527; 8.7 |
 | A written part leaves the disk cache with its last ref and handle, not an hour later | `throughput`: CPU s/GB | 5.3 | 4.1, 3.7 |
 | | GB/s | 0.66 | 0.74, 0.80 |
+| A disk thread for each core, up to 24, instead of 6 | The same on 32 busy cores, with 16 and 32 threads. Under overload there was no gain. | 0.82 | 1.01, 1.37 |
 
 The last change was measured together with hash batches of 8 MiB, which halved the time of single-lane hashing: 0.15 s/GB.
 The idle minimum is now 8 MiB, with which that insert has five packs.
@@ -60,5 +61,4 @@ The idle minimum is now 8 MiB, with which that insert has five packs.
 
 ## Wrong guess
 
-The reads looked like most of a merge's gap to a local disk. ClickHouse counts a merge's `DiskReadElapsedMicroseconds`
-twice in `OPTIMIZE`, and removing the reads closed only a quarter of the gap.
+The reads looked like most of a merge's gap to a local disk. Removing them closed a quarter of it.

@@ -16,8 +16,11 @@
 namespace blobpool::fuse {
 namespace {
 
-// Each copies about 2 GB/s to the page cache or the spool.
+// Each copies about 2 GB/s to the page cache.
 constexpr std::size_t kWorkerCount = 6;
+// A written GB takes these threads 1 to 4 s, mostly to allocate pages, and writers come in bursts.
+constexpr unsigned kMinDiskThreadCount = 6;
+constexpr unsigned kMaxDiskThreadCount = 24;
 
 class ThreadedMount final : public Mount, public HandoverListener {
  public:
@@ -268,7 +271,8 @@ class ThreadedMount final : public Mount, public HandoverListener {
   SupervisedMount mount_;
   IoThreads thread_{1, "mount"};
   asio::thread_pool workers_{kWorkerCount};
-  std::shared_ptr<DiskQueue> disk_ = std::make_shared<DiskQueue>(kWorkerCount);
+  std::shared_ptr<DiskQueue> disk_ = std::make_shared<DiskQueue>(
+      std::clamp(std::thread::hardware_concurrency(), kMinDiskThreadCount, kMaxDiskThreadCount));
   std::unique_ptr<Clock> clock_;
   SystemRandomGenerator random_;
   Runtime runtime_;
