@@ -3,7 +3,7 @@
 The writers follow each other, so every server has every table. By default the fleet runs on this
 machine. For separate machines, start the emulator, the members and the servers yourself, and pass
 their URLs; the emulator's secret key is $AWS_SECRET_ACCESS_KEY. The phases lost_writer, promote and
-lost_reader need HAProxy. They and new_reader run only on this machine.
+lost_reader need HAProxy. They, new_reader and the rolling phases run only on this machine.
 """
 
 import argparse
@@ -15,12 +15,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from data_path.measurement import Report
-from database import failovers, phases
+from database import failovers, phases, restarts
 from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage, suspend_latency, time_call
 from database.traffic import Traffic
 
-from harness import Cluster, EmulatorControl, map_in_parallel
+from harness import Cluster, EmulatorControl, Member, map_in_parallel
 from harness.clickhouse import ClickHouse, ClickHouseClient
 from harness.clickhouse_fleet import Fleet, Server
 
@@ -29,6 +29,8 @@ PHASES = [
     "new_reader",
     "storm",
     "outage",
+    "rolling_restart",
+    "rolling_kill",
     "lost_writer",
     "promote",
     "lost_reader",
@@ -64,6 +66,10 @@ def run_phases(
             print_report("without a fault", phases.measure_readiness(traffic))
             run_phase("storm", phases.measure_recovery, traffic, emulator, options.duration, 0.8)
             run_phase("outage", phases.measure_recovery, traffic, emulator, options.duration, 1)
+        if servers:
+            for name, stop_member in [("restart", Member.terminate), ("kill", Member.kill)]:
+                arguments = (traffic, servers, stop_member)
+                run_phase(f"rolling_{name}", restarts.measure_rolling_restart, *arguments)
         if len(servers) > options.writers:
             pair = [servers[0], servers[options.writers]]
             run_phase("lost_writer", failovers.measure_lost_writer, traffic, *pair)
