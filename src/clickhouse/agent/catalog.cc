@@ -54,7 +54,6 @@ Task<Result<std::string>> Catalog::run_statement(std::string statement) {
 }
 
 Task<Result<std::string>> Catalog::send_statement(std::string statement) {
-  log_event(LogLevel::debug, "clickhouse_statement", "{}", statement);
   Result<std::string> output = co_await connection_.run_statement(std::move(statement));
   if (!output && output.error().is_transient()) is_connected_ = false;
   co_return output;

@@ -5,6 +5,8 @@
 
 #include "base/clock.h"
 #include "base/errors.h"
+#include "base/log.h"
+#include "base/units.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -24,15 +26,17 @@ class HttpConnection final : public Connection {
   }
 
   Task<Result<std::string>> run_statement(std::string statement) override {
-    statement.insert(0, kOwnStatementPrefix);
+    const TimePoint start_time = get_boot_time();
     const bool is_large = statement.size() > kMaxOrdinaryStatementSize;
     http::ClientRequest request{.method = "POST",
                                 .target = is_large ? kUnlimitedTarget : "/",
                                 .headers = headers_,
-                                .body = {.bytes = Bytes(std::move(statement))},
-                                .deadline = get_boot_time() + statement_timeout_};
+                                .body = {.bytes = Bytes(std::string(kOwnStatementPrefix) + statement)},
+                                .deadline = start_time + statement_timeout_};
     CO_ASSIGN_OR_RETURN(const http::ClientResponse response,
                         co_await client_->send(std::move(request)));
+    log_event(LogLevel::debug, "clickhouse_statement", "seconds={:.4f} status={} {}",
+              to_seconds(get_boot_time() - start_time), response.status, statement);
     const std::string_view output = absl::StripTrailingAsciiWhitespace(response.body.get_view());
     if (response.status == 200) co_return std::string(output);
     co_return make_error(ErrorCode::internal, "ClickHouse answered status={}: {}", response.status,

@@ -96,7 +96,6 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
 Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
   const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_tickets_.empty() ||
                         is_starved_handover(request);
-  log_event(LogLevel::debug, "clickhouse_statement", "{}", request.statement);
   const Future<Result<std::string>> output(runtime_);
   runtime_.spawn([this, output, statement = request.statement]() -> Task<> {
     Result<std::string> result = co_await connection_.run_statement(statement);
