@@ -90,11 +90,21 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
       log_(uploads_, *feed,
            [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); }),
       committer_(uploads_, state_, feed_, log_) {
-  for (std::size_t shard = 0; shard < kViewShardCount; ++shard) {
-    tree_.add_directories(tree_.get_root(), Path{kViewDirectory, std::to_string(shard)},
-                          tree_.get_time());
-  }
+  add_view_directories();
   finish_restore();
+}
+
+void FileSystem::add_view_directories() {
+  const FileTime time = tree_.get_time();
+  view_store_ =
+      tree_.add_directories(tree_.get_root(), Path{kViewDirectory, kViewStore, kViewParent}, time)
+          ->parent;
+  for (std::size_t index = 0; index < kViewShardCount; ++index) {
+    Node& shard = *tree_.add_directories(*view_store_->parent, Path{std::to_string(index)}, time);
+    if (shard.find_child(kViewStore) != nullptr) continue;
+    *tree_.add_node(shard, kViewStore, {NodeType::symlink, kDefaultDirectoryMode, time}).content =
+        FileContent(fmt::format("../{}", kViewStore));
+  }
 }
 
 void FileSystem::finish_restore() {
@@ -271,7 +281,7 @@ Status FileSystem::set_view_entries(const std::vector<ViewEntry>& entries) {
 
 std::vector<ViewEntry> FileSystem::list_view_entries() const {
   std::vector<ViewEntry> entries;
-  tree_.get_root().find_child(kViewDirectory)->visit_subtree([&](const Node& node) {
+  view_store_->visit_subtree([&](const Node& node) {
     if (node.is_plain_directory()) return true;
     ViewEntry& entry =
         entries.emplace_back(absl::StrJoin(node.get_path(), "/").substr(kViewDirectory.size() + 1),
@@ -314,6 +324,12 @@ Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId th
   Policy* policy = state_.policies.find_policy(*directory);
   Node* node = policy != nullptr ? policy->find_entry(*directory, entry.name)
                                  : directory->find_child(entry.name);
+  if (directory.get() == view_store_->parent || directory->parent == view_store_->parent) {
+    // add_view_directories() has created all their entries.
+    NodeStatus status = node != nullptr ? describe_node(*node) : NodeStatus();
+    status.is_stable = true;
+    co_return status;
+  }
   if (node != nullptr) co_return describe_node(*node);
   if (policy != nullptr) CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
   co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);

@@ -49,6 +49,7 @@ class FileSystem {
   Journal& get_journal() { return *journal_; }
   Spool& get_spool() { return contents_.spool; }
 
+  /// Inode 0 means that the name is absent, and that the kernel may cache that.
   Task<FileResult<NodeStatus>> find_entry(EntryName entry, ThreadId thread = 0);
   [[nodiscard]] bool has_entry(const EntryName& entry, Inode inode) const;
   /// Includes "." and "..".
@@ -131,6 +132,7 @@ class FileSystem {
   OutageMonitor& get_outage_monitor() { return outages_; }
 
  private:
+  void add_view_directories();
   /// Derives from the restored nodes and transactions what the journal does not have.
   void finish_restore();
   Task<Status> save_checkpoint();
@@ -158,6 +160,7 @@ class FileSystem {
   TreeEditor editor_{uploads_, state_, feed_, log_, committer_};
   FileWriter files_{uploads_, state_, editor_};
   DirectoryWriter directories_{state_, editor_, files_};
+  Node* view_store_ = nullptr;
 };
 
 }  // namespace blobpool::filesystem

@@ -13,8 +13,12 @@ class Policy;
 
 /// A read-only directory in the mount's root, which exists only in memory.
 inline constexpr std::string_view kViewDirectory = ".views";
-/// Its subdirectories "0", "1" and so on always exist.
+/// Its subdirectories "0", "1" and so on always exist. Each has only a symlink to kViewStore.
 inline constexpr std::size_t kViewShardCount = 256;
+/// Another subdirectory, whose only entry is kViewParent. ClickHouse searches every shard for each
+/// table that it loads, and the kernel answers all these lookups from one negative entry.
+inline constexpr std::string_view kViewStore = "store";
+inline constexpr std::string_view kViewParent = "b10";
 /// A read-only directory in the mount's root, with a subdirectory for each snapshot.
 inline constexpr std::string_view kSnapshotDirectory = ".snapshots";
 

@@ -29,7 +29,7 @@ class FollowerProcess {
     ActiveParts parts;
 
     [[nodiscard]] std::string get_directory() const {
-      return fmt::format(".views/{0}/store/{1:.3}/{1}", shard, uuid);
+      return fmt::format(".views/store/{0:.3}/{0}", uuid);
     }
   };
   using TableName = clickhouse::TableName;

@@ -151,7 +151,7 @@ def test_agent_continues_with_its_views(fleet):
     assert reader.fetch_value(uuid_query) == uuid
     wait_for_rows(reader, SCRATCH_TABLE_QUERY, [])
     wait_until(
-        lambda: len(list(reader.mount_directory.glob(".views/*/store/*/*"))) == 2,
+        lambda: len(list(reader.mount_directory.glob(".views/store/*/*"))) == 2,
         "only the current views remain",
     )
 
@@ -182,7 +182,7 @@ def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
         reader.member.restart(keep_mount=True)
         drop.result()
     wait_until(
-        lambda: not list(reader.mount_directory.glob(".views/*/store/*/*")), "no view remains"
+        lambda: not list(reader.mount_directory.glob(".views/store/*/*")), "no view remains"
     )
 
 

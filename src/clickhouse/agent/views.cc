@@ -57,8 +57,9 @@ Task<Status> prefetch_entry(Runtime& runtime, std::shared_ptr<PartHandle> entry)
   co_return co_await run_in_parallel(runtime, files.size(), kMaxConcurrentFileCount, read_file);
 }
 
-std::string format_view_path(std::size_t shard, std::string_view uuid) {
-  return fmt::format("{0}/store/{1:.3}/{1}", shard, uuid);
+std::string format_view_path(std::string_view uuid) {
+  static_assert(kLocalUuidPrefix.substr(0, 3) == filesystem::kViewParent);
+  return fmt::format("{}/{}/{}", filesystem::kViewStore, filesystem::kViewParent, uuid);
 }
 
 bool has_part_before(const std::map<std::string, TimePoint>& covered_parts, TimePoint time) {
@@ -144,7 +145,7 @@ Task<Result<std::string>> Views::create_view(TableKind kind, Hash definition_has
   CO_RETURN_IF_ERROR(co_await prefetch_entries(entries));
   const std::string uuid = generate_local_uuid(runtime_.get_random());
   const std::size_t shard = next_shard_++ % filesystem::kViewShardCount;
-  const View view{kind, shard, format_view_path(shard, uuid)};
+  const View view{kind, shard, format_view_path(uuid)};
   CO_RETURN_IF_ERROR(co_await host_.set_view_entries(
       {{.path = fmt::format("{}/{}", view.path, kDescriptionFile),
         .is_listed = false,
@@ -219,7 +220,7 @@ Task<Result<std::string>> Views::find_placeholder_uuid(TableName name) {
 void Views::retire_placeholder(const std::string& uuid) {
   const TableKind kind =
       uuid.starts_with(kDictionaryPlaceholderUuidPrefix) ? TableKind::dictionary : TableKind::view;
-  if (views_.try_emplace(uuid, kind, 0, format_view_path(0, uuid)).second) retire_view(uuid);
+  if (views_.try_emplace(uuid, kind, 0, format_view_path(uuid)).second) retire_view(uuid);
 }
 
 void Views::retire_view(const std::string& uuid) {

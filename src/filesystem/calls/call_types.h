@@ -11,7 +11,7 @@ struct NodeStatus {
   Inode inode = 0;
   Metadata metadata;
   std::uint64_t size = 0;
-  /// Only calls of this file system change the node and its name, because it is inside a part.
+  /// Only calls of this file system change the node and its name, as inside a part.
   bool is_stable = false;
   /// See Node::retries_failed_reads. Valid once the node has been opened.
   bool retries_failed_reads = false;

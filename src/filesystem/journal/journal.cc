@@ -9,7 +9,7 @@ namespace blobpool::filesystem {
 namespace {
 
 // Increment it when records change their meaning, but not their types.
-constexpr std::uint64_t kVersion = 1;
+constexpr std::uint64_t kVersion = 2;
 constexpr std::size_t kPrefixSize = 4;
 constexpr std::string_view kObjectPrefix = "objs";
 // The remainder of an ID by this is the object's kind.

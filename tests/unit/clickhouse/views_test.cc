@@ -23,7 +23,7 @@ struct FakeServer final : Connection, filesystem::ViewHost {
   }
   Task<Status> set_view_entries(std::vector<ViewEntry> entries) override {
     for (const ViewEntry& entry : entries) {
-      if (entry.part) new_parts[entry.path.substr(0, entry.path.find('/'))].push_back(entry.part);
+      if (entry.part) new_parts[shards.at(entry.part)].push_back(entry.part);
     }
     co_return Status();
   }
@@ -38,6 +38,7 @@ struct FakeServer final : Connection, filesystem::ViewHost {
   }
 
   Runtime& runtime;
+  std::map<std::shared_ptr<PartHandle>, std::string> shards;
   std::map<std::string, std::vector<std::shared_ptr<PartHandle>>> new_parts;
   std::set<std::shared_ptr<PartHandle>> loaded_parts;
   std::size_t refresh_count = 0;
@@ -53,6 +54,7 @@ TEST(ViewsTest, BacklogNeedsOneRefreshForEachShard) {
   const auto load_part = [&](std::size_t /*index*/) -> Task<Status> {
     CO_ASSIGN_OR_RETURN(const auto uuid, co_await views.create_view(TableKind::merge_tree, {}, {}));
     const auto part = std::make_shared<NamedHandle>("a_1_1_0");
+    server.shards[part] = std::to_string(views.get_shard(uuid));
     CO_RETURN_IF_ERROR(co_await views.apply_step(uuid, {.added_parts = {part}}));
     EXPECT_TRUE(server.loaded_parts.contains(part));
     co_return Status();
