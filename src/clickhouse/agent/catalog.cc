@@ -227,17 +227,17 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
   co_return status;
 }
 
-Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name) {
+Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name, TimePoint start_time) {
   const bool is_handover =
       name.table.starts_with(kSwapPrefix) || scratch_name.table.starts_with(kSwapPrefix);
   const Status status =
-      co_await rename_barrier_.run_statement(std::move(statement), std::move(name), is_handover);
+      co_await rename_barrier_.run_statement(std::move(statement), std::move(name), is_handover, start_time);
   if (!status && status.error().is_transient()) is_connected_ = false;
   co_return status;
 }
 
-Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name) {
-  return run_rename(format_exchange(name, scratch_name), name, scratch_name);
+Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name, TimePoint start_time) {
+  return run_rename(format_exchange(name, scratch_name), name, scratch_name, start_time);
 }
 
 Task<Status> Catalog::exchange_placeholder(TableName name, TableName scratch_name) {
@@ -249,7 +249,7 @@ Task<Status> Catalog::rename_table(TableName name, TableName scratch_name) {
   CO_RETURN_IF_ERROR(co_await create_database(scratch_name.database));
   const Status status =
       co_await run_rename(fmt::format("RENAME TABLE {} TO {} {}", name, scratch_name, kDdlSettings),
-                          name, scratch_name);
+                          name, scratch_name, runtime_.get_time());
   if (!status) existing_databases_.erase(scratch_name.database);
   co_return status;
 }

@@ -1,5 +1,6 @@
 #include "clickhouse/agent/rename_barrier.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -26,28 +27,25 @@ constexpr int kMaxShortHoldCount = 6;
 constexpr int kMaxHandoverTimeoutCount = 20;
 constexpr Duration kListingInterval = 100ms;
 constexpr Duration kUsageInterval = 1s;
+// A listing of the named queries takes about as long as this many statements.
+constexpr int kListingLookahead = 8;
 constexpr Duration kRetryDelay = 10ms;
 constexpr Duration kReportInterval = 10s;
 
 }  // namespace
 
 Task<Status> RenameBarrier::run_statement(std::string statement, TableName table,
-                                          bool is_handover) {
+                                          bool is_handover, TimePoint queue_time) {
   Request request{std::move(statement), std::move(table), runtime_.get_time(), is_handover};
   TimePoint next_report_time = request.start_time + kReportInterval;
-  std::uint64_t ticket = next_ticket_++;
   while (true) {
-    waiting_tickets_.insert(ticket);
-    co_await request_ended_.wait_until(
-        [&] { return !has_running_request_ && *waiting_tickets_.begin() == ticket; });
-    waiting_tickets_.erase(ticket);
-    has_running_request_ = true;
+    co_await wait_for_turn(request, queue_time);
     const int previous_hold_count = request.hold_count;
     const Result<bool> is_done = co_await try_request(request);
     has_running_request_ = false;
-    request_ended_.notify_all();
-    if (request.hold_count == previous_hold_count || request.hold_count >= kMaxShortHoldCount)
-      ticket = next_ticket_++;
+    queue_changed_.notify_all();
+    if ((request.hold_count == previous_hold_count && conflicts_.contains(request.table)) || request.hold_count >= kMaxShortHoldCount)
+      queue_time = runtime_.get_time();
     if (is_done && !*is_done) {
       if (const RunningQuery* query = find_conflict(request.table);
           query != nullptr && runtime_.get_time() >= next_report_time) {
@@ -69,32 +67,73 @@ const RunningQuery* RenameBarrier::find_conflict(const TableName& table) const {
   return conflict == conflicts_.end() ? nullptr : &conflict->second;
 }
 
+Task<> RenameBarrier::wait_for_turn(const Request& request, TimePoint queue_time) {
+  // On an idle server, the conservative TableUsage costs less than a listing.
+  const auto is_ready = [this](const Request* waiting) {
+    return queries_.empty() || has_named_queries(*waiting);
+  };
+  const auto entry = waiting_requests_.emplace(queue_time, &request);
+  const absl::Cleanup remove_entry = [&] { waiting_requests_.erase(entry); };
+  const auto requests = waiting_requests_ | std::views::values;
+  while (has_running_request_ || std::ranges::find_if(requests, is_ready).base() != entry) {
+    // A short queue starts its listing late, so that more requests share it.
+    const int lookahead = std::ssize(requests) > 2 * kListingLookahead ? kListingLookahead : (has_running_request_ ? 0 : 1);
+    if (!std::ranges::all_of(requests | std::views::take(lookahead), is_ready) &&
+        !std::exchange(is_listing_named_queries_, true)) {
+      runtime_.spawn(update_named_queries());
+    }
+    co_await queue_changed_.wait();
+  }
+  has_running_request_ = true;
+}
+
+bool RenameBarrier::has_named_queries(const Request& request) const {
+  return named_queries_.start_time >= request.start_time &&
+         named_queries_.end_time >= runtime_.get_time() - kUsageInterval;
+}
+
+Task<> RenameBarrier::update_named_queries() {
+  bool is_idle = false;
+  if (!has_running_request_) {
+    const auto queries = co_await list_running_queries(connection_);
+    is_idle = queries && queries->empty() && !has_running_request_;
+  }
+  if (is_idle) {
+    queries_.clear();
+  } else {
+    const TimePoint start_time = runtime_.get_time();
+    auto queries = co_await list_named_queries(runtime_, connection_);
+    named_queries_ = {std::move(queries), start_time, runtime_.get_time()};
+  }
+  is_listing_named_queries_ = false;
+  queue_changed_.notify_all();
+}
+
 Task<Result<bool>> RenameBarrier::try_request(Request& request) {
-  if (runtime_.get_time() >= listing_time_ + kListingInterval) {
+  const bool is_usage_known = has_named_queries(request);
+  if (!is_usage_known) {
+    request.usage = {};
+  } else if (std::exchange(request.usage_time, named_queries_.end_time) != named_queries_.end_time) {
+    CO_RETURN_IF_ERROR(named_queries_.queries);
+    request.usage = TableUsage(request.table.table, *named_queries_.queries);
+  }
+  const auto is_long_conflict = [&](const RunningQuery& query) {
+    return query.age > kMaxHoldDuration && request.usage.can_read_name(query);
+  };
+  // Otherwise the listing of the hold suffices.
+  if (runtime_.get_time() >= listing_time_ + kListingInterval &&
+      (!is_usage_known || std::ranges::any_of(queries_, is_long_conflict))) {
     CO_RETURN_IF_ERROR(co_await update_queries());
   }
-  // On an idle server, the conservative default costs less than a listing of the views.
-  if (!queries_.empty() && runtime_.get_time() >= request.usage_time + kUsageInterval) {
-    if (named_query_time_ < request.start_time ||
-        named_query_end_time_ < runtime_.get_time() - kUsageInterval) {
-      const TimePoint start_time = runtime_.get_time();
-      CO_ASSIGN_OR_RETURN(named_queries_, co_await list_named_queries(connection_));
-      named_query_time_ = start_time;
-      named_query_end_time_ = runtime_.get_time();
-    }
-    request.usage_time = named_query_end_time_;
-    request.usage = TableUsage(request.table.table, named_queries_);
-  }
-  const auto long_query = std::ranges::find_if(queries_, [&](const RunningQuery& query) {
-    return query.age > kMaxHoldDuration && request.usage.can_read_name(query);
-  });
+  if (!is_usage_known && !queries_.empty()) co_return false;
+  const auto long_query = std::ranges::find_if(queries_, is_long_conflict);
   if (long_query == queries_.end()) co_return co_await run_held_statement(request);
   conflicts_[request.table] = *long_query;
   co_return false;
 }
 
 Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
-  const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_tickets_.empty() ||
+  const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_requests_.empty() ||
                         is_starved_handover(request);
   const Future<Result<std::string>> output(runtime_);
   runtime_.spawn([this, output, statement = request.statement]() -> Task<> {
@@ -148,7 +187,7 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may
       co_return true;
     }
     conflicts_[request.table] = std::ranges::max(conflicts, {}, &RunningQuery::age);
-    if (!may_wait) co_return false;
+    if (!may_wait || max_age > kMaxHoldDuration) co_return false;
     if (std::ranges::count(conflicts, QueryPhase::resolving, &RunningQuery::phase) ==
             std::ssize(conflicts) &&
         stack_comparison_count < kMaxStackComparisonCount) {

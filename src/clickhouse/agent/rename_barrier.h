@@ -27,8 +27,8 @@ class RenameBarrier {
   /// Runs `statement`, which moves `table` into the scratch database. A query that takes the mutex
   /// several times, as one of a Merge table does, cannot end during a hold. If such queries leave
   /// no gap, a statement that `is_handover` cancels them, because its table has no writer
-  /// meanwhile.
-  Task<Status> run_statement(std::string statement, TableName table, bool is_handover);
+  /// meanwhile. Statements run in the order of `queue_time`.
+  Task<Status> run_statement(std::string statement, TableName table, bool is_handover, TimePoint queue_time);
 
   /// Returns the query for which a statement on `table` was last postponed, or nullptr.
   [[nodiscard]] const RunningQuery* find_conflict(const TableName& table) const;
@@ -43,6 +43,15 @@ class RenameBarrier {
     TimePoint usage_time = TimePoint::min();
     int hold_count = 0;
   };
+  struct NamedQueryListing {
+    Result<std::vector<NamedQuery>> queries;
+    TimePoint start_time = TimePoint::min();
+    TimePoint end_time = TimePoint::min();
+  };
+
+  Task<> wait_for_turn(const Request& request, TimePoint queue_time);
+  [[nodiscard]] bool has_named_queries(const Request& request) const;
+  Task<> update_named_queries();
 
   /// All three return false if a query conflicts.
   Task<Result<bool>> try_request(Request& request);
@@ -60,21 +69,19 @@ class RenameBarrier {
   Runtime& runtime_;
   Connection& connection_;
   filesystem::ViewHost& host_;
-  /// Of the requests that wait for their turn. The lowest is next.
-  std::set<std::uint64_t> waiting_tickets_;
-  std::uint64_t next_ticket_ = 0;
+  /// The first that needs no listing of named queries is next.
+  std::multimap<TimePoint, const Request*> waiting_requests_;
   bool has_running_request_ = false;
   /// The holds that have timed out since the last one without a conflict.
   int timeout_count_ = 0;
-  Condition request_ended_{runtime_};
+  Condition queue_changed_{runtime_};
   std::size_t running_probe_count_ = 0;
   Condition probe_ended_{runtime_};
   /// They match no query once ClickHouse has restarted at other addresses.
   std::vector<CallStack> probe_stacks_;
   /// Shared by the requests that started before this listing.
-  std::vector<NamedQuery> named_queries_;
-  TimePoint named_query_time_ = TimePoint::min();
-  TimePoint named_query_end_time_ = TimePoint::min();
+  NamedQueryListing named_queries_;
+  bool is_listing_named_queries_ = false;
   /// The last listing.
   std::vector<RunningQuery> queries_;
   TimePoint listing_time_ = TimePoint::min();

@@ -164,6 +164,7 @@ Task<Status> Replica::reload_table() {
 }
 
 Task<Status> Replica::install_view(Definition definition, std::string uuid) {
+  const TimePoint start_time = context_.runtime.get_time();
   Catalog& catalog = context_.catalog;
   const std::size_t shard = context_.views.get_shard(uuid);
   CO_ASSIGN_OR_RETURN(
@@ -195,7 +196,7 @@ Task<Status> Replica::install_view(Definition definition, std::string uuid) {
   context_.views.retain_view(current_uuid);
   const Status status = co_await (is_placeholder_uuid(current_uuid)
                                       ? catalog.exchange_placeholder(name_, scratch_name)
-                                      : catalog.exchange_tables(name_, scratch_name));
+                                      : catalog.exchange_tables(name_, scratch_name, start_time));
   context_.views.retire_view(current_uuid);
   co_return status;
 }

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/concurrency.h"
 #include "base/errors.h"
 #include "clickhouse/agent/catalog.h"
 
@@ -31,14 +32,14 @@ SELECT hex(name), hex(if(engine = 'MaterializedView' AND countSubstrings(as_sele
 FROM tables WHERE engine IN ('View', 'MaterializedView', 'Alias', 'Buffer', 'Distributed')
 UNION ALL SELECT hex(name), hex(if(target = '', '', ' ' || arrayStringConcat(arrayFilter(
   table -> match(table, target), (SELECT groupUniqArray(name) FROM tables)), ' '))), 0
-FROM tables WHERE engine = 'Merge'
-UNION ALL SELECT hex(name), hex(create_query), 0 FROM system.functions WHERE create_query != ''
-FORMAT TSV)sql";
+FROM tables WHERE engine = 'Merge')sql";
+constexpr std::string_view kFunctionListing =
+    "SELECT hex(name), hex(create_query), 0 FROM system.functions WHERE create_query != ''";
 
 // A policy for all tables of a database has an empty `table`.
 constexpr std::string_view kPolicyListing =
     "SELECT hex(table), hex(select_filter), 0 FROM system.row_policies WHERE select_filter != '' "
-    "AND database != '{}' FORMAT TSV";
+    "AND database != '{}'";
 
 /// Table functions that can compute a table's name, and a setting that truncates a query's text.
 constexpr auto kOpaqueWords = std::to_array<std::string_view>(
@@ -95,20 +96,27 @@ TableUsage::TableUsage(std::string table, std::vector<NamedQuery> named_queries)
   }
 }
 
-Task<Result<std::vector<NamedQuery>>> list_named_queries(Connection& connection) {
-  CO_ASSIGN_OR_RETURN(std::string output,
-                      co_await connection.run_statement(std::string(kViewListing)));
-  // The agent's user may lack SHOW ROW POLICIES.
-  const Result<std::string> policies =
-      co_await connection.run_statement(fmt::format(kPolicyListing, kScratchDatabase));
-  output += "\n" + policies.value_or("");
-  CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, HexField, bool>(output)));
+Task<Result<std::vector<NamedQuery>>> list_named_queries(Runtime& runtime, Connection& connection) {
+  // As one UNION, they would take the sum of their durations.
+  const std::array statements{std::string(kViewListing),
+                              std::string(kFunctionListing),
+                              fmt::format(kPolicyListing, kScratchDatabase)};
   std::vector<NamedQuery> queries;
-  for (const auto& [name, text, is_materialized_view] : rows)
-    queries.push_back(
-        {.name = name.value, .text = text.value, .is_materialized_view = is_materialized_view});
-  // Any query could then reach any table.
-  if (!policies) queries.emplace_back();
+  const auto run_listing = [&](std::size_t index) -> Task<Status> {
+    const auto output = co_await connection.run_statement(statements.at(index) + " FORMAT TSV");
+    // The agent's user may lack SHOW ROW POLICIES. Any query could then reach any table.
+    if (!output && index + 1 == statements.size()) {
+      queries.emplace_back();
+      co_return Status();
+    }
+    CO_RETURN_IF_ERROR(output);
+    CO_ASSIGN_OR_RETURN(const auto rows, (parse_rows<HexField, HexField, bool>(*output)));
+    for (const auto& [name, text, is_materialized_view] : rows)
+      queries.emplace_back(name.value, text.value, is_materialized_view);
+    co_return Status();
+  };
+  CO_RETURN_IF_ERROR(
+      co_await run_in_parallel(runtime, statements.size(), statements.size(), run_listing));
   co_return queries;
 }
 

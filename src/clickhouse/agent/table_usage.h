@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/runtime.h"
 #include "clickhouse/agent/running_queries.h"
 
 namespace blobpool::clickhouse {
@@ -16,7 +17,7 @@ struct NamedQuery {
   bool is_materialized_view = false;
 };
 
-Task<Result<std::vector<NamedQuery>>> list_named_queries(Connection& connection);
+Task<Result<std::vector<NamedQuery>>> list_named_queries(Runtime& runtime, Connection& connection);
 
 /// The ways in which queries can reach one table. It errs towards more.
 class TableUsage {

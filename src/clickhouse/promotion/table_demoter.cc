@@ -72,10 +72,11 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
 
 Task<Status> TableDemoter::exchange_table(TableName name, std::string text, TableName swap_name,
                                           AttachFunction attach_replica) {
+  const TimePoint start_time = context_.runtime.get_time();
   CO_RETURN_IF_ERROR(co_await context_.add_guard(swap_name, text));
   CO_RETURN_IF_ERROR(co_await context_.add_stub(name, std::move(text)));
   Status status = co_await attach_replica(swap_name);
-  if (status) status = co_await context_.catalog.exchange_tables(name, swap_name);
+  if (status) status = co_await context_.catalog.exchange_tables(name, swap_name, start_time);
   CO_RETURN_IF_ERROR(co_await context_.remove_stub(name));
   co_return status;
 }

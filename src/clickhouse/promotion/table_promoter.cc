@@ -247,6 +247,7 @@ Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
                          "a query or a statement still uses its previous instance");
   }
   if (!table.uuid.empty()) CO_RETURN_IF_ERROR(co_await add_database(table.name.database));
+  const auto slot = co_await preparation_slots_.acquire(1);
   CO_ASSIGN_OR_RETURN(const std::string current_uuid,
                       co_await catalog_.find_table_uuid(table.name));
   if (table.uuid.empty() || current_uuid == table.uuid) co_return false;
@@ -266,6 +267,7 @@ Task<Result<bool>> TablePromoter::prepare_load(Table& table) {
 }
 
 Task<Status> TablePromoter::exchange_table(Table& table) {
+  const TimePoint start_time = context_.runtime.get_time();
   CO_ASSIGN_OR_RETURN(const bool needs_load, co_await prepare_load(table));
   if (!needs_load) co_return Status();
   if (table.view_uuid.empty() && !table.is_constrained)
@@ -284,7 +286,7 @@ Task<Status> TablePromoter::exchange_table(Table& table) {
   CO_RETURN_IF_ERROR(co_await context_.add_guard(table.swap_name, table.text));
   CO_RETURN_IF_ERROR(co_await context_.add_stub(table.swap_name, std::move(text)));
   CO_RETURN_IF_ERROR(co_await context_.statements.attach_table(table.swap_name));
-  co_return co_await catalog_.exchange_tables(table.name, table.swap_name);
+  co_return co_await catalog_.exchange_tables(table.name, table.swap_name, start_time);
 }
 
 Task<Status> TablePromoter::attach_table(Table& table) {

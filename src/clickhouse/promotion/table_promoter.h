@@ -100,8 +100,9 @@ class TablePromoter {
   Tables tables_;
   std::size_t running_promotion_count_ = 0;
   std::multiset<TableName> cancelled_names_;
-  // More would delay the first tables, and finish the last ones no sooner.
-  Semaphore step_slots_{context_.runtime, 32};
+  Semaphore step_slots_{context_.runtime, 64};
+  // These statements need only CPU time. More would delay the first tables, and finish the last ones no sooner.
+  Semaphore preparation_slots_{context_.runtime, 4};
   Semaphore setup_mutex_{context_.runtime, 1};
   /// The demoter's count when the part caches were last dropped.
   std::optional<std::uint64_t> unload_count_ = 0;
