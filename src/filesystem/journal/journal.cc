@@ -157,7 +157,7 @@ Journal::ObjectId Journal::add_object(const std::shared_ptr<const void>& object,
                                       ObjectEncoder encoder) {
   const auto [entry, is_new] = objects_.try_emplace(object.get());
   if (!entry->second.pointer.expired()) return entry->second.id;
-  is_new ? object_queue_.push_back(object.get())
+  is_new ? object_queue_.push_back({object.get(), object})
          : add_object_record(entry->second.id, /*has_value=*/false);
   ++new_object_count_;
   last_object_id_ += kObjectIdStep;
@@ -168,13 +168,19 @@ Journal::ObjectId Journal::add_object(const std::shared_ptr<const void>& object,
 
 void Journal::erase_expired_objects(std::size_t check_count) {
   for (check_count = std::min(check_count, object_queue_.size()); check_count > 0; --check_count) {
-    const auto entry = objects_.find(object_queue_.front());
+    auto [address, pointer] = std::move(object_queue_.front());
     object_queue_.pop_front();
+    if (!pointer.expired()) {
+      object_queue_.emplace_back(address, std::move(pointer));
+      continue;
+    }
+    // Another object can have the address by now.
+    const auto entry = objects_.find(address);
     if (entry->second.pointer.expired()) {
       add_object_record(entry->second.id, /*has_value=*/false);
       objects_.erase(entry);
     } else {
-      object_queue_.push_back(entry->first);
+      object_queue_.emplace_back(entry->first, entry->second.pointer);
     }
   }
 }
@@ -196,7 +202,7 @@ Journal::SavedObject& Journal::get_saved_object(ObjectId id) {
 void Journal::keep_object(SavedObject& saved, ObjectEncoder encoder) {
   if (std::exchange(saved.is_kept, true)) return;
   BLOBPOOL_ASSERT(objects_.try_emplace(saved.object.get(), saved.id, encoder, saved.object).second);
-  object_queue_.push_back(saved.object.get());
+  object_queue_.emplace_back(saved.object.get(), saved.object);
 }
 
 std::optional<std::string_view> Journal::find_unreported_change() {
@@ -211,7 +217,7 @@ std::optional<std::string_view> Journal::find_unreported_change() {
   const auto reported = read_records();
   for (JournalSection* section : sections_) section->mark_all_changed();
   // The feed reports the changes of handles at its next checkpoint.
-  for (const void* object : object_queue_) {
+  for (const void* object : object_queue_ | std::views::keys) {
     if (objects_.at(object).id % kObjectIdStep != kHandleKind) changed_objects_.push_back(object);
   }
   const auto actual = read_records();

@@ -1,6 +1,7 @@
 #include "filesystem/journal/journal_file.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <atomic>
@@ -167,9 +168,12 @@ void JournalFile::append_transaction(std::string_view records) {
 
 void JournalFile::write_log(std::uint64_t offset, std::string_view bytes) {
   while (!bytes.empty()) {
-    if (std::exchange(window_index_, offset / kWindowSize) != offset / kWindowSize || !window_)
+    if (std::exchange(window_index_, offset / kWindowSize) != offset / kWindowSize || !window_) {
       window_ =
           map_memory_file(file_.get(), {kLogOffset + (window_index_ * kWindowSize), kWindowSize});
+      // Saves a page fault for each page.
+      ::madvise(window_.get(), kWindowSize, MADV_POPULATE_WRITE);
+    }
     const std::size_t size =
         bytes.copy(window_.get() + (offset % kWindowSize), kWindowSize - (offset % kWindowSize));
     bytes.remove_prefix(size);
