@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <map>
+#include <string>
 
 #include "base/concurrency.h"
 #include "filesystem/types.h"
@@ -12,16 +13,16 @@ namespace blobpool::filesystem {
 class RenameGate {
  public:
   /// A rename without a decision fails after this time.
-  static constexpr Duration kDecisionTimeout = 2s;
+  static constexpr Duration kDecisionTimeout = 8s;
 
   explicit RenameGate(Runtime& runtime) : runtime_(runtime) {}
 
   /// Fails with EBUSY, unless hold_rename() is pending and finish_rename() then allows it.
-  Task<FileStatus> request_rename();
+  Task<FileStatus> request_rename(std::string new_name);
 
   /// As in ViewHost.
-  Task<bool> hold_rename();
-  bool finish_rename(bool is_allowed);
+  Task<bool> hold_rename(std::string new_name);
+  bool finish_rename(const std::string& new_name, bool is_allowed);
 
  private:
   struct Attempt {
@@ -30,7 +31,7 @@ class RenameGate {
   };
 
   Runtime& runtime_;
-  std::optional<Attempt> attempt_;
+  std::map<std::string, Attempt> attempts_;
 };
 
 }  // namespace blobpool::filesystem

@@ -116,9 +116,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
     });
   }
 
-  Task<Result<bool>> hold_rename() override {
+  Task<Result<bool>> hold_rename(std::string new_name) override {
     co_return co_await call_when_mounted([&]() -> Task<Result<bool>> {
-      co_return co_await file_system_->get_rename_gate().hold_rename();
+      co_return co_await file_system_->get_rename_gate().hold_rename(new_name);
     });
   }
 
@@ -128,9 +128,9 @@ class ThreadedMount final : public Mount, public HandoverListener {
         [&] { return file_system_->call_policy(root_name, function); });
   }
 
-  Task<Result<bool>> finish_rename(bool is_allowed) override {
+  Task<Result<bool>> finish_rename(std::string new_name, bool is_allowed) override {
     co_return co_await call_when_mounted([&]() -> Task<Result<bool>> {
-      co_return file_system_->get_rename_gate().finish_rename(is_allowed);
+      co_return file_system_->get_rename_gate().finish_rename(new_name, is_allowed);
     });
   }
 

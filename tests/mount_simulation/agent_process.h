@@ -31,11 +31,11 @@ class AgentProcess final : private clickhouse::Connection, private filesystem::V
   Task<Result<std::vector<filesystem::ViewEntry>>> list_view_entries() override {
     co_return mount_.file_system->list_view_entries();
   }
-  Task<Result<bool>> hold_rename() override {
-    co_return co_await mount_.file_system->get_rename_gate().hold_rename();
+  Task<Result<bool>> hold_rename(std::string new_name) override {
+    co_return co_await mount_.file_system->get_rename_gate().hold_rename(new_name);
   }
-  Task<Result<bool>> finish_rename(bool is_allowed) override {
-    co_return mount_.file_system->get_rename_gate().finish_rename(is_allowed);
+  Task<Result<bool>> finish_rename(std::string new_name, bool is_allowed) override {
+    co_return mount_.file_system->get_rename_gate().finish_rename(new_name, is_allowed);
   }
 
   MountedMember& mount_;

@@ -31,6 +31,7 @@ FETCH_COMMENT = "SELECT comment FROM system.tables WHERE database = 'd' AND name
 COUNT_SCRATCH_TABLES = "SELECT count() FROM system.tables WHERE database = '.blobpool'"
 SUMMARY = "count(), max(tenant), any(_database), any(_table)"
 SLOWLY_PLANNED_QUERY = "SELECT count() FROM d.t WHERE (SELECT sleep(0.3)) = 0"
+OVERLAPPING_QUERIES = [SLOWLY_PLANNED_QUERY.replace("0.3", f"1.{digit}") for digit in range(3, 10)]
 EXPECTED_ROWS = {
     f"SELECT {SUMMARY} FROM d.t": [[10, 1, "d", "t"]],
     "SELECT count() FROM d.t": [[10]],
@@ -98,8 +99,8 @@ def stream_query(server, pipe_path, query):
 
 @pytest.mark.parametrize(
     ("queries", "reload_count"),
-    [(list(EXPECTED_ROWS.items()), 20), ([(SLOWLY_PLANNED_QUERY, [[10]])] * 6, 3)],
-    ids=["short", "always_planning"],
+    [(list(EXPECTED_ROWS.items()), 20), ([(SLOWLY_PLANNED_QUERY, [[10]])] * 6, 3), ([(query, [[10]]) for query in OVERLAPPING_QUERIES], 1)],
+    ids=["short", "always_planning", "planning_for_over_a_second"],
 )
 def test_concurrent_queries_keep_the_name_and_its_rules(servers, queries, reload_count):
     writer, reader = servers

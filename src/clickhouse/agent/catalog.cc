@@ -7,7 +7,6 @@
 #include "base/log.h"
 #include "clickhouse/configuration.h"
 #include "clickhouse/disk/ref_names.h"
-#include "clickhouse/disk/table_swaps.h"
 #include "filesystem/view_host.h"
 
 namespace blobpool::clickhouse {
@@ -228,10 +227,8 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
 }
 
 Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name, TimePoint start_time) {
-  const bool is_handover =
-      name.table.starts_with(kSwapPrefix) || scratch_name.table.starts_with(kSwapPrefix);
   const Status status =
-      co_await rename_barrier_.run_statement(std::move(statement), std::move(name), is_handover, start_time);
+      co_await rename_barrier_.run_statement(std::move(statement), std::move(name), std::move(scratch_name), start_time);
   if (!status && status.error().is_transient()) is_connected_ = false;
   co_return status;
 }

@@ -9,6 +9,8 @@
 #include <set>
 
 #include "base/log.h"
+#include "clickhouse/disk/ref_names.h"
+#include "clickhouse/disk/table_swaps.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -16,7 +18,10 @@ namespace {
 // A query that may end is awaited for this multiple of its age. It may also wait for the database's
 // mutex itself.
 constexpr int kHoldToAgeRatio = 2;
-constexpr Duration kMaxHoldDuration = 1s;
+// A request's limit grows with its waiting time, because overlapping slow queries leave no gap.
+constexpr Duration kMinHoldLimit = 1s;
+constexpr Duration kMaxHoldLimit = 5s;
+constexpr int kWaitToHoldRatio = 2;
 // The probes can be later than the first comparison.
 constexpr int kMaxStackComparisonCount = 2;
 // Failed attempts block a database for at most a third of the time.
@@ -28,22 +33,22 @@ constexpr int kMaxHandoverTimeoutCount = 20;
 constexpr Duration kListingInterval = 100ms;
 constexpr Duration kUsageInterval = 1s;
 // A listing of the named queries takes about as long as this many statements.
-constexpr int kListingLookahead = 8;
+constexpr std::ptrdiff_t kListingLookahead = 8;
 constexpr Duration kRetryDelay = 10ms;
 constexpr Duration kReportInterval = 10s;
 
 }  // namespace
 
 Task<Status> RenameBarrier::run_statement(std::string statement, TableName table,
-                                          bool is_handover, TimePoint queue_time) {
-  Request request{std::move(statement), std::move(table), runtime_.get_time(), is_handover};
+                                          TableName scratch_name, TimePoint queue_time) {
+  const bool is_handover = table.table.starts_with(kSwapPrefix) || scratch_name.table.starts_with(kSwapPrefix);
+  Request request{std::move(statement), std::move(table), make_definition_file_name(scratch_name.table), runtime_.get_time(), is_handover};
   TimePoint next_report_time = request.start_time + kReportInterval;
   while (true) {
     co_await wait_for_turn(request, queue_time);
     const int previous_hold_count = request.hold_count;
     const Result<bool> is_done = co_await try_request(request);
-    has_running_request_ = false;
-    queue_changed_.notify_all();
+    end_turn(request);
     if ((request.hold_count == previous_hold_count && conflicts_.contains(request.table)) || request.hold_count >= kMaxShortHoldCount)
       queue_time = runtime_.get_time();
     if (is_done && !*is_done) {
@@ -75,16 +80,28 @@ Task<> RenameBarrier::wait_for_turn(const Request& request, TimePoint queue_time
   const auto entry = waiting_requests_.emplace(queue_time, &request);
   const absl::Cleanup remove_entry = [&] { waiting_requests_.erase(entry); };
   const auto requests = waiting_requests_ | std::views::values;
-  while (has_running_request_ || std::ranges::find_if(requests, is_ready).base() != entry) {
+  while (running_request_ != nullptr || std::ranges::find_if(requests, is_ready).base() != entry) {
     // A short queue starts its listing late, so that more requests share it.
-    const int lookahead = std::ssize(requests) > 2 * kListingLookahead ? kListingLookahead : (has_running_request_ ? 0 : 1);
-    if (!std::ranges::all_of(requests | std::views::take(lookahead), is_ready) &&
+    const auto lookahead = has_backlog() ? kListingLookahead : 1;
+    if ((has_backlog() || running_request_ == nullptr) && !std::ranges::all_of(requests | std::views::take(lookahead), is_ready) &&
         !std::exchange(is_listing_named_queries_, true)) {
       runtime_.spawn(update_named_queries());
     }
     co_await queue_changed_.wait();
   }
-  has_running_request_ = true;
+  running_request_ = &request;
+}
+
+void RenameBarrier::end_turn(const Request& request) {
+  if (running_request_ != &request) return;
+  running_request_ = nullptr;
+  queue_changed_.notify_all();
+}
+
+bool RenameBarrier::has_backlog() const { return std::ssize(waiting_requests_) > 2 * kListingLookahead; }
+
+Duration RenameBarrier::get_hold_limit(const Request& request) const {
+  return std::clamp((runtime_.get_time() - request.start_time) / kWaitToHoldRatio, kMinHoldLimit, kMaxHoldLimit);
 }
 
 bool RenameBarrier::has_named_queries(const Request& request) const {
@@ -93,14 +110,8 @@ bool RenameBarrier::has_named_queries(const Request& request) const {
 }
 
 Task<> RenameBarrier::update_named_queries() {
-  bool is_idle = false;
-  if (!has_running_request_) {
-    const auto queries = co_await list_running_queries(connection_);
-    is_idle = queries && queries->empty() && !has_running_request_;
-  }
-  if (is_idle) {
-    queries_.clear();
-  } else {
+  // The queries of the last listing may have ended.
+  if (has_backlog() || !co_await update_queries() || !queries_.empty()) {
     const TimePoint start_time = runtime_.get_time();
     auto queries = co_await list_named_queries(runtime_, connection_);
     named_queries_ = {std::move(queries), start_time, runtime_.get_time()};
@@ -118,7 +129,7 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
     request.usage = TableUsage(request.table.table, *named_queries_.queries);
   }
   const auto is_long_conflict = [&](const RunningQuery& query) {
-    return query.age > kMaxHoldDuration && request.usage.can_read_name(query);
+    return query.age > get_hold_limit(request) && request.usage.can_read_name(query);
   };
   // Otherwise the listing of the hold suffices.
   if (runtime_.get_time() >= listing_time_ + kListingInterval &&
@@ -136,20 +147,22 @@ Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
   const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_requests_.empty() ||
                         is_starved_handover(request);
   const Future<Result<std::string>> output(runtime_);
-  runtime_.spawn([this, output, statement = request.statement]() -> Task<> {
+  runtime_.spawn([this, output, statement = request.statement, name = request.new_file_name]() -> Task<> {
     Result<std::string> result = co_await connection_.run_statement(statement);
     // Ends hold_rename() if the statement has failed before its rename.
-    std::ignore = co_await host_.finish_rename(false);
+    std::ignore = co_await host_.finish_rename(name, false);
     output.set_value(std::move(result));
   });
-  const Result<bool> is_held = co_await host_.hold_rename();
+  const Result<bool> is_held = co_await host_.hold_rename(request.new_file_name);
+  // The next statement then waits for the database's mutex when this hold ends.
+  if (!may_wait && has_backlog()) end_turn(request);
   const TimePoint hold_time = runtime_.get_time();
   Result<bool> is_drained = false;
   if (is_held.value_or(false)) is_drained = co_await drain_queries(request, may_wait);
-  const Result<bool> is_allowed = co_await host_.finish_rename(is_drained.value_or(false));
-  const Duration hold_duration = std::min(runtime_.get_time() - hold_time, kMaxHoldDuration);
+  const Result<bool> is_allowed = co_await host_.finish_rename(request.new_file_name, is_drained.value_or(false));
+  const Duration hold_duration = std::min(runtime_.get_time() - hold_time, get_hold_limit(request));
   co_await output.wait();
-  co_await probe_ended_.wait_until([this] { return running_probe_count_ == 0; });
+  if (may_wait) co_await probe_ended_.wait_until([this] { return running_probe_count_ == 0; });
 
   for (const Result<bool>& result : {is_held, is_drained, is_allowed}) CO_RETURN_IF_ERROR(result);
   if (*is_held && !*is_allowed) {
@@ -163,21 +176,20 @@ Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
 
 Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may_wait) {
   const TimePoint hold_time = runtime_.get_time();
-  CO_RETURN_IF_ERROR(co_await update_queries());
+  CO_ASSIGN_OR_RETURN(std::vector<RunningQuery> conflicts, co_await update_queries());
   // A query that starts later cannot resolve the table.
   std::set<std::string> earlier_ids;
   Duration max_age{};
-  for (const RunningQuery& query : queries_) {
+  for (const RunningQuery& query : conflicts) {
     earlier_ids.insert(query.id);
     if (request.usage.can_read_name(query)) {
       max_age = std::max(max_age, query.age - (listing_time_ - hold_time));
     }
   }
-  const TimePoint deadline = listing_time_ + std::min(kHoldToAgeRatio * max_age, kMaxHoldDuration);
+  const TimePoint deadline = listing_time_ + std::min(kHoldToAgeRatio * max_age, get_hold_limit(request));
   std::set<std::string> first_lookup_ids;
   int stack_comparison_count = 0;
   while (true) {
-    std::vector<RunningQuery> conflicts = queries_;
     std::erase_if(conflicts, [&](const RunningQuery& query) {
       return !earlier_ids.contains(query.id) || !request.usage.can_read_name(query) ||
              (query.phase == QueryPhase::resolving && first_lookup_ids.contains(query.id));
@@ -187,7 +199,7 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may
       co_return true;
     }
     conflicts_[request.table] = std::ranges::max(conflicts, {}, &RunningQuery::age);
-    if (!may_wait || max_age > kMaxHoldDuration) co_return false;
+    if (!may_wait || max_age > get_hold_limit(request)) co_return false;
     if (std::ranges::count(conflicts, QueryPhase::resolving, &RunningQuery::phase) ==
             std::ssize(conflicts) &&
         stack_comparison_count < kMaxStackComparisonCount) {
@@ -204,7 +216,7 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may
     } else {
       co_await runtime_.sleep_for(std::min(max_age, kRetryDelay));
     }
-    CO_RETURN_IF_ERROR(co_await update_queries());
+    CO_ASSIGN_OR_RETURN(conflicts, co_await update_queries());
   }
 }
 
@@ -248,10 +260,10 @@ void RenameBarrier::start_probes(const TableName& table, const std::vector<Runni
   }
 }
 
-Task<Status> RenameBarrier::update_queries() {
+Task<Result<std::vector<RunningQuery>>> RenameBarrier::update_queries() {
   CO_ASSIGN_OR_RETURN(queries_, co_await list_running_queries(connection_));
   listing_time_ = runtime_.get_time();
-  co_return Status();
+  co_return queries_;
 }
 
 }  // namespace blobpool::clickhouse

@@ -24,11 +24,11 @@ class RenameBarrier {
   RenameBarrier(Runtime& runtime, Connection& connection, filesystem::ViewHost& host)
       : runtime_(runtime), connection_(connection), host_(host) {}
 
-  /// Runs `statement`, which moves `table` into the scratch database. A query that takes the mutex
+  /// Runs `statement`, which moves `table` to `scratch_name`. A query that takes the mutex
   /// several times, as one of a Merge table does, cannot end during a hold. If such queries leave
-  /// no gap, a statement that `is_handover` cancels them, because its table has no writer
+  /// no gap, the statement of a handover cancels them, because its table has no writer
   /// meanwhile. Statements run in the order of `queue_time`.
-  Task<Status> run_statement(std::string statement, TableName table, bool is_handover, TimePoint queue_time);
+  Task<Status> run_statement(std::string statement, TableName table, TableName scratch_name, TimePoint queue_time);
 
   /// Returns the query for which a statement on `table` was last postponed, or nullptr.
   [[nodiscard]] const RunningQuery* find_conflict(const TableName& table) const;
@@ -37,6 +37,7 @@ class RenameBarrier {
   struct Request {
     std::string statement;
     TableName table;
+    std::string new_file_name;
     TimePoint start_time;
     bool is_handover = false;
     TableUsage usage;
@@ -50,6 +51,9 @@ class RenameBarrier {
   };
 
   Task<> wait_for_turn(const Request& request, TimePoint queue_time);
+  void end_turn(const Request& request);
+  [[nodiscard]] bool has_backlog() const;
+  [[nodiscard]] Duration get_hold_limit(const Request& request) const;
   [[nodiscard]] bool has_named_queries(const Request& request) const;
   Task<> update_named_queries();
 
@@ -64,14 +68,14 @@ class RenameBarrier {
   /// Returns the IDs of those `queries` that wait in their first lookup.
   Task<Result<std::set<std::string>>> compare_stacks(std::vector<RunningQuery> queries);
   void start_probes(const TableName& table, const std::vector<RunningQuery>& queries);
-  Task<Status> update_queries();
+  Task<Result<std::vector<RunningQuery>>> update_queries();
 
   Runtime& runtime_;
   Connection& connection_;
   filesystem::ViewHost& host_;
   /// The first that needs no listing of named queries is next.
   std::multimap<TimePoint, const Request*> waiting_requests_;
-  bool has_running_request_ = false;
+  const Request* running_request_ = nullptr;
   /// The holds that have timed out since the last one without a conflict.
   int timeout_count_ = 0;
   Condition queue_changed_{runtime_};

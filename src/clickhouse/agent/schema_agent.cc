@@ -16,6 +16,8 @@ constexpr Duration kFeedTimeout = 250ms;
 constexpr Duration kReconnectInterval = 50ms;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kAuditInterval = 5s;
+// An audit's DROPs take the mutex that each exchange needs.
+constexpr Duration kPromotionAuditInterval = 10s;
 constexpr Duration kMaxHealthyLag = 5s;
 constexpr Duration kMaxHealthyRetention = 20s;
 // Lets a script run CREATE DATABASE, without IF NOT EXISTS, on writers that follow each other.
@@ -236,9 +238,9 @@ Task<Status> SchemaAgent::run_maintenance() {
   CO_ASSIGN_OR_RETURN(const TimePoint horizon, co_await catalog_.fetch_query_horizon());
   CO_RETURN_IF_ERROR(co_await synchronize_disk());
   CO_RETURN_IF_ERROR(co_await views_.collect_old_parts(horizon));
-  if (runtime_.get_time() >= last_audit_time_ + kAuditInterval ||
-      (views_.has_retired_view(last_audit_time_) &&
-       handovers_.get_promoter().get_pending_count() == 0)) {
+  const bool is_promoting = handovers_.get_promoter().get_pending_count() > 0;
+  if (runtime_.get_time() >= last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||
+      (views_.has_retired_view(last_audit_time_) && !is_promoting)) {
     CO_RETURN_IF_ERROR(co_await audit_tables(horizon));
   }
   co_return co_await update_databases();

@@ -366,7 +366,7 @@ Task<FileStatus> ClickHousePolicy::prepare_rename(NodePointer node, NodePointer 
   // A query of a placeholder fails under any name.
   if (new_parent->name == kScratchDatabaseUuid && node->parent != new_parent.get() &&
       !is_placeholder_uuid(get_definition_uuid(*node))) {
-    CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
+    CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename(new_name));
     // A promotion can have replaced the follower's definition meanwhile.
     if (!node->is_linked()) co_return make_errno(EBUSY);
   }

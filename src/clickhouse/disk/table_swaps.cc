@@ -176,7 +176,7 @@ Task<FileStatus> TableSwaps::prepare_rename(NodePointer file, NodePointer new_pa
 
 Task<FileStatus> TableSwaps::swap_definition(NodePointer definition, NodePointer directory,
                                              std::string swap_name) {
-  CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename());
+  CO_RETURN_IF_ERROR(co_await rename_gate_.request_rename(swap_name));
   if (!definition->is_linked() || !directory->is_linked()) co_return make_errno(EBUSY);
   const Node* swap_file = directory->find_child(swap_name);
   if (swap_file == nullptr || swap_file->ref) co_return make_errno(EBUSY);
