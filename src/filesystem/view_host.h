@@ -48,8 +48,8 @@ class ViewHost {
   /// At the start of a process, they are those of the mount that it has resumed.
   virtual Task<Result<std::vector<ViewEntry>>> list_view_entries() = 0;
 
-  /// Waits until the engine is inside a rename to `new_name` that its policy leaves to the agent. Returns false
-  /// if finish_rename() is called first.
+  /// Waits until the engine is inside a rename to `new_name` that its policy leaves to the agent.
+  /// Returns false if finish_rename() is called first.
   virtual Task<Result<bool>> hold_rename(std::string new_name) = 0;
   /// Lets that rename proceed, or fails it. Returns true if a rename proceeds.
   virtual Task<Result<bool>> finish_rename(std::string new_name, bool is_allowed) = 0;

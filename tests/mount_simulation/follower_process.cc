@@ -135,7 +135,10 @@ Task<FileStatus> FollowerProcess::attach_table(TableName name, Table table) {
 Task<FileStatus> FollowerProcess::exchange_tables(TableName name, TableName other_name) {
   if (!tables_.contains(name)) co_return filesystem::make_errno(ENOENT);
   CO_RETURN_IF_ERROR(co_await mount_.kernel.run_call(
-      [new_name = clickhouse::make_definition_file_name(other_name.table)](FileSystem& served, CallId /*id*/) { return served.get_rename_gate().request_rename(new_name); }));
+      [new_name = clickhouse::make_definition_file_name(other_name.table)](FileSystem& served,
+                                                                           CallId /*id*/) {
+        return served.get_rename_gate().request_rename(new_name);
+      }));
   std::swap(tables_[name], tables_[other_name]);
   std::erase_if(tables_, [](const auto& entry) { return !entry.second; });
   check_table(name);

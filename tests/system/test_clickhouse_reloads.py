@@ -99,7 +99,11 @@ def stream_query(server, pipe_path, query):
 
 @pytest.mark.parametrize(
     ("queries", "reload_count"),
-    [(list(EXPECTED_ROWS.items()), 20), ([(SLOWLY_PLANNED_QUERY, [[10]])] * 6, 3), ([(query, [[10]]) for query in OVERLAPPING_QUERIES], 1)],
+    [
+        (list(EXPECTED_ROWS.items()), 20),
+        ([(SLOWLY_PLANNED_QUERY, [[10]])] * 6, 3),
+        ([(query, [[10]]) for query in OVERLAPPING_QUERIES], 1),
+    ],
     ids=["short", "always_planning", "planning_for_over_a_second"],
 )
 def test_concurrent_queries_keep_the_name_and_its_rules(servers, queries, reload_count):

@@ -181,9 +181,7 @@ def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
         )
         reader.member.restart(keep_mount=True)
         drop.result()
-    wait_until(
-        lambda: not list(reader.mount_directory.glob(".views/store/*/*")), "no view remains"
-    )
+    wait_until(lambda: not list(reader.mount_directory.glob(".views/store/*/*")), "no view remains")
 
 
 def test_upgrade_of_the_executable_only_pauses_statements(fleet, tmp_path):

@@ -226,14 +226,16 @@ Task<Status> Catalog::attach_table(Definition definition, TableName name, std::s
   co_return status;
 }
 
-Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name, TimePoint start_time) {
-  const Status status =
-      co_await rename_barrier_.run_statement(std::move(statement), std::move(name), std::move(scratch_name), start_time);
+Task<Status> Catalog::run_rename(std::string statement, TableName name, TableName scratch_name,
+                                 TimePoint start_time) {
+  const Status status = co_await rename_barrier_.run_statement(
+      std::move(statement), std::move(name), std::move(scratch_name), start_time);
   if (!status && status.error().is_transient()) is_connected_ = false;
   co_return status;
 }
 
-Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name, TimePoint start_time) {
+Task<Status> Catalog::exchange_tables(TableName name, TableName scratch_name,
+                                      TimePoint start_time) {
   return run_rename(format_exchange(name, scratch_name), name, scratch_name, start_time);
 }
 

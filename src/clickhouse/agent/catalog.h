@@ -81,7 +81,8 @@ class Catalog {
   /// Also creates the table's database.
   Task<Status> attach_table(Definition definition, TableName name, std::string uuid,
                             std::size_t shard);
-  /// Both wait until no query can see the table `name` under `scratch_name`. The load of the other table began at `start_time`.
+  /// Both wait until no query can see the table `name` under `scratch_name`. The load of the other
+  /// table began at `start_time`.
   Task<Status> exchange_tables(TableName name, TableName scratch_name, TimePoint start_time);
   Task<Status> rename_table(TableName name, TableName scratch_name);
   /// As exchange_tables(), but waits for no query.
@@ -108,7 +109,8 @@ class Catalog {
   /// Takes none of the statement slots.
   Task<Result<std::string>> send_statement(std::string statement);
   Task<Status> run_command(std::string statement);
-  Task<Status> run_rename(std::string statement, TableName name, TableName scratch_name, TimePoint start_time);
+  Task<Status> run_rename(std::string statement, TableName name, TableName scratch_name,
+                          TimePoint start_time);
   Task<Result<std::uint64_t>> fetch_number(std::string query);
   /// `query` selects a database and a table, in hexadecimal.
   Task<Result<std::vector<TableName>>> fetch_table_names(std::string query);

@@ -28,11 +28,12 @@ class HttpConnection final : public Connection {
   Task<Result<std::string>> run_statement(std::string statement) override {
     const TimePoint start_time = get_boot_time();
     const bool is_large = statement.size() > kMaxOrdinaryStatementSize;
-    http::ClientRequest request{.method = "POST",
-                                .target = is_large ? kUnlimitedTarget : "/",
-                                .headers = headers_,
-                                .body = {.bytes = Bytes(std::string(kOwnStatementPrefix) + statement)},
-                                .deadline = start_time + statement_timeout_};
+    http::ClientRequest request{
+        .method = "POST",
+        .target = is_large ? kUnlimitedTarget : "/",
+        .headers = headers_,
+        .body = {.bytes = Bytes(std::string(kOwnStatementPrefix) + statement)},
+        .deadline = start_time + statement_timeout_};
     CO_ASSIGN_OR_RETURN(const http::ClientResponse response,
                         co_await client_->send(std::move(request)));
     log_event(LogLevel::debug, "clickhouse_statement", "seconds={:.4f} status={} {}",

@@ -41,15 +41,18 @@ constexpr Duration kReportInterval = 10s;
 
 Task<Status> RenameBarrier::run_statement(std::string statement, TableName table,
                                           TableName scratch_name, TimePoint queue_time) {
-  const bool is_handover = table.table.starts_with(kSwapPrefix) || scratch_name.table.starts_with(kSwapPrefix);
-  Request request{std::move(statement), std::move(table), make_definition_file_name(scratch_name.table), runtime_.get_time(), is_handover};
+  const bool is_handover =
+      table.table.starts_with(kSwapPrefix) || scratch_name.table.starts_with(kSwapPrefix);
+  Request request{std::move(statement), std::move(table),
+                  make_definition_file_name(scratch_name.table), runtime_.get_time(), is_handover};
   TimePoint next_report_time = request.start_time + kReportInterval;
   while (true) {
     co_await wait_for_turn(request, queue_time);
     const int previous_hold_count = request.hold_count;
     const Result<bool> is_done = co_await try_request(request);
     end_turn(request);
-    if ((request.hold_count == previous_hold_count && conflicts_.contains(request.table)) || request.hold_count >= kMaxShortHoldCount)
+    if ((request.hold_count == previous_hold_count && conflicts_.contains(request.table)) ||
+        request.hold_count >= kMaxShortHoldCount)
       queue_time = runtime_.get_time();
     if (is_done && !*is_done) {
       if (const RunningQuery* query = find_conflict(request.table);
@@ -80,13 +83,20 @@ Task<> RenameBarrier::wait_for_turn(const Request& request, TimePoint queue_time
   const auto entry = waiting_requests_.emplace(queue_time, &request);
   const absl::Cleanup remove_entry = [&] { waiting_requests_.erase(entry); };
   const auto requests = waiting_requests_ | std::views::values;
-  while (running_request_ != nullptr || std::ranges::find_if(requests, is_ready).base() != entry) {
+  while (true) {
     // A short queue starts its listing late, so that more requests share it.
     const auto lookahead = has_backlog() ? kListingLookahead : 1;
-    if ((has_backlog() || running_request_ == nullptr) && !std::ranges::all_of(requests | std::views::take(lookahead), is_ready) &&
+    if ((has_backlog() || running_request_ == nullptr) &&
+        !std::ranges::all_of(requests | std::views::take(lookahead), is_ready) &&
         !std::exchange(is_listing_named_queries_, true)) {
       runtime_.spawn(update_named_queries());
     }
+    const auto first_requests = requests | std::views::take(kListingLookahead);
+    const auto next = std::ranges::find_if(requests, [&](const Request* waiting) {
+      return is_ready(waiting) ||
+             (waiting->may_skip_listing() && std::ranges::contains(first_requests, waiting));
+    });
+    if (running_request_ == nullptr && next.base() == entry) break;
     co_await queue_changed_.wait();
   }
   running_request_ = &request;
@@ -98,10 +108,13 @@ void RenameBarrier::end_turn(const Request& request) {
   queue_changed_.notify_all();
 }
 
-bool RenameBarrier::has_backlog() const { return std::ssize(waiting_requests_) > 2 * kListingLookahead; }
+bool RenameBarrier::has_backlog() const {
+  return std::ssize(waiting_requests_) > 2 * kListingLookahead;
+}
 
 Duration RenameBarrier::get_hold_limit(const Request& request) const {
-  return std::clamp((runtime_.get_time() - request.start_time) / kWaitToHoldRatio, kMinHoldLimit, kMaxHoldLimit);
+  return std::clamp((runtime_.get_time() - request.start_time) / kWaitToHoldRatio, kMinHoldLimit,
+                    kMaxHoldLimit);
 }
 
 bool RenameBarrier::has_named_queries(const Request& request) const {
@@ -124,7 +137,10 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
   const bool is_usage_known = has_named_queries(request);
   if (!is_usage_known) {
     request.usage = {};
-  } else if (std::exchange(request.usage_time, named_queries_.end_time) != named_queries_.end_time) {
+    if (request.may_skip_listing())
+      co_return co_await run_held_statement(request, /*may_wait=*/false);
+  } else if (std::exchange(request.usage_time, named_queries_.end_time) !=
+             named_queries_.end_time) {
     CO_RETURN_IF_ERROR(named_queries_.queries);
     request.usage = TableUsage(request.table.table, *named_queries_.queries);
   }
@@ -138,28 +154,31 @@ Task<Result<bool>> RenameBarrier::try_request(Request& request) {
   }
   if (!is_usage_known && !queries_.empty()) co_return false;
   const auto long_query = std::ranges::find_if(queries_, is_long_conflict);
-  if (long_query == queries_.end()) co_return co_await run_held_statement(request);
+  const bool may_wait = request.hold_count >= kMaxShortHoldCount || waiting_requests_.empty() ||
+                        is_starved_handover(request);
+  if (long_query == queries_.end()) co_return co_await run_held_statement(request, may_wait);
   conflicts_[request.table] = *long_query;
   co_return false;
 }
 
-Task<Result<bool>> RenameBarrier::run_held_statement(Request& request) {
-  const bool may_wait = request.hold_count++ >= kMaxShortHoldCount || waiting_requests_.empty() ||
-                        is_starved_handover(request);
+Task<Result<bool>> RenameBarrier::run_held_statement(Request& request, bool may_wait) {
+  ++request.hold_count;
   const Future<Result<std::string>> output(runtime_);
-  runtime_.spawn([this, output, statement = request.statement, name = request.new_file_name]() -> Task<> {
-    Result<std::string> result = co_await connection_.run_statement(statement);
-    // Ends hold_rename() if the statement has failed before its rename.
-    std::ignore = co_await host_.finish_rename(name, false);
-    output.set_value(std::move(result));
-  });
+  runtime_.spawn(
+      [this, output, statement = request.statement, name = request.new_file_name]() -> Task<> {
+        Result<std::string> result = co_await connection_.run_statement(statement);
+        // Ends hold_rename() if the statement has failed before its rename.
+        std::ignore = co_await host_.finish_rename(name, false);
+        output.set_value(std::move(result));
+      });
   const Result<bool> is_held = co_await host_.hold_rename(request.new_file_name);
   // The next statement then waits for the database's mutex when this hold ends.
   if (!may_wait && has_backlog()) end_turn(request);
   const TimePoint hold_time = runtime_.get_time();
   Result<bool> is_drained = false;
   if (is_held.value_or(false)) is_drained = co_await drain_queries(request, may_wait);
-  const Result<bool> is_allowed = co_await host_.finish_rename(request.new_file_name, is_drained.value_or(false));
+  const Result<bool> is_allowed =
+      co_await host_.finish_rename(request.new_file_name, is_drained.value_or(false));
   const Duration hold_duration = std::min(runtime_.get_time() - hold_time, get_hold_limit(request));
   co_await output.wait();
   if (may_wait) co_await probe_ended_.wait_until([this] { return running_probe_count_ == 0; });
@@ -186,7 +205,8 @@ Task<Result<bool>> RenameBarrier::drain_queries(const Request& request, bool may
       max_age = std::max(max_age, query.age - (listing_time_ - hold_time));
     }
   }
-  const TimePoint deadline = listing_time_ + std::min(kHoldToAgeRatio * max_age, get_hold_limit(request));
+  const TimePoint deadline =
+      listing_time_ + std::min(kHoldToAgeRatio * max_age, get_hold_limit(request));
   std::set<std::string> first_lookup_ids;
   int stack_comparison_count = 0;
   while (true) {

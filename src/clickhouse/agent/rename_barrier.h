@@ -28,7 +28,8 @@ class RenameBarrier {
   /// several times, as one of a Merge table does, cannot end during a hold. If such queries leave
   /// no gap, the statement of a handover cancels them, because its table has no writer
   /// meanwhile. Statements run in the order of `queue_time`.
-  Task<Status> run_statement(std::string statement, TableName table, TableName scratch_name, TimePoint queue_time);
+  Task<Status> run_statement(std::string statement, TableName table, TableName scratch_name,
+                             TimePoint queue_time);
 
   /// Returns the query for which a statement on `table` was last postponed, or nullptr.
   [[nodiscard]] const RunningQuery* find_conflict(const TableName& table) const;
@@ -43,6 +44,9 @@ class RenameBarrier {
     TableUsage usage;
     TimePoint usage_time = TimePoint::min();
     int hold_count = 0;
+
+    /// A table without a writer first tries for a moment at which no query runs.
+    [[nodiscard]] bool may_skip_listing() const { return is_handover && hold_count < 3; }
   };
   struct NamedQueryListing {
     Result<std::vector<NamedQuery>> queries;
@@ -59,7 +63,7 @@ class RenameBarrier {
 
   /// All three return false if a query conflicts.
   Task<Result<bool>> try_request(Request& request);
-  Task<Result<bool>> run_held_statement(Request& request);
+  Task<Result<bool>> run_held_statement(Request& request, bool may_wait);
   /// Requires that the rename is held. Unless `may_wait`, it makes only one listing.
   Task<Result<bool>> drain_queries(const Request& request, bool may_wait);
   [[nodiscard]] bool is_starved_handover(const Request& request) const;

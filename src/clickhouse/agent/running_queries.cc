@@ -19,7 +19,8 @@ namespace {
 // A database is blocked while this runs, and any expression would double its duration.
 constexpr const char* kQueryListing =
     "SELECT query_id, queryID(), user, elapsed, query_kind, query, Settings, ProfileEvents "
-    "FROM system.processes SETTINGS max_threads = 1, output_format_parallel_formatting = 0 FORMAT TSV";
+    "FROM system.processes SETTINGS max_threads = 1, output_format_parallel_formatting = 0 FORMAT "
+    "TSV";
 constexpr auto kKindsWithoutRows = std::to_array<std::string_view>(
     {"Alter", "Backup", "Check", "Delete", "Drop", "Exists", "KillQuery", "Optimize", "Rename",
      "Restore", "Show", "System"});

@@ -239,7 +239,8 @@ Task<Status> SchemaAgent::run_maintenance() {
   CO_RETURN_IF_ERROR(co_await synchronize_disk());
   CO_RETURN_IF_ERROR(co_await views_.collect_old_parts(horizon));
   const bool is_promoting = handovers_.get_promoter().get_pending_count() > 0;
-  if (runtime_.get_time() >= last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||
+  if (runtime_.get_time() >=
+          last_audit_time_ + (is_promoting ? kPromotionAuditInterval : kAuditInterval) ||
       (views_.has_retired_view(last_audit_time_) && !is_promoting)) {
     CO_RETURN_IF_ERROR(co_await audit_tables(horizon));
   }

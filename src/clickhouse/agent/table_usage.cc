@@ -98,8 +98,7 @@ TableUsage::TableUsage(std::string table, std::vector<NamedQuery> named_queries)
 
 Task<Result<std::vector<NamedQuery>>> list_named_queries(Runtime& runtime, Connection& connection) {
   // As one UNION, they would take the sum of their durations.
-  const std::array statements{std::string(kViewListing),
-                              std::string(kFunctionListing),
+  const std::array statements{std::string(kViewListing), std::string(kFunctionListing),
                               fmt::format(kPolicyListing, kScratchDatabase)};
   std::vector<NamedQuery> queries;
   const auto run_listing = [&](std::size_t index) -> Task<Status> {

@@ -101,7 +101,8 @@ class TablePromoter {
   std::size_t running_promotion_count_ = 0;
   std::multiset<TableName> cancelled_names_;
   Semaphore step_slots_{context_.runtime, 64};
-  // These statements need only CPU time. More would delay the first tables, and finish the last ones no sooner.
+  // These statements need only CPU time. More would delay the first tables, and finish the last
+  // ones no sooner.
   Semaphore preparation_slots_{context_.runtime, 4};
   Semaphore setup_mutex_{context_.runtime, 1};
   /// The demoter's count when the part caches were last dropped.

@@ -142,7 +142,8 @@ class Journal {
   std::string transaction_;
 
   absl::flat_hash_map<const void*, Object> objects_;
-  /// The keys of `objects_`, in the order in which they are checked for expiry. The pointer saves a lookup.
+  /// The keys of `objects_`, in the order in which they are checked for expiry. The pointer saves a
+  /// lookup.
   std::deque<std::pair<const void*, std::weak_ptr<const void>>> object_queue_;
   std::size_t new_object_count_ = 0;
   std::vector<const void*> changed_objects_;

@@ -31,7 +31,9 @@ struct FakeServer final : Connection, filesystem::ViewHost {
   void close() override {}
   Task<Result<std::vector<ViewEntry>>> list_view_entries() override { std::abort(); }
   Task<Result<bool>> hold_rename(std::string /*new_name*/) override { std::abort(); }
-  Task<Result<bool>> finish_rename(std::string /*new_name*/, bool /*is_allowed*/) override { std::abort(); }
+  Task<Result<bool>> finish_rename(std::string /*new_name*/, bool /*is_allowed*/) override {
+    std::abort();
+  }
   Task<Status> call_policy(std::string /*root_name*/,
                            std::function<void(filesystem::Policy&)> /*function*/) override {
     std::abort();
