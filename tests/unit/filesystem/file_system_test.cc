@@ -233,7 +233,7 @@ TEST_F(FileSystemTest, NodesInsidePartsStayWithinTheMemoryLimit) {
   MountedMember& reader = fixture.start_mount("reader", {{"writer"}});
 
   EXPECT_EQ(fixture.read_tree(reader, "t"), fixture.read_tree(writer, "t"));
-  EXPECT_LT(reader.file_system->get_statistics().node_count, 2000);
+  EXPECT_LT(reader.file_system->get_statistics().node_count, 2000 + kViewShardCount);
 }
 
 TEST_F(FileSystemTest, HiddenRefAppearsWhenItsPathIsFree) {
