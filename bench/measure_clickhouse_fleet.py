@@ -50,12 +50,14 @@ def run_phases(
     def run_phase(name: str, function: Callable[..., Report], *arguments: object) -> None:
         if name in (options.phase or PHASES):
             time.sleep(WARM_UP_SECONDS)
-            print_report(name, measure_cores(groups, lambda: function(*arguments)))
+            # A restart resets a member's CPU time.
+            measured_groups = {} if name.startswith("rolling_") else groups
+            print_report(name, measure_cores(measured_groups, lambda: function(*arguments)))
 
     with suspend_latency(emulator):
         traffic.create_tables()
         map_in_parallel(traffic.wait_for_acknowledged_rows, traffic.readers)
-    rates = {"insert": options.insert_rate, "mutation": 0.2, "query": 100}
+    rates = {"insert": options.insert_rate, "mutation": 0.2, "query": options.query_rate}
     with traffic.run_load(rates | ({"lag": 3} if traffic.readers else {})):
         run_phase(
             "steady", phases.measure_steady_state, traffic.samples, emulator, options.duration
@@ -146,6 +148,7 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=20)
     parser.add_argument("--tables", type=int, default=1000)
     parser.add_argument("--insert-rate", type=float, default=30, help="per second")
+    parser.add_argument("--query-rate", type=float, default=100, help="per second")
     parser.add_argument("--duration", type=float, default=40, help="of a phase, in seconds")
     parser.add_argument("--ceiling-duration", type=float, default=10, help="in seconds")
     parser.add_argument("--clients", type=int, default=48, help="of the ceiling phase")
