@@ -301,6 +301,7 @@ Task<Result<CommitResult>> run_commit(const CommitServices& services, CommitRequ
   }
   CO_RETURN_IF_ERROR(co_await pending->fetch_proofs());
   queued_request.is_in_burst = request.is_in_burst;
+  queued_request.is_hedged = request.is_hedged;
   queued_request.build = [pending](auto& builder) { return pending->build_transaction(builder); };
   CO_ASSIGN_OR_RETURN(const CommitOutcome outcome,
                       co_await commit_queue->commit(std::move(queued_request)));

@@ -107,6 +107,13 @@ Task<std::size_t> CommitLog::select_transactions() {
   co_return count;
 }
 
+std::size_t CommitLog::count_waiters(std::size_t transaction_count) const {
+  std::size_t waiter_count = 0;
+  for (const PendingTransaction& transaction : transactions_ | std::views::take(transaction_count))
+    waiter_count += transaction.waiter_count;
+  return waiter_count;
+}
+
 Task<> CommitLog::run_commits() {
   while (status_) {
     co_await appended_.wait_until([this] { return !transactions_.empty(); });
@@ -115,12 +122,8 @@ Task<> CommitLog::run_commits() {
     std::size_t count = co_await select_transactions();
     Result<Commit> commit = co_await commit_transactions(count);
     if (!commit) co_return set_failure(commit.error());
-    std::size_t waiter_count = 0;
-    for (committed_count_ += count; count > 0; --count) {
-      waiter_count += transactions_.front().waiter_count;
-      transactions_.pop_front();
-    }
-    window_.record_commit(start_time, runtime_.get_time(), waiter_count);
+    window_.record_commit(start_time, runtime_.get_time(), count_waiters(count));
+    for (committed_count_ += count; count > 0; --count) transactions_.pop_front();
     committed_.notify_all();
     if (const Status status = co_await observer_(*std::move(commit)); !status)
       co_return set_failure(status.error());
@@ -166,7 +169,9 @@ Task<Status> CommitLog::try_commit(std::size_t count, std::string idempotency_ke
   std::erase_if(commit.parts, [&](const auto& entry) { return !updates.contains(entry.first); });
   if (updates.empty()) co_return Status();
   for (PartVersion* version : get_versions(updates)) version->start_staging();
-  CommitRequest request{.idempotency_key = std::move(idempotency_key)};
+  CommitRequest request{
+      .idempotency_key = std::move(idempotency_key),
+      .is_hedged = window_.should_hedge(runtime_.get_time(), count_waiters(count))};
   for (const auto& [name, value] : updates) {
     if (!value) {
       request.operations.emplace_back(DropOperation{name.first, name.second});

@@ -90,6 +90,8 @@ class CommitLog {
   void save_transactions(std::size_t first_index);
   /// Returns how many transactions the next commit takes.
   Task<std::size_t> select_transactions();
+  /// Of the first `transaction_count` transactions.
+  [[nodiscard]] std::size_t count_waiters(std::size_t transaction_count) const;
   Task<> run_commits();
   Task<Result<Commit>> commit_transactions(std::size_t count);
   Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);

@@ -12,6 +12,10 @@ constexpr Duration kMaxWindow = 80ms;
 // Independent callers arrive as often outside the window as inside it.
 constexpr double kMinRateRatio = 3;
 constexpr double kSmoothingFactor = 0.0625;
+// A hedge then costs each caller a quarter of a PUT.
+constexpr std::size_t kMinHedgedWaiterCount = 4;
+// The hedges after such pauses cost at most one PUT a second.
+constexpr Duration kMinHedgedIdleTime = 1s;
 
 }  // namespace
 
@@ -34,11 +38,17 @@ void CommitWindow::record_commit(TimePoint start_time, TimePoint now, std::size_
     interval->arrival_count *= 1 - kSmoothingFactor;
     interval->seconds *= 1 - kSmoothingFactor;
   }
-  const bool is_open = inside_.arrival_count * outside_.seconds >
-                       kMinRateRatio * outside_.arrival_count * inside_.seconds;
-  missing_count_ = is_open ? released_count : 0;
+  is_open_ = inside_.arrival_count * outside_.seconds >
+             kMinRateRatio * outside_.arrival_count * inside_.seconds;
+  missing_count_ = is_open_ ? released_count : 0;
   end_time_ = now + std::min(from_seconds(commit_seconds_ * kWindowShare), kMaxWindow);
   inside_.seconds += to_seconds(end_time_ - now);
+}
+
+// While the window is open, the latency limits the callers' throughput.
+bool CommitWindow::should_hedge(TimePoint now, std::size_t waiter_count) const {
+  return waiter_count >= kMinHedgedWaiterCount ||
+         (waiter_count > 0 && (is_open_ || now >= end_time_ + kMinHedgedIdleTime));
 }
 
 }  // namespace blobpool::filesystem

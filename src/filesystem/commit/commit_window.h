@@ -20,6 +20,9 @@ class CommitWindow {
   [[nodiscard]] TimePoint get_end() const {
     return missing_count_ > 0 ? end_time_ : TimePoint::min();
   }
+  /// Whether the latency of a commit that starts `now` is worth a second PUT. It is not for a few
+  /// independent callers in a steady stream (journal/insert-commits.md).
+  [[nodiscard]] bool should_hedge(TimePoint now, std::size_t waiter_count) const;
 
  private:
   /// Sums that decay with each commit.
@@ -34,6 +37,7 @@ class CommitWindow {
   double commit_seconds_ = 0;
   TimePoint end_time_ = TimePoint::min();
   std::size_t missing_count_ = 0;
+  bool is_open_ = false;
 };
 
 }  // namespace blobpool::filesystem

@@ -24,8 +24,9 @@ struct QueuedRequest {
   std::optional<IdempotencyRecord> idempotency;
   /// The table that the request counts against when the queue is full.
   std::string table;
-  /// See CommitRequest::is_in_burst.
+  /// As in CommitRequest.
   bool is_in_burst = false;
+  bool is_hedged = true;
   /// Set if `build` may read many refs.
   RefPreloader preload;
 };

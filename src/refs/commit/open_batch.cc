@@ -97,8 +97,9 @@ void OpenBatch::append_to_head(Head& head, NamespaceMemory& memory) const {
 // replaces. But if the head carries nothing, an insert has already waited for its upload.
 bool OpenBatch::is_urgent(const Head& head) const {
   return std::ranges::any_of(commits_, [&](const auto& commit) {
-    return !commit->request.is_in_burst ||
-           (!commit->request.pins.empty() && head.carried_blobs.empty());
+    const QueuedRequest& request = commit->request;
+    return request.is_hedged &&
+           (!request.is_in_burst || (!request.pins.empty() && head.carried_blobs.empty()));
   });
 }
 
