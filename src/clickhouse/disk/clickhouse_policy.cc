@@ -71,6 +71,7 @@ std::uint64_t ClickHousePolicy::estimate_part_size(const Node& ref_root) const {
   const auto& entries = ref_root.parent->children;
   for (auto entry = entries.lower_bound(prefix);
        entry != entries.end() && entry->first.starts_with(prefix); ++entry) {
+    if (entry->second->has_state<ObsoleteState>()) continue;
     const auto& version = entry->second->version;
     const PartInfo* info = version ? version->find_info() : nullptr;
     const std::optional<PartName> part = PartName::parse(entry->first);

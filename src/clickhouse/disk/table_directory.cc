@@ -59,6 +59,8 @@ std::vector<NamedPart> list_parts(const Node& directory,
 }
 
 void mark_covered_parts_obsolete(Tree& tree, const Node& directory, const PartName& name) {
+  // An inserted part covers no other, and its rename holds the table's lock.
+  if (name.min_block == name.max_block && name.level == 0 && name.mutation == 0) return;
   for (const NamedPart& part : list_parts(directory, name.partition)) {
     if (name == part.name || !name.covers(part.name)) continue;
     part.node->policy_state = ObsoleteState();
