@@ -44,7 +44,54 @@ so only the counts are reliable. They are per INSERT of 44 KB, and include its m
 A lone deduplicated INSERT pays a second head write, outside the lock: its [probe](failed-reads.md). Concurrent ones use each other's commits
 as probes. Skipping the probe after a recent commit would let an INSERT at the start of an outage wait under the lock, so it stays.
 
+## Hedges
+
+The fleet benchmark sent 124 PUTs a second for 33 inserts. This is the emulator's request log of a quarter of it, on 8 cores, one run each:
+`measure_clickhouse_fleet.py --phase steady --writers 1 --readers 2 --tables 250 --insert-rate 5.25`.
+
+| PUTs a second | Every commit is hedged | Selected commits |
+|---|---|---|
+| Blobs of 8.4 inserts, and of their merges | 9.5 | 9.6 |
+| The writer's heads | 9.5 | 9.3 |
+| Their hedges | 7.2 | 0.2 |
+| Each reader's heads; its log segments | 0.75; 0.15 | 0.75; 0.15 |
+| The writer's log segments, and the collector | 1.0 | 1.0 |
+| Dollars a month | 395 | 298 |
+| INSERT of 44 KB, p50 / p99 ms | 123 / 298 | 144 / 334, while all processes needed a third more CPU time |
+
+The mount now hedges a commit only if its callers run in a loop, whose throughput depends on the latency, if four or more share it, or
+after an idle second. A commit that no statement waits for is never hedged. In [virtual time](small-part-latency.md), the others lose 11 ms
+at p50 and 61 ms at p99.
+
+| Not built | Saves a month, in the fleet | Price |
+|---|---|---|
+| A reader commits its relinks only with its renewals, every 3 s | $86 | Its least lease margin under load falls from 18.5 to 17 s, and its refs are not durable within 2 s. |
+| A deferred rename waits 200 ms for another commit, instead of 100 | about $60 | Up to 100 ms more reader lag, and for each merge of `OPTIMIZE`. |
+
+## Many clients on one table
+
+On 8 virtual cores an INSERT of 44 KB takes 22 ms of CPU with its merges: 15 in ClickHouse, and 3.8 on the mount's threads, for 75 calls. That
+allows 360 a second, and the mount's own thread 300. Its profile is flat; waking the callers is the largest item, with 16%.
+
+- **16 clients** share each commit. Their cycle is about 100 ms for the slowest of its PUTs, and 80 ms for their 1,200 calls.
+- **64 clients** keep the mount's thread 70% busy. The rest is lost to locks: the kernel's on the table's directory, and ClickHouse's on its parts,
+  are held for 10 calls of each INSERT, each of which queues behind the others' calls.
+
+The machine's speed varied by a factor of two, so each option was switched on in alternate seconds of one run. Differences under 5% are noise.
+
+| Option | Mean latency, 16 clients | 64 clients |
+|---|---|---|
+| **The shared blob and its head write are hedged early** | -13% | +5% |
+| Replies to the calls under those locks are not batched | +1% | -10% |
+| The kernel caches absent names, and small written files stay in memory too: 70 calls | -9% | -5% |
+| The mount's thread polls for 100 µs before it sleeps | -2% | +1% |
+| A merge joins a commit only after its upload | +5% | +2% |
+
+The hedges cost 16 clients about 40% more PUTs. They apply only to a lone blob of at most 1 MiB, so a sustained burst pays nothing. A head
+that carries all 650 KB would save one of those PUTs, but every follower would receive the bytes, and renewals would be slower in a storm.
+
 ## Wrong guesses
 
 - **A closed `checksums.txt` that is not empty is complete.** A kill closes it too, perhaps between two writes of 4 KiB. A part with a multiple of
   that size is now committed at its rename.
+- **Releasing the inserts of a commit one by one limits their rate.** Without that order the rate was no higher, and merges fell behind.

@@ -18,12 +18,21 @@ namespace blobpool {
 enum class RequestClass : std::uint8_t { renewal, metadata, read, upload, background };
 inline constexpr std::size_t kRequestClassCount = 5;
 
+/// When a slow request gets a duplicate.
+enum class Hedging : std::uint8_t {
+  /// For a request whose latency is not worth a second one.
+  none,
+  /// Only the slowest requests get one.
+  late,
+  /// Almost every request gets one, unless the store is fast.
+  early,
+};
+
 struct RequestOptions {
   RequestClass request_class = RequestClass::metadata;
   /// The call returns by this time, on the caller's clock.
   TimePoint deadline = kNoDeadline;
-  /// False for a PUT that no client waits for, whose latency is not worth a second request.
-  bool is_hedged = true;
+  Hedging hedging = Hedging::late;
 };
 
 /// A reading of the store's clock: it showed a time in [date, date + 1 s) at some moment between

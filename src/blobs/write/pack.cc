@@ -8,7 +8,8 @@
 namespace blobpool {
 namespace {
 
-Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& pack) {
+Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& pack,
+                                Hedging hedging) {
   const std::uint64_t size = pack.get_size();
   const std::uint64_t memory_size = pack.prefix.empty() ? size : pack.memory.get_units();
   context.sending_bytes += memory_size;
@@ -26,23 +27,24 @@ Task<Result<WallTime>> put_pack(BlobContext& context, BlobKey key, const Pack& p
   } else {
     request.body_crc32c = pack.crc32c;
   }
-  CO_ASSIGN_OR_RETURN(const PutReply reply,
-                      co_await context.store.put_object(
-                          std::move(request), {RequestClass::upload, context.get_deadline(size)}));
+  CO_ASSIGN_OR_RETURN(
+      const PutReply reply,
+      co_await context.store.put_object(
+          std::move(request), {RequestClass::upload, context.get_deadline(size), hedging}));
   ++context.statistics.uploaded_blob_count;
   context.avoided_blobs.erase_value(key);
   co_return reply.store_date.date;
 }
 
 Task<> run_upload(BlobContext& context, BlobKey key, Pack pack, std::weak_ptr<PackUpload> upload,
-                  Future<Status> result, Future<Status> first_result) {
-  Result<WallTime> date = co_await put_pack(context, key, pack);
+                  Future<Status> result, Future<Status> first_result, Hedging hedging) {
+  Result<WallTime> date = co_await put_pack(context, key, pack, hedging);
   for (Backoff backoff = make_recovery_backoff(context.runtime);
        !date && date.error().is_transient();) {
     first_result.set_value(std::unexpected(date.error()));
     co_await backoff.wait();
     if (upload.expired()) break;
-    date = co_await put_pack(context, key, pack);
+    date = co_await put_pack(context, key, pack, Hedging::late);
   }
   if (const auto pending = upload.lock()) pending->stored_date = date.value_or({});
   const Status status = date.transform([](WallTime) {});
@@ -104,15 +106,16 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key) {
 }
 
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
-                         std::vector<std::shared_ptr<WritePin>> pins) {
+                         std::vector<std::shared_ptr<WritePin>> pins, Hedging hedging) {
   Runtime& runtime = context.runtime;
   const std::uint64_t size = pack.get_size();
   const auto upload = std::make_shared<PackUpload>(
-      key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime));
+      key, size, runtime.get_time(), context.get_deadline(size), Future<Status>(runtime), hedging);
   for (const auto& pin : pins) pin->add_upload(upload);
   const Future<Status> first_result(runtime);
   replace_small_memory(context, pack);
-  runtime.spawn(run_upload(context, key, std::move(pack), upload, upload->result, first_result));
+  runtime.spawn(
+      run_upload(context, key, std::move(pack), upload, upload->result, first_result, hedging));
 
   const WritePin& pin = *pins.front();
   const std::optional<Duration> delay = pin.get_commit_delay(size);

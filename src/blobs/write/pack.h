@@ -44,6 +44,7 @@ Status pin_new_blob(WritePin& pin, const BlobKey& key);
 
 /// Returns when the pack is stored, or when the writes of `pins` can be committed beside its PUT.
 Task<Status> upload_pack(BlobContext& context, BlobKey key, Pack pack,
-                         std::vector<std::shared_ptr<WritePin>> pins);
+                         std::vector<std::shared_ptr<WritePin>> pins,
+                         Hedging hedging = Hedging::late);
 
 }  // namespace blobpool

@@ -13,6 +13,10 @@ constexpr Duration kQuietInterval = 3ms;
 constexpr Duration kMaxCollectionTime = 25ms;
 // Every part in a group waits for its whole transfer: 70 ms for half the default pack size.
 constexpr std::uint32_t kSharedPackDivisor = 2;
+// The lone pack of a group commit gets an early hedge if that costs each part little, and if its
+// duration is mostly latency (journal/insert-commits.md).
+constexpr std::size_t kMinEarlyHedgePartCount = 8;
+constexpr std::uint64_t kMaxEarlyHedgeSize = kMiB;
 
 }  // namespace
 
@@ -24,7 +28,7 @@ Task<Result<ChunkLocation>> PackCombiner::store_pack(Pack pack, std::shared_ptr<
     Group group(runtime);
     group.pack = std::move(pack);
     group.pins = {std::move(pin)};
-    co_return co_await store_group(group);
+    co_return co_await store_group(group, Hedging::late);
   }
   if (!open_group_) {
     open_group_ = std::make_shared<Group>(runtime);
@@ -52,6 +56,7 @@ Task<> PackCombiner::collect_group(std::shared_ptr<Group> group, bool is_burst) 
   Runtime& runtime = context_.runtime;
   const TimePoint earliest =
       has_uncommitted_parts() ? last_closed_at_ + kMinPackInterval : TimePoint::min();
+  const bool is_lone_pack = !is_burst && !has_uncommitted_parts();
   is_burst = is_burst || last_pins_.size() > 1;
   while (group == open_group_) {
     const TimePoint quiet_at =
@@ -66,10 +71,12 @@ Task<> PackCombiner::collect_group(std::shared_ptr<Group> group, bool is_burst) 
   last_closed_at_ = runtime.get_time();
   last_pins_.assign(group->pins.begin(), group->pins.end());
   if (group->pins.size() > 1) runtime.record_probe("pack_shared_between_parts");
-  group->blob.set_value(co_await store_group(*group));
+  const bool is_urgent = is_lone_pack && group->pins.size() >= kMinEarlyHedgePartCount &&
+                         group->pack.get_size() <= kMaxEarlyHedgeSize;
+  group->blob.set_value(co_await store_group(*group, is_urgent ? Hedging::early : Hedging::late));
 }
 
-Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group) {
+Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group, Hedging hedging) {
   // A part whose lease has lapsed fails in store_pack(), without failing the others.
   std::erase_if(group.pins, [](const auto& pin) { return !pin->check_lease(); });
   if (group.pins.empty()) co_return make_error(ErrorCode::not_mounted, "the lease has lapsed");
@@ -86,7 +93,7 @@ Task<Result<ChunkLocation>> PackCombiner::store_group(Group& group) {
       co_return location;
     }
   }
-  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack), group.pins));
+  CO_RETURN_IF_ERROR(co_await upload_pack(context_, key, std::move(pack), group.pins, hedging));
   co_return location;
 }
 

@@ -40,7 +40,7 @@ class PackCombiner {
 
   [[nodiscard]] bool has_uncommitted_parts() const;
   Task<> collect_group(std::shared_ptr<Group> group, bool is_burst);
-  Task<Result<ChunkLocation>> store_group(Group& group);
+  Task<Result<ChunkLocation>> store_group(Group& group, Hedging hedging);
 
   BlobContext& context_;
   bool can_defer_uploads_;

@@ -6,6 +6,7 @@
 #include "base/concurrency.h"
 #include "blobpool/bytes.h"
 #include "format/keys.h"
+#include "store/object_store.h"
 
 namespace blobpool {
 
@@ -18,6 +19,7 @@ struct PackUpload {
   TimePoint deadline;
   /// Success, or a permanent error.
   Future<Status> result;
+  Hedging hedging = Hedging::late;
   /// The store's Date in the successful reply.
   WallTime stored_date;
 

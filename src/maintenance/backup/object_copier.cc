@@ -16,8 +16,10 @@ constexpr std::size_t kBlobConcurrency = 256;
 // A log object has up to 16 MiB.
 constexpr std::size_t kLogConcurrency = 32;
 // The background class has the lowest rate limit, and this process has no other work.
-constexpr RequestOptions kReadOptions{.request_class = RequestClass::read, .is_hedged = false};
-constexpr RequestOptions kUploadOptions{.request_class = RequestClass::upload, .is_hedged = false};
+constexpr RequestOptions kReadOptions{.request_class = RequestClass::read,
+                                      .hedging = Hedging::none};
+constexpr RequestOptions kUploadOptions{.request_class = RequestClass::upload,
+                                        .hedging = Hedging::none};
 
 bool matches_md5_etag(const GetReply& reply) {
   const std::unique_ptr<s3::Digest> digest = s3::Digest::create("md5");

@@ -319,14 +319,14 @@ Task<Status> CommitQueue::write_head() {
   const bool has_other_sources = memory_.get_cursors().has_other_sources(next);
   memory_.get_cursors().update_head(next);
   next.carried_blobs = memory_.get_deferred_uploads().get_carried_blobs(next.get_sequence());
-  const bool is_urgent = has_batch && open_batch_->is_urgent(next);
+  const Hedging hedging = has_batch ? open_batch_->get_hedging(next) : Hedging::none;
   is_blocking_barrier_ = has_batch && open_batch_->get_generation() < next.generation;
   ++statistics_.head_write_count;
   const auto wait_for_blobs = [this](TimePoint deadline, WallTime max_date) {
     return open_batch_.value().wait_for_blobs(deadline, max_date);
   };
   CO_ASSIGN_OR_RETURN(const bool is_confirmed,
-                      co_await lease_->write_head(std::move(next), is_urgent, wait_for_blobs));
+                      co_await lease_->write_head(std::move(next), hedging, wait_for_blobs));
 
   if (!is_confirmed) {
     retract_batch();

@@ -60,7 +60,7 @@ Task<> DeferredUploads::upload_blob(BlobKey key, Bytes content) {
       pool_.get_runtime(), make_endless_retry("deferred_upload_failed"), [&]() -> Task<Status> {
         CO_RETURN_IF_ERROR(co_await pool_.get_store().put_object(
             {.key = make_blob_key(key), .body = content},
-            {.request_class = RequestClass::metadata, .is_hedged = false}));
+            {.request_class = RequestClass::metadata, .hedging = Hedging::none}));
         co_return Status();
       });
   uploads_.erase(key);

@@ -95,12 +95,18 @@ void OpenBatch::append_to_head(Head& head, NamespaceMemory& memory) const {
 
 // One round trip without a hedge is already faster than the slowest of the PUTs that a burst
 // replaces. But if the head carries nothing, an insert has already waited for its upload.
-bool OpenBatch::is_urgent(const Head& head) const {
-  return std::ranges::any_of(commits_, [&](const auto& commit) {
+Hedging OpenBatch::get_hedging(const Head& head) const {
+  const bool is_hedged = std::ranges::any_of(commits_, [&](const auto& commit) {
     const QueuedRequest& request = commit->request;
     return request.is_hedged &&
            (!request.is_in_burst || (!request.pins.empty() && head.carried_blobs.empty()));
   });
+  if (!is_hedged) return Hedging::none;
+  // An early hedge is worth its price only if no slower upload determines the latency.
+  return !head.carried_blobs.empty() ||
+                 std::ranges::contains(uploads_, Hedging::early, &PackUpload::hedging)
+             ? Hedging::early
+             : Hedging::late;
 }
 
 std::uint64_t OpenBatch::get_own_size() const {

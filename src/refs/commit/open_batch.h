@@ -49,8 +49,8 @@ class OpenBatch {
   [[nodiscard]] bool is_ready() const { return entry_.has_value(); }
 
   void append_to_head(Head& head, NamespaceMemory& memory) const;
-  /// True if a client's latency depends on an early hedge of the write of `head`.
-  [[nodiscard]] bool is_urgent(const Head& head) const;
+  /// For the write of `head`.
+  [[nodiscard]] Hedging get_hedging(const Head& head) const;
   /// The encoded bytes of the transactions other than relinks, approximately.
   [[nodiscard]] std::uint64_t get_own_size() const;
   void apply_to_memory(NamespaceMemory& memory) const;

@@ -10,14 +10,13 @@
 namespace blobpool {
 namespace {
 
-// Beyond the p99.9 of a PUT, so writes that no client waits for are almost never hedged.
-constexpr Duration kLateHedgeDelay = 500ms;
+// Beyond the p99.9 of a PUT, so a write with Hedging::none is hedged only in a stall.
+constexpr Duration kMaxHedgeDelay = 500ms;
 // Timer and scheduling noise must not cause hedges on a store with sub-millisecond latency.
 constexpr Duration kMinHedgeDelay = 20ms;
-// Multiples of the median latency, measured in journal/small-part-latency.md. For a part whose blob
-// is carried, the head write is the whole latency, so a second PUT for each is worth its price.
-constexpr double kHedgeLatencyFactor = 1.5;
-constexpr double kCarryingHedgeLatencyFactor = 1.0 / 3;
+// Multiples of the median latency, measured in journal/small-part-latency.md.
+constexpr double kLateHedgeLatencyFactor = 1.5;
+constexpr double kEarlyHedgeLatencyFactor = 1.0 / 3;
 constexpr Duration kMaxFastWriteLatency = 400ms;
 // From the end of a head write. It covers the hedge of a slow PUT.
 constexpr Duration kRequiredBlobTimeout = 500ms;
@@ -43,7 +42,7 @@ Task<Status> Lease::acquire(Holder holder, Generation generation) {
   next.generation = generation;
   next.lease_expires_at = next.fenced_lease_end = {};
   // A mount that takes longer would leave too little of its lease.
-  return renew(std::move(next), pool_.make_request_options().deadline, kLateHedgeDelay);
+  return renew(std::move(next), pool_.make_request_options().deadline, kMaxHedgeDelay);
 }
 
 bool Lease::is_valid() const {
@@ -84,7 +83,7 @@ void Lease::record_promise(std::uint64_t successor_instance_id, TimePoint end_ti
   promise_end_ = end_time;
 }
 
-Task<Result<bool>> Lease::write_head(Head next, bool is_urgent, BlobWaiter wait_for_blobs) {
+Task<Result<bool>> Lease::write_head(Head next, Hedging hedging, BlobWaiter wait_for_blobs) {
   CO_RETURN_IF_ERROR(check_validity());
   BLOBPOOL_ASSERT(next.state == HeadState::mounted && next.epoch == head_.epoch);
   // The pinned blobs are touched once per generation.
@@ -93,7 +92,7 @@ Task<Result<bool>> Lease::write_head(Head next, bool is_urgent, BlobWaiter wait_
   next.successor_instance_id = next_successor_id_;
   needs_promise_ = has_successor();
   if (next.get_sequence() > head_.get_sequence()) next.commit_deadline = head_.lease_expires_at;
-  const Duration hedge_delay = is_urgent ? get_urgent_hedge_delay(next) : kLateHedgeDelay;
+  const Duration hedge_delay = get_hedge_delay(hedging);
   // A retraction could not undo the touches of a move to the next generation.
   BLOBPOOL_ASSERT(next.required_blobs.empty() ||
                   (next.commit_deadline && next.generation == head_.generation));
@@ -105,12 +104,13 @@ Task<Result<bool>> Lease::write_head(Head next, bool is_urgent, BlobWaiter wait_
   co_return false;
 }
 
-Duration Lease::get_urgent_hedge_delay(const Head& next) const {
-  if (pool_.get_store().rejects_overlapping_writes()) return kLateHedgeDelay;
+Duration Lease::get_hedge_delay(Hedging hedging) const {
+  if (hedging == Hedging::none || pool_.get_store().rejects_overlapping_writes())
+    return kMaxHedgeDelay;
   const double factor =
-      next.carried_blobs.empty() ? kHedgeLatencyFactor : kCarryingHedgeLatencyFactor;
+      hedging == Hedging::late ? kLateHedgeLatencyFactor : kEarlyHedgeLatencyFactor;
   return std::clamp(from_seconds(factor * to_seconds(write_latency_)), kMinHedgeDelay,
-                    kLateHedgeDelay);
+                    kMaxHedgeDelay);
 }
 
 Task<Status> Lease::renew(Head next, TimePoint deadline, Duration hedge_delay,
@@ -207,7 +207,7 @@ Task<Status> Lease::release(TimePoint deadline, bool is_drained) {
   next.is_drained = is_drained;
   next.write_id = runtime_.get_random().generate_bits();
   CO_RETURN_IF_ERROR(co_await swap_head(
-      pool_, next, etag_, {deadline, TimePoint::min(), kLateHedgeDelay, head_.write_id}));
+      pool_, next, etag_, {deadline, TimePoint::min(), kMaxHedgeDelay, head_.write_id}));
   co_return Status();
 }
 

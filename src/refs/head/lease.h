@@ -64,18 +64,18 @@ class Lease {
   /// store has received one at a Date after `max_date`.
   using BlobWaiter = std::function<Task<Status>(TimePoint deadline, WallTime max_date)>;
 
-  /// Writes the next version of get_head(), which renews the lease. One write may be pending. An
-  /// urgent write is hedged early. An error ends the lease, and leaves the write's outcome unknown.
+  /// Writes the next version of get_head(), which renews the lease. One write may be pending.
+  /// An error ends the lease, and leaves the write's outcome unknown.
   ///
   /// Returns false if the required blobs were not stored in time, and a second write has
   /// *retracted* the batch, which then has no effect.
-  Task<Result<bool>> write_head(Head next, bool is_urgent, BlobWaiter wait_for_blobs);
+  Task<Result<bool>> write_head(Head next, Hedging hedging, BlobWaiter wait_for_blobs);
 
   /// Ends the lease, and lets another process mount at once. No write may be pending.
   Task<Status> release(TimePoint deadline, bool is_drained);
 
  private:
-  [[nodiscard]] Duration get_urgent_hedge_delay(const Head& next) const;
+  [[nodiscard]] Duration get_hedge_delay(Hedging hedging) const;
   [[nodiscard]] TimePoint get_promise_end() const;
   /// Writes `next` with a new lease.
   Task<Status> renew(Head next, TimePoint deadline, Duration hedge_delay,

@@ -215,11 +215,13 @@ TimePoint RequestDispatcher::hedge_attempt(const std::shared_ptr<Call>& call) {
       call->options.request_class == RequestClass::background) {
     return kNoDeadline;
   }
-  const std::optional<Duration> delay = policy->get_delay(call->request.transfer_size);
+  const bool is_early = call->options.hedging == Hedging::early;
+  const std::optional<Duration> delay =
+      is_early ? tuning_.hedges.min_delay : policy->get_delay(call->request.transfer_size);
   if (!delay) return kNoDeadline;
   if (runtime_.get_time() < call->sent_at + *delay) return call->sent_at + *delay;
   call->is_hedge_allowed = false;
-  if (call->limiter.has_spare_capacity() && policy->try_spend_budget()) {
+  if (call->limiter.has_spare_capacity() && (is_early || policy->try_spend_budget())) {
     ++call->class_state.statistics.hedge_count;
     start_attempt(call);
   }

@@ -33,7 +33,7 @@ class DispatchingScheduler final : public RequestScheduler {
         .transfer_size = request.copy_source ? request.copy_source->size : request.get_body_size(),
         .operation =
             request.is_conditional() ? StoreOperation::conditional_put : StoreOperation::put,
-        .hedge_policy = options.is_hedged ? &put_hedge_policy_ : nullptr};
+        .hedge_policy = options.hedging != Hedging::none ? &put_hedge_policy_ : nullptr};
     return dispatch<PutReply>(std::move(dispatched), options,
                               [this, request = std::move(request)](RequestOptions attempt) {
                                 return send_put(request, attempt);

@@ -5,6 +5,8 @@
 namespace blobpool::filesystem {
 namespace {
 
+constexpr int kRoundCount = 30;
+
 struct RequestCountTest : ::testing::Test {
   /// Each column also has a small file.
   void publish_part(int column_count, std::size_t column_size) {
@@ -15,6 +17,40 @@ struct RequestCountTest : ::testing::Test {
     }
     ASSERT_TRUE(fixture.time.run(writer.write_directory("t/tmp_p", files)));
     ASSERT_TRUE(fixture.time.run(writer.rename_path("t/tmp_p", "t/p")));
+  }
+
+  /// Each client publishes kRoundCount parts, with about `pause` before each.
+  void run_clients(int client_count, Duration pause, const std::vector<std::size_t>& file_sizes) {
+    const auto run_client = [&](int client) -> Task<FileStatus> {
+      Runtime& runtime = writer.process.runtime;
+      for (int round = 0; round < kRoundCount; ++round) {
+        co_await runtime.sleep_for(runtime.get_random().add_jitter(pause));
+        const std::string name = fmt::format("{}-{}", client, round);
+        Files files;
+        for (const std::size_t size : file_sizes)
+          files[fmt::to_string(size)] = make_random_text((client * kRoundCount) + round, size);
+        CO_RETURN_IF_ERROR(co_await writer.write_directory("t/tmp_" + name, files));
+        CO_RETURN_IF_ERROR(co_await writer.rename_path("t/tmp_" + name, "t/" + name));
+      }
+      co_return FileStatus();
+    };
+    ASSERT_TRUE(fixture.time.run(writer.make_directories("t")));
+    std::vector<Future<FileStatus>> clients;
+    for (int client = 0; client < client_count; ++client)
+      clients.push_back(FileSystemFixture::start_call(writer, run_client(client)));
+    for (const auto& client : clients) fixture.time.run(client.wait());
+  }
+
+  /// Of run_clients(). Without a hedge, a commit takes one PUT for the head and one for the blob.
+  double measure_puts_per_commit(int client_count, Duration pause) {
+    const auto get_put_count = [&] {
+      return fixture.bucket.get_report().total.get_count(emulator::RequestKind::put);
+    };
+    const std::uint64_t initial_count = get_put_count();
+    run_clients(client_count, pause, {40'000, 16});
+    return static_cast<double>(get_put_count() - initial_count) /
+           static_cast<double>(
+               fixture.get_status(writer.process).statistics.refs.transaction_count);
   }
 
   MountedMember& start_reader() {
@@ -48,27 +84,28 @@ TEST_F(RequestCountTest, WidePartTakesFewBlobsAndItsSmallFilesComeWithTheManifes
 
 TEST_F(RequestCountTest, ClientsThatWriteInALoopShareEachCommitAndItsBlob) {
   constexpr int kClientCount = 16;
-  constexpr int kRoundCount = 30;
-  const auto run_client = [&](int client) -> Task<FileStatus> {
-    Runtime& runtime = writer.process.runtime;
-    for (int round = 0; round < kRoundCount; ++round) {
-      co_await runtime.sleep_for(runtime.get_random().add_jitter(15ms));
-      const std::string name = fmt::format("{}-{}", client, round);
-      CO_RETURN_IF_ERROR(co_await writer.write_directory("t/tmp_" + name, {{"a", name}}));
-      CO_RETURN_IF_ERROR(co_await writer.rename_path("t/tmp_" + name, "t/" + name));
-    }
-    co_return FileStatus();
-  };
-  ASSERT_TRUE(fixture.time.run(writer.make_directories("t")));
-  std::vector<Future<FileStatus>> clients;
-  for (int client = 0; client < kClientCount; ++client)
-    clients.push_back(FileSystemFixture::start_call(writer, run_client(client)));
-  for (const auto& client : clients) fixture.time.run(client.wait());
+  run_clients(kClientCount, 15ms, {16});
 
   const MemberStatus status = fixture.get_status(writer.process);
   EXPECT_EQ(status.part_count, kClientCount * kRoundCount);
   EXPECT_LT(status.statistics.refs.transaction_count, kRoundCount * 5 / 4);
   EXPECT_LT(status.statistics.blobs.uploaded_blob_count, kRoundCount * 5 / 4);
+}
+
+TEST_F(RequestCountTest, SteadyStreamOfIndependentCommitsIsNotHedged) {
+  EXPECT_NEAR(measure_puts_per_commit(1, 400ms), 2, 0.4);
+}
+
+TEST_F(RequestCountTest, HeadWriteOfAClientInALoopIsHedged) {
+  EXPECT_NEAR(measure_puts_per_commit(1, 15ms), 3, 0.4);
+}
+
+TEST_F(RequestCountTest, HeadWriteAfterAnIdlePeriodIsHedged) {
+  EXPECT_NEAR(measure_puts_per_commit(1, 2200ms), 3, 0.4);
+}
+
+TEST_F(RequestCountTest, HeadWriteAndBlobOfManyClientsAreHedged) {
+  EXPECT_NEAR(measure_puts_per_commit(16, 15ms), 4, 0.4);
 }
 
 TEST_F(RequestCountTest, ReadOfAQuarterOfTheColumnsPrefetchesTheOthers) {
