@@ -43,6 +43,14 @@ def assert_not_loaded(client, *sources):
             client.run_query(f"SELECT id FROM {source} LIMIT 1")
 
 
+def is_own_definition(path):
+    """A handover removes `path`, or leaves a placeholder if the agent has yet to see the server."""
+    try:
+        return "not loaded yet" not in path.read_text()
+    except FileNotFoundError:
+        return False
+
+
 def test_queries_fail_until_the_agent_has_attached_their_tables(fleet):
     writer, follower = fleet.start_servers({"writer": [], "follower": ["writer"]})
     create_shards(follower)
@@ -94,12 +102,11 @@ def test_server_starts_with_a_table_whose_ttl_uses_a_followed_dictionary(fleet):
 def test_former_writer_starts_after_a_handover_and_is_promoted_again(fleet):
     old, new = fleet.start_servers({"old": [], "new": ["old"]})
     create_shards(old)
+    [definition_path] = old.mount_directory.glob(".clickhouse/store/*/*/shard_1.sql")
     old.kill()
+    assert is_own_definition(definition_path)
     new.member.client.promote("old", table="d.shard_1")
-    wait_until(
-        lambda: not any(old.mount_directory.glob(".clickhouse/store/*/*/shard_1.sql")),
-        "the mount has applied the handover",
-    )
+    wait_until(lambda: not is_own_definition(definition_path), "the mount has applied the handover")
     with deny_agent_access(old) as client:
         old.restart()
     assert_not_loaded(client, "d.shards")
