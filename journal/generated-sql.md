@@ -43,6 +43,7 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 | Behaviour | Evidence | Consequence |
 |---|---|---|
 | A lightweight `UPDATE` beside a `DELETE` is acknowledged and lost. | 6 of 10 scripts; 0 of 16 once it ran alone | It claims the whole table. |
+| A mutation that is registered after a later one has been applied is acknowledged and skipped. | Once under load; 4 of 5 runs with a delay after its rename | Outside the mount, which orders them, a table gets one mutation at a time. |
 | With `MOVE PARTITION` between tables, a lightweight `UPDATE` is lost or changes other rows. | 4 of 10 scripts | Such tables exchange no parts. |
 | A killed lightweight `UPDATE` remains in some partitions. | 1 of 99 partitions | It counts as an insert into each. |
 | A partition statement cancels a merge or mutation, whose statement then fails. | 2 of 24 scripts, for mutations | The error is allowed, and the outcome is still checked. |

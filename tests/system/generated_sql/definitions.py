@@ -133,6 +133,10 @@ class GroupDefinition:
         return self.storage.placement is Placement.LOCAL
 
     @property
+    def has_local_parts(self) -> bool:
+        return self.is_local and "'blobpool'" not in self.storage.setting
+
+    @property
     def has_copy(self) -> bool:
         return self.materialized_view in ("to", "to_alias", "inner")
 

@@ -60,7 +60,9 @@ class ScriptRun:
         self._deployment = deployment
         self._cluster = cluster
         self._groups = [
-            TableGroup(deployment, workload.definition, workload.writer if cluster else WRITERS[0])
+            TableGroup(deployment, workload.definition, workload.writer)
+            if cluster
+            else TableGroup(deployment, workload.definition, WRITERS[0], has_pool=False)
             for workload in script.workloads
         ]
         self._context = FaultContext(deployment, cluster, [], script.make_generator("faults"))

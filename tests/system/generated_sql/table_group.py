@@ -4,6 +4,7 @@ import itertools
 import math
 import threading
 from collections.abc import Iterable, Sequence
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -19,7 +20,14 @@ from harness.clickhouse import ClickHouseError
 
 
 class TableGroup:
-    def __init__(self, deployment: Deployment, definition: GroupDefinition, writer: str) -> None:
+    def __init__(
+        self,
+        deployment: Deployment,
+        definition: GroupDefinition,
+        writer: str,
+        *,
+        has_pool: bool = True,
+    ) -> None:
         self.deployment = deployment
         self.definition = definition
         self.writer = writer
@@ -39,6 +47,10 @@ class TableGroup:
         self._state: State = {}
         self._locked_keys: set[Key] = set()
         self._mutex = threading.Lock()
+        # ClickHouse skips a mutation that it registers after it has applied a later one. Only the
+        # mount prevents that.
+        is_on_mount = has_pool and not definition.has_local_parts
+        self._mutation_lock = nullcontext() if is_on_mount else threading.Lock()
 
     def create_tables(self) -> None:
         definition, send_statement = self.definition, self.deployment.send_statement
@@ -136,7 +148,8 @@ class TableGroup:
     def try_statement(self, statement: str) -> bool:
         """Returns whether the writer has acknowledged `statement`."""
         try:
-            self.deployment.send_statement(self.writer, statement)
+            with self._mutation_lock if "mutations_sync" in statement else nullcontext():
+                self.deployment.send_statement(self.writer, statement)
         except ClickHouseError:
             return False
         return True
