@@ -37,8 +37,12 @@ Each row is one change by itself. Several values are separate runs.
 | | GB/s | 0.66 | 0.74, 0.80 |
 | A disk thread for each core, up to 24, instead of 6 | The same on 32 busy cores, with 16 and 32 threads. Under overload there was no gain. | 0.82 | 1.01, 1.37 |
 
-The last change was measured together with hash batches of 8 MiB, which halved the time of single-lane hashing: 0.15 s/GB.
-The idle minimum is now 8 MiB, with which that insert has five packs.
+The eviction was measured together with hash batches of 8 MiB, which halve single-lane hashing. Its gain did not repeat:
+later alternating runs had 3.5 and 3.1 s/GB without any of these changes, and 3.0 to 3.6 with all. It stays because a merge's
+sources no longer displace live parts. The idle minimum is now 8 MiB, with which that insert takes 524 ms and 7.6 PUTs.
+
+With all changes, sustained inserts of 100 columns rose from 132 MB/s at 2.5 merges per row to 141 and 153 MB/s at 3.0
+and 2.8. A terabyte fell from $0.96 to $0.66 and $0.62.
 
 ## Tried and rejected
 
