@@ -41,3 +41,5 @@ The restore detaches the table, commits the mount's deferred changes, restores, 
 - New parts reuse the names of those that a rollback dropped. Without `SYSTEM DROP QUERY CONDITION CACHE`, a query missed a row.
 - A table that is unchanged in the dry run can change before the commit. It is excluded from the restore, so that no
   attached table's files change.
+- The agent's audit promotes any own table that ClickHouse has only as a read-only copy. Between a restore's demotion and its
+  commit, that loaded the parts that the commit then dropped. Now only the restore can promote a table that it has suspended.

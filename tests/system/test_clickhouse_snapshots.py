@@ -276,6 +276,16 @@ def test_follower_keeps_an_insert_that_the_snapshot_has_under_its_staging_name(f
     check_tables(servers, t=row_count)
 
 
+def test_table_is_not_loaded_while_the_commit_of_its_restore_stalls(fleet, servers):
+    writer = servers[0]
+    insert_rows(writer, "d.t", 10)
+    # The stall spans an audit of the agent, which finds the read-only copy of an own table.
+    rule = {"operations": ["conditional_put"], "delay_seconds": 1.5}
+    with fleet.cluster.emulator.inject_fault("stall", **rule):
+        writer.member.client.restore_snapshot("s", table="d.t")
+    check_tables(servers, t=10)
+
+
 @pytest.mark.parametrize("engine", ["StripeLog", "Set"])
 def test_file_table_that_is_restored_empty_accepts_inserts(fleet, engine):
     [writer] = fleet.start_servers({"writer": []})

@@ -101,6 +101,7 @@ void TableHandovers::apply_transaction(const VisibleTransaction& transaction) {
 void TableHandovers::start_promotion(const std::vector<std::string>& pool_tables) {
   std::vector<TablePromoter::PromotedTable> tables;
   for (const std::string& pool_table : pool_tables) {
+    if (suspended_tables_.contains(pool_table)) continue;
     tables_.at(pool_table).is_promoted = true;
     tables.push_back(tables_.at(pool_table));
   }
@@ -277,6 +278,7 @@ Task<Status> TableHandovers::demote_frozen_tables(const std::set<std::string>& p
     demoter_.add_table(name, {change.part, ref->uuid});
   }
   suspending_tables_ = pool_tables;
+  suspended_tables_.insert_range(pool_tables);
   update_replicas_(followed_refs);
   Status status;
   const auto is_loaded = [this](const auto& entry) {
@@ -309,6 +311,7 @@ Task<Result<std::vector<std::string>>> TableHandovers::resume_tables(
     if (!parse_table_id(change.part->get_table(), change.part->get_info()).is_definition) continue;
     tables_.erase(names.emplace_back(change.part->get_table()));
   }
+  for (const std::string& pool_table : pool_tables) suspended_tables_.erase(pool_table);
   apply_transaction(own_refs);
   resume_promotion(names);
   co_return names;

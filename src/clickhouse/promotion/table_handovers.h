@@ -77,7 +77,7 @@ class TableHandovers {
   [[nodiscard]] TableName find_name(const std::string& pool_table) const {
     return has_table(pool_table) ? tables_.at(pool_table).name : TableName();
   }
-  /// Makes own tables writable in ClickHouse, in the background.
+  /// Makes own tables writable in ClickHouse, in the background. Skips suspended tables.
   void start_promotion(const std::vector<std::string>& pool_tables);
 
  private:
@@ -102,6 +102,9 @@ class TableHandovers {
   TablePromoter promoter_;
   ReplicaUpdater update_replicas_;
   std::set<std::string> suspending_tables_;
+  /// Those that await resume_tables(). An earlier promotion would load the parts that a restore is
+  /// about to replace.
+  std::set<std::string> suspended_tables_;
   /// Ready once inherit_handovers() has succeeded.
   Future<std::set<std::string>> inherited_suspension_{context_.runtime};
   bool is_inheriting_ = false;
