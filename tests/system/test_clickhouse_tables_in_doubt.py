@@ -1,6 +1,7 @@
 """A statement whose commit an outage interrupts fails, and takes effect once afterwards."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
@@ -68,6 +69,8 @@ def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_pro
     wait_for_rows(writer, query, [[2, 2, 0, 0]])
     wait_for_reloads(writer)
     for table in ["d.keys", "d.pairs", "d.truncated"]:
+        # The problems are sampled, so a member that has just started may not list any yet.
+        wait_until(partial(writer.member.is_ready, f"write={table}"), f"{table} is writable")
         writer.run_query(f"INSERT INTO {table} VALUES (3)")
     for server in [writer, reader]:
         wait_for_rows(server, query, [[3, 3, 1, 0]])

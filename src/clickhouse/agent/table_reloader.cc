@@ -21,6 +21,8 @@ Task<Result<std::string>> find_stored_uuid(Member& member, std::string pool_tabl
 }  // namespace
 
 Task<> TableReloader::serve_tables() {
+  // Until then no table counts as own.
+  co_await handovers_.wait_for_inherited_suspension();
   while (true) {
     if (const Status status = co_await reload_tables(); !status && !status.error().is_transient())
       log_event(LogLevel::warning, "clickhouse_reload_failed", "{}", status.error());
@@ -126,6 +128,7 @@ Task<Status> TableReloader::update_listing() {
   std::erase_if(tables,
                 [this](const auto& table) { return !handovers_.is_own_table(table.second); });
   tables_in_doubt_ = std::move(tables);
+  has_listing_ = true;
   const std::set<std::string> previous_tables = pool_tables_;
   std::erase_if(pool_tables_, std::bind_front(&TableReloader::is_promoted, this));
   pool_tables_.merge(reloads);

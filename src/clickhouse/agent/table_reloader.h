@@ -22,8 +22,9 @@ class TableReloader {
   Task<> serve_tables();
   /// Reports the tables that are in doubt, or not yet writable again.
   [[nodiscard]] std::optional<HealthProblem> find_problem() const;
+  /// True for every table until the first listing, since a resumed mount can have any in doubt.
   [[nodiscard]] bool has_table(const std::string& pool_table) const {
-    return pool_tables_.contains(pool_table);
+    return !has_listing_ || pool_tables_.contains(pool_table);
   }
 
  private:
@@ -50,6 +51,7 @@ class TableReloader {
   std::map<filesystem::Inode, std::vector<TableName>> statements_in_doubt_;
   /// The tables of both, and those that are being reloaded.
   std::set<std::string> pool_tables_;
+  bool has_listing_ = false;
 };
 
 }  // namespace blobpool::clickhouse
