@@ -19,7 +19,7 @@ from database.phases import SECONDS_PER_MONTH, measure_steady_state
 from database.remote_fleet import RemoteFleet, RemoteServer
 from database.reports import ProcessGroups, measure_cores, print_report
 from database.storage_variants import configure_direct_storage
-from database.sustained_load import INSERT_SIZE, SustainedLoad
+from database.sustained_load import SustainedLoad
 
 from harness import Cluster, EmulatorControl
 from harness.clickhouse import ClickHouse
@@ -28,7 +28,6 @@ from harness.clickhouse_fleet import Fleet
 STORAGE_KINDS = ["pool", "s3_cached", "local"]
 # The size of a server's pool of merge threads.
 MAX_PENDING_MERGES_PER_WRITER = 16
-LAG_PROBES_PER_SECOND = 2
 
 
 def start_closed_loop(
@@ -58,7 +57,7 @@ def measure_interval(
     seconds = time.monotonic() - start_time
     insert_count = max(1, load.insert_count - insert_count)
     merged_row_count = load.count_merged_rows() - merged_row_count
-    bytes_per_second = insert_count * INSERT_SIZE / seconds
+    bytes_per_second = insert_count * load.shape.get_insert_size() / seconds
     return {
         "inserted_mb_per_s": bytes_per_second / 1e6,
         "merges_per_row": merged_row_count / (insert_count * load.shape.row_count),
@@ -77,12 +76,12 @@ def run_load(load: SustainedLoad, options: argparse.Namespace) -> Iterator[list[
     load.create_tables()
     with ExitStack() as stack:
         if options.rate:
-            insert_rate = {"insert": options.rate * 1e6 / INSERT_SIZE}
+            insert_rate = {"insert": options.rate * 1e6 / load.shape.get_insert_size()}
             stack.enter_context(run_arrivals({"insert": load.insert_part}, insert_rate, samples))
         else:
             start_closed_loop(stack, load, samples, options.clients)
         reads: dict[str, Operation] = {"query": load.query_recent_rows, "lag": load.measure_lag}
-        rates = {"query": options.query_rate, "lag": LAG_PROBES_PER_SECOND if load.readers else 0}
+        rates = {"query": options.query_rate, "lag": options.lag_rate if load.readers else 0}
         stack.enter_context(run_arrivals(reads, rates, samples))
         time.sleep(options.warm_up)
         yield samples
@@ -94,7 +93,9 @@ def measure_remote_fleet(options: argparse.Namespace) -> None:
     fleet = RemoteFleet(servers, options.writers)
     emulator = EmulatorControl(options.emulator, os.environ["AWS_SECRET_ACCESS_KEY"])
     [column_count] = options.columns or [10]
-    load = SustainedLoad(fleet.writers, fleet.readers, options.tables, column_count, options.ttl)
+    load = SustainedLoad(
+        fleet.writers, fleet.readers, options.tables, column_count, options.ttl, options.insert_size
+    )
     with fleet.monitor_readiness(), run_load(load, options) as samples:
         for _ in range(options.intervals):
             report = measure_interval(load, samples, emulator, options.duration)
@@ -125,7 +126,9 @@ def measure_storage(kind: str, column_count: int, options: argparse.Namespace) -
                     configure_direct_storage(server, cluster.store.url, kind)
                 writers.append(stack.enter_context(server))
         groups |= {"writer": writers, "reader": readers}
-        load = SustainedLoad(writers, readers, options.tables, column_count, options.ttl)
+        load = SustainedLoad(
+            writers, readers, options.tables, column_count, options.ttl, options.insert_size
+        )
         samples = stack.enter_context(run_load(load, options))
         return measure_cores(
             groups, lambda: measure_interval(load, samples, cluster.emulator, options.duration)
@@ -142,6 +145,8 @@ def main() -> None:
     parser.add_argument("--rate", type=float, help="of inserts in MB/s, open loop")
     parser.add_argument("--clients", type=int, default=8, help="per writer, without --rate")
     parser.add_argument("--query-rate", type=float, default=20, help="per second")
+    parser.add_argument("--lag-rate", type=float, default=2, help="probes per second")
+    parser.add_argument("--insert-size", type=int, default=60_000_000, help="in bytes")
     parser.add_argument("--ttl", type=int, default=30, help="of a row, in seconds")
     parser.add_argument("--warm-up", type=float, default=40, help="in seconds")
     parser.add_argument("--duration", type=float, default=60, help="in seconds")

@@ -14,7 +14,9 @@ from data_path.measurement import Report
 from harness import map_in_parallel
 from harness.clickhouse import ClickHouseClient
 
-PROBE_INTERVAL_SECONDS = 0.25
+MIN_PROBE_INTERVAL_SECONDS = 0.25
+# More would delay the other threads of this process, whose latencies are measured.
+MAX_PROBES_PER_SECOND = 250
 MIN_REPORTED_GAP_SECONDS = 2
 
 
@@ -83,8 +85,9 @@ class RemoteFleet:
                 for writer in self.writers
                 for server in writer.candidates
             ]
+            interval = max(MIN_PROBE_INTERVAL_SECONDS, len(checks) / MAX_PROBES_PER_SECOND)
             for check in checks:
-                stack.enter_context(repeat_in_background(check, PROBE_INTERVAL_SECONDS))
+                stack.enter_context(repeat_in_background(check, interval))
             yield
 
     def summarize_metrics(self) -> Report:

@@ -13,14 +13,13 @@ from database.shapes import Shape, format_value
 from harness import map_in_parallel, wait_until
 from harness.clickhouse import ClickHouseClient, ClickHouseError
 
-INSERT_SIZE = 60_000_000
 # Fixed, so that every kind of storage does the same work for each inserted byte.
 PARTS_PER_MERGE, MERGE_PASS_COUNT = 3, 3
 # A merge interleaves runs of this length. A concatenation would deduplicate against its sources.
 STRIPE_ROW_COUNT = 10_000
 MAX_PARTITION_COUNT = 100_000
 QUERY_ROW_COUNT = 100_000
-QUERY_COLUMN_INDEXES = (1, 2, 3)
+IS_RIGHT_ROW = " AND ".join(f"c{index} = {format_value(index)}" for index in (1, 2, 3))
 IS_OWN_ACTIVE_PART = "active AND NOT startsWith(disk_name, 'blobpool_view')"
 RECENT_INSERTS_PER_WRITER = 8
 
@@ -39,6 +38,10 @@ class Insert:
     start_time: float
 
 
+def count_tables(server: ClickHouseClient) -> int:
+    return int(server.fetch_value("SELECT count() FROM system.tables WHERE database = 'd'"))
+
+
 class SustainedLoad:
     """The writers take equal shares, and each one's tables have Zipf popularity.
 
@@ -52,7 +55,7 @@ class SustainedLoad:
         table_count: int,
         column_count: int,
         ttl_seconds: int,
-        insert_size: int = INSERT_SIZE,
+        insert_size: int,
     ) -> None:
         self.writers, self.readers = writers, readers
         self.shape = Shape(column_count, insert_size // (4 * column_count))
@@ -88,9 +91,8 @@ class SustainedLoad:
             lambda table: table.writer.run_query(f"CREATE TABLE {table.name} {definition}"),
             self.tables,
         )
-        query = "SELECT count() FROM system.tables WHERE database = 'd'"
         wait_until(
-            lambda: all(one.fetch_value(query) == len(self.tables) for one in self.readers),
+            lambda: all(count_tables(one) == len(self.tables) for one in self.readers),
             "every reader has every table",
         )
 
@@ -134,11 +136,13 @@ class SustainedLoad:
         )
 
     def verify_recent_inserts(self) -> None:
-        for insert in self._recent_inserts:
+        def verify_insert(insert: Insert) -> None:
             for server in [insert.table.writer, *self.readers]:
                 self.wait_for_insert(server, insert)
             if self._may_have_expired(insert):
                 raise AssertionError(f"{insert} has expired before every server had it")
+
+        map_in_parallel(verify_insert, self._recent_inserts)
 
     def sum_over_writers(self, query: str) -> int:
         """A writer that does not answer counts as 0."""
@@ -175,13 +179,12 @@ class SustainedLoad:
     def _count_verified_rows(
         self, server: ClickHouseClient, insert: Insert, first_id: int, row_count: int
     ) -> int:
-        is_right = " AND ".join(f"c{one} = {format_value(one)}" for one in QUERY_COLUMN_INDEXES)
         first_stripe, last_stripe = (
             one % self.shape.row_count // STRIPE_ROW_COUNT
             for one in (first_id, first_id + row_count - 1)
         )
         [[count, right_count]] = server.run_query(
-            f"SELECT count(), countIf({is_right}) FROM {insert.table.name}"
+            f"SELECT count(), countIf({IS_RIGHT_ROW}) FROM {insert.table.name}"
             f" WHERE id >= {first_id} AND id < {first_id + row_count}"
             f" AND {self._stripe} BETWEEN {first_stripe} AND {last_stripe}"
         )
