@@ -1,12 +1,13 @@
 """Scenarios that depend on the disk cache: merges of fresh parts, and cold and cached queries."""
 
+import itertools
 import os
 import random
 import statistics
 import time
 from pathlib import Path
 
-from data_path.measurement import Report, run_closed_loop
+from data_path.measurement import Report
 
 from database.reports import sum_cpu_seconds
 from database.shapes import Shape, format_value
@@ -14,6 +15,7 @@ from database.storage_variants import StorageVariant, start_variants, time_call
 from harness.clickhouse_fleet import Fleet, Server
 
 CACHED_VARIANTS = ("pool", "s3_cached", "local")
+QUERIES_PER_ROUND = 20
 NO_BACKGROUND_MERGES = "SETTINGS max_bytes_to_merge_at_max_space_in_pool=1"
 
 
@@ -69,17 +71,15 @@ def measure_cached_queries(fleet: Fleet, scale: float) -> dict[str, Report]:
     """A cold query of 3 of 10 columns, a scan, and point queries that miss a mount's page cache."""
     shape, part_count, query_count = Shape(10, 1_500_000), 12, round(400 * scale)
 
-    def measure_variant(variant: StorageVariant) -> Report:
+    def query_row(variant: StorageVariant, generator: random.Random) -> None:
+        row_id = generator.randrange(part_count * shape.row_count)
+        column_index = generator.randrange(1, shape.column_count)
+        is_right = f"c{column_index} = {format_value(column_index)}"
+        if variant.server.fetch_value(f"SELECT {is_right} FROM d.t WHERE id = {row_id}") != 1:
+            raise AssertionError(f"variant={variant.name} has a wrong value at id={row_id}")
+
+    def measure_scans(variant: StorageVariant) -> Report:
         server = variant.server
-
-        def query_row(seed: int) -> None:
-            generator = random.Random(seed)
-            row_id = generator.randrange(part_count * shape.row_count)
-            column_index = generator.randrange(1, shape.column_count)
-            is_right = f"c{column_index} = {format_value(column_index)}"
-            if server.fetch_value(f"SELECT {is_right} FROM d.t WHERE id = {row_id}") != 1:
-                raise AssertionError(f"variant={variant.name} has a wrong value at id={row_id}")
-
         shape.create_table(server, "d.t", NO_BACKGROUND_MERGES)
         for index in range(part_count):
             shape.insert_rows(server, "d.t", index * shape.row_count)
@@ -97,8 +97,16 @@ def measure_cached_queries(fleet: Fleet, scale: float) -> dict[str, Report]:
             report[figure] = subtract_counters(variant, counters, name)[figure]
             if isinstance(server, Server):
                 drop_page_cache(server.member.mount)
-        seconds = time_call(run_closed_loop, query_row, query_count, 1)
-        return report | {"point_queries_per_s": query_count / seconds}
+        return report
 
     with start_variants(fleet, *CACHED_VARIANTS) as variants:
-        return {variant.name: measure_variant(variant) for variant in variants}
+        reports = {variant.name: measure_scans(variant) for variant in variants}
+        seconds = dict.fromkeys(reports, 0.0)
+        # The variants alternate, because a machine's speed drifts by more than they differ.
+        for first_seed in range(0, query_count, QUERIES_PER_ROUND):
+            seeds = range(first_seed, query_count)[:QUERIES_PER_ROUND]
+            for variant, seed in itertools.product(variants, seeds):
+                seconds[variant.name] += time_call(query_row, variant, random.Random(seed))
+    for name, report in reports.items():
+        report["point_queries_per_s"] = query_count / seconds[name]
+    return reports
