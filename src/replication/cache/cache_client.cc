@@ -72,6 +72,9 @@ Task<Result<Bytes>> CacheClient::fetch_item(CacheItem item, Requester requester,
     fetch->is_overdue = true;
     ++peer->overdue_request_count;
     ++statistics_.hedge_count;
+  } else if (!fetch->result && peer->has_last_request_failed && !peer->is_available()) {
+    // The other readers' requests fail too, and the next owner downloads the item once for all.
+    co_return co_await fetch_item(fetch->request.item, requester, std::move(read_store));
   }
   if (!fetch->result) {
     runtime_.spawn([fetch, read_store]() -> Task<> {

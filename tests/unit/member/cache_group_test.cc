@@ -136,6 +136,16 @@ TEST_F(CacheGroupTest, OverloadedReadersDownloadEachByteOnce) {
   EXPECT_NEAR(measure_downloads(readers_), 1, 0.05);
 }
 
+TEST_F(CacheGroupTest, NextOwnerAnswersTheRequestsThatADeadOwnerRefused) {
+  start_readers(8);
+  insert_files();
+  load_manifests();
+  fault_ = PeerFault::refusing;
+  faulty_peers_ = {"writer", "reader-0", "reader-1"};
+  // Only a new owner's own retry is a second download.
+  EXPECT_LT(measure_downloads({readers_.begin() + 2, readers_.end()}), 2);
+}
+
 TEST_F(CacheGroupTest, PartitionFromAllPeersIsHedgedBeforeTheRequestTimeout) {
   start_readers(4);
   insert_files();
