@@ -48,6 +48,19 @@ The wrong guess was that the GETs take the time. The mount's one thread does: 0.
 | 5 | The search for orphaned parts: 512 lookups per table, on the view disks | `search_orphaned_parts_disks = 'none'`, which would change local tables too |
 | 4 | Lookups of three absent files | Negative entries would save one |
 
+On 8 quiet cores, that thread is busy for 90% of a start, and its profile is flat: 40% system calls, 14% the journal.
+
+| Seconds on 8 cores | 10,000 parts | 100,000 parts |
+|---|---|---|
+| Local disk | 1.7 | 18 |
+| One request in each turn of the event loop | 6.9, 6.4 | 82 |
+| The same without the search for orphaned parts | 5.7, 5.9 | |
+| Up to 32 queued requests in a turn, whose replies form one batch (chosen) | 5.9, 5.4 | 68, 65 |
+
+The target of 36 s is missed, and more mount threads would not meet it. With 3.8 million calls, ClickHouse takes 211 CPU
+seconds instead of 110, and the member 112, which is 40 s of 8 cores. It takes fewer calls, and so the no-open mode.
+A negative entry for each view disk's `store` would end the search's lookups, but only on a server that follows nothing.
+
 ## Before the refs moved to the bucket
 
 A namespace was once wholly in memory, at 472 to 1,052 resident bytes per ref. One packed allocation per part (3bce608)
