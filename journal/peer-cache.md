@@ -62,7 +62,8 @@ as old. One silent peer does not move their median.
 | Fixed | 2,882, 2,802 | 633 | 1,218 |
 | The hedge delay grows by 4 times the median, until 300 ms without any reply | 778 | 115 | 94 |
 | By 8 times its excess over 25 ms, until 500 ms; the request timeout of 2 s grows too | 80, 15 | 94 | 94 |
-| That timeout starts at 3 s | 54, 28 | 94 | |
+| That timeout starts at 3 s | 54, 28, 15, 11 | 94, 124, 128 | |
+| A failed request goes to the next owner, not to the store | 5 | 94 in six runs | |
 
 The second row had 154 request timeouts, each of which suspends a live peer. The queries take 7 to 9 s in every row on
 one machine, where half of the CPU time is the virtual machine's first use of memory pages.
@@ -70,7 +71,8 @@ one machine, where half of the CPU time is the virtual machine's first use of me
 | `point-queries`, p99 / maximum in ms | No fault | A peer is killed | A peer is paused |
 |---|---|---|---|
 | Fixed | 93 / 107 | 63 / 86 | 144 / 208 |
-| Final, two runs | 51 / 78, 52 / 79 | 67 / 187, 46 / 61 | 144 / 305, 133 / 300 |
+| Growing, the worst of four runs | 52 / 79 | 74 / 187 | 149 / 305 |
+| And the next owner | 44 / 57 | 45 / 55 | 117 / 139 |
 
 If all peers with a recent request stop at once, their first reads wait 0.5 s longer than before. A request without
 another to compare with, such as the first for a manifest, is still hedged after 75 ms.

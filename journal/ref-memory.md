@@ -59,7 +59,6 @@ On 8 quiet cores, that thread is busy for 90% of a start, and its profile is fla
 
 The target of 36 s is missed, and more mount threads would not meet it. With 3.8 million calls, ClickHouse takes 211 CPU
 seconds instead of 110, and the member 112, which is 40 s of 8 cores. It takes fewer calls, and so the no-open mode.
-A negative entry for each view disk's `store` would end the search's lookups, but only on a server that follows nothing.
 
 ## Before the refs moved to the bucket
 
