@@ -81,6 +81,7 @@ Generated SQL with restarts during these steps found the following.
 |---|---|
 | After SIGTERM, a restore saw the stopped member as an error, and detached its table. | A suspended mount refuses the agent's calls. |
 | A stopping process waited 15 s for a `promote` request, whose statements waited for the suspended mount. | The agent stops before the server. |
+| A failback before a resumed agent's first connection did not wait for the pending demotions, so a table was absent for up to 2 s. | It waits for that connection attempt. After 10 s of demotion it still proceeds. |
 | A former writer's merge, or the load of a `Set` table, retried the read of a collected blob forever. | Both fail. |
 | The `DROP` of a local database's table removed a merged part first. The mount took that for a rollback, could not commit the collected sources, and stopped. | It asks whether ClickHouse still has the table. `system.dropped_tables` was the first guess, and lacks it by then. |
 

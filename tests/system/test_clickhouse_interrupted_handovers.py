@@ -2,9 +2,10 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import pytest
+import urllib3
 
 from clickhouse_checks import run_statements, summarize_server, wait_for_rows, wait_for_summary
 from harness import wait_until
@@ -34,13 +35,13 @@ def servers(fleet):
 
 
 @contextmanager
-def run_selects(server):
+def run_selects(server, tables=TABLES):
     """No SELECT may fail, or lack the first row."""
     is_stopped = threading.Event()
 
     def repeat_selects():
         while not is_stopped.wait(0.02):
-            for table in TABLES:
+            for table in tables:
                 assert server.fetch_value(f"SELECT countIf(id = 1) FROM {table}") == 1
 
     with ThreadPoolExecutor() as executor:
@@ -96,6 +97,28 @@ def test_writer_that_was_replaced_while_its_member_was_stopped_follows(fleet, se
             run_statements(new, f"INSERT INTO {table} VALUES (4)", f"OPTIMIZE TABLE {table} FINAL")
         old.member.restart(keep_mount=True)
         check_writer(new, old, expected_sum=7)
+
+
+def test_failback_to_a_starting_member_fails_no_select(fleet):
+    old, new = fleet.start_servers({"old": ["new"], "new": ["old"]})
+    old.run_query("CREATE TABLE default.t ORDER BY id AS SELECT 1 AS id")
+    with run_selects(old, ["default.t"] * 10):
+        old.member.terminate()
+        new.member.client.promote("old")
+        old.member.restart(keep_mount=True, wait=False)
+
+        def try_failback():
+            with suppress(urllib3.exceptions.HTTPError):
+                url = f"{old.member.url}/v1/promotions"
+                return (
+                    urllib3.request(
+                        "POST", url, json={"from": "new"}, retries=False, timeout=60
+                    ).status
+                    == 200
+                )
+
+        wait_until(try_failback, "the failback", interval=0.002)
+        old.run_query("INSERT INTO default.t VALUES (2)")
 
 
 def test_kills_during_a_restore_fail_no_select(fleet, servers):

@@ -192,6 +192,7 @@ Task<> SchemaAgent::maintain_server() {
       return !entry.second.is_updating() && !entry.second.get_source().has_refs();
     });
     const Status status = co_await run_maintenance();
+    handovers_.end_connection_attempt();
     if (!status && (!error_ || error_->code != status.error().code)) {
       log_event(LogLevel::warning, "clickhouse_check_failed", "error={}", status.error());
     }

@@ -151,7 +151,7 @@ Result<std::string> TableHandovers::find_writable_uuid(const std::string& pool_t
 
 Task<Status> TableHandovers::wait_for_demotions() {
   const TimePoint deadline = context_.runtime.get_time() + kDemotionTimeout;
-  while (!demoter_.is_idle() && context_.catalog.is_connected() &&
+  while ((context_.catalog.is_connected() ? !demoter_.is_idle() : !has_tried_connection_) &&
          context_.runtime.get_time() < deadline) {
     co_await context_.runtime.sleep_for(kPollInterval);
   }

@@ -38,6 +38,8 @@ class TableHandovers {
   /// Call it before a promotion, which would leave a table that is still being demoted without a
   /// writer. Gives up after a timeout.
   Task<Status> wait_for_demotions();
+  /// Until this call, ClickHouse may be running with the demotions of the previous process.
+  void end_connection_attempt() { has_tried_connection_ = true; }
   /// Returns true once ClickHouse writes `pool_tables`, for which the member has been promoted, and
   /// false if ClickHouse does not answer. After a timeout, fails with a transient error.
   Task<Result<bool>> wait_for_promoted_tables(std::vector<std::string> pool_tables);
@@ -108,6 +110,7 @@ class TableHandovers {
   /// Ready once inherit_handovers() has succeeded.
   Future<std::set<std::string>> inherited_suspension_{context_.runtime};
   bool is_inheriting_ = false;
+  bool has_tried_connection_ = false;
   Member* member_ = nullptr;
   /// Those with a definition, by pool table.
   std::map<std::string, Table> tables_;
