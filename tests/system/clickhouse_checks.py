@@ -4,7 +4,9 @@ import contextlib
 
 from harness import wait_until
 from harness.clickhouse import ClickHouseError, summarize_table
+from raw_api import list_problem_kinds
 
+IN_DOUBT_PROBLEM = "clickhouse_table_in_doubt"
 _IS_USER_DATABASE = (
     "lower({0}) NOT IN ('system', 'information_schema') AND NOT startsWith({0}, '.')"
 )
@@ -60,6 +62,14 @@ def wait_for_rows(server, query, expected_rows):
 
 def wait_for_summary(server, expected_summary):
     wait_for_result(lambda: summarize_server(server), expected_summary)
+
+
+def wait_for_recovery(writer):
+    """Waits until `writer` commits again, and shows the outcome of each interrupted statement."""
+    wait_for_rows(writer, "CREATE OR REPLACE VIEW default.recovered AS SELECT 1", [])
+    wait_until(
+        lambda: IN_DOUBT_PROBLEM not in list_problem_kinds(writer.member), "no table is in doubt"
+    )
 
 
 def count_detached_parts(server):

@@ -14,6 +14,7 @@ from clickhouse_checks import (
     count_detached_parts,
     run_statements,
     summarize_server,
+    wait_for_recovery,
     wait_for_rows,
     wait_for_summary,
 )
@@ -78,10 +79,6 @@ def expect_failure(server, statement, pattern=TRANSIENT_ERROR):
 def run_concurrently(function, server, statements):
     with ThreadPoolExecutor(len(statements)) as executor:
         list(executor.map(lambda statement: function(server, statement), statements))
-
-
-def wait_for_recovery(writer):
-    wait_for_rows(writer, "CREATE OR REPLACE VIEW d.recovered AS SELECT 1", [])
 
 
 def check_agreement(writer, reader):
@@ -259,7 +256,7 @@ def test_statement_that_begins_in_an_outage_has_no_effect(fleet, has_agent):
         for _ in range(2):
             run_concurrently(expect_failure, writer, statements)
     wait_for_recovery(writer)
-    writer.run_query("DROP VIEW d.recovered")
+    writer.run_query("DROP VIEW default.recovered")
     assert summarize_server(writer) == expected
     assert count_detached_parts(writer) == 1
     assert list(writer.mount_directory.glob(".clickhouse/store/*/*/tmp_*")) == []

@@ -5,12 +5,18 @@ from functools import partial
 
 import pytest
 
-from clickhouse_checks import run_statements, summarize_server, wait_for_rows, wait_for_summary
+from clickhouse_checks import (
+    IN_DOUBT_PROBLEM,
+    run_statements,
+    summarize_server,
+    wait_for_recovery,
+    wait_for_rows,
+    wait_for_summary,
+)
 from harness import BLOB_PREFIX, wait_until
 from harness.clickhouse import ClickHouseError
 from raw_api import list_problem_kinds
 
-PROBLEM = "clickhouse_table_in_doubt"
 HEAD_PREFIX = BLOB_PREFIX.replace("blobs", "heads")
 ENGINES = {
     "d.keys": "Set",
@@ -28,11 +34,6 @@ def expect_failures(server, *statements):
 
     with ThreadPoolExecutor(len(statements)) as executor:
         list(executor.map(expect_failure, statements))
-
-
-def wait_for_reloads(writer):
-    wait_for_rows(writer, "CREATE OR REPLACE VIEW default.recovered AS SELECT 1", [])
-    wait_until(lambda: PROBLEM not in list_problem_kinds(writer.member), "no table is in doubt")
 
 
 @pytest.mark.fleet
@@ -54,7 +55,9 @@ def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_pro
                 *["INSERT INTO d.keys VALUES (2)", "INSERT INTO d.pairs VALUES (2)"],
                 *["TRUNCATE TABLE d.truncated", "DROP TABLE IF EXISTS e.dropped"],
             )
-        wait_until(lambda: PROBLEM in list_problem_kinds(writer.member), "a table is in doubt")
+        wait_until(
+            lambda: IN_DOUBT_PROBLEM in list_problem_kinds(writer.member), "a table is in doubt"
+        )
         if restarted_process:
             (writer.member if restarted_process == "member" else writer).kill()
     if restarted_process == "member":
@@ -67,7 +70,7 @@ def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_pro
         " (SELECT count() FROM system.tables WHERE database = 'e')"
     )
     wait_for_rows(writer, query, [[2, 2, 0, 0]])
-    wait_for_reloads(writer)
+    wait_for_recovery(writer)
     for table in ["d.keys", "d.pairs", "d.truncated"]:
         # The problems are sampled, so a member that has just started may not list any yet.
         wait_until(partial(writer.member.is_ready, f"write={table}"), f"{table} is writable")
@@ -106,8 +109,10 @@ def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, ha
         for _ in range(2):
             expect_failures(writer, statement)
         assert writer.run_query(DEFINITION_QUERY) == definitions
-        if PROBLEM in writer.member.log_path.read_text():
-            wait_until(lambda: PROBLEM in list_problem_kinds(writer.member), "a table is in doubt")
+        if IN_DOUBT_PROBLEM in writer.member.log_path.read_text():
+            wait_until(
+                lambda: IN_DOUBT_PROBLEM in list_problem_kinds(writer.member), "a table is in doubt"
+            )
         if has_failover:
             fleet.cluster.run_cli("promote", "--from", "writer", "--server", reader.member.url)
     if has_failover:
@@ -115,7 +120,7 @@ def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, ha
         reader.run_query("INSERT INTO d.a (id) VALUES (4)")
         wait_for_summary(writer, summarize_server(reader))
         return
-    wait_for_reloads(writer)
+    wait_for_recovery(writer)
     wait_for_rows(writer, "SHOW TABLES FROM d LIKE '%tmp_replace%'", [])
     for [table] in writer.run_query("SHOW TABLES FROM d"):
         writer.run_query(f"INSERT INTO d.{table} (id) VALUES (4)")
