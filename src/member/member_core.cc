@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "base/when_all.h"
 #include "blobpool/names.h"
 #include "maintenance/backup/backup_state.h"
 #include "member/cancellable_wait.h"
@@ -368,8 +369,12 @@ Task<Status> MemberCore::release(Duration timeout) {
     const TimePoint deadline = runtime_.get_time() + timeout;
     Status status;
     if (services_) {
-      status = co_await services_->own_namespace.release(deadline);
-      co_await services_->collector->resign_leadership(deadline);
+      const auto resign_leadership = [&]() -> Task<Status> {
+        co_await services_->collector->resign_leadership(deadline);
+        co_return Status();
+      };
+      status = co_await when_all(runtime_, services_->own_namespace.release(deadline),
+                                 resign_leadership());
     }
     runtime_.stop();
     co_return status;
