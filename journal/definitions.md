@@ -29,7 +29,7 @@ ClickHouse has no MergeTree defaults per disk, so each global setting was replac
 | `fsync_part_directory` | The `close` of `checksums.txt`, which also precedes the parts lock. Only that file is opened without `noflush`. |
 | `max_suspicious_broken_parts` | The mount refuses the rename to `detached/broken-on-start_*`. |
 | `old_parts_lifetime`, `cleanup_delay_period` | A covered part loses its ref in the covering commit. Its blobs stay pinned for 8 minutes. |
-| `search_orphaned_parts_disks` | Set per table on followers. A writer's load now looks at each view disk. |
+| `search_orphaned_parts_disks` | Set per table on followers. A writer's load looks at each view disk, which [the kernel answers](failover.md#the-promotion-of-250-tables). |
 
 Adding the settings to the stored definition was rejected: ClickHouse does not read a new table's
 file until its next start, and `CREATE TABLE ... AS` would copy them to local tables.

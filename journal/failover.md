@@ -50,6 +50,32 @@ The load was `bench/measure_clickhouse_fleet.py --writers 1 --readers 2 --tables
 Both targets were missed, and no quiet run was made. A planned promotion took 17 s, with 5.2 s between two inserts into the busiest
 table and no failed query. With a lost reader no query failed, and the p99 went from 197 to 218 ms.
 
+## The promotion of 250 tables
+
+The same load on 8 cores without other work, in single runs unless a row has several. Each row adds to the previous one. Times are in seconds.
+
+| | Lost writer: busiest tables | All tables | `promote`: interval between inserts |
+|---|---|---|---|
+| Before | 3.6 | 7.0 | 2.2 |
+| The view disks share one directory | 3.1 | 6.3 | 2.0 |
+| Exchanges in the order of the tables' priority; views listed beside them; four tables prepared at once | 3.0 | 6.3 | 1.2 |
+| The next EXCHANGE starts during a hold; no DROP for 10 s | 3.1 | 5.7 | 1.6 |
+| The first tables try without a listing of views | 3.1 | 6.3 | 1.3 |
+| Rejected: eight tables prepared at once | 2.9, 3.6 | 7.4, 8.0 | 3.3, 3.2 |
+
+ClickHouse searches every other disk for orphaned parts when it loads a table. Those 512 lookups saturated the mount's thread, and an ATTACH took 139 ms.
+
+| Option | Result |
+|---|---|
+| `search_orphaned_parts_disks = 'none'` in the configuration | Local tables would lose that check. |
+| The same in the promoted definition | The next ALTER would store it. |
+| Negative entries alone | Each disk still needs one of its two lookups. |
+| Each disk's `store` is a symlink to one directory, with negative entries (chosen) | An ATTACH takes 31 ms. |
+
+Of a failover, 1.6 s are the timeout, 0.55 s the fence and the acceptance, and 0.15 s the commit of the recovered inserts. Each table then takes
+about 11 ms: its five statements contend for the mutexes of two databases, and the listing inside the hold takes 5 ms, where `SELECT 1` takes 3.5.
+A planned promotion hands all tables over at once, so its last table refuses inserts for about 6 s.
+
 ## Open
 
 A former writer that returns under load is demoted slowly if clients poll its stale tables: with 30 such clients, 250 tables took

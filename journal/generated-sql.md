@@ -67,7 +67,7 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 
 | Fault | Seeds |
 |---|---|
-| On saturated cores, beside constant mutations or Log inserts, a returning server is not ready within 30 s. Where its status was read, reloads kept it 8 to 11 s behind. | 404444, 404446, narrowed to failovers, DDL and mutations |
+| On saturated cores, beside constant mutations or Log inserts, a returning server is not ready within 30 s. Reloads keep a server with [under a fifth of a core](table-replacement.md#a-server-without-cpu-time) over 5 s behind. 26 replays passed. | 404444, 404446, narrowed to failovers, DDL and mutations |
 | Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 8 of 128 outage scripts |
 | A former writer's `SELECT` of a Log table fails with `EAGAIN` until its demotion, if the handover has refused an `INSERT`. | 1 of about 200 scripts with restarts in handovers |
 | After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays |

@@ -115,3 +115,13 @@ is slower than a kill, because it releases the lease and frees the tree first.
 The journal takes 1 to 2% of the member's CPU in bulk inserts, and 7 to 8% in inserts of 100 rows, which misses the target of
 5%. A profile of the latter gave 7.4%: 2.9 for nodes, 1.9 for the search for expired objects, and 0.9 for the append. Searching
 only after new objects gained nothing measurable. The latency that it adds was not measured.
+
+Populating each window of the log at once took the append from 1.3 to 0.8% of the profile. A weak pointer in the queue took the search from 0.6 to 0.4%.
+The benchmark's figure stayed at 6.4 to 8.7%. The nodes' records are only 1% in that profile, so a smaller record for an open cannot reach the target.
+
+After SIGTERM the member makes a last commit and releases its lease. It now resigns as the collector meanwhile, which took two more round trips.
+On a quiet machine the pause is 1.0 s, against 0.9 and 1.1 s before, and 0.64 s after a kill. A start makes about nine serial round trips.
+
+`bench/measure_clickhouse_fleet.py --tables 200 --insert-rate 2 --query-rate 20 --phase rolling_restart --phase rolling_kill` restarts 24 members on 8 cores:
+in 33 s with SIGTERM and 28 s with kills, and no statement fails. With 8 inserts and 100 queries a second the machine was overloaded, and the clients
+dropped arrivals. Nine mutations were refused as out of order there, all over 90 s after their member's restart.

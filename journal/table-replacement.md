@@ -32,8 +32,9 @@ resolve the table. The agent reads `system.processes` until each earlier query i
 | It waits for its first lookup | It has no table lock, and has the call stack of a probe. |
 
 Otherwise the mount fails the call, which has no effect, and the agent tries again. So a timeout only postpones. The hold
-lasts at most twice the age of the oldest conflicting query, and at most 1 s; a query older than that is awaited without
-a hold. Queries that each plan for over 1 s, and always overlap, therefore keep their table stale, and health names one.
+lasts at most twice the age of the oldest conflicting query, up to a limit; a query older than that is awaited without
+a hold. The limit is half the time that the table has waited, between 1 and 5 s. With a fixed 1 s, seven clients that planned for 1.3 to 1.9 s
+kept their table stale. Queries that each plan for over 5 s, and always overlap, still do, and health names one.
 
 The probes calibrate the comparison. Two make the first lookup from different callers, and their common frames are
 those to compare. A third takes the mutex elsewhere. Unless it differs at least two frames earlier, no query is cleared.
@@ -55,6 +56,19 @@ queries on 30 rows in a closed loop. These are single runs of 15 s, on 32 cores 
 | 6 with a scalar subquery of 300 ms | Barrier | 0 of 262 | 330 / 2,090 | 342 / 556 |
 
 A later run of 60 s was slower: lags of up to 738 / 5,160 ms and a query p99 of 490 ms for the short queries, with no wrong answer in 19,157.
+
+## A server without CPU time
+
+A reader had a fifth of a core, three clients, and six Log tables that each needed a reload at all times. It was ready in 35 and 43% of
+two runs of 40 s, and its answers were up to 8.7 s old. A third of the barrier's time went to the listing of views and functions, which takes 60 ms of CPU
+time, and a quarter to failed holds.
+
+| Change | Result |
+|---|---|
+| Rejected: list the views beside the holds whenever a table waits | More listings: the median lag rose from 0.7 to 1.1 s, with more CPU time than above. A short queue now starts its listing late. |
+| No listing of queries before a hold unless a long one is known; the views, functions and policies are listed concurrently; the growing limit | Ready in 88 and 92%, and answers up to 6.9 s old. They were not timed apart. |
+
+The lag is two rounds of reloads, so with even less CPU time `/readyz?read` keeps failing.
 
 ## Wrong guesses
 
