@@ -70,7 +70,8 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | On saturated cores, beside constant mutations or Log inserts, a returning server is not ready within 30 s. Reloads keep a server with [under a fifth of a core](table-replacement.md#a-server-without-cpu-time) over 5 s behind. 26 replays passed. | 404444, 404446, narrowed to failovers, DDL and mutations |
 | Some DDL waits through an outage, as does a commit in flight in a local database. `availability.py` exempts and counts these. | 8 of 128 outage scripts |
 | A former writer's `SELECT` of a Log table fails with `EAGAIN` until its demotion, if the handover has refused an `INSERT`. | 1 of about 200 scripts with restarts in handovers |
-| After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays |
+| After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays, and of 100 later scripts |
+| A table is absent for a moment if its server is promoted again before its demotion has ended. `promote` waits 10 s for that. | None since it also waits after a resume |
 | Two cancelled inserts into several partitions and one mutation waited through an outage. The rollback of such an insert now fails at once, but no replay has confirmed that cause. | 605238, 606272 and 600245, with `--fault outage` |
 
 ## Wrong guesses
