@@ -83,11 +83,15 @@ The machine's speed varied by a factor of two, so each option was switched on in
 |---|---|---|
 | **The shared blob and its head write are hedged early** | -13% | +5% |
 | Replies to the calls under those locks are not batched | +1% | -10% |
-| The kernel caches absent names, and small written files stay in memory too: 70 calls | -9% | -5% |
+| Only those to `mkdir`, `rename` and `setattr`, with a window of a whole commit; two runs | -5%, -5% | -6%, 0 |
+| No commit window | +18% | -2% |
+| Small written files stay in memory too | -1% | -3% |
+| The kernel caches absent names as well: 70 calls | -9% | -5% |
 | The mount's thread polls for 100 µs before it sleeps | -2% | +1% |
 | A merge joins a commit only after its upload | +5% | +2% |
 
-The hedges cost 16 clients about 40% more PUTs. They apply only to a lone blob of at most 1 MiB, so a sustained burst pays nothing. A head
+Only the first is kept. The two others with a gain would need ClickHouse's part names in the FUSE layer, which the prototypes hard-coded or ignored.
+The hedges cost 16 clients about 30% more PUTs per INSERT. They apply only to a lone blob of at most 1 MiB, so a sustained burst pays nothing. A head
 that carries all 650 KB would save one of those PUTs, but every follower would receive the bytes, and renewals would be slower in a storm.
 
 ## Wrong guesses

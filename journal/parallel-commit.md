@@ -104,3 +104,17 @@ A higher limit on the other writes' bytes shortens the median of large inserts, 
 
 So this limit did not raise the p99 of 60 MB above dc9db10's. The larger packs of large parts, which saved
 $190 a month, are the remaining suspect.
+
+## The p99 of 60 MB
+
+`ingest` with two writers, one reader and half the rate, on 8 mostly idle cores. Each column is one run of 70 s, with about
+265 parts of 60 MB, so a p99 is uncertain by some 40 ms. The bill is the same within 2%.
+
+| p50 / p99, ms | Defaults | `--memory-limit 6GiB` | No parallel commit of a pack above 18 MB | None at all | None, and 6 GiB |
+|---|---|---|---|---|---|
+| 60 MB | 381 / 682 | 372 / 638 | 405 / 682 | 408 / 658 | 418 / 606 |
+| 44 KB | 100 / 328 | 100 / 404 | 99 / 305 | 95 / 223 | 99 / 247 |
+
+Waiting for upload memory explains about 50 ms. The rest is mostly the store: the slowest of five PUTs, each of 199 / 334 ms,
+and then up to two head writes of 66 / 170 ms. So 550 ms needs smaller packs or more hedges, and both raise the bill.
+At this load, parallel commits gain large parts 30 to 45 ms at the median, and cost small ones 100 ms or more at p99.
