@@ -20,6 +20,11 @@ of an open commit group it first waits for the commit, for at most 7 s.
 A handover therefore lets a statement end once its first part is active, and waits up to 2 s for that. If ClickHouse is paused for longer, or the lease lapses
 between those renames, such a query still counts the rows until the table is replaced. A Log table counts no failed `INSERT`.
 
+That `EAGAIN` failed queries of Log tables in planned promotions (seeds 502058 and 720000). A Log's directory therefore stays writable for the same 2 s
+while a file differs from its size in `sizes.json`. This is derived from the tree, so it survives a resume, and the next `INSERT` fails before its first byte.
+A longer `INSERT` waits for the handover's outcome. If it then fails, it may truncate the former writer's own copies of the files, which become readable again.
+Only an `INSERT` that outlasts the 2 s and fails at `sizes.json` itself still fails queries until the demotion. Queries of `Set` and `Join` tables open no file.
+
 `FREEZE` fails at the first call after each part's copy, a lookup, if the copy has an empty directory.
 
 ## Options

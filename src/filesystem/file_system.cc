@@ -169,11 +169,17 @@ void FileSystem::suspend() {
 
 Task<> FileSystem::wait_for_visible_statements(std::set<std::string> tables) {
   std::set<CommitGroupId> groups;
+  std::vector<NodePointer> directories;
   tree_.get_root().visit_subtree([&](Node& node) {
     if (node.commit_group != kNoCommitGroup && node.has_state<UncommittedState>() &&
         tables.contains(
             editor_.get_policy(node).find_table(*node.parent, node.name, &node).value_or(""))) {
       groups.insert(node.commit_group);
+    }
+    if (editor_.has_unfinished_append(node) &&
+        tables.contains(editor_.get_policy(node).find_table(node, "entry", nullptr).value_or(""))) {
+      directories.push_back(node.shared_from_this());
+      state_.draining_directories.insert(node.inode);
     }
     return node.is_plain_directory();
   });
@@ -183,6 +189,11 @@ Task<> FileSystem::wait_for_visible_statements(std::set<std::string> tables) {
     while (state_.groups.is_open(group) && runtime_.get_time() < deadline)
       co_await runtime_.sleep_for(kVisibleStatementPollInterval);
     state_.draining_groups.erase(group);
+  }
+  for (const NodePointer& directory : directories) {
+    while (editor_.has_unfinished_append(*directory) && runtime_.get_time() < deadline)
+      co_await runtime_.sleep_for(kVisibleStatementPollInterval);
+    state_.draining_directories.extract(directory->inode);
   }
 }
 

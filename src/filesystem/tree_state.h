@@ -36,6 +36,8 @@ struct TreeState {
   CommitGroups groups;
   /// A handover waits for these groups, so their members stay writable.
   std::set<CommitGroupId> draining_groups;
+  /// The same for directories with an unfinished append.
+  std::multiset<Inode> draining_directories;
   PartLoader loader;
   TableAccessCache access;
   RenameGate rename_gate;

@@ -272,11 +272,27 @@ filesystem::CommitState ClickHousePolicy::get_commit_state(Node& file, ThreadId 
   // A Log table takes its files' new sizes before it stores them, and keeps them if that fails.
   const Node* sizes =
       file.name.ends_with(".bin") ? file.parent->find_child(kLogSizesFile) : nullptr;
-  if (sizes == nullptr ||
-      (sizes->write_error == 0 && file.metadata.modified_at <= sizes->metadata.modified_at)) {
+  if (sizes == nullptr || (sizes->write_error == 0 && !has_unfinished_append(*file.parent)))
     return committed;
-  }
   return swaps_.get_handovers().check_not_frozen(*file.parent) ? appended : refused;
+}
+
+bool ClickHousePolicy::records_file_sizes(const Node& directory) const {
+  return directory.find_child(kLogSizesFile) != nullptr;
+}
+
+bool ClickHousePolicy::has_unfinished_append(const Node& directory) const {
+  const Node* sizes = directory.find_child(kLogSizesFile);
+  const auto is_appended = [&](const auto& entry) {
+    const auto& [name, file] = entry;
+    if (!file->content || !(name.ends_with(".bin") || name.ends_with(".mrk")) ||
+        file->metadata.modified_at <= sizes->metadata.modified_at) {
+      return false;
+    }
+    return find_log_file_size(find_text(*sizes).value_or(""), name).value_or(0) !=
+           file->content->get_size();
+  };
+  return sizes != nullptr && std::ranges::any_of(directory.children, is_appended);
 }
 
 // FREEZE copies an absent part as an empty directory, and a new writer can drop a part that it

@@ -27,7 +27,12 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
   if (change.size && *change.size != node->content->get_size()) {
     CO_RETURN_IF_ERROR(co_await verify_stored_bytes(*node, *change.size, *change.size, thread));
   }
-  CO_RETURN_IF_ERROR(co_await editor_.check_node_writable(node));
+  const FileStatus access = co_await editor_.check_node_writable(node);
+  // A former writer rolls back its own copy of the file, which is never committed.
+  const bool is_local_rollback = node->is_followed && node->is_linked() && change.size &&
+                                 *change.size <= node->content->get_size() &&
+                                 editor_.has_unfinished_append(*node->parent);
+  if (access != make_errno(EROFS) || !is_local_rollback) CO_RETURN_IF_ERROR(access);
   CO_RETURN_IF_ERROR(tree_.find_node(inode));
 
   const Policy& policy = editor_.get_policy(*node);

@@ -22,6 +22,7 @@ std::uint32_t get_link_count(const Node& node) {
   const Path path = node.get_path();
   return !path.empty() && path.front() == kSnapshotDirectory ? 1 : 2 + node.subdirectory_count;
 }
+constexpr Duration kHandoverPollInterval = 5ms;
 
 }  // namespace
 
@@ -107,7 +108,25 @@ Task<FileStatus> TreeEditor::load_subtree(NodePointer node, ThreadId thread) {
   co_return co_await state_.loader.load_subtree(node);
 }
 
+bool TreeEditor::has_unfinished_append(const Node& directory) const {
+  if (!directory.is_plain_directory() || !directory.is_linked()) return false;
+  const Policy* policy = state_.policies.find_policy(directory);
+  return policy != nullptr && policy->has_unfinished_append(directory);
+}
+
+// A table is also read-only just before its drain, and from then until the handover's outcome.
+// If that fails, an engine that has ignored a refused write would record an incomplete file.
+bool TreeEditor::is_append_suspended(const ChangedEntry& entry) {
+  const Node& directory = *entry.directory;
+  const bool is_open = entry.node && entry.node->open_count > 0;
+  return get_policy(directory).records_file_sizes(directory) &&
+         (is_open || has_unfinished_append(directory)) &&
+         std::ranges::none_of(directory.children,
+                              [](const auto& child) { return child.second->is_followed; });
+}
+
 Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
+  const TimePoint deadline = runtime_.get_time() + kOutageTimeout;
   for (auto entry = entries.begin(); entry != entries.end();) {
     if (!log_.get_status()) co_return make_errno(EIO);
     const auto& [directory, name, node] = *entry;
@@ -130,11 +149,20 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
     const std::array tables{policy->find_table(*directory, name, node.get()),
                             is_table ? std::optional(get_table_name(name)) : std::nullopt};
     ++entry;
-    if (state_.draining_groups.contains((node ? node : directory)->get_ref_root().commit_group))
+    if (state_.draining_groups.contains((node ? node : directory)->get_ref_root().commit_group) ||
+        (state_.draining_directories.contains(directory->inode) &&
+         has_unfinished_append(*directory))) {
       continue;
+    }
     for (const std::optional<std::string>& table : tables) {
       if (!table || state_.access.find_writability(*table) == true) continue;
-      CO_RETURN_IF_ERROR(co_await fetch_writability(*table, {directory, name, node}));
+      const FileStatus status = co_await fetch_writability(*table, {directory, name, node});
+      if (status == make_errno(EROFS) && is_append_suspended({directory, name, node}) &&
+          runtime_.get_time() < deadline) {
+        co_await runtime_.sleep_for(kHandoverPollInterval);
+      } else {
+        CO_RETURN_IF_ERROR(status);
+      }
       entry = entries.begin();
     }
   }

@@ -32,6 +32,8 @@ class TreeEditor {
   /// On success the entries stay writable until the caller suspends.
   Task<FileStatus> check_writable(std::vector<ChangedEntry> entries);
   Task<FileStatus> check_node_writable(NodePointer node);
+  /// See Policy::has_unfinished_append(). `directory` can be any node.
+  [[nodiscard]] bool has_unfinished_append(const Node& directory) const;
   /// Makes the StoreCheck that the entry's policy requests.
   Task<FileStatus> check_store(ChangedEntry entry, ThreadId thread);
   /// The same before `file` is written or removed, if it has a ref of its own.
@@ -67,6 +69,7 @@ class TreeEditor {
   }
 
  private:
+  bool is_append_suspended(const ChangedEntry& entry);
   /// Records a use of the table of `node`. Returns false if that is evicted.
   bool record_table_use(Node& node);
   /// The table stays loaded while the caller holds `node`.

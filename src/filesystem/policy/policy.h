@@ -204,6 +204,13 @@ class Policy {
   [[nodiscard]] virtual CommitState get_commit_state(Node& /*file*/, ThreadId /*thread*/) const {
     return CommitState::committed;
   }
+  /// Whether the engine appends to the files of `directory`, and then records their sizes.
+  [[nodiscard]] virtual bool records_file_sizes(const Node& /*directory*/) const { return false; }
+  /// Whether a statement has appended to files of `directory`, and has neither recorded their new
+  /// sizes nor truncated them. The engine cannot read them after a refusal of either.
+  [[nodiscard]] virtual bool has_unfinished_append(const Node& /*directory*/) const {
+    return false;
+  }
   /// Fails if the engine would report a wrong success once it learns that `directory` lacks `name`.
   [[nodiscard]] virtual FileStatus check_absent_entry(Node& /*directory*/,
                                                       std::string_view /*name*/) const {

@@ -7,6 +7,10 @@
 namespace blobpool::clickhouse {
 namespace {
 
+std::string format_log_sizes(int data_size) {
+  return fmt::format(R"({{"clickhouse":{{"data%2Ebin":{{"size":"{}"}}}}}})", data_size);
+}
+
 struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
   FormerWriterTest() { mount->thread = 1; }
 
@@ -50,6 +54,23 @@ struct FormerWriterTest : ClickHouseFixture, ::testing::Test {
       std::ignore = co_await successor.process.member->promote("writer", "*");
     });
   }
+  void wait_until_read_only() {
+    const Inode definition = find_path(make_database_path("t.sql")).value().inode;
+    while (fixture.time.run(mount->file_system->check_write_access(definition))) {
+      fixture.time.run_for(1ms);
+      mount->file_system->refresh_access();
+    }
+  }
+  Task<FileStatus> append_to_log() {
+    return mount->write_file(make_table_path("data.bin"), "b", /*is_append=*/true);
+  }
+  void start_log_insert() {
+    update_disk([](TableSwaps& swaps) { swaps.get_handovers().register_agent(); });
+    run(mount->write_directory(make_table_path(""),
+                               {{"data.bin", "a"}, {"sizes.json", format_log_sizes(1)}}));
+    fixture.time.run_for(1s);
+    run(append_to_log());
+  }
 
   MountedMember& successor = fixture.start_mount("successor", {{"writer"}});
 };
@@ -88,18 +109,40 @@ TEST_F(FormerWriterTest, HandoverCompletesAStatementWhoseFirstPartIsActive) {
 }
 
 TEST_F(FormerWriterTest, ReadOfALogFailsAsSoonAsAHandoverFailsItsInsert) {
-  run(mount->write_directory(make_table_path(""), {{"data.bin", "a"}, {"sizes.json", "{}"}}));
-  fixture.time.run_for(1s);
-  run(mount->write_file(make_table_path("data.bin"), "b", /*is_append=*/true));
+  start_log_insert();
   EXPECT_TRUE(finish_call(start_read("data.bin")));
 
   start_promotion();
-  while (fixture.time.run(mount->file_system->check_write_access(find_inode("sizes.json")))) {
-    fixture.time.run_for(1ms);
-    mount->file_system->refresh_access();
-  }
+  wait_until_read_only();
   ASSERT_TRUE(has_definition());
   EXPECT_EQ(finish_call(start_read("data.bin")), make_errno(EAGAIN));
+}
+
+TEST_F(FormerWriterTest, HandoverCompletesALogInsertAndRefusesTheNext) {
+  drain_mount_in_handovers();
+  start_log_insert();
+  start_promotion();
+  wait_until_read_only();
+  fixture.time.run_for(1s);
+
+  run(mount->write_file(make_table_path("tmp_sizes.json"), format_log_sizes(2)));
+  rename_part("tmp_sizes.json", "sizes.json");
+  EXPECT_EQ(fixture.time.run(append_to_log()), make_errno(EROFS));
+
+  while (has_definition()) fixture.time.run_for(100ms);
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")).at("data.bin"), "ab");
+}
+
+TEST_F(FormerWriterTest, LogIsReadableAfterTheRollbackOfAnInsertThatOutlastsAHandover) {
+  drain_mount_in_handovers();
+  start_log_insert();
+  start_promotion();
+  while (fixture.time.run(append_to_log())) fixture.time.run_for(10ms);
+
+  EXPECT_TRUE(fixture.time.run(
+      mount->file_system->set_attributes(find_inode("data.bin"), {.size = 1}, mount->thread)));
+
+  EXPECT_EQ(fixture.read_tree(*mount, make_table_path("")).at("data.bin"), "a");
 }
 
 TEST_F(FormerWriterTest, DemotionReleasesAPartWhoseCommitIsPending) {
