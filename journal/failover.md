@@ -62,6 +62,9 @@ The same load on 8 cores without other work, in single runs unless a row has sev
 | The next EXCHANGE starts during a hold; no DROP for 10 s | 3.1 | 5.7 | 1.6 |
 | The first tables try without a listing of views | 3.1 | 6.3 | 1.3 |
 | Rejected: eight tables prepared at once | 2.9, 3.6 | 7.4, 8.0 | 3.3, 3.2 |
+| Rejected: two | 3.1, 2.8 | 7.6, 7.0 | 1.8, 2.0 |
+| The first build again, alternately with the next row | 3.4, 3.5 | 7.1, 7.5 | 2.0, 2.0 |
+| The chosen build, with four | 2.8, 2.9 | 6.1, 7.1 | 1.4, 1.3 |
 
 ClickHouse searches every other disk for orphaned parts when it loads a table. Those 512 lookups saturated the mount's thread, and an ATTACH took 139 ms.
 
@@ -74,7 +77,7 @@ ClickHouse searches every other disk for orphaned parts when it loads a table. T
 
 Of a failover, 1.6 s are the timeout, 0.55 s the fence and the acceptance, and 0.15 s the commit of the recovered inserts. Each table then takes
 about 11 ms: its five statements contend for the mutexes of two databases, and the listing inside the hold takes 5 ms, where `SELECT 1` takes 3.5.
-A planned promotion hands all tables over at once, so its last table refuses inserts for about 6 s.
+A planned promotion hands all tables over at once, so its last table refuses inserts for 6 to 7 s.
 
 ## Open
 
