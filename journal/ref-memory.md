@@ -52,13 +52,14 @@ On 8 quiet cores, that thread is busy for 90% of a start, and its profile is fla
 
 | Seconds on 8 cores | 10,000 parts | 100,000 parts |
 |---|---|---|
-| Local disk | 1.7 | 18 |
+| Local disk | 1.7 | 18, 16 |
 | One request in each turn of the event loop | 6.9, 6.4 | 82 |
 | The same without the search for orphaned parts | 5.7, 5.9 | |
 | Up to 32 queued requests in a turn, whose replies form one batch (chosen) | 5.9, 5.4 | 68, 65 |
+| A later build, in which each view disk's `store` is a symlink, so that the search takes one lookup | | 55 |
 
-The target of 36 s is missed, and more mount threads would not meet it. With 3.8 million calls, ClickHouse takes 211 CPU
-seconds instead of 110, and the member 112, which is 40 s of 8 cores. It takes fewer calls, and so the no-open mode.
+The target of twice the local time is missed, and more mount threads would not meet it. In the last row, ClickHouse
+takes 224 CPU seconds instead of 100, and the member 100, which is 40 s of 8 cores. It takes fewer calls, and so the no-open mode.
 
 ## Before the refs moved to the bucket
 
