@@ -72,6 +72,8 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | A former writer's `SELECT` of a Log table fails with `EAGAIN` until its demotion, if the handover has refused an `INSERT`. | 1 of about 200 scripts with restarts in handovers |
 | After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays, and of 100 later scripts |
 | A table is absent for a moment if its server is promoted again before its demotion has ended. `promote` waits 10 s for that. | None since it also waits after a resume |
+| Inserts into a local database that began 0.1 s after an outage's start waited through it. | 810925 |
+| A table pattern on a former writer matched the temporary copy of a materialized view 0.7 s after that server was current. | 810960 |
 | Two cancelled inserts into several partitions and one mutation waited through an outage. The rollback of such an insert now fails at once, but no replay has confirmed that cause. | 605238, 606272 and 600245, with `--fault outage` |
 
 ## Wrong guesses
