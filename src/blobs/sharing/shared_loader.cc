@@ -19,7 +19,8 @@ bool SharedLoader::may_ask_peers(const BlobKey& blob, CacheTag tag) const {
 }
 
 Task<Result<ByteChain>> SharedLoader::fetch_item(CacheItem item) {
-  if (!may_ask_peers(item.get_blob(), item.tag) || !context_.options.cache_peers->is_owner(item)) {
+  if (!may_ask_peers(item.get_blob(), item.tag) ||
+      !context_.options.cache_peers->is_owner_or_relay(item)) {
     co_return co_await download_item(std::move(item), CachePeers::Requester::reader);
   }
   CO_ASSIGN_OR_RETURN(const std::optional<ByteChain> content,
@@ -112,7 +113,7 @@ Task<> SharedLoader::run_load(CacheItem item, Purpose purpose, std::vector<Block
   std::optional<Bytes> cached;
   if (!item.manifest) cached = co_await disk_.read_blocks({item.get_run()}, item.tag);
   Result<Bytes> content = cached.value_or(Bytes());
-  if (!cached) content = co_await download_item(item, CachePeers::Requester::owner);
+  if (!cached) content = co_await download_item(item, CachePeers::Requester::owner_or_relay);
   if (!content) {
     for (std::uint32_t index = 0; index < item.block_count; ++index) {
       loads_.erase_value(make_key(item, index));

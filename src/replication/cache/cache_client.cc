@@ -47,16 +47,18 @@ struct CacheClient::Fetch {
 Task<Result<Bytes>> CacheClient::fetch_item(CacheItem item, Requester requester,
                                             StoreReader read_store) {
   if (!item.writer) item.writer = fresh_parts_.find_writer(item.tag);
+  const ItemRoute route = group_.find_route(item.get_placement_key());
+  const bool asks_parent = requester == Requester::reader || route.is_relay;
   std::shared_ptr<CachePeer> peer;
-  if (requester == Requester::reader) {
-    peer = group_.find_owner(item.get_placement_key());
+  if (asks_parent) {
+    peer = route.parent;
   } else if (item.writer) {
     peer = group_.find_peer(*item.writer);
   }
   if (!peer) co_return co_await read_store(std::move(item));
 
   const auto fetch = std::make_shared<Fetch>(
-      ItemRequest{std::move(item), peer->identity.instance_id, requester == Requester::owner}, peer,
+      ItemRequest{std::move(item), peer->identity.instance_id, !asks_parent}, peer,
       Condition(runtime_));
   const std::uint64_t size = fetch->request.item.get_blob_range().length;
   pending_bytes_ += size;

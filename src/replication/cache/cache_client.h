@@ -18,8 +18,9 @@ class CacheClient final : public CachePeers {
         statistics_(statistics) {}
 
   [[nodiscard]] bool has_peers() const override { return group_.count_available_peers() > 0; }
-  [[nodiscard]] bool is_owner(const CacheItem& item) const override {
-    return !group_.find_owner(item.get_placement_key());
+  [[nodiscard]] bool is_owner_or_relay(const CacheItem& item) const override {
+    const ItemRoute route = group_.find_route(item.get_placement_key());
+    return !route.parent || route.is_relay;
   }
   Task<Result<Bytes>> fetch_item(CacheItem item, Requester requester,
                                  StoreReader read_store) override;

@@ -19,6 +19,10 @@ constexpr Duration kPeerLifetime = 2 * kListingLifetime;
 constexpr double kBusyWriteRate = 64 * kMiB;
 // Each change moves the member's share of the items to other owners.
 constexpr Duration kBusyDuration = 10min;
+// Readers of fresh data all miss at once, so one link would carry an item for each of them. See
+// journal/peer-cache.md.
+constexpr std::size_t kMaxPeersWithoutRelays = 24;
+constexpr std::size_t kRelayFanOut = 8;
 
 void write_member(const CachePeer& peer, cache_proto::Member& message) {
   message.set_namespace_id(std::to_underlying(peer.identity.namespace_id));
@@ -67,17 +71,26 @@ Duration CacheGroup::get_median_latency(const CachePeer& excluded_peer) const {
   return *median;
 }
 
-std::shared_ptr<CachePeer> CacheGroup::find_owner(std::uint64_t placement_key) const {
-  const std::optional<NamespaceId> own_id = own_namespace_.get_id();
-  const bool may_own = own_id && !address_.empty() && !is_busy_writer();
-  std::uint64_t max_score = may_own ? compute_score(placement_key, *own_id) : 0;
-  std::shared_ptr<CachePeer> owner;
+ItemRoute CacheGroup::find_route(std::uint64_t placement_key) const {
+  using Candidate = std::pair<std::uint64_t, const std::shared_ptr<CachePeer>*>;
+  std::vector<Candidate> candidates;
   for (const auto& peer : peers_ | std::views::values) {
     if (peer->is_busy_writer || !peer->is_available()) continue;
-    const std::uint64_t score = compute_score(placement_key, peer->identity.namespace_id);
-    if (score > max_score) std::tie(max_score, owner) = std::tie(score, peer);
+    candidates.emplace_back(compute_score(placement_key, peer->identity.namespace_id), &peer);
   }
-  return owner;
+  const std::size_t peer_count = candidates.size();
+  if (const auto own_id = own_namespace_.get_id();
+      own_id && !address_.empty() && !is_busy_writer()) {
+    const std::uint64_t own_score = compute_score(placement_key, *own_id);
+    std::erase_if(candidates, [&](const Candidate& peer) { return peer.first <= own_score; });
+  }
+  const std::size_t rank = candidates.size();
+  if (rank == 0) return {};
+  const std::size_t fan_out = peer_count > kMaxPeersWithoutRelays ? kRelayFanOut : peer_count;
+  const auto parent = candidates.begin() + static_cast<std::ptrdiff_t>((rank - 1) / fan_out);
+  std::ranges::nth_element(candidates, parent, std::greater(), &Candidate::first);
+  // The factor covers the peers in whose view this member has a lower rank.
+  return {.parent = *parent->second, .is_relay = rank <= 2 * ((peer_count - 1) / fan_out)};
 }
 
 std::shared_ptr<CachePeer> CacheGroup::find_peer(NamespaceId id) const {

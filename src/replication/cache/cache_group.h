@@ -33,6 +33,15 @@ struct CachePeer {
   PeerLatency latency;
 };
 
+/// A member's position in an item's tree, whose levels have the members in descending order of
+/// their rendezvous scores. A parent has a higher score in any view, so requests form no cycle.
+struct ItemRoute {
+  /// It is nullptr for the root, which is the item's owner.
+  std::shared_ptr<CachePeer> parent;
+  /// The member loads the item from `parent` for other members too.
+  bool is_relay = false;
+};
+
 /// This member's view of its cache group. It costs no request to the store: each member
 /// periodically joins through the sources that it follows, which reply with the others that have.
 /// Members with different views only download more. Use it from the runtime's executor.
@@ -51,8 +60,8 @@ class CacheGroup {
   /// The median latency of the available peers other than `excluded_peer`, or 0 if none has one.
   [[nodiscard]] Duration get_median_latency(const CachePeer& excluded_peer) const;
 
-  /// Selects an available owner by rendezvous hashing. Returns nullptr for this member.
-  [[nodiscard]] std::shared_ptr<CachePeer> find_owner(std::uint64_t placement_key) const;
+  /// Considers only available peers.
+  [[nodiscard]] ItemRoute find_route(std::uint64_t placement_key) const;
   /// Returns nullptr unless that member is in the group and available.
   [[nodiscard]] std::shared_ptr<CachePeer> find_peer(NamespaceId id) const;
   /// Makes `peer` unavailable for at least `duration`, and for good if it has stopped.

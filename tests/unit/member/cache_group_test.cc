@@ -157,16 +157,21 @@ TEST_F(CacheGroupTest, PartitionFromAllPeersIsHedgedBeforeTheRequestTimeout) {
   EXPECT_LT(fixture_.runtime.get_time() - start_time, 1s);
 }
 
-TEST_F(CacheGroupTest, WriterSendsEachCachedByteOnce) {
+TEST_F(CacheGroupTest, BusyWriterSendsEachCachedByteOnceAndAReaderAtMostEightTimes) {
   insert_files();
   // Without a disk, only a read fills the writer's cache. The copy is a fresh part with those
   // bytes.
   measure_downloads({&writer_});
+  // A writer of over 64 MiB/s neither owns nor relays items.
+  Files large_files;
+  for (int index = 0; index < 130; ++index) large_files[std::to_string(index)] = files_["a.bin"];
+  ASSERT_TRUE(fixture_.time.run(insert_part(writer_, "t", "large", large_files)));
   start_readers(200);
   ASSERT_TRUE(fixture_.time.run(insert_part(writer_, "t", "copy", files_)));
   sleep_for(1s);
   EXPECT_LT(measure_downloads(readers_), 0.05);
   EXPECT_NEAR(get_statistics(writer_).sent_bytes, kPartSize, 64 * kKiB);
+  for (Member* reader : readers_) EXPECT_LE(get_statistics(*reader).sent_bytes, 8 * kPartSize);
 }
 
 TEST_F(CacheGroupTest, EachGroupDownloadsItsOwnCopy) {
