@@ -350,7 +350,6 @@ def test_kill_in_an_outage_reverts_no_answer(start_fleet, script):
     [
         "DROP DATABASE IF EXISTS e",
         "ALTER TABLE d.t COMMENT COLUMN value 'new'",
-        "ALTER TABLE d.t MODIFY SETTING merge_max_block_size = 100",
     ],
 )
 def test_statement_that_cannot_be_refused_and_its_retry_wait_for_the_store(fleet, statement):

@@ -36,6 +36,14 @@ def expect_failures(server, *statements):
         list(executor.map(expect_failure, statements))
 
 
+def refuse_commits(fleet, writer, probe_count=1):
+    """The write that passes is the statement's probe, unless a lease renewal precedes that."""
+    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": probe_count}
+    return fleet.cluster.emulator.inject_fault(
+        "throttle", access_key=writer.member.access_key, **rule
+    )
+
+
 @pytest.mark.fleet
 @pytest.mark.parametrize("restarted_process", [None, "member", "clickhouse"])
 def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_process):
@@ -85,6 +93,7 @@ def test_statement_that_cannot_be_refused_takes_effect_once(fleet, restarted_pro
     [
         ("CREATE TABLE IF NOT EXISTS d.c (id UInt8) ORDER BY id", False),
         ("ALTER TABLE d.a RENAME COLUMN IF EXISTS value TO renamed", False),
+        ("ALTER TABLE d.a MODIFY SETTING merge_max_block_size = 100", False),
         ("RENAME TABLE IF EXISTS d.a TO d.c", False),
         ("CREATE OR REPLACE TABLE d.a (id UInt8) ORDER BY id", False),
         ("EXCHANGE TABLES d.a AND d.b", False),
@@ -101,11 +110,7 @@ def test_definition_in_doubt_is_shown_only_after_its_commit(fleet, statement, ha
         "CREATE VIEW default.recovered AS SELECT 1",
     )
     definitions = writer.run_query(DEFINITION_QUERY)
-    # The write that passes is the statement's probe, unless a lease renewal precedes that.
-    rule = {"operations": ["put"], "key_prefix": HEAD_PREFIX, "skip_count": 1}
-    with fleet.cluster.emulator.inject_fault(
-        "throttle", access_key=writer.member.access_key, **rule
-    ):
+    with refuse_commits(fleet, writer, probe_count=int("SETTING" not in statement)):
         for _ in range(2):
             expect_failures(writer, statement)
         assert writer.run_query(DEFINITION_QUERY) == definitions
@@ -139,3 +144,20 @@ def test_drop_fails_although_the_cleanup_after_a_failed_merge_waits_for_its_data
         expect_failures(writer, "OPTIMIZE TABLE default.merged FINAL")
         expect_failures(writer, "DROP TABLE default.dropped")
     wait_for_rows(writer, "SHOW TABLES FROM default", [["merged"]])
+
+
+@pytest.mark.fleet
+def test_interrupted_insert_in_a_local_database_fails_without_an_effect(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    run_statements(
+        writer,
+        "CREATE DATABASE d ENGINE = Atomic SETTINGS disk = 'default'",
+        "CREATE TABLE d.t ORDER BY id AS SELECT 1 AS id",
+    )
+    with refuse_commits(fleet, writer):
+        expect_failures(writer, "INSERT INTO d.t VALUES (2)")
+        assert writer.fetch_value("SELECT sum(id) FROM d.t") == 1
+    wait_for_recovery(writer)
+    writer.run_query("INSERT INTO d.t VALUES (4)")
+    writer.restart_with_member()
+    assert writer.fetch_value("SELECT sum(id) FROM d.t") == 5

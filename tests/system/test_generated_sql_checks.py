@@ -166,7 +166,10 @@ def test_statement_may_fail_only_in_a_fault_of_its_server(server, start_time, ex
     ("start_time", "end_time", "expected_check"),
     [(0, 14, None), (0, 16, "outage_wait"), (9, 40, "outage_wait"), (11, 40, None)],
 )
-@pytest.mark.parametrize("statement", ["SELECT", "INSERT INTO d.t", "ALTER TABLE d.t DROP PART 1"])
+@pytest.mark.parametrize(
+    "statement",
+    ["SELECT", "INSERT INTO d.t", "INSERT INTO local.g0_main", "ALTER TABLE d.t DROP PART 1"],
+)
 def test_statement_must_end_within_10_seconds_of_an_outage(
     statement, start_time, end_time, expected_check
 ):
@@ -178,9 +181,9 @@ def test_statement_must_end_within_10_seconds_of_an_outage(
 @pytest.mark.parametrize(
     ("blocker", "server", "statement", "expected_kind"),
     [
-        ("INSERT INTO local.g0_main", "first", "SELECT * FROM local.g0_copy", "queued"),
-        ("INSERT INTO local.g0_main", "first", "SELECT * FROM local.g1_main", "unexplained"),
-        ("INSERT INTO local.g0_main", "second", "INSERT INTO local.g0_main", "unexplained"),
+        ("DELETE FROM local.g0_main", "first", "SELECT * FROM local.g0_copy", "queued"),
+        ("DELETE FROM local.g0_main", "first", "SELECT * FROM local.g1_main", "unexplained"),
+        ("DELETE FROM local.g0_main", "second", "INSERT INTO local.g0_main", "unexplained"),
         ("DROP DATABASE d", "first", "SELECT * FROM d.g1_main", "queued"),
     ],
 )

@@ -190,12 +190,14 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 // ClickHouse keeps no state of FREEZE.
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
   if (const Path path = node.get_path(); path.size() > 1 && path[1] == "shadow") return true;
+  if (statements_.is_revocable_insert(node)) return true;
   return node.has_state<DefinitionState>()
              ? definitions_in_doubt_.can_abandon_commit(node)
              : tables_in_doubt_.find_pooled_directory(node) != nullptr;
 }
 
 void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
+  if (statements_.is_revocable_insert(node)) return statements_.revoke_insert(node);
   if (node.has_state<DefinitionState>()) definitions_in_doubt_.abandon_commit(node, thread);
   if (Node* directory = tables_in_doubt_.find_pooled_directory(node))
     tables_in_doubt_.add_table(*directory, thread);

@@ -55,7 +55,7 @@ bool DefinitionsInDoubt::can_abandon_commit(const Node& definition) const {
     return false;
   }
   if (rename.kind == Kind::alter &&
-      (previous == nullptr || !is_alter_reverted_on_error(*previous, *moved))) {
+      (previous == nullptr || !is_alter_invisible_on_error(*previous, *moved))) {
     return false;
   }
   return is_recoverable(*moved, rename) &&

@@ -8,5 +8,8 @@ namespace blobpool::clickhouse {
 std::optional<std::string> find_text(const Node& file);
 /// ClickHouse keeps the result of a failed ALTER that changes only comments or settings.
 bool is_alter_reverted_on_error(const Node& old_definition, const Node& new_definition);
+/// Whether no query shows the result of a failed ALTER. Queries take a table's comments from
+/// ClickHouse's memory, but its settings from its file.
+bool is_alter_invisible_on_error(const Node& old_definition, const Node& new_definition);
 
 }  // namespace blobpool::clickhouse

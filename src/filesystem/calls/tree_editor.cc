@@ -309,6 +309,7 @@ Task<FileResult<NodeStatus>> TreeEditor::finish_change(AppliedCall call, NodePoi
                                                        ThreadId thread) {
   record_call(call, *node);
   const FileStatus status = co_await finish_call(call.durability, node, thread);
+  if (call.is_rename && status == make_errno(EAGAIN) && !node->is_linked()) forget_call(call.id);
   if (call.is_rename && node->parent != nullptr) co_await get_policy(*node).prepare_reply(node);
   co_return status.transform([&] { return call.result; });
 }

@@ -149,6 +149,8 @@ Task<> OutageMonitor::run_checks() {
       if (stall->call.is_overdue || !is_overdue(stall->operation_start_time, stall->call.kind))
         continue;
       stall->call.is_overdue = has_unreported_change_ = true;
+      if (sample_time_ >= transfers_.time + kOutageTimeout)
+        outage_confirmation_time_ = sample_time_;
       if (stall->call.kind == StallKind::failable) release_calls({{id, make_errno(EAGAIN)}});
     }
     stalls_changed_.notify_all();
@@ -186,8 +188,12 @@ bool OutageMonitor::is_overdue(TimePoint start_time, StallKind kind) const {
                                              kMinUploadBytesPerSecond);
   const bool is_download = kind == StallKind::read || kind == StallKind::lookup;
   const TimePoint progress_time = is_download ? downloads_.time : transfers_.time + upload_duration;
-  return downtime_ >= kOutageTimeout || (now >= start_time + kOutageTimeout &&
-                                         (is_failing || now >= progress_time + kOutageTimeout));
+  // downtime_ omits the detection time. A statement that was queued behind an overdue call must not
+  // wait for that in addition.
+  const bool is_outage_confirmed = now - downtime_ < outage_confirmation_time_;
+  return is_outage_confirmed || downtime_ >= kOutageTimeout ||
+         (now >= start_time + kOutageTimeout &&
+          (is_failing || now >= progress_time + kOutageTimeout));
 }
 
 Task<std::vector<StalledCall>> OutageMonitor::poll_stalled_calls(Duration timeout) {

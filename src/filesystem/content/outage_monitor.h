@@ -106,6 +106,8 @@ class OutageMonitor {
   TimePoint last_failure_time_ = TimePoint::min();
   /// How long all requests have failed.
   Duration downtime_{};
+  /// When a call last became overdue after kOutageTimeout without progress of any transfer.
+  TimePoint outage_confirmation_time_ = TimePoint::min();
   TransferProgress downloads_;
   TransferProgress transfers_;
   TimePoint sample_time_;

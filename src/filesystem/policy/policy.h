@@ -183,7 +183,7 @@ class Policy {
   [[nodiscard]] virtual std::vector<ThreadId> list_dependent_threads(const Node& /*node*/) const {
     return {};
   }
-  /// Called before such a call fails. Its change stays in the tree, and is still committed.
+  /// Called before such a call fails. Its change is still committed, even if this removes `node`.
   virtual void abandon_commit(const Node& /*node*/, ThreadId /*thread*/) {}
   /// The result of a lookup. It can differ from the tree after an abandoned commit.
   virtual Node* find_entry(const Node& directory, std::string_view name) {

@@ -13,8 +13,11 @@ _CONFLICT_ERRORS = re.compile(
 )
 # A table pattern gets it instead of duplicate rows while a materialized view is exchanged.
 _GUARD_ERROR = "matches a temporary copy of a materialized view"
-# The mount cannot abandon the commit of these, or of any statement in a local database.
+# The mount cannot abandon the commit of these, or of most statements in a local database.
 _UNABANDONABLE_PATTERN = re.compile(r"ATTACH |.*\blocal\.g\d+")
+# It revokes an INSERT there, unless a table of its group matches _IRREVOCABLE_TABLE_PATTERN.
+_LOCAL_INSERT_PATTERN = re.compile(r"INSERT INTO (local\.g\d+_)")
+_IRREVOCABLE_TABLE_PATTERN = re.compile(r"deduplication_window|ENGINE = (\w*Log|Set|Join)\b")
 # Nor of these, if their table is local.
 _RELOADING_PATTERN = re.compile(r"CREATE OR REPLACE TABLE (\S+) |ALTER TABLE (\S+) \w+ COLUMN ")
 _LOCAL_TABLE_PATTERN = re.compile(r"CREATE TABLE (\S+) .* = '(?:default|encrypted_local)'")
@@ -53,6 +56,14 @@ def _may_wait(history: History, request: Request, outage: Interval) -> bool:
         return True
     if request.start_time >= outage.start_time or statement.startswith("SELECT"):
         return False
+    if insert := _LOCAL_INSERT_PATTERN.match(statement):
+        return any(
+            _IRREVOCABLE_TABLE_PATTERN.search(other.statement)
+            # Its mutation continues in the background, and commits under the parts lock.
+            or (other.error and "Code: 341." in other.error)
+            for other in history.requests
+            if insert[1] in other.statement
+        )
     if reloading := _RELOADING_PATTERN.match(statement):
         matches = (_LOCAL_TABLE_PATTERN.match(other.statement) for other in history.requests)
         if any(match[1] in reloading.groups() for match in matches if match):

@@ -77,5 +77,17 @@ TEST_F(TablesInDoubtTest, MovePartitionLeavesBothTablesInDoubt) {
   EXPECT_THAT(list_refs("d.u"), ElementsAre("1_1_1_0"));
 }
 
+TEST_F(TablesInDoubtTest, CallThatFollowsAnOverdueOneFailsWithoutAnotherWait) {
+  fixture.bucket.add_fault({.kind = FaultKind::stall, .delay = kOutageDuration});
+  const auto begin_mutation = [&] {
+    EXPECT_EQ(fixture.time.run(mount->write_file(make_table_path("tmp_mutation_2.txt"), "")),
+              make_errno(EAGAIN));
+  };
+  begin_mutation();
+  const TimePoint start_time = mount->process.runtime.get_time();
+  begin_mutation();
+  EXPECT_LT(mount->process.runtime.get_time() - start_time, 100ms);
+}
+
 }  // namespace
 }  // namespace blobpool::clickhouse

@@ -20,6 +20,12 @@ bool is_copy_of_active_part(const Node& node) {
 
 bool is_new_mutation(const Node& node) { return node.name.starts_with("tmp_mutation_"); }
 
+/// Only a table's first disk has its deduplication log, and its kFormatVersionFile.
+bool may_deduplicate_inserts(const Node& directory) {
+  return directory.find_child(kFormatVersionFile) == nullptr ||
+         directory.find_child(kDeduplicationLogDirectory) != nullptr;
+}
+
 }  // namespace
 
 Durability StatementModel::get_default_durability(const Node& ref_root) const {
@@ -232,6 +238,8 @@ Durability StatementModel::observe_part_rename(const CompletedRename& rename) {
       deduplication_.observe_insert(directory);
       if (is_committed && directory.find_child(kDeduplicationLogDirectory) == nullptr)
         return inserts_.observe_publication(part);
+      if (!layout_.is_pooled_table(directory) && !may_deduplicate_inserts(directory))
+        revocable_inserts_.try_emplace(part.inode);
       break;
     case PartOrigin::merge:
       if (is_committed && staging.part_name == part.name) return Durability::deferred;
@@ -297,7 +305,13 @@ Durability StatementModel::observe_part_removal(const CompletedRename& rename) {
   return to_durability(part.ref && !layout_.is_pooled_table(directory));
 }
 
+void StatementModel::revoke_insert(const Node& part) {
+  revocable_inserts_.erase(part.inode);
+  tree_.remove_node(*tree_.find_node(part.inode).value());
+}
+
 Task<> StatementModel::prepare_reply(NodePointer node) {
+  revocable_inserts_.erase(node->inode);
   if (node->role != DirectoryRole::staging) partitions_.observe_reply(*node);
   if (node->has_state<ProvisionalState>()) {
     replacements_.observe_reply(*node);

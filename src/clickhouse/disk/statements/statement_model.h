@@ -61,6 +61,12 @@ class StatementModel {
   [[nodiscard]] std::vector<ThreadId> list_inserting_threads(const Node& directory) const {
     return staged_inserts_.list_creators(directory);
   }
+  /// Whether `part` is in a rename that can fail if the part is removed, without a reload.
+  [[nodiscard]] bool is_revocable_insert(const Node& part) const {
+    return revocable_inserts_.contains(part.inode);
+  }
+  /// Removes such a part. A later transaction drops its ref.
+  void revoke_insert(const Node& part);
   /// Call it before the commit of a new definition of the table in `directory`.
   void begin_definition_commit(const Node& directory);
 
@@ -92,6 +98,7 @@ class StatementModel {
   StagedInserts staged_inserts_;
   InsertOrder inserts_;
   MutationOrder mutations_;
+  JournaledMap<Inode, std::monostate> revocable_inserts_{journal_, "revocable_inserts"};
 };
 
 }  // namespace blobpool::clickhouse
