@@ -161,3 +161,23 @@ def test_interrupted_insert_in_a_local_database_fails_without_an_effect(fleet):
     writer.run_query("INSERT INTO d.t VALUES (4)")
     writer.restart_with_member()
     assert writer.fetch_value("SELECT sum(id) FROM d.t") == 5
+
+
+@pytest.mark.fleet
+def test_mutation_fails_although_failing_merges_keep_it_from_starting(fleet):
+    [writer] = fleet.start_servers({"writer": []})
+    run_statements(
+        writer,
+        "CREATE TABLE default.t (id UInt8) ORDER BY id",
+        "SYSTEM STOP MERGES default.t",
+        *["INSERT INTO default.t VALUES (1), (2)"] * 12,
+    )
+    statement = "ALTER TABLE default.t DELETE WHERE id = 1 SETTINGS mutations_sync = 1"
+    with ThreadPoolExecutor() as executor:
+        failure = executor.submit(expect_failures, writer, statement)
+        wait_for_rows(writer, "SELECT count() FROM system.mutations", [[1]])
+        with fleet.cluster.emulator.inject_fault("throttle"):
+            expect_failures(writer, "INSERT INTO default.t VALUES (3)")
+            writer.run_query("SYSTEM START MERGES default.t")
+            failure.result()
+    wait_for_rows(writer, "SELECT sum(id) FROM default.t", [[24]])

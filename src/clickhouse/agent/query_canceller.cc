@@ -17,7 +17,8 @@ namespace blobpool::clickhouse {
 BOOST_DESCRIBE_STRUCT(QueryActivity, (),
                       (id, kind, threads, elapsed_seconds, is_cancelled, is_timed_out, is_own,
                        uses_mmap, is_table_drop))
-BOOST_DESCRIBE_STRUCT(MergeActivity, (), (source_paths, result_path, elapsed_seconds))
+BOOST_DESCRIBE_STRUCT(MergeActivity, (),
+                      (source_paths, result_path, elapsed_seconds, mutating_query_ids))
 BOOST_DESCRIBE_STRUCT(ServerActivity, (), (queries, merges))
 
 namespace {
@@ -35,8 +36,12 @@ constexpr std::string_view kActivityQuery = R"(SELECT
     AS Tuple(id String, kind String, threads Array(UInt32), elapsed_seconds Float64,
              is_cancelled Bool, is_timed_out Bool, is_own Bool, uses_mmap Bool,
              is_table_drop Bool))) AS queries,
-  (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed)
-    AS Tuple(source_paths Array(String), result_path String, elapsed_seconds Float64)))
+  (SELECT groupArray(CAST((source_part_paths, result_part_path, elapsed,
+    mapKeys(mapFilter((id, words) -> hasSubstr(words, tokens(table)),
+      (SELECT mapFromArrays(groupArray(query_id), groupArray(tokens(left(query, 1000))))
+       FROM system.processes WHERE query_kind IN ('Alter', 'Delete')))))
+    AS Tuple(source_paths Array(String), result_path String, elapsed_seconds Float64,
+             mutating_query_ids Array(String))))
    FROM system.merges) AS merges
 FROM system.processes
 SETTINGS output_format_json_named_tuples_as_objects = 1, enable_named_columns_in_function_tuple = 0

@@ -97,12 +97,20 @@ class ReleasePlanner {
     plan_.releases.push_back({call.id, filesystem::make_errno(EAGAIN)});
   }
 
+  // ClickHouse repeats a failed merge before it starts a mutation, which so never gets an error.
+  void fail_merge(const MergeActivity& merge) {
+    plan_.failed_merges.insert(get_mount_path(merge.result_path));
+    for (const QueryActivity& query : activity_.queries) {
+      if (is_overdue_query(query) && std::ranges::contains(merge.mutating_query_ids, query.id))
+        cancel_query(query);
+    }
+  }
+
   void fail_merge_result(const StalledCall& call, const QueryList& queries) {
     if (std::ranges::none_of(queries, can_wait_for_merge) && !has_overdue_query()) return;
     for (const MergeActivity& merge : activity_.merges) {
-      std::string path = get_mount_path(merge.result_path);
-      if (std::ranges::contains(list_result_paths(path), call.path))
-        plan_.failed_merges.insert(std::move(path));
+      if (std::ranges::contains(list_result_paths(get_mount_path(merge.result_path)), call.path))
+        fail_merge(merge);
     }
     plan_.releases.push_back({call.id, filesystem::make_errno(EAGAIN)});
   }
@@ -128,9 +136,8 @@ class ReleasePlanner {
     const bool is_part_collected = call.error_number == ESTALE;
     if (queries.empty() && !(is_merged && (is_part_collected || has_overdue_query()))) return false;
     if (is_merged && call.kind == StallKind::read) {
-      std::string result_path = get_mount_path(merge->result_path);
-      if (result_path.empty()) return false;
-      plan_.failed_merges.insert(std::move(result_path));
+      if (get_mount_path(merge->result_path).empty()) return false;
+      fail_merge(*merge);
     }
     for (const QueryActivity* query : queries) cancel_query(*query);
     // After any errno but EMFILE and ENOMEM, ClickHouse takes a part that it loads for broken.

@@ -33,6 +33,8 @@ struct MergeActivity {
   std::vector<std::string> source_paths;
   std::string result_path;
   double elapsed_seconds = 0;
+  /// The ALTER and DELETE statements that name its table.
+  std::vector<std::string> mutating_query_ids;
 };
 
 struct ServerActivity {

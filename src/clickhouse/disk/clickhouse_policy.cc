@@ -19,6 +19,12 @@ bool has_same_text(const Node& sizes, const Node* replaced) {
   return text && text == find_text(sizes);
 }
 
+bool has_unfinished_mutation(const Node& directory) {
+  const std::vector<Node*> files = list_entries(directory, kMutationPrefix);
+  const auto get_number = [](const Node* file) { return parse_mutation_number(file->name); };
+  return !files.empty() && !is_finished_mutation(*std::ranges::max(files, {}, get_number));
+}
+
 /// The agent moves a follower's table only into or out of the scratch database.
 bool is_followed_table_renamed(const Node& definition, const Node& new_parent) {
   return definition.is_linked() && get_definition_uuid(definition).starts_with(kLocalUuidPrefix) &&
@@ -218,8 +224,10 @@ filesystem::StoreCheck ClickHousePolicy::get_store_check(const Node& directory,
                                                          ThreadId thread) const {
   const PartOrigin origin = StagingName::parse(name).origin;
   if (moved_node == nullptr) {
-    if (origin == PartOrigin::insert || origin == PartOrigin::merge)
-      return {.is_refused_in_outage = true};
+    if (origin == PartOrigin::insert) return {.is_refused_in_outage = true};
+    // The agent must see a merge that delays a mutation, to cancel the mutation's statement.
+    if (origin == PartOrigin::merge)
+      return {.is_refused_in_outage = !has_unfinished_mutation(directory)};
     // The last call of an insert that can fail before ClickHouse records its block as a duplicate.
     if (name == kChecksumsFile) {
       return {.needs_probe =
