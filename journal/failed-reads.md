@@ -120,6 +120,25 @@ one (2 of 30 runs of one script).
 
 What still waits has no safe repair. ClickHouse shows a comment or a permanent detachment before its first call. A statement on a database, or on a view
 with an inner table, shuts down several tables first. A local table has no read-only copy that could answer during its reload.
+A `DETACH` and `ATTACH` would drop it from `Merge` tables for a moment. After a failed `DETACH ... PERMANENTLY`, a retry with `IF EXISTS` would
+succeed without a call, and a kill would revert it.
+
+An `ALTER` of only settings also stays in ClickHouse's memory after an error. But queries read settings from the definition, so the stub hides it.
+
+### Inserts in a local database
+
+They were the commonest wait that remained. Such a table has no follower, so the rename fails, and the mount removes the part and commits that.
+
+- A table with a deduplication log would acknowledge the retry as a duplicate. That log is on the table's first disk, so the mount must be that disk.
+- A part that covers others cannot be revoked, because their refs cannot return after a lapse. So mutations and `DROP PARTITION` still wait there.
+
+### Statements behind others
+
+- A query waited 7.4 s for a lock, and then 2 s for a read (seed 601231). A new call was overdue only once the store had been unavailable for
+  7 s, which the member detects up to 3 s late. Now the first overdue call confirms the outage for all others. A shorter timeout would have
+  failed statements in short faults.
+- A mutation with `mutations_sync` waited for the whole outage (probably seed 600245). ClickHouse selects merges first, and each was refused at its `mkdir`, so the
+  mutation never started. Such a merge now runs until it stalls. The agent fails it, and cancels the overdue `ALTER` and `DELETE` statements that name its table.
 
 ### Reads
 

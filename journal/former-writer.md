@@ -32,7 +32,10 @@ Only an `INSERT` that outlasts the 2 s and fails at `sizes.json` itself still fa
 - **Refuse the `mkdir` of a frozen part whose source is absent.** The source can vanish between that call and its listing.
 - **Commit each attached part at its rename.** Followers would see half of the statement, and each part would cost a commit.
 - **Commit all parts at the first rename, and let recovery attach the rest.** That covers `count()` too. It needs a second kind of recovery,
-  and does nothing for `MOVE PARTITION`. Not built.
+  and does nothing for `MOVE PARTITION`. ClickHouse chooses each part's name just before its rename, so the refs would need staging names that
+  differ from their paths, also for the first part, or followers would show half of the statement. A kill of ClickHouse or a failed rename would have to
+  complete the statement, where both now roll it back. Not built.
+- **Hide the table behind a row policy that throws.** The agent would create it after the lapse, so a paused server would still answer first.
 
 ## Tables of local databases
 
