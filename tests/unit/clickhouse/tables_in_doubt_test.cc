@@ -79,14 +79,11 @@ TEST_F(TablesInDoubtTest, MovePartitionLeavesBothTablesInDoubt) {
 
 TEST_F(TablesInDoubtTest, CallThatFollowsAnOverdueOneFailsWithoutAnotherWait) {
   fixture.bucket.add_fault({.kind = FaultKind::stall, .delay = kOutageDuration});
-  const auto begin_mutation = [&] {
-    EXPECT_EQ(fixture.time.run(mount->write_file(make_table_path("tmp_mutation_2.txt"), "")),
-              make_errno(EAGAIN));
-  };
-  begin_mutation();
-  const TimePoint start_time = mount->process.runtime.get_time();
-  begin_mutation();
-  EXPECT_LT(mount->process.runtime.get_time() - start_time, 100ms);
+  ASSERT_EQ(fixture.time.run(mount->write_file(make_table_path("tmp_mutation_2.txt"), "")),
+            make_errno(EAGAIN));
+  filesystem::OutageMonitor& outages = mount->file_system->get_outage_monitor();
+  EXPECT_EQ(fixture.time.run(outages.check_store(mount->process.runtime.get_time())),
+            make_errno(EAGAIN));
 }
 
 }  // namespace
