@@ -77,6 +77,21 @@ TEST_F(TablesInDoubtTest, MovePartitionLeavesBothTablesInDoubt) {
   EXPECT_THAT(list_refs("d.u"), ElementsAre("1_1_1_0"));
 }
 
+TEST_F(TablesInDoubtTest, InsertStopsWaitingForItsPredecessorInAnOutage) {
+  stage_part("tmp_insert_1_2_2_0");
+  const std::string path = make_table_path("tmp_insert_1_3_3_0");
+  run(mount->write_directory(path, {{"checksums.txt", "x"}}));
+  const auto result = FileSystemFixture::start_call(*mount, mount->sync_path(path));
+  while (!list_refs().contains("tmp_insert_1_3_3_0")) fixture.time.run_for(1ms);
+  fixture.bucket.add_fault({.duration = kOutageDuration});
+  FileSystemFixture::start_call(*mount,
+                                mount->write_file(make_table_path("tmp_mutation_4.txt"), ""));
+  fixture.time.run_for(1s);
+  ASSERT_FALSE(result.is_ready());
+  fixture.time.run_for(filesystem::kOutageTimeout);
+  EXPECT_TRUE(result.is_ready());
+}
+
 TEST_F(TablesInDoubtTest, CallThatFollowsAnOverdueOneFailsWithoutAnotherWait) {
   fixture.bucket.add_fault({.kind = FaultKind::stall, .delay = kOutageDuration});
   ASSERT_EQ(fixture.time.run(mount->write_file(make_table_path("tmp_mutation_2.txt"), "")),

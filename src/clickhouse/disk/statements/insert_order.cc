@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "clickhouse/disk/statements/staging_name.h"
 #include "clickhouse/disk/table_directory.h"
+#include "filesystem/stall_host.h"
 
 namespace blobpool::clickhouse {
 namespace {
@@ -49,6 +50,8 @@ Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
                ? time
                : *table->second.unpublished.begin();
   };
+  // In an outage, the insert proceeds to a call that can fail.
+  const TimePoint deadline = runtime_.get_time() + filesystem::kOutageTimeout;
   for (auto first = get_first(); first < time; first = get_first()) {
     const auto wait_for_first = [&] {
       return changed_.wait_until([&] { return get_first() != first; },
@@ -57,7 +60,13 @@ Task<> InsertOrder::wait_for_predecessors(NodePointer insert) {
     if (co_await wait_for_first()) continue;
     // A call that waits for a commit may hold the table's lock. Inserts that queued there would be
     // renamed in any order, and each would then hold the lock for a commit of its own.
-    std::ignore = co_await wait_for_commits_();
+    const auto is_committed = std::make_shared<bool>();
+    runtime_.spawn([this, is_committed]() -> Task<> {
+      std::ignore = co_await wait_for_commits_();
+      *is_committed = true;
+      changed_.notify_all();
+    });
+    if (!co_await changed_.wait_until([&] { return *is_committed; }, deadline)) co_return;
     if (co_await wait_for_first()) continue;
     tables_[directory].unpublished.erase(first);
     changed_.notify_all();
