@@ -139,6 +139,8 @@ They were the commonest wait that remained. Such a table has no follower, so the
   failed statements in short faults.
 - A mutation with `mutations_sync` waited for the whole outage (probably seed 600245). ClickHouse selects merges first, and each was refused at its `mkdir`, so the
   mutation never started. Such a merge now runs until it stalls. The agent fails it, and cancels the overdue `ALTER` and `DELETE` statements that name its table.
+- Inserts into several partitions waited for the whole outage (seeds 605238, 606272, 612263 and 612304). An insert that waits for its predecessors also waited
+  for all pending commits, without a deadline. That order only saves commits, so the wait now ends after 7 s. This cause is inferred from the code.
 
 ### Reads
 
