@@ -72,7 +72,8 @@ Task<> Replica::run_update() {
     } else {
       status = co_await apply_step(source_.take_step());
     }
-    if (status || !status.error().is_transient()) end_first_attempt();
+    // The first failure may only mean that ClickHouse has not loaded the placeholder.
+    if (status || (error_ && !status.error().is_transient())) end_first_attempt();
     if (status) {
       lag_start_time_ = start_time;
       continue;
