@@ -214,11 +214,7 @@ Task<Status> Replica::hide_view(TableName name) {
   CO_ASSIGN_OR_RETURN(const std::string uuid, co_await context_.catalog.find_table_uuid(name));
   if (!is_local_uuid(uuid)) co_return Status();
   context_.catalog.inherit_database(name.database);
-  context_.views.retain_view(uuid);
-  const Status status = co_await context_.catalog.rename_table(
-      name, make_scratch_name(generate_local_uuid(context_.runtime.get_random())));
-  context_.views.retire_view(uuid);
-  co_return status;
+  co_return co_await context_.views.hide_view(std::move(name), uuid);
 }
 
 void Replica::end_first_attempt() {

@@ -227,6 +227,15 @@ void Views::retire_view(const std::string& uuid) {
   if (views_.contains(uuid)) retirement_times_[uuid] = runtime_.get_time();
 }
 
+// A listing can miss a table that changes its database, and so find a retired view unused.
+Task<Status> Views::hide_view(TableName name, std::string uuid) {
+  retain_view(uuid);
+  const Status status = co_await catalog_.rename_table(
+      std::move(name), make_scratch_name(generate_local_uuid(runtime_.get_random())));
+  retire_view(uuid);
+  co_return status;
+}
+
 bool Views::has_retired_view(TimePoint time) const {
   return std::ranges::any_of(std::views::values(retirement_times_),
                              [&](TimePoint retirement_time) { return retirement_time > time; });

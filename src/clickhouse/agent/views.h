@@ -58,6 +58,8 @@ class Views {
   }
   /// Undoes retire_view().
   void retain_view(const std::string& uuid) { retirement_times_.erase(uuid); }
+  /// Moves the view's table from `name` to the scratch database, and retires the view.
+  Task<Status> hide_view(TableName name, std::string uuid);
   /// Whether a view that was retired after `time` awaits collect_views().
   [[nodiscard]] bool has_retired_view(TimePoint time) const;
 

@@ -88,8 +88,7 @@ Task<Status> HandoverContext::remove_swap_table(TableName swap_name) {
   if (!uuid.empty() && !is_local_uuid(uuid)) {
     CO_RETURN_IF_ERROR(co_await statements.detach_table(swap_name));
   } else if (!uuid.empty() && swap_name.database != kScratchDatabase) {
-    CO_RETURN_IF_ERROR(co_await catalog.rename_table(
-        swap_name, make_scratch_name(generate_local_uuid(runtime.get_random()))));
+    CO_RETURN_IF_ERROR(co_await views.hide_view(swap_name, uuid));
   }
   co_return co_await remove_guard(swap_name);
 }
