@@ -156,6 +156,16 @@ def test_agent_continues_with_its_views(fleet):
     )
 
 
+def test_empty_database_that_is_dropped_during_a_restart_leaves_the_follower(fleet):
+    writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
+    writer.run_query("CREATE DATABASE dropped")
+    wait_for_rows(reader, "EXISTS DATABASE dropped", [[1]])
+    reader.member.kill()
+    writer.run_query("DROP DATABASE dropped SYNC")
+    reader.member.restart(keep_mount=True)
+    wait_for_rows(reader, "EXISTS DATABASE dropped", [[0]])
+
+
 def test_unrelated_query_retains_no_inherited_view_without_table(fleet):
     writer, reader = fleet.start_servers({"writer": [], "reader": ["writer"]})
     run_statements(

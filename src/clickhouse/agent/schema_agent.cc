@@ -211,6 +211,11 @@ Task<Status> SchemaAgent::inherit_views() {
     replica.set_promoted(handovers_.is_own_table(make_pool_table_name(name)));
     replica.start_update();
   }
+  std::vector<std::string> databases;
+  CO_RETURN_IF_ERROR(co_await call_disk_policy(view_host_, [&](ClickHousePolicy& policy) {
+    databases = policy.get_table_swaps().list_follower_databases();
+  }));
+  for (const std::string& database : databases) catalog_.inherit_database(database);
   CO_ASSIGN_OR_RETURN(std::vector<InheritedView> views, co_await views_.inherit_views());
   if (views.empty()) co_return Status();
   CO_ASSIGN_OR_RETURN(const auto tables, co_await catalog_.list_local_tables());

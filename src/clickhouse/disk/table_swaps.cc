@@ -1,5 +1,7 @@
 #include "clickhouse/disk/table_swaps.h"
 
+#include <absl/strings/strip.h>
+
 #include <ranges>
 #include "clickhouse/disk/tables_in_doubt.h"
 
@@ -49,12 +51,28 @@ std::string TableSwaps::set_definitions_listed(std::string_view database, bool a
 
 bool TableSwaps::begin_database_drop(std::string_view database) {
   const Node* directory = layout_.find_database_directory(database);
-  if (directory == nullptr || !directory->name.starts_with(kLocalUuidPrefix) ||
-      layout_.has_own_table(directory->name)) {
+  if (directory == nullptr || !directory->name.starts_with(kLocalUuidPrefix)) return false;
+  if (layout_.has_own_table(directory->name)) {
+    released_databases_.try_emplace(directory->name);
     return false;
   }
   dropped_database_uuid_ = directory->name;
+  released_databases_.erase(directory->name);
   return true;
+}
+
+std::vector<std::string> TableSwaps::list_follower_databases() const {
+  std::vector<std::string> databases;
+  const Node* directory = tree_.get_root().find_child(kClickHouseDisk)->find_child("metadata");
+  if (directory == nullptr) return databases;
+  for (const auto& [name, definition] : directory->children) {
+    const std::string& uuid = get_definition_uuid(*definition);
+    if (name.ends_with(".sql") && uuid.starts_with(kLocalUuidPrefix) &&
+        !released_databases_.contains(uuid) && !layout_.has_own_table(uuid)) {
+      databases.push_back(unescape_file_name(absl::StripSuffix(name, ".sql")));
+    }
+  }
+  return databases;
 }
 
 Node& TableSwaps::replace_with_stub(Node& directory, const std::string& name,

@@ -28,7 +28,8 @@ class TableSwaps {
         rename_gate_(context.rename_gate),
         layout_(layout),
         tables_in_doubt_(tables_in_doubt),
-        constrained_uuids_(context.journal, "constrained_tables") {}
+        constrained_uuids_(context.journal, "constrained_tables"),
+        released_databases_(context.journal, "released_databases") {}
 
   auto& get_handovers(this auto& self) { return self.handovers_; }
 
@@ -40,6 +41,8 @@ class TableSwaps {
   /// Otherwise it accepts no new one until end_database_drop().
   bool begin_database_drop(std::string_view database);
   void end_database_drop() { dropped_database_uuid_.clear(); }
+  /// The databases that exist only for followed tables, and that the agent drops once unused.
+  [[nodiscard]] std::vector<std::string> list_follower_databases() const;
   /// A table with this stub can only be exchanged or detached. A DROP would remove its parts.
   /// Does nothing if `name` has a definition in the pool.
   Status add_stub(const TableName& name, std::string text);
@@ -89,6 +92,8 @@ class TableSwaps {
   DiskLayout& layout_;
   TablesInDoubt& tables_in_doubt_;
   JournaledMap<std::string, std::monostate> constrained_uuids_;
+  /// The UUIDs of the local databases that begin_database_drop() has left to the server's users.
+  JournaledMap<std::string, std::monostate> released_databases_;
   /// Pool tables. A resumed promotion locks them again.
   std::set<std::string> locked_tables_;
   std::string dropped_database_uuid_;
