@@ -17,6 +17,7 @@ one.
 | Upload while writing | Numbered scratch files in one `PartWriter`, which the final paths name at the end. It is only an optimization, because the bytes stay until the commit. | One writer per file: a PUT per file. Streaming under the final path: projections are renamed and removed while they are staged. |
 | Threads | The file system's own thread reads `/dev/fuse`. | libfuse's thread pool: two thread switches per call, and a blocked thread for each call that waits in an outage. |
 | Kernel caches | Names for 1 s, and `ESTALE` for a node that is gone, after which the kernel looks the path up again. This also lets unused parts be unloaded without lookup counts. | Invalidation messages: they take the directory's lock, which a rename holds throughout an outage. |
+| Names of ClickHouse's files outside parts | Never cached. A cached `stat` gets no `ESTALE`, so a Log table that returned to its writer within 1 s stored marks for the old sizes, and lost acknowledged rows (2 of 16 runs of 12 promotions). | A wait of 1 s before the load: a timer, which a resume would also lose. |
 | Pins for open files | A handle pins only once its ref is dropped. | Pinning every open part: each blob would be touched in the log every second generation. |
 | Readers' schemas | The agent sets the content of views. | Pausing the follower at each `.sql` change: ClickHouse activates parts one by one, so a pause gives no exact states. |
 | An unmounted directory | Mode 555, and self-referring symlinks for ClickHouse's disks, which stop root too. | The immutable flag, or a read-only tmpfs under the mount: both outlive the member, and make `rm -r` of the parent fail. |

@@ -337,11 +337,11 @@ Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId th
                                  : directory->find_child(entry.name);
   if (directory.get() == view_store_->parent || directory->parent == view_store_->parent) {
     // add_view_directories() has created all their entries.
-    NodeStatus status = node != nullptr ? describe_node(*node) : NodeStatus();
+    NodeStatus status = node != nullptr ? describe_node(state_.policies, *node) : NodeStatus();
     status.is_stable = true;
     co_return status;
   }
-  if (node != nullptr) co_return describe_node(*node);
+  if (node != nullptr) co_return describe_node(state_.policies, *node);
   if (policy != nullptr) CO_RETURN_IF_ERROR(policy->check_absent_entry(*directory, entry.name));
   co_return make_errno(entry.name.size() > NAME_MAX ? ENAMETOOLONG : ENOENT);
 }
@@ -358,17 +358,19 @@ Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode i
   Policy* policy = directory->is_linked() ? state_.policies.find_policy(*directory) : nullptr;
   if (policy != nullptr) policy->observe_listing(*directory, thread);
   std::vector<DirectoryEntry> entries{
-      {".", describe_node(*directory)},
-      {"..", describe_node(directory->parent != nullptr ? *directory->parent : *directory)}};
+      {".", describe_node(state_.policies, *directory)},
+      {"..", describe_node(state_.policies,
+                           directory->parent != nullptr ? *directory->parent : *directory)}};
   for (const auto& [name, child] : directory->children) {
     if (policy != nullptr ? policy->is_entry_listed(*child) : child->is_listed)
-      entries.emplace_back(child->name, describe_node(*child));
+      entries.emplace_back(child->name, describe_node(state_.policies, *child));
   }
   co_return entries;
 }
 
 FileResult<NodeStatus> FileSystem::get_node_status(Inode inode) {
-  return tree_.find_node(inode).transform([](const auto& node) { return describe_node(*node); });
+  return tree_.find_node(inode).transform(
+      [this](const auto& node) { return describe_node(state_.policies, *node); });
 }
 
 Task<FileStatus> FileSystem::enter_directory(Inode inode) {
@@ -452,7 +454,7 @@ Task<FileResult<NodeStatus>> FileSystem::open_node(Inode inode, OpenMode mode, T
   ++node->open_count;
   node->mark_changed();
   state_.open_nodes.emplace(inode, node);
-  co_return describe_node(*node);
+  co_return describe_node(state_.policies, *node);
 }
 
 std::optional<ByteChain> FileSystem::take_prefetched_file(Inode inode) {

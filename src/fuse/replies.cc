@@ -66,6 +66,7 @@ fuse_entry_param make_entry(const filesystem::NodeStatus& status) {
   fuse_entry_param entry{.ino = status.inode};
   entry.attr_timeout = entry.entry_timeout =
       status.is_stable ? kStableCacheSeconds : to_seconds(kKernelCacheTime);
+  if (status.needs_lookup) entry.entry_timeout = 0;
   struct stat& attributes = entry.attr;
   attributes.st_ino = status.inode;
   attributes.st_mode = status.metadata.get_posix_mode();

@@ -15,6 +15,7 @@ from clickhouse_checks import (
     wait_for_summary,
 )
 from clickhouse_tables import MERGE_TREE, create_tables, list_ids, repeat_in_background
+from harness import wait_until
 from harness.clickhouse import ClickHouseError
 
 LOG = "(id UInt64) ENGINE = Log SETTINGS disk = 'blobpool'"
@@ -85,6 +86,18 @@ def test_view_source_stays_visible_and_no_insert_skips_the_view(servers, source)
             insert_row(writer)
     for table in ("source", "target"):
         assert acknowledged_ids <= set(list_ids(old, table))
+
+
+def test_kernel_caches_no_file_of_a_log_table_that_was_handed_over(servers):
+    old, new = servers
+    run_statements(old, f"CREATE TABLE d.t {LOG}", "INSERT INTO d.t VALUES (1)")
+    wait_for_summary(new, summarize_server(old))
+    [path] = old.mount_directory.glob(".clickhouse/store/*/*/id.bin")
+    assert path.exists()
+    new.member.client.promote("old")
+    wait_until(lambda: path not in path.parents[1].glob("*/*"), "the mount has released the table")
+    # After a failback, an INSERT would store the cached size as the offset of its rows.
+    assert not path.exists()
 
 
 def test_pattern_for_all_tables_never_reads_a_view_twice(servers):

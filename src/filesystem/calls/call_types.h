@@ -17,6 +17,9 @@ struct NodeStatus {
   bool retries_failed_reads = false;
   std::uint32_t link_count = 1;
   bool is_engine_file = false;
+  /// The kernel must not cache the name. A handover replaces such a file, and ClickHouse stores the
+  /// size that stat() returns as an offset.
+  bool needs_lookup = false;
 };
 
 inline FileStatus to_status(const FileResult<NodeStatus>& result) {

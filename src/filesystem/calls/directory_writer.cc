@@ -72,8 +72,9 @@ Task<FileResult<NodeStatus>> DirectoryWriter::add_entry(
   if (!is_open || durability == Durability::immediate) tree_.mark_dirty(node);
   co_return co_await finish_creation(
       is_open ? node.inode : 0, call,
-      editor_.finish_change({.id = call, .durability = durability, .result = describe_node(node)},
-                            directory, thread));
+      editor_.finish_change(
+          {.id = call, .durability = durability, .result = describe_node(state_.policies, node)},
+          directory, thread));
 }
 
 Task<FileResult<NodeStatus>> DirectoryWriter::finish_creation(Inode open_file, CallId call,

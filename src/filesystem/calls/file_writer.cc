@@ -66,7 +66,7 @@ Task<FileResult<NodeStatus>> FileWriter::set_attributes(Inode inode, AttributeCh
     CO_RETURN_IF_ERROR(status);
   }
   CO_RETURN_IF_ERROR(co_await editor_.finish_call(durability, node, thread));
-  co_return describe_node(*node);
+  co_return describe_node(state_.policies, *node);
 }
 
 void FileWriter::close_node(Inode inode, OpenMode mode) {

@@ -26,14 +26,16 @@ constexpr Duration kHandoverPollInterval = 5ms;
 
 }  // namespace
 
-NodeStatus describe_node(Node& node) {
+NodeStatus describe_node(const PolicySet& policies, Node& node) {
+  const bool is_in_part = &node.get_ref_root() != &node;
   return {node.inode,
           node.metadata,
           node.content ? node.content->get_size() : 0,
-          &node.get_ref_root() != &node,
+          is_in_part,
           node.retries_failed_reads,
           get_link_count(node),
-          node.is_engine_file};
+          node.is_engine_file,
+          !is_in_part && !node.is_directory() && policies.is_disk_node(node)};
 }
 
 FileStatus check_entry_name(const PolicySet& policies, const Node& directory, std::string_view name,

@@ -88,7 +88,7 @@ class TreeEditor {
   SnapshotDirectory snapshots_{uploads_, tree_};
 };
 
-NodeStatus describe_node(Node& node);
+NodeStatus describe_node(const PolicySet& policies, Node& node);
 
 /// Fails with ENAMETOOLONG, EILSEQ or EPERM if `directory` cannot have an entry `name`, with paths
 /// of up to `suffix_size` bytes under it.

@@ -31,9 +31,12 @@ Policy* PolicySet::find_policy(const Node& node) {
   return policy == registered_.end() ? nullptr : policy->second.get();
 }
 
+bool PolicySet::is_disk_node(const Node& node) const {
+  return registered_.contains(get_top_name(node));
+}
+
 bool PolicySet::is_engine_node(const Node& node) const {
-  const std::string_view top_name = get_top_name(node);
-  return node.is_engine_file || top_name == kViewDirectory || registered_.contains(top_name);
+  return node.is_engine_file || get_top_name(node) == kViewDirectory || is_disk_node(node);
 }
 
 bool PolicySet::caches_failed_reads(const Node& file) const {

@@ -15,7 +15,9 @@ class PolicySet {
 
   /// Returns nullptr inside the read-only directories of views and snapshots.
   Policy* find_policy(const Node& node);
-  /// Whether the node is under the directory of a registered policy, or that of the views.
+  /// Whether the node is under the directory of a registered policy.
+  [[nodiscard]] bool is_disk_node(const Node& node) const;
+  /// The same, or under that of the views.
   [[nodiscard]] bool is_engine_node(const Node& node) const;
   [[nodiscard]] bool caches_failed_reads(const Node& file) const;
   void observe_open(Node& node, ThreadId thread);
