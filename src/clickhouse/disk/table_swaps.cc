@@ -27,6 +27,10 @@ std::vector<Node*> select_ref_roots(Node* directory, const auto& predicate) {
   return nodes;
 }
 
+const Node* find_metadata_directory(Tree& tree) {
+  return tree.get_root().find_child(kClickHouseDisk)->find_child("metadata");
+}
+
 void remove_retained_flag(Tree& tree, const Node& directory, const std::string& definition_name) {
   Node* flag = directory.find_child(definition_name + ".detached");
   if (flag != nullptr && flag->is_followed) tree.remove_node(*flag);
@@ -49,21 +53,25 @@ std::string TableSwaps::set_definitions_listed(std::string_view database, bool a
   return directory->name;
 }
 
+// A database that has never had a table has no directory.
 bool TableSwaps::begin_database_drop(std::string_view database) {
-  const Node* directory = layout_.find_database_directory(database);
-  if (directory == nullptr || !directory->name.starts_with(kLocalUuidPrefix)) return false;
-  if (layout_.has_own_table(directory->name)) {
-    released_databases_.try_emplace(directory->name);
+  const Node* directory = find_metadata_directory(tree_);
+  const Node* definition =
+      directory != nullptr ? directory->find_child(make_definition_file_name(database)) : nullptr;
+  const std::string uuid = definition != nullptr ? get_definition_uuid(*definition) : "";
+  if (!uuid.starts_with(kLocalUuidPrefix)) return false;
+  if (layout_.has_own_table(uuid)) {
+    released_databases_.try_emplace(uuid);
     return false;
   }
-  dropped_database_uuid_ = directory->name;
-  released_databases_.erase(directory->name);
+  dropped_database_uuid_ = uuid;
+  released_databases_.erase(uuid);
   return true;
 }
 
 std::vector<std::string> TableSwaps::list_follower_databases() const {
   std::vector<std::string> databases;
-  const Node* directory = tree_.get_root().find_child(kClickHouseDisk)->find_child("metadata");
+  const Node* directory = find_metadata_directory(tree_);
   if (directory == nullptr) return databases;
   for (const auto& [name, definition] : directory->children) {
     const std::string& uuid = get_definition_uuid(*definition);
