@@ -127,10 +127,11 @@ def interrupt_statement(fleet, writer, executor, signal_number, statement=REPLAC
             and emulator.get_statistics()["fault_count"] > 0
         )
 
-    with emulator.inject_fault("stall", operations=["conditional_put"], delay_seconds=0.5):
+    with emulator.inject_fault("stall", operations=["conditional_put"], delay_seconds=2):
         result = executor.submit(writer.run_query, statement, timeout=30)
         wait_until(is_commit_stalled, "the commit is stalled", interval=0.01)
         writer.send_signal(signal_number)
+        assert get_metric(writer.member, "mount_pending_transactions") > 0, "the signal was late"
     return result
 
 
@@ -173,7 +174,7 @@ def test_interrupted_replace_never_shows_old_and_new_rows(fleet, signal_number):
     reader = start_reader(fleet)
     with ThreadPoolExecutor() as executor:
         result = interrupt_statement(fleet, writer, executor, signal_number)
-        end_time = time.monotonic() + 4
+        end_time = time.monotonic() + 5.5
         while time.monotonic() < end_time:
             assert reader.run_query(ID_QUERY) == [[1], [2]]
         if signal_number == signal.SIGSTOP:
