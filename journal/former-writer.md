@@ -37,6 +37,20 @@ Only an `INSERT` that outlasts the 2 s and fails at `sizes.json` itself still fa
   complete the statement, where both now roll it back. Not built.
 - **Hide the table behind a row policy that throws.** The agent would create it after the lapse, so a paused server would still answer first.
 
+## Content that a lapse has lost
+
+Only a pin protects a dropped part, and a lapse ends it. A pending commit that needs such a part then fails permanently, which ended the member.
+The policy now withdraws the statement in the tree, and the commit includes the transaction that drops its refs. An `UNDROP` returns to
+`metadata_dropped`, a frozen part is discarded, and both statements fail with `EROFS`. An `UNDROP` whose commit is in flight waits for an outage
+to end, because after an error ClickHouse would remove the files of the committed table.
+
+Any other copy of a lost part, as in `ATTACH PARTITION FROM`, still ends the member. Its restart recovers as from a kill.
+
+| Option | Why it lost |
+|---|---|
+| Reject the table's pending updates, as after a takeover | The table stays writable. ClickHouse would remove the sources of a rejected merge. |
+| Omit only the lost ref | Followers would show half of a statement, and a `REPLACE PARTITION` would lose the old rows. |
+
 ## Tables of local databases
 
 Seeds 50638 and 51158 leaked a table that `CREATE OR REPLACE` had dropped before a restart. ClickHouse looks for unfinished drops before it loads the user's

@@ -87,8 +87,10 @@ FileSystem::FileSystem(Runtime& runtime, Member& member, std::string_view member
              options.find_process, options.is_process_stopped, options.policies,
              [this] { return log_.wait_until_durable(); }),
       feed_(uploads_, state_, feed, get_max_ref_count(options)),
-      log_(uploads_, *feed,
-           [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); }),
+      log_(
+          uploads_, *feed,
+          [this](CommitLog::Commit commit) { return feed_.confirm_commit(std::move(commit)); },
+          std::bind_front(&TreeCommitter::withdraw_lost_refs, &committer_)),
       committer_(uploads_, state_, feed_, log_) {
   add_view_directories();
   finish_restore();

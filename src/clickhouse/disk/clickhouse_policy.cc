@@ -32,6 +32,11 @@ bool is_followed_table_renamed(const Node& definition, const Node& new_parent) {
          new_parent.name != kScratchDatabaseUuid && definition.parent->name != kScratchDatabaseUuid;
 }
 
+bool is_frozen_copy(const Node& node) {
+  const Path path = node.get_path();
+  return path.size() > 1 && path[1] == "shadow";
+}
+
 /// No ref protects the files of a dropped table, so a lapse of the lease can lose them.
 Task<FileStatus> check_undrop(NodePointer definition, Node* directory) {
   std::vector<std::shared_ptr<PartHandle>> handles;
@@ -195,7 +200,7 @@ filesystem::StoreCheck ClickHousePolicy::get_read_check(const Node& file, Thread
 
 // ClickHouse keeps no state of FREEZE.
 bool ClickHousePolicy::can_abandon_commit(const Node& node) const {
-  if (const Path path = node.get_path(); path.size() > 1 && path[1] == "shadow") return true;
+  if (is_frozen_copy(node)) return true;
   if (statements_.is_revocable_insert(node)) return true;
   return node.has_state<DefinitionState>()
              ? definitions_in_doubt_.can_abandon_commit(node)
@@ -207,6 +212,15 @@ void ClickHousePolicy::abandon_commit(const Node& node, ThreadId thread) {
   if (node.has_state<DefinitionState>()) definitions_in_doubt_.abandon_commit(node, thread);
   if (Node* directory = tables_in_doubt_.find_pooled_directory(node))
     tables_in_doubt_.add_table(*directory, thread);
+}
+
+void ClickHousePolicy::withdraw_lost_ref(Node& ref_root, bool is_new_table) {
+  if (ref_root.role == DirectoryRole::part && is_frozen_copy(ref_root)) {
+    ref_root.role = DirectoryRole::discarded;
+    tree_.mark_dirty(ref_root);
+  } else if (is_new_table) {
+    layout_.revert_undrop(ref_root.ref->get_table());
+  }
 }
 
 std::vector<ThreadId> ClickHousePolicy::list_dependent_threads(const Node& node) const {
@@ -308,11 +322,9 @@ bool ClickHousePolicy::has_unfinished_append(const Node& directory) const {
 // FREEZE copies an absent part as an empty directory, and a new writer can drop a part that it
 // holds. Its next call looks for this file in the copy.
 FileStatus ClickHousePolicy::check_absent_entry(Node& directory, std::string_view name) const {
-  if (name != "txn_version.txt" || directory.role != DirectoryRole::part ||
-      !std::ranges::contains(directory.get_path(), std::string_view("shadow"))) {
+  if (name != "txn_version.txt" || directory.is_plain_directory() || !is_frozen_copy(directory))
     return {};
-  }
-  bool is_complete = true;
+  bool is_complete = directory.role != DirectoryRole::discarded;
   directory.visit_subtree([&](const Node& node) {
     is_complete = is_complete && (!node.is_directory() || !node.children.empty());
     return is_complete;

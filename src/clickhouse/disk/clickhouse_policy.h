@@ -67,6 +67,7 @@ class ClickHousePolicy final : public filesystem::Policy {
   [[nodiscard]] bool is_derived_part(const Node& part) const override;
   [[nodiscard]] filesystem::CommitState get_commit_state(Node& file,
                                                          ThreadId thread) const override;
+  void withdraw_lost_ref(Node& ref_root, bool is_new_table) override;
   [[nodiscard]] bool records_file_sizes(const Node& directory) const override;
   [[nodiscard]] bool has_unfinished_append(const Node& directory) const override;
   [[nodiscard]] FileStatus check_absent_entry(Node& directory,

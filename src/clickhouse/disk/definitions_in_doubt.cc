@@ -54,6 +54,8 @@ bool DefinitionsInDoubt::can_abandon_commit(const Node& definition) const {
       !find_name(rename.kind == Kind::drop ? rename.source : rename.target)) {
     return false;
   }
+  // After a failed UNDROP, ClickHouse would remove the files of the committed table.
+  if (rename.kind == Kind::rename && !find_name(rename.source)) return false;
   if (rename.kind == Kind::alter &&
       (previous == nullptr || !is_alter_invisible_on_error(*previous, *moved))) {
     return false;

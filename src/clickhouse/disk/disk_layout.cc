@@ -347,6 +347,23 @@ void DiskLayout::rebind_definition(Node& definition) {
   if (directory != nullptr) tree_.mark_subtree_dirty(*directory);
 }
 
+void DiskLayout::revert_undrop(const std::string& pool_table) {
+  Node* node = refs_.find_node({pool_table, std::string(kDefinitionRef)});
+  Node* directory = disk_.find_child("metadata_dropped");
+  if (node == nullptr || !node->is_linked() || directory == nullptr) return;
+  const std::optional<TableName> table = find_table_name(*node->parent, node->name);
+  if (!table) return;
+  const std::string name = fmt::format("{}.{}.{}.sql", escape_file_name(table->database),
+                                       escape_file_name(table->table), get_definition_uuid(*node));
+  if (directory->find_child(name) != nullptr) return;
+  const NodePointer definition = node->shared_from_this();
+  tree_.mark_dirty(*definition->parent);
+  Tree::unlink_node(*definition);
+  Tree::link_node(*directory, name, definition);
+  tree_.mark_dirty(*definition);
+  rebind_definition(*definition);
+}
+
 const std::string* DiskLayout::find_pooled_table(const Node& directory) const {
   const auto binding = bindings_.find(directory.name);
   if (binding == bindings_.end() || !binding->second) return nullptr;

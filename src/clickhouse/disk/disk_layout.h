@@ -39,6 +39,8 @@ class DiskLayout {
                                                              std::string_view uuid) const;
   /// Call it after a node with a DefinitionState has moved.
   void rebind_definition(Node& definition);
+  /// Moves the definition of `pool_table` back into `metadata_dropped`.
+  void revert_undrop(const std::string& pool_table);
   /// Returns nullopt unless that entry would define a table outside the system databases.
   [[nodiscard]] std::optional<TableName> find_table_name(const Node& directory,
                                                          std::string_view name) const;

@@ -22,11 +22,13 @@ bool is_prepared(PartVersion* version) { return version->prepare_commit().is_rea
 
 }  // namespace
 
-CommitLog::CommitLog(UploadContext& context, PartFeed& feed, Observer observer)
+CommitLog::CommitLog(UploadContext& context, PartFeed& feed, Observer observer,
+                     LossHandler withdraw_refs)
     : runtime_(context.runtime),
       member_(context.member),
       feed_(feed),
       observer_(std::move(observer)),
+      withdraw_refs_(std::move(withdraw_refs)),
       appended_(runtime_),
       committed_(runtime_),
       key_prefix_(fmt::format("mount-{:x}", runtime_.get_random().generate_bits())),
@@ -133,7 +135,7 @@ Task<> CommitLog::run_commits() {
   }
 }
 
-Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count) {
+Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t& count) {
   Commit commit{.parts = attempt_->parts};
   bool needs_restaging = attempt_->end_sequence > committed_count_;
   const std::string key = needs_restaging ? attempt_->idempotency_key
@@ -151,7 +153,10 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count
           CO_ASSIGN_OR_RETURN(const bool is_committed, co_await resolve_lapse(key));
           if (is_committed) co_return Status();
           CO_ASSIGN_OR_RETURN(const bool has_rejected, co_await reject_lost_tables());
-          if (!has_rejected) co_return status;
+          if (has_rejected) continue;
+          CO_ASSIGN_OR_RETURN(const bool has_withdrawn, co_await withdraw_lost_refs(count));
+          if (!has_withdrawn) co_return status;
+          count = transactions_.size();
         }
       }));
   for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
@@ -161,12 +166,19 @@ Task<Result<CommitLog::Commit>> CommitLog::commit_transactions(std::size_t count
   co_return commit;
 }
 
-Task<Status> CommitLog::try_commit(std::size_t count, std::string idempotency_key, Commit& commit) {
+RefUpdates CommitLog::merge_updates(std::size_t count) const {
   RefUpdates updates;
   for (const PendingTransaction& transaction : transactions_ | std::views::take(count)) {
     for (const auto& [name, value] : transaction.updates) updates[name] = value;
   }
-  std::erase_if(commit.parts, [&](const auto& entry) { return !updates.contains(entry.first); });
+  return updates;
+}
+
+Task<Status> CommitLog::try_commit(std::size_t count, std::string idempotency_key, Commit& commit) {
+  const RefUpdates updates = merge_updates(count);
+  std::erase_if(commit.parts, [&](const auto& entry) {
+    return !updates.contains(entry.first) || !updates.at(entry.first);
+  });
   if (updates.empty()) co_return Status();
   for (PartVersion* version : get_versions(updates)) version->start_staging();
   CommitRequest request{
@@ -227,6 +239,41 @@ Task<Result<std::set<std::string>>> CommitLog::list_lost_tables() {
     }
   }
   co_return tables;
+}
+
+Task<Result<bool>> CommitLog::withdraw_lost_refs(std::size_t count) {
+  std::map<RefName, bool> lost_refs;
+  std::map<std::string, bool> is_new_by_table;
+  const RefUpdates updates = merge_updates(count);
+  for (const auto& [name, value] : updates) {
+    if (!value) continue;
+    const PartVersion::Staging staging = value->version->start_staging();
+    co_await staging.wait();
+    if (staging.get_value()) continue;
+    lost_refs.try_emplace(name);
+    if (value->attributes.tag.empty() || is_new_by_table.contains(name.first)) continue;
+    const auto parts = co_await member_.list_parts(name.first, {.limit = 1});
+    if (!has_error(parts, ErrorCode::not_found)) CO_RETURN_IF_ERROR(parts);
+    is_new_by_table[name.first] = !parts || parts->empty();
+  }
+  for (const auto& [name, value] :
+       transactions_ | std::views::transform(&PendingTransaction::updates) | std::views::join) {
+    if (value && !value->previous_table.empty()) is_new_by_table[name.first] = false;
+  }
+  // After suspend(), the next process would not know the change.
+  CO_RETURN_IF_ERROR(status_);
+  for (const auto& [table, is_new] : is_new_by_table) {
+    if (is_new) rejected_tables_.get_mutable().insert(table);
+  }
+  for (auto& [name, is_new_table] : lost_refs) {
+    is_new_table = is_new_by_table[name.first];
+    log_event(LogLevel::warning, "mount_changes_rejected",
+              "the pool no longer has the content for table={} part={}", name.first, name.second);
+  }
+  if (!lost_refs.empty()) withdraw_refs_(lost_refs);
+  const RefUpdates final_updates = merge_updates(transactions_.size());
+  co_return std::ranges::any_of(lost_refs | std::views::keys,
+                                [&](const RefName& name) { return !final_updates.at(name); });
 }
 
 Task<Result<bool>> CommitLog::reject_lost_tables() {

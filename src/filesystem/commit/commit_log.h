@@ -45,8 +45,11 @@ class CommitLog {
   };
   /// Awaited after each commit, before the next.
   using Observer = std::function<Task<Status>(Commit)>;
+  /// Gets the refs whose content can no longer be staged, each with the `is_new_table` of
+  /// Policy::withdraw_lost_ref(). It may append a transaction that drops them.
+  using LossHandler = std::function<void(const std::map<RefName, bool>&)>;
 
-  CommitLog(UploadContext& context, PartFeed& feed, Observer observer);
+  CommitLog(UploadContext& context, PartFeed& feed, Observer observer, LossHandler withdraw_refs);
 
   /// By sequence. At the start, they are those that the previous process has left.
   [[nodiscard]] const auto& get_unconfirmed_transactions() const { return unconfirmed_; }
@@ -93,7 +96,8 @@ class CommitLog {
   /// Of the first `transaction_count` transactions.
   [[nodiscard]] std::size_t count_waiters(std::size_t transaction_count) const;
   Task<> run_commits();
-  Task<Result<Commit>> commit_transactions(std::size_t count);
+  /// Increases `count` if later transactions must supersede an update.
+  Task<Result<Commit>> commit_transactions(std::size_t& count);
   Task<Status> try_commit(std::size_t count, std::string idempotency_key, Commit& commit);
   /// Returns true if the commit took effect before the lapse. Otherwise uploads the parts again.
   Task<Result<bool>> resolve_lapse(std::string idempotency_key);
@@ -101,11 +105,17 @@ class CommitLog {
   Task<Result<std::set<std::string>>> list_lost_tables();
   /// Removes their updates from all transactions. Returns false if there are none.
   Task<Result<bool>> reject_lost_tables();
+  /// The combined effect of the first `count` transactions.
+  [[nodiscard]] RefUpdates merge_updates(std::size_t count) const;
+  /// Reports the lost refs of those transactions to the LossHandler. Returns whether later
+  /// transactions drop one of them.
+  Task<Result<bool>> withdraw_lost_refs(std::size_t count);
 
   Runtime& runtime_;
   Member& member_;
   PartFeed& feed_;
   Observer observer_;
+  LossHandler withdraw_refs_;
   Condition appended_;
   Condition committed_;
   std::deque<PendingTransaction> transactions_;

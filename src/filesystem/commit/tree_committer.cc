@@ -53,6 +53,16 @@ void TreeCommitter::append_probe() {
   log_.append_transaction(std::move(updates));
 }
 
+void TreeCommitter::withdraw_lost_refs(const std::map<RefName, bool>& lost_refs) {
+  for (const auto& [name, is_new_table] : lost_refs) {
+    Node* node = state_.refs.find_node(name);
+    const std::optional<RefLocation> location = node != nullptr ? locate_ref(*node) : std::nullopt;
+    if (location && location->name == name)
+      state_.policies.find_policy(*node)->withdraw_lost_ref(*node, is_new_table);
+  }
+  seal_transaction();
+}
+
 Task<> TreeCommitter::run_timer() {
   Tree& tree = state_.tree;
   while (true) {

@@ -15,6 +15,8 @@ class TreeCommitter {
   Task<FileStatus> commit_changes();
   /// The same without the wait.
   void seal_transaction();
+  /// The CommitLog::LossHandler.
+  void withdraw_lost_refs(const std::map<RefName, bool>& lost_refs);
   /// Returns after the next seal_transaction(). Requires a dirty node, for which the timer seals.
   Task<> wait_until_sealed() { co_await sealed_.wait(); }
   /// Ensures that a transaction is pending, whose commit shows that the store accepts writes.

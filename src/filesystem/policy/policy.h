@@ -185,6 +185,10 @@ class Policy {
   }
   /// Called before such a call fails. Its change is still committed, even if this removes `node`.
   virtual void abandon_commit(const Node& /*node*/, ThreadId /*thread*/) {}
+  /// `ref_root` cannot be committed, because it has content of a part that was dropped before a
+  /// lapse. May remove it from the pool's view, if that fails only its own statement.
+  /// `is_new_table` means that the pool has no ref of its table, under any name.
+  virtual void withdraw_lost_ref(Node& /*ref_root*/, bool /*is_new_table*/) {}
   /// The result of a lookup. It can differ from the tree after an abandoned commit.
   virtual Node* find_entry(const Node& directory, std::string_view name) {
     return directory.find_child(name);

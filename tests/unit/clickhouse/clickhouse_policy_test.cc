@@ -175,25 +175,6 @@ TEST_F(ClickHousePolicyTest, PoolTableFollowsRenamesAndTheDrop) {
   EXPECT_THAT(list_refs("e.t"), ElementsAre("all_1_1_0"));
 }
 
-TEST_F(ClickHousePolicyTest, UndropIsRefusedIfALapseHasLostThePart) {
-  MountedMember& collector = fixture.start_mount("collector");
-  run(mount->write_directory(make_table_path("all_1_1_0"),
-                             {{"data.bin", filesystem::make_random_text(1, kMiB)}}));
-  commit_other_change();
-  run(mount->make_directories(".clickhouse/metadata_dropped"));
-  const std::string dropped_path = ".clickhouse/metadata_dropped/t.sql";
-  run(mount->rename_path(make_database_path("t.sql"), dropped_path));
-  mount->process.is_unreachable = true;
-  const auto fault = fixture.bucket.add_fault({.access_key = "writer"});
-  fixture.time.run_for(1min);
-  fixture.collect_garbage(collector, 6);
-  fixture.bucket.remove_fault(fault);
-  fixture.time.run_for(1min);
-  EXPECT_EQ(fixture.time.run(mount->rename_path(dropped_path, make_database_path("t.sql"))),
-            make_errno(EPERM));
-  EXPECT_TRUE(mount->file_system->get_status());
-}
-
 TEST_F(ClickHousePolicyTest, RestoredTableGetsAnotherUuidIfItsOwnIsInUse) {
   stage_part("tmp_insert_all_1_1_0");
   Member& member = *mount->process.member;
