@@ -296,8 +296,10 @@ filesystem::CommitState ClickHousePolicy::get_commit_state(Node& file, ThreadId 
   // A Log table takes its files' new sizes before it stores them, and keeps them if that fails.
   const Node* sizes =
       file.name.ends_with(".bin") ? file.parent->find_child(kLogSizesFile) : nullptr;
-  if (sizes == nullptr || (sizes->write_error == 0 && !has_unfinished_append(*file.parent)))
-    return committed;
+  if (sizes == nullptr) return committed;
+  const bool is_appended = file.metadata.modified_at > sizes->metadata.modified_at &&
+                           has_unfinished_append(*file.parent);
+  if (sizes->write_error == 0 && !is_appended) return committed;
   return swaps_.get_handovers().check_not_frozen(*file.parent) ? appended : refused;
 }
 
