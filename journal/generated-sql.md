@@ -69,16 +69,16 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 |---|---|
 | On saturated cores, beside constant mutations or Log inserts, a returning server is not ready within 30 s. Reloads keep a server with [under a fifth of a core](table-replacement.md#a-server-without-cpu-time) over 5 s behind. 26 replays passed. | 404444, 404446, narrowed to failovers, DDL and mutations |
 | Some DDL waits through an outage, as do most kinds of commit in flight in a local database. `availability.py` exempts and counts these. | 8 of 128 outage scripts |
-| A former writer's `SELECT` of a Log table fails with `EAGAIN` until its demotion, if the handover has refused an `INSERT`. | 1 of about 200 scripts with restarts in handovers |
 | After two promotions with restarts of both members, blobs of dropped tables remained. The cause is unknown. | 1 of those; 0 of 8 replays, and of 100 later scripts |
 | A table is absent for a moment if its server is promoted again before its demotion has ended. `promote` waits 10 s for that. | None since it also waits after a resume |
 | Inserts into a local database that began 0.1 s after an outage's start waited through it. | 810925 |
-| A table pattern on a former writer matched the temporary copy of a materialized view 0.7 s after that server was current. | 810960 |
+| With 13 scripts on 8 cores, a mutation was cancelled only after 14 s of an outage, and a promotion beside constant mutations took 78 s to recover. The causes are unknown. | 810960; 902013 |
 | A follower's `SELECT` returned no rows and no error, just as the agent sent a `KILL QUERY`. On a local disk too, the embedded build returned an empty or partial result for 201 of 2,831 short queries that a `KILL QUERY` affected. | 612311, with `--fault outage`; 0 of 8 replays |
 | `DROP TABLE ... SYNC` of a local table waited through an outage. The cause is unknown. | 612246, with `--fault outage` |
 
 ## Wrong guesses
 
+- "A former writer with current rows has been demoted" is false (seed 810960). The exchange of a view can follow, and fails a table pattern. Recovery now includes it.
 - "A reader sends no PUT for a blob" is false. A follower or the collector completes the PUT of a blob that a stalled
   writer's head carries. The check now counts the blobs that the reader creates.
 - Garbled answers came from the embedded library, which prepends a failed query's partial output to the next result.

@@ -19,6 +19,7 @@ from harness.clickhouse_fleet import Server
 # A stopped member pins nothing, and restarts can outlast the scripts' grace window of 1 s. A part
 # that still has a ref gives another error.
 _COLLECTED_PART_PATTERN = re.compile(r"mount_resumed(?s:.*)mount_read_failed.* has no part=")
+_FOLLOWER_UUID_PREFIX = "b10b9001-"
 
 
 @dataclass
@@ -91,6 +92,21 @@ class FaultContext:
         if blob_count := fetch_counter(self.get_server(READER).member, "uploaded_blobs"):
             raise ViolationError("reader_upload", f"the reader has uploaded {blob_count:.0f} blobs")
 
+    def _list_undemoted_views(self, server: str) -> list[list[str]]:
+        """A former writer's own view can have the current rows before its exchange has begun."""
+        names = [
+            group.definition.get_name("copy")
+            for group in self.groups
+            if group.definition.materialized_view == "inner"
+            and server not in (group.writer, READER)
+            and not (group.definition.is_local or group.is_refused)
+        ]
+        query = (
+            f"SELECT name FROM system.tables WHERE database || '.' || name IN {names}"
+            f" AND NOT startsWith(toString(uuid), '{_FOLLOWER_UUID_PREFIX}')"
+        )
+        return self.deployment.send_statement(server, query) if names else []
+
     def _find_unmet_condition(self, fault_end_time: float, server: str) -> str | None:
         """A server has recovered when its member is live, it is current, and it can write."""
         self.check_processes()
@@ -100,6 +116,8 @@ class FaultContext:
                 return f"the member of {server} is not live"
             if "clickhouse_table_in_doubt" in fetch_problem_kinds(self.get_server(server).member):
                 return f"{server} has a table in doubt"
+            if views := self._list_undemoted_views(server):
+                return f"{server} has not replaced its writable views {views}"
         for group in self.groups:
             for table, source in (
                 list_sources(group, server) if server in list_servers(group) else []
