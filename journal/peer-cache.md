@@ -76,3 +76,18 @@ one machine, where half of the CPU time is the virtual machine's first use of me
 
 If all peers with a recent request stop at once, their first reads wait 0.5 s longer than before. A request without
 another to compare with, such as the first for a manifest, is still hedged after 75 ms.
+
+## Relays
+
+With [200 readers of fresh data](scaling.md#readers), the readers' cores were a third idle while queries waited for
+seconds. All miss a new chunk at once, so its owner sent it 200 times: 1 MB then occupies a link of 340 MB/s for 0.6 s.
+The sampled readers had each sent 29 to 1,509 MB. The other peers were fast, so the timeouts did not grow, and readers hedged.
+The wrong guess was that even ownership gives even load: it does only on average.
+
+Above 24 peers, the hash order therefore defines a tree with 8 children. Its three levels take 24 transfers in
+sequence instead of 200. Queries/s rose from 2,189 to 5,121, and the mean GETs/s fell from 154 to 99. The second
+build also had the retry at the next owner, and ran on other machines.
+
+The cost is that a read by one member alone passes through up to two relays, which cache it too. The fan-out was
+computed, not measured, and so was its alternative: 24 children would take 48 transfers. Smaller groups have no
+relays because they were not measured with any, although 20 readers hedged 45 times each in 100 s.

@@ -1,0 +1,59 @@
+# Scaling
+
+Each figure is one run on `s3-strict`. Separate machines are virtual, differ in speed by up to a factor of 2, and
+spend their own cores on tunnelled links of about 340 MB/s. No statement failed, no lease lapsed, and no answer was wrong.
+
+## Writers
+
+`measure_sql.py --emulator URL --servers ... --writers N --tables N --query-rate N --clients 4 --ttl 45 --warm-up 25 --duration 40`.
+Each writer has a machine of 2 cores, and each data process of the emulator one of 4. There are no readers.
+
+| Writers | Data processes | Inserted MB/s | For each writer | Uploaded MB/s | Merges per row | Insert p99, s |
+|---|---|---|---|---|---|---|
+| 4, earlier, for 30 s after 30 s | 4 | 190 | 47.5 | 385 | 1.13 | 12 |
+| 4 | 3 | 130 | 32.5 | 278 | 1.28 | 18 |
+| 8 | 5 | 292 | 36.5 | 625 | 1.19 | 15 |
+| 16 | 9 | 616 | 38.5 | 1,267 | 1.23 | 14 |
+| 32 | 18 | 1,025 | 32.0 | 2,329 | 1.31 | 25 |
+
+The bottleneck is each writer's CPU at every size: nearly all had 1.7 to 1.8 cores busy, and the hypervisor withheld the rest.
+No emulator machine used more than 2.1 cores. The two runs with 4 writers differ by more than the sizes do, so these
+runs neither prove nor refute 90% of linear. They are also short: in its next minute, the first fell to 163 MB/s at 1.48
+merges per row. The servers of the run with 32 were stopped during its final check of the newest inserts.
+
+## Readers
+
+```sh
+measure_sql.py --emulator URL --servers ... --writers 4 --tables 16 --rate 8 --insert-size 2000000 \
+  --ttl 3600 --query-rate 0 --lag-rate 20 --warm-up 5 --duration 20 --intervals 5
+measure_queries.py URL --tables 16 --insert-rows 50000 --rate 5 --duration 50   # beside each reader
+```
+
+A reader's member, ClickHouse and client share one core, and a machine of 8 cores has up to 7 readers. Every reader reads
+every table's newest insert. Ranges cover the intervals of 20 s, and a query's p99 is the mean over the readers.
+
+| Readers | Queries/s | Their p99, s | p99 at 5 queries/s each | GETs/s for data | Lag p99, s |
+|---|---|---|---|---|---|
+| 20 | 966 | 0.27 | 0.54 | 15 to 27 | 0.47 to 0.60 |
+| 200 | 2,189 | 1.9 | 3.3 | 86 to 209 | 1.6 to 3.6 |
+| 200, with [relays](peer-cache.md#relays) | 5,121 | 0.59 | 1.1 | 80 to 118 | 0.86 to 0.97 |
+
+The last run had phases of 45 s. Only its second and third intervals were recorded, and it was stopped before the final
+check that every reader has the newest inserts.
+
+With relays the readers are limited by CPU again: a machine has 6.3 to 7.0 cores busy, instead of at most 5.3. Machines
+answered 123 to 246 queries/s, against about 300 with 20 readers. How much of that difference is the members' work, and how
+much is slower cores, was not isolated. A reader still hedged about 30 times in 90 s, which accounts for most of the GETs.
+
+## A full round beside 2 GB/s
+
+`BLOBPOOL_STORE_LATENCY=s3-strict measure_combined_load.py`, on one machine of 32 cores. An
+[earlier attempt](runs-of-0.2.0.md#every-load-at-once) did not wait for the round, and allowed its generator 4,096
+connections to each of 24 members, which exceeded its limit of open files.
+
+The round took 471 s, read all 2,703,230 manifests and found 4,997,847 dead blobs. Its first 105 s include the storm and the
+killed writer. Then the remaining manifests took 203 s, the index 58 s and the listing 95 s, each beside 1.99 to 2.05 GB/s.
+No member exceeded 1,902 MiB. Clients stop retrying after 5 s, so 12,737 operations failed with a transient error.
+
+Recovery took 4.7 s after the storm and 38 s after the kill, against 0.8 and 1.5 s in the earlier attempt. The cause is not
+isolated. The 24 members share one disk, and under load 7 to 9 cores were waiting for it and under 2 were idle.
