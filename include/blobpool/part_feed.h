@@ -70,8 +70,7 @@ class PartFeed {
   virtual Task<Result<FeedCheckpoint>> take_checkpoint() = 0;
   /// Returns a handle for each of `states`, which are at least as new as `checkpoint`. The feed
   /// then restarts with the drops of those that are gone, followed by every part. Fails with
-  /// `conflict` if a process with another state directory has held the lease since, or a table has
-  /// a new writer.
+  /// `conflict` if a process with another state directory has held the lease since.
   virtual Task<Result<std::vector<std::shared_ptr<PartHandle>>>> restore_parts(
       std::string checkpoint, std::vector<std::string_view> states) = 0;
 };

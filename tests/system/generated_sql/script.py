@@ -82,9 +82,13 @@ _REPACKED_WORKLOAD = Workload(
 
 def generate_workload(generator: random.Random, index: int, selection: Selection) -> Workload:
     """Enables a random subset of the operations, so that each pair is frequent in some script."""
-    definition = generate_definition(generator, index)
-    while selection.excluded_pattern and re.search(selection.excluded_pattern, str(definition)):
+    pattern = selection.excluded_pattern
+    for _ in range(10_000):
         definition = generate_definition(generator, index)
+        if not pattern or not re.search(pattern, str(definition)):
+            break
+    else:
+        raise ValueError(f"excluded_pattern={pattern!r} matches every definition of group={index}")
     probability = generator.choice([0.2, 0.5, 1])
     weights = {
         name: 1 if OPERATIONS[name].scope is Scope.TABLE else generator.choice([2, 2, 8])
