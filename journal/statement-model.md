@@ -68,6 +68,8 @@ part, without a URL.
 
 ## Wrong guesses
 
+- **No call follows the exit of its thread.** A resumed mount ended a `REPLACE PARTITION` for that exit, and then applied
+  its last rename, which kept the old rows (mount seed 40083027). A known REPLACE now waits for that rename or the table's load.
 - **A stall reproduces the skipped mutations.** With staggered clients and a 1 s stall, 0.2.0 lost none of
   480. Simultaneous clients did.
 - **A mutation is registered just after its rename returns.** A delay of 20 ms still lost some under load. A

@@ -265,6 +265,29 @@ TEST_F(StatementModelTest, KnownReplaceIsOneTransactionWhileOtherPartitionsSkipB
   EXPECT_THAT(list_refs(), ElementsAre("1_5_5_0", "2_3_3_0"));
 }
 
+TEST_F(StatementModelTest, KnownReplaceIsAtomicIfItsThreadExitsBetweenItsRenames) {
+  restart_with_query_runner([](std::string) -> Task<Result<std::string>> {
+    co_return "ALTER TABLE t (REPLACE PARTITION 1 FROM u)";
+  });
+  insert_parts({"1_1_1_0"});
+  const auto interrupt_replace = [&] {
+    stage_part("tmp_replace_from_1_3_3_0");
+    stage_part("tmp_replace_from_1_4_4_0");
+    rename_part("tmp_replace_from_1_3_3_0", "1_3_3_0");
+    kill_engine();
+    fixture.time.run_for(1s);
+  };
+  interrupt_replace();
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("1_1_1_0"));
+
+  interrupt_replace();
+  // A resumed mount can receive a call that the thread sent before its exit.
+  rename_part("tmp_replace_from_1_4_4_0", "1_4_4_0");
+  restart_engine();
+  EXPECT_THAT(list_refs(), ElementsAre("1_3_3_0", "1_4_4_0"));
+}
+
 TEST_F(StatementModelTest, LaterInsertEndsAProvisionalAttach) {
   start_replace();
   ++mount->thread;

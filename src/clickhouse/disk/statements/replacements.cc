@@ -184,6 +184,9 @@ void Replacements::end_interrupted_statement(Inode directory) {
 
 Task<> Replacements::watch_thread(Inode directory, ThreadId thread) {
   while (statements_.contains(directory) && statements_.at(directory).thread == thread) {
+    // Nothing of a known REPLACE is committed before its last rename. A resumed mount can receive
+    // that after the exit of `thread`, and still needs `replaced_range`.
+    if (statements_.at(directory).replaced_range) co_return;
     if (engine_.has_exited(thread)) co_return end_interrupted_statement(directory);
     co_await runtime_.sleep_for(kThreadPollInterval);
   }
