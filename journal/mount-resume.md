@@ -57,6 +57,8 @@ which a holder keeps only if its predecessor had the same lock file. An older re
 
 A table's change of writer is no reason. The feed repeats the handover before the new writer's drops, so the tree treats it as after
 a pause: it rejects the pending changes, and retains the parts for running queries.
+A repeated call then fails only if its own table was rejected. It used to fail after any rejection, so followers showed an
+`ATTACH PARTITION FROM` that had failed on the writer, in a table that had kept its writer (generated script 1001252).
 
 ## Handovers and restores
 

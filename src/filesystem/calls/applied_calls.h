@@ -15,7 +15,8 @@ struct AppliedCall {
   bool is_rename = false;
   /// Of the entry that it has created.
   NodeStatus result;
-  /// CommitLog::get_rejection_count() at the time of the change.
+  /// The table of `inode`, and its CommitLog::get_rejection_count(), at the time of the change.
+  std::optional<std::string> table;
   std::size_t rejection_count = 0;
 };
 

@@ -24,6 +24,14 @@ std::uint32_t get_link_count(const Node& node) {
 }
 constexpr Duration kHandoverPollInterval = 5ms;
 
+std::optional<std::string> find_node_table(PolicySet& policies, const Node& node) {
+  if (!node.is_linked()) return std::nullopt;
+  Policy& policy = *policies.find_policy(node);
+  // Any name stands for the entries of a directory.
+  return node.is_directory() ? policy.find_table(node, "entry", nullptr)
+                             : policy.find_table(*node.parent, node.name, &node);
+}
+
 }  // namespace
 
 NodeStatus describe_node(const PolicySet& policies, Node& node) {
@@ -270,13 +278,7 @@ void TreeEditor::convert_to_part(Node& directory) {
 
 Task<FileStatus> TreeEditor::finish_call(Durability durability, NodePointer node, ThreadId thread) {
   if (durability == Durability::deferred) co_return FileStatus();
-  std::optional<std::string> table;
-  if (node->is_linked()) {
-    // Any name stands for the entries of a directory.
-    table = node->is_directory()
-                ? get_policy(*node).find_table(*node, "entry", nullptr)
-                : get_policy(*node).find_table(*node->parent, node->name, node.get());
-  }
+  const std::optional<std::string> table = find_node_table(state_.policies, *node);
   const std::size_t rejection_count = log_.get_rejection_count(table);
   CO_RETURN_IF_ERROR(co_await commit_change(node, thread));
   co_return log_.get_rejection_count(table) == rejection_count ? FileStatus() : make_errno(EROFS);
@@ -303,7 +305,8 @@ Task<FileStatus> TreeEditor::commit_change(NodePointer node, ThreadId thread) {
 void TreeEditor::record_call(AppliedCall call, const Node& node) {
   if (call.id.number == 0 || is_applied(call.id)) return;
   call.inode = node.inode;
-  call.rejection_count = log_.get_rejection_count(std::nullopt);
+  if (call.durability == Durability::immediate) call.table = find_node_table(state_.policies, node);
+  call.rejection_count = log_.get_rejection_count(call.table);
   applied_calls_[call.id.slot] = call;
 }
 
@@ -327,7 +330,7 @@ Task<FileResult<NodeStatus>> TreeEditor::finish_applied_call(CallId id, ThreadId
   const auto result = co_await finish_change(
       call, tree_.find_node(call.inode).value_or(tree_.get_root().shared_from_this()), thread);
   const bool may_be_rejected = call.durability == Durability::immediate &&
-                               log_.get_rejection_count(std::nullopt) != call.rejection_count;
+                               log_.get_rejection_count(call.table) != call.rejection_count;
   co_return may_be_rejected ? make_errno(EROFS) : result;
 }
 

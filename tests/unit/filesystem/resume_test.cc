@@ -62,6 +62,38 @@ TEST_F(ResumeTest, RepeatedExchangeHasOneEffectAndOneCommitWheneverItsProcessIsK
   EXPECT_EQ(fixture.read_tree(fixture.start_mount("writer"), ""), expected);
 }
 
+TEST_F(ResumeTest, RepeatedRenameFailsOnlyIfItsOwnTableWasTakenOver) {
+  const std::array<std::string, 2> tables{"kept", "lost"};
+  for (const std::string& table : tables) {
+    ASSERT_TRUE(fixture.insert_part(mount->process, table, "old", {{"a", table}}));
+  }
+  MountedMember& successor = fixture.start_mount("successor", {{"writer", "*"}});
+  fixture.time.run_for(1s);
+  const auto rename_part = [&](std::uint32_t index) {
+    const Inode directory = fixture.time.run(mount->find_path(tables.at(index))).value().inode;
+    return mount->file_system->rename_entry({directory, "old"}, {directory, "new"},
+                                            RenameMode::replace, 1, {index, 1});
+  };
+  ASSERT_FALSE(fixture.read_tree(*mount, "").empty());  // Caches the manifests.
+  const auto fault = fixture.bucket.add_fault({.access_key = "writer"});
+  for (const std::uint32_t index : {0, 1})
+    FileSystemFixture::start_call(*mount, rename_part(index));
+  fixture.time.run_for(100ms);
+  for (const std::string& table : tables)
+    ASSERT_TRUE(fixture.time.run(mount->find_path(table + "/new")));
+  mount->file_system->get_journal().flush();
+  mount->process.kill();
+  fixture.bucket.remove_fault(fault);
+  fixture.time.run_for(1min);
+  ASSERT_TRUE(fixture.time.run(successor.process.member->promote("writer", "lost")));
+  ASSERT_TRUE(resume_mount());
+
+  EXPECT_EQ(fixture.time.run(rename_part(0)), FileStatus());
+  EXPECT_THAT(fixture.list_part_names(mount->process, "kept"), ::testing::Contains("new"));
+  EXPECT_EQ(fixture.time.run(rename_part(1)), make_errno(EROFS));
+  EXPECT_THAT(fixture.list_part_names(successor.process, "lost"), ::testing::ElementsAre("old"));
+}
+
 TEST_F(ResumeTest, OpenFileOfADroppedPartSurvivesAGenerationThatBeginsDuringTheRestart) {
   Maintenance* collector =
       fixture.time.run(fixture.start_live_member("collector").member->get_maintenance()).value();
