@@ -91,6 +91,9 @@ from the bucket, since it need not follow it, and passes included and excluded t
 | A wider pattern with exclusions | Takes every future name from the old writer. |
 | One more handover per included table, in the same transaction, accepted together (chosen) | No format change. Lookups are linear in the handovers, so it suits tens of included tables. |
 
+A local view keeps its inner table. When that table moved alone, the view did not find the replica, whose UUID differs, and every `INSERT` into
+its source failed (generated script 1004470).
+
 A rename out of the pattern takes the new name with one such handover. Refusing the rename would have broken
 `RENAME a TO a_old, a_new TO a`. An `EXCHANGE` claims nothing. Its claim of an own table's name made that table a replica until the
 acceptance, after which the mount refused its writes. A pending handover now never changes the owner of a table that the new writer already has.

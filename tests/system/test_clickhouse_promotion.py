@@ -232,6 +232,19 @@ def test_failback_returns_only_the_tables_that_were_taken(fleet):
     assert new.member.client.promote("old", dry_run=True).tables == ["d.later_on_old", "d.taken"]
 
 
+def test_inner_table_stays_with_its_local_view(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "pooled")
+    run_statements(
+        old,
+        f"CREATE TABLE d.local {MERGE_TREE} SETTINGS storage_policy = 'default'",
+        f"CREATE MATERIALIZED VIEW d.copy {MERGE_TREE} AS SELECT id FROM d.local",
+    )
+    assert new.member.client.promote("old").tables == ["d.pooled"]
+    old.run_query("INSERT INTO d.local VALUES (1)")
+    wait_for_rows(new, "SELECT id FROM d.copy", [[1]])
+
+
 def test_local_tables_stay_with_their_server(fleet):
     old, new = fleet.start_servers({"old": [], "new": ["old"]})
     create_tables(old, "pooled")

@@ -34,6 +34,19 @@ Task<Status> add_local_views(Member& member, const StoredDefinitions& definition
   co_return Status();
 }
 
+/// Adds the inner tables of local views, which would not find a replica because its UUID differs.
+void add_local_inner_tables(const StoredDefinitions& definitions, const ViewGraph& graph,
+                            LocalTables& local_tables) {
+  for (const auto& [view, links] : graph.get_views()) {
+    if (!local_tables.contains(view) || !definitions.contains(links.target)) continue;
+    if (parse_view_links(definitions.at(view), "").value_or(ViewLinks()).has_inner_table) {
+      local_tables.emplace(
+          links.target,
+          fmt::format("it is the inner table of materialized view={}, which is local", view));
+    }
+  }
+}
+
 /// Adds the sources of local views. Fails if `pattern` selects one, unless it selects all tables: a
 /// dead writer must be replaceable.
 Status add_local_sources(const StoredDefinitions& definitions, const ViewGraph& graph,
@@ -67,6 +80,7 @@ Task<Result<LocalTables>> plan_promotion(Member& member, std::string old_writer,
   for (std::size_t count = SIZE_MAX;
        std::exchange(count, local_tables.size()) != local_tables.size();) {
     CO_RETURN_IF_ERROR(co_await add_local_views(member, definitions, graph, local_tables));
+    add_local_inner_tables(definitions, graph, local_tables);
     CO_RETURN_IF_ERROR(add_local_sources(definitions, graph, options.table_pattern, local_tables));
   }
   options.excluded_tables.insert_range(local_tables | std::views::keys);
