@@ -52,6 +52,7 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 | A `Set` or `Join` table shows the rows of a failed `INSERT` until its next load. | Always | Its statements are retried, and only the reader is checked for the keys of unfinished or repeated ones. |
 | `EXCHANGE TABLES` changes `_table` during a query. | 3 of 280 scripts | Only the reader filters by `_table`. |
 | `DETACH TABLE` hides the table before it stores the flag, so a kill brings the table back. | With the flag's creation delayed | A `DETACH` that a crash interrupts may be reverted once, as a whole. |
+| On an encrypted disk, the deduplication log is buffered, so a retry after a kill duplicates the rows. | Seed 1001640. Without the pool, 10 of 10 acknowledged inserts, and 0 of 10 on a plain disk | A failed insert into such a table is not retried. Its outcome is read and checked. |
 | An `Alias` ignores its target's row policy. | Always | The alias gets the policy too. |
 | A column that is renamed during a merge reads as zeros. | The earlier test; not measured again | Such tables have no background merges. |
 

@@ -137,6 +137,11 @@ class GroupDefinition:
         return self.is_local and "'blobpool'" not in self.storage.setting
 
     @property
+    def has_buffered_deduplication_log(self) -> bool:
+        """ClickHouse does not flush that log to an encrypted disk, so a kill loses its entries."""
+        return self.is_local and "'encrypted_local'" in self.storage.setting
+
+    @property
     def has_copy(self) -> bool:
         return self.materialized_view in ("to", "to_alias", "inner")
 

@@ -43,7 +43,10 @@ def insert_batches(context: Context) -> None:
 def insert_with_retries(context: Context) -> None:
     """With a deduplication window, the rows are inserted exactly once."""
     statement, changes = make_insert(context)
-    context.group.apply_with_retries(statement, changes, Guarantee.PER_PART)
+    if context.group.definition.has_buffered_deduplication_log:
+        context.group.apply_once([statement], changes, Guarantee.PER_PART)
+    else:
+        context.group.apply_with_retries(statement, changes, Guarantee.PER_PART)
 
 
 def insert_one_key_concurrently(context: Context) -> None:
