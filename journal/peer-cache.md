@@ -91,3 +91,6 @@ build also had the retry at the next owner, and ran on other machines.
 The cost is that a read by one member alone passes through up to two relays, which cache it too. The fan-out was
 computed, not measured, and so was its alternative: 24 children would take 48 transfers. Smaller groups have no
 relays because they were not measured with any, although 20 readers hedged 45 times each in 100 s.
+
+In virtual time, with 8 of 40 readers faulty, the other 32 read a part correctly within 0.3 s. The bucket sent it once if the 8 were dead, and 6.3 times
+if they stalled, because each child hedges alone. Wrong bytes cost as much, until a child asked its next parent after those too.

@@ -153,6 +153,7 @@ Task<Result<Bytes>> CacheClient::request_item(Fetch& fetch) {
   log_event(LogLevel::warning, "peer_reply_corrupt", "peer={}: {}", fetch.peer->address,
             verified.error());
   ++statistics_.corrupt_reply_count;
+  fetch.peer->has_last_request_failed = true;
   group_.suspend_peer(*fetch.peer, kCorruptPeerSuspension);
   co_return std::unexpected(verified.error());
 }

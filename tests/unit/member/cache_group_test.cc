@@ -212,6 +212,33 @@ TEST_P(CacheGroupTest, FaultyPeerCostsOneShortHedgeAndIsUsedAgainLater) {
   EXPECT_EQ(get_statistics(*readers_[1]).peer_count, 2);
 }
 
+TEST_P(CacheGroupTest, FaultyRelaysAddBoundedDelayAndDownloads) {
+  // Each of the 16 items has an owner and 4 relays, and a fifth of the members are faulty.
+  constexpr std::size_t kReaderCount = 40;
+  constexpr std::size_t kFaultyCount = 8;
+  start_readers(kReaderCount);
+  insert_files();
+  load_manifests();
+  ASSERT_EQ(get_statistics(*readers_.back()).peer_count, kReaderCount);
+  fault_ = GetParam();
+  for (std::size_t index = 0; index < kFaultyCount; ++index)
+    faulty_peers_.insert(fmt::format("reader-{}", index));
+  const std::vector<Member*> healthy_readers(readers_.begin() + kFaultyCount, readers_.end());
+  const TimePoint start_time = fixture_.runtime.get_time();
+  // The children of a stalled member read from the store. After an error, they ask a new parent.
+  const bool is_stalled = fault_ == PeerFault::slow || fault_ == PeerFault::partitioned;
+  EXPECT_LT(measure_downloads(healthy_readers), is_stalled ? 10 : 2);
+  EXPECT_LT(fixture_.runtime.get_time() - start_time, 500ms);
+  const auto has_suspended_peer = [&](Member* reader) {
+    return get_statistics(*reader).peer_count < kReaderCount;
+  };
+  EXPECT_GT(std::ranges::count_if(healthy_readers, has_suspended_peer), healthy_readers.size() / 2);
+
+  fault_ = PeerFault::none;
+  sleep_for(70s);
+  EXPECT_TRUE(std::ranges::none_of(healthy_readers, has_suspended_peer));
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, CacheGroupTest,
                          ::testing::Values(PeerFault::slow, PeerFault::refusing,
                                            PeerFault::partitioned, PeerFault::lying));
