@@ -76,6 +76,8 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | With 13 scripts on 8 cores, a mutation was cancelled only after 14 s of an outage, and a promotion beside constant mutations took 78 s to recover. The causes are unknown. | 810960; 902013 |
 | A follower's `SELECT` returned no rows and no error, just as the agent sent a `KILL QUERY`. On a local disk too, the embedded build returned an empty or partial result for 201 of 2,831 short queries that a `KILL QUERY` affected. | 612311, with `--fault outage`; 0 of 8 replays |
 | `DROP TABLE ... SYNC` of a local table waited through an outage. The cause is unknown. | 612246, with `--fault outage` |
+| After a pause past the lease, and before its recovery, the writer answered without a synchronous mutation that it had acknowledged 25 ms earlier. The cause is unknown. | 1001448; not replayed |
+| A failed `ATTACH PARTITION FROM` had no effect on its writer, whose member was killed, but another server showed the rows for 30 s, until the script ended. The cause is unknown. | 1001252; not replayed |
 
 ## Wrong guesses
 
