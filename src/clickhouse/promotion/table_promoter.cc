@@ -113,11 +113,30 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     if (!grouped_names.contains(name))
       grouped_names.insert_range(groups.emplace_back(graph.list_connected_tables({name})));
   }
-  std::ignore = co_await run_in_parallel(context_.runtime, groups.size(), groups.size(),
-                                         [&](std::size_t index) -> Task<Status> {
-                                           co_await promote_group(graph, tables, groups[index]);
-                                           co_return Status();
-                                         });
+  // A refreshable view runs its query when it is attached, and may read any table.
+  const auto is_refreshable = [&](const std::string& name) {
+    return graph.get_views().contains(name) && !graph.get_views().at(name).refresh_table.empty();
+  };
+  std::vector<std::string> earlier_names;
+  for (const std::set<std::string>& group : groups) {
+    if (std::ranges::none_of(group, is_refreshable)) earlier_names.append_range(group);
+  }
+  const auto is_loading = [&](const std::string& name) {
+    const auto entry = tables_.find(name);
+    if (entry == tables_.end() || !tables.contains(name) || entry->second != tables.at(name))
+      return false;
+    const std::optional<Error>& error = entry->second->error;
+    return !error || error->is_transient();
+  };
+  const auto promote_in_order = [&](std::size_t index) -> Task<Status> {
+    while (std::ranges::any_of(groups[index], is_refreshable) &&
+           std::ranges::any_of(earlier_names, is_loading))
+      co_await context_.runtime.sleep_for(kPollInterval);
+    co_await promote_group(graph, tables, groups[index]);
+    co_return Status();
+  };
+  std::ignore =
+      co_await run_in_parallel(context_.runtime, groups.size(), groups.size(), promote_in_order);
   --running_promotion_count_;
 }
 
