@@ -144,6 +144,22 @@ def test_query_on_the_old_writer_keeps_the_parts_that_the_new_one_drops(fleet):
     assert list_ids(old, "t") == [1]
 
 
+def test_demotion_fails_a_statement_that_waits_for_its_mutation(fleet):
+    old, new = fleet.start_servers({"old": [], "new": ["old"]})
+    create_tables(old, "t")
+    run_statements(old, "INSERT INTO d.t VALUES (1), (2)", "SYSTEM STOP MERGES d.t")
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(
+            old.run_query,
+            "ALTER TABLE d.t DELETE WHERE id = 1 SETTINGS mutations_sync = 1",
+        )
+        wait_for_rows(old, "SELECT count() FROM system.mutations WHERE NOT is_done", [[1]])
+        new.member.client.promote("old")
+        with pytest.raises(ClickHouseError):
+            result.result()
+    wait_for_rows(new, "SELECT id FROM d.t", [[2]])
+
+
 def test_table_moves_with_its_views_and_their_targets(fleet):
     old, new, reader = fleet.start_servers({"old": [], "new": ["old"], "reader": ["old"]})
     create_tables(old, "orders", "totals", "other")

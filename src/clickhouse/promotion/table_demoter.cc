@@ -15,6 +15,16 @@ bool is_null_table(std::string_view text) {
   return syntax && syntax->keywords.ends_with("TABLE") && syntax->engine == "Null";
 }
 
+// A statement that waits for its mutation reports success when the table is detached.
+std::string format_mutation_kill(const TableName& name) {
+  return fmt::format(
+      R"sql(KILL QUERY WHERE query_kind IN ('Alter', 'Delete') AND
+  match(replaceRegexpAll(query, '[[:space:]]+', ' '), concat(
+  '^ *(?i:ALTER +TABLE|DELETE +FROM) +([`"]?', regexpQuoteMeta({0}), '[`"]?[.])',
+  if(current_database = {0}, '?', ''), '[`"]?', regexpQuoteMeta({1}), '[`"]? ')) ASYNC)sql",
+      quote_string(name.database), quote_string(name.table));
+}
+
 }  // namespace
 
 Task<Result<bool>> TableDemoter::replace_table(TableName name, AttachFunction attach_replica) {
@@ -59,6 +69,10 @@ Task<Result<bool>> TableDemoter::try_replacement(TableName name, std::string tex
   CO_RETURN_IF_ERROR(
       co_await context_.update_disk([&](TableSwaps& swaps) { swaps.release_detached_flag(name); }));
   if (uuid != tables_.at(name).definition.uuid) co_return false;
+  // Without the privilege, the demotion must still proceed.
+  const Status killed = co_await context_.statements.run_command(format_mutation_kill(name));
+  if (!killed && killed.error().is_transient()) co_return std::unexpected(killed.error());
+  if (!killed) log_event(LogLevel::warning, "clickhouse_cancellation_failed", "{}", killed.error());
   // An INSERT that has resolved a Null table would find no view under the swap name.
   if (attach_replica && !is_null_table(text)) {
     const Status status = co_await exchange_table(name, text, swap_name, attach_replica);
