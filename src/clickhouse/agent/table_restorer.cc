@@ -173,8 +173,8 @@ Task<Status> TableRestorer::wait_until_loaded(std::vector<std::string> pool_tabl
   const Result<bool> are_loaded =
       co_await handovers_.wait_for_promoted_tables(std::move(pool_tables));
   if (are_loaded.value_or(false)) co_return Status();
-  co_return make_error(ErrorCode::internal, "{}",
-                       are_loaded ? "it does not answer" : are_loaded.error().message);
+  if (are_loaded) co_return make_error(ErrorCode::outcome_unknown, "ClickHouse does not answer");
+  co_return make_error(ErrorCode::internal, "{}", are_loaded.error().message);
 }
 
 Task<> TableRestorer::recover_tables(std::set<std::string> pool_tables,
