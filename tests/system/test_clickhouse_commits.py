@@ -1,9 +1,10 @@
 """The parts of one INSERT share a commit."""
 
-import resource
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-import psutil
 import pytest
 
 from clickhouse_checks import count_detached_parts, run_statements
@@ -39,13 +40,34 @@ def test_insert_into_many_partitions_is_durable_after_few_commits(fleet, min_wid
     assert count_detached_parts(writer) == 0
 
 
+def count_open_insert_files(process_id):
+    """Other threads of ClickHouse open files too, so a limit on the process would count theirs."""
+    count = 0
+    for descriptor in Path(f"/proc/{process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            count += "/tmp_insert_" in str(descriptor.readlink())
+    return count
+
+
 def test_insert_into_100_partitions_needs_at_most_500_open_files(fleet):
     """ClickHouse's packages allow 500,000 open files and 1,000 concurrent queries."""
     writer = start_writer(fleet)
     writer.run_query("CREATE TABLE d.many (id UInt64) PARTITION BY id % 100 ORDER BY id")
-    file_limit = psutil.Process(writer.pid).num_fds() + 500
-    resource.prlimit(writer.pid, resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    writer.run_query("INSERT INTO d.many SELECT number FROM numbers(1000)")
+    file_counts = []
+    with (
+        fleet.cluster.emulator.inject_fault(
+            "stall", operations=["conditional_put"], delay_seconds=0.5
+        ),
+        ThreadPoolExecutor() as executor,
+    ):
+        result = executor.submit(
+            writer.run_query, "INSERT INTO d.many SELECT number FROM numbers(1000)"
+        )
+        while not result.done():
+            file_counts.append(count_open_insert_files(writer.pid))
+            time.sleep(0.01)
+        result.result()
+    assert 100 < max(file_counts) <= 500
     assert writer.fetch_value("SELECT sum(id) FROM d.many") == sum(range(1000))
 
 
