@@ -151,11 +151,11 @@ def test_demotion_fails_a_statement_that_waits_for_its_mutation(fleet):
     with ThreadPoolExecutor() as executor:
         result = executor.submit(
             old.run_query,
-            "ALTER TABLE d.t DELETE WHERE id = 1 SETTINGS mutations_sync = 1",
+            "/* comment */ ALTER TABLE d.t DELETE WHERE id = 1 SETTINGS mutations_sync = 1",
         )
         wait_for_rows(old, "SELECT count() FROM system.mutations WHERE NOT is_done", [[1]])
         new.member.client.promote("old")
-        with pytest.raises(ClickHouseError):
+        with pytest.raises(ClickHouseError, match="QUERY_WAS_CANCELLED"):
             result.result()
     wait_for_rows(new, "SELECT id FROM d.t", [[2]])
 

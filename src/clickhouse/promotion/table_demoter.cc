@@ -20,7 +20,7 @@ std::string format_mutation_kill(const TableName& name) {
   return fmt::format(
       R"sql(KILL QUERY WHERE query_kind IN ('Alter', 'Delete') AND
   match(replaceRegexpAll(query, '[[:space:]]+', ' '), concat(
-  '^ *(?i:ALTER +TABLE|DELETE +FROM) +([`"]?', regexpQuoteMeta({0}), '[`"]?[.])',
+  '(?i:ALTER +TABLE|DELETE +FROM) +([`"]?', regexpQuoteMeta({0}), '[`"]?[.])',
   if(current_database = {0}, '?', ''), '[`"]?', regexpQuoteMeta({1}), '[`"]? ')) ASYNC)sql",
       quote_string(name.database), quote_string(name.table));
 }

@@ -128,8 +128,12 @@ Task<> TablePromoter::promote_tables(Tables tables) {
     const std::optional<Error>& error = entry->second->error;
     return !error || error->is_transient();
   };
+  const auto is_cancelled = [&](const std::string& name) {
+    return tables.contains(name) && tables.at(name)->is_cancelled;
+  };
   const auto promote_in_order = [&](std::size_t index) -> Task<Status> {
     while (std::ranges::any_of(groups[index], is_refreshable) &&
+           std::ranges::none_of(groups[index], is_cancelled) &&
            std::ranges::any_of(earlier_names, is_loading))
       co_await context_.runtime.sleep_for(kPollInterval);
     co_await promote_group(graph, tables, groups[index]);
