@@ -58,13 +58,10 @@ It does not generate `Distributed` tables, system logs, power loss, a restored h
 
 ## Open
 
-At e87e490, 25 of the seeds 60000 to 62047 fail, with seven scripts at once on 8 cores. They are not triaged.
+With seven scripts at once on 8 cores, 55 of 1,965 failed at f4a7b60, 25 of 2,048 at e87e490, and 8 of 1,500 at 9f31ba9.
+Five of those eight are the inner table that efdad9e keeps with its view, and a706575 addresses one more.
 
-| Check | Seeds |
-|---|---|
-| `outage_wait`; `hang` | 60627, 61131, 61245; 60672 |
-
-At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and few were replayed.
+These faults remain. Their causes come from logs, and few were replayed.
 
 | Fault | Seeds |
 |---|---|
@@ -76,8 +73,12 @@ At f4a7b60, 55 of 1,965 failed. These causes remain. They come from logs, and fe
 | With 13 scripts on 8 cores, a mutation was cancelled only after 14 s of an outage, and a promotion beside constant mutations took 78 s to recover. The causes are unknown. | 810960; 902013 |
 | A follower's `SELECT` returned no rows and no error, just as the agent sent a `KILL QUERY`. On a local disk too, the embedded build returned an empty or partial result for 201 of 2,831 short queries that a `KILL QUERY` affected. | 612311, with `--fault outage`; 0 of 8 replays |
 | `DROP TABLE ... SYNC` of a local table waited through an outage. The cause is unknown. | 612246, with `--fault outage` |
-| After a pause past the lease, and before its recovery, the writer answered without a synchronous mutation that it had acknowledged 25 ms earlier. The cause is unknown. | 1001448; not replayed |
-| A failed `ATTACH PARTITION FROM` had no effect on its writer, whose member was killed, but another server showed the rows for 30 s, until the script ended. The cause is unknown. | 1001252; not replayed |
+| A paused former writer returns no rows of a TinyLog table. `FeedApplier::update_node` may remove a file that the new writer has changed, instead of retaining it, but two unit tests of that guess passed. | 1202528 |
+| A table is absent for 0.1 s on a former writer, which then retains its blobs. `inherit_handovers` lists the demotions once, perhaps before a pending commit is rejected. | 1201253 |
+| A former writer's Log table gives `EAGAIN` until its demotion. `revert_names` marks a rejected, identical rewrite of `sizes.json` as failed. | 1103470 |
+| The status lacks a table in doubt for up to 200 ms, so an INSERT fails after the recovery. | 1202614 |
+| ClickHouse acknowledges a statement that waits for its mutation when its table is detached. A demotion cancels those first, but only if their text names the table plainly. | 1001448, before that cancellation |
+| A promotion does not order two refreshable views, so one that reads the other's target can fail its first refresh. | From the code |
 
 ## Wrong guesses
 
