@@ -23,4 +23,4 @@ by less than that range. The pauses and the journal's share did not change beyon
 
 The fleet's `steady` phase has one run before those changes and one after, on different machines. Its bill fell from $1,686 to $1,326 a month, while
 the insert p50 / p99 rose from 155 / 510 to 173 / 923 ms, and the query p99 from 118 to 149 ms. [Fewer hedges](insert-commits.md#hedges)
-predict 11 / 61 ms of the inserts' rise. The rest is not explained, and may be noise: the same run later had a query p99 of 88 ms.
+predict 11 / 61 ms of the inserts' rise. The rest is not explained, and [did not recur](fleet-latencies.md): four later windows had an insert p99 of 492 to 514 ms.

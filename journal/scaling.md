@@ -55,5 +55,32 @@ The round took 471 s, read all 2,703,230 manifests and found 4,997,847 dead blob
 killed writer. Then the remaining manifests took 203 s, the index 58 s and the listing 95 s, each beside 1.99 to 2.05 GB/s.
 No member exceeded 1,902 MiB. Clients stop retrying after 5 s, so 12,737 operations failed with a transient error.
 
-Recovery took 4.7 s after the storm and 38 s after the kill, against 0.8 and 1.5 s in the earlier attempt. The cause is not
-isolated. The 24 members share one disk, and under load 7 to 9 cores were waiting for it and under 2 were idle.
+Recovery took 4.7 s after the storm and 38 s after the kill, against 0.8 and 1.5 s in the earlier attempt. The 24 members
+share one disk, and under load 7 to 9 cores were waiting for it and under 2 were idle.
+
+### The steps of that recovery
+
+The same load ran at e2aa2e5 with `--blobs 2e7`, once on ext4 and once with `TMPDIR` on tmpfs, with additional kills of other
+writers. The member's log, and its blocked threads' `syscall` and `wchan` in `/proc`, were sampled every 0.1 s.
+Times are seconds after the kill; the last two are those of the worst member.
+
+| State directories | Kill | Disk utilization; idle cores | The old process has exited | Live with every table | Recovered |
+|---|---|---|---|---|---|
+| ext4 | Before the storm | 0%; 10 | 0.1 | 1.0 | 1.1 |
+| | 10 s after it | 100%, at 1,175 MB/s; 0 | 4.5 | 8.6 | 9.6 |
+| | The second after it | 65%; 5 | 0.4 | 1.8 | 2.1 |
+| | The third | 100%, at 737 MB/s; 1 | 0.3 | 2.0 | 2.2 |
+| tmpfs | Before the storm | 0%; 8 | 0.1 | 1.1 | 1.3 |
+| | 10 s after it | 0%; 5 | 0.7 | 2.6 | 3.2 |
+| | The second after it | 0%; 5 | 0.3 | 3.0 | 3.6 |
+
+The longest step of the slow recovery preceded the new process. A `disk` thread of the killed one was in an uninterruptible `close`:
+3.5 s in `folio_wait_bit`, and 0.9 s each in `submit_bio_wait` and `rq_qos_wait`, summed over threads. That fits the last close of an unlinked
+file whose pages are under writeback, such as an HTTP body's spool; the file was not identified.
+The new process listened after 0.1 s, and mounted after another 1.1 s and one failed attempt.
+It hardly waited for the disk. The next 2.9 s, with no idle core, are not attributed. No kill took 38 s, so
+the same cause there is an inference.
+
+The storm's recovery does not need a slow disk to miss its target: it took 2.6 s on ext4 and 4.5 s on tmpfs. Every member was live within 0.1 s,
+and the rest was the worst member's first insert. Whether that waits behind the clients' retried uploads or for the scheduler's
+limit to grow was not measured.
