@@ -64,6 +64,8 @@ class HandoverListener {
  public:
   virtual ~HandoverListener() = default;
 
+  /// On the old writer, while `tables` are still writable. An error refuses their handover.
+  virtual Task<Status> check_handover(std::vector<std::string> /*tables*/) { co_return Status(); }
   /// On the old writer: commits the buffered writes to `tables`, and accepts no new ones. The
   /// tables are no longer `is_writable`, but commits succeed. An error cancels the handover.
   virtual Task<Status> drain_tables(std::vector<std::string> tables) = 0;

@@ -358,7 +358,7 @@ Task<FileResult<std::vector<DirectoryEntry>>> FileSystem::list_directory(Inode i
                                                                          ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory, co_await editor_.load_directory(inode, thread));
   Policy* policy = directory->is_linked() ? state_.policies.find_policy(*directory) : nullptr;
-  if (policy != nullptr) policy->observe_listing(*directory, thread);
+  if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_listing(directory, thread));
   std::vector<DirectoryEntry> entries{
       {".", describe_node(state_.policies, *directory)},
       {"..", describe_node(state_.policies,
@@ -484,7 +484,13 @@ Task<FileResult<ByteChain>> FileSystem::read_file(Inode inode, ByteRange range, 
 Task<FileStatus> FileSystem::rename_entry(EntryName source, EntryName target, RenameMode mode,
                                           ThreadId thread, CallId call) {
   RenameOperation operation(uploads_, state_, editor_, thread);
-  co_return co_await operation.rename_entry(std::move(source), std::move(target), mode, call);
+  const FileStatus status = co_await operation.rename_entry(source, std::move(target), mode, call);
+  // The kernel repeats the call after ESTALE.
+  if (status || status == make_errno(ESTALE)) co_return status;
+  const NodePointer directory = tree_.find_node(source.directory).value_or(nullptr);
+  if (Policy* policy = directory ? state_.policies.find_policy(*directory) : nullptr)
+    policy->observe_failed_rename(*directory, source.name, thread);
+  co_return status;
 }
 
 }  // namespace blobpool::filesystem

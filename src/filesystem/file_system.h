@@ -108,6 +108,14 @@ class FileSystem {
   Task<Status> call_policy(std::string root_name, std::function<void(Policy&)> function);
   [[nodiscard]] std::vector<ViewEntry> list_view_entries() const;
   RenameGate& get_rename_gate() { return state_.rename_gate; }
+  /// See Policy::get_engine_process().
+  [[nodiscard]] ProcessId get_engine_process() const {
+    return state_.policies.get_engine_process();
+  }
+  /// See Policy::check_handover().
+  Task<Status> check_handover(std::vector<std::string> tables) {
+    return state_.policies.check_handover(std::move(tables));
+  }
   /// Commits all that can be committed of `tables`, or of every table if that is nullopt. The
   /// caller has made them read-only, or has stopped making calls.
   Task<Status> drain_tables(std::optional<std::vector<std::string>> tables);

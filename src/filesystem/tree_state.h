@@ -23,7 +23,7 @@ struct TreeState {
         rename_gate(context.runtime),
         policies({context.runtime, tree, groups, refs, context.contents, rename_gate, private_table,
                   find_process, is_process_stopped, context.member, context.journal,
-                  std::move(commit_barrier)},
+                  std::move(commit_barrier), access},
                  registrations),
         refused_paths(context.journal, "refused_paths") {}
 

@@ -160,6 +160,10 @@ class ThreadedMount final : public Mount, public HandoverListener {
     return read_thread_status(thread).namespace_thread;
   }
 
+  Task<Status> check_handover(std::vector<std::string> tables) override {
+    co_return co_await call_when_mounted([&] { return file_system_->check_handover(tables); });
+  }
+
   Task<Status> drain_tables(std::vector<std::string> tables) override {
     co_return co_await call_when_mounted([&] { return file_system_->drain_tables(tables); });
   }

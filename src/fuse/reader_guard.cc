@@ -45,10 +45,10 @@ bool set_hangup_signal(std::span<const FileDescriptor> sockets, pid_t process) {
 
 }  // namespace
 
-ReaderGuard::ReaderGuard(KernelConnection& connection, filesystem::Journal& journal)
+ReaderGuard::ReaderGuard(KernelConnection& connection, filesystem::FileSystem& file_system)
     : connection_(connection),
-      readers_(journal, "readers"),
-      checked_processes_(journal, "engines") {
+      readers_(file_system.get_journal(), "readers"),
+      checked_processes_(file_system.get_journal(), "engines") {
   // The previous process may have changed a guard after its last flush.
   for (std::size_t index = 0; index < connection.get_guard_count(); ++index) {
     const auto reader =

@@ -2,7 +2,7 @@
 
 #include <sys/types.h>
 
-#include "filesystem/journal/journaled_map.h"
+#include "filesystem/file_system.h"
 #include "fuse/transport/kernel_connection.h"
 
 namespace blobpool::fuse {
@@ -16,7 +16,7 @@ namespace blobpool::fuse {
 /// sends the signal before it discards the message.
 class ReaderGuard {
  public:
-  ReaderGuard(KernelConnection& connection, filesystem::Journal& journal);
+  ReaderGuard(KernelConnection& connection, filesystem::FileSystem& file_system);
 
   /// Call it before the reply to `thread`'s open. Returns the argument for remove_reader(). Fails
   /// with EPERM if the signal would not reach the thread's process.

@@ -36,7 +36,7 @@ struct RequestContext {
   RequestPointer request;
   std::map<std::string_view, CallStatistics> calls;
   PendingCalls pending_calls;
-  ReaderGuard reader_guard{connection, file_system.get_journal()};
+  ReaderGuard reader_guard{connection, file_system};
   /// Set while the directory is mounted.
   std::unique_ptr<ReplyWriter> reply_writer;
   /// Both are by the ID of the request that has opened the node, which is its handle in the kernel.

@@ -113,8 +113,9 @@ class ClickHousePolicy final : public filesystem::Policy {
   }
   Durability observe_removal(Node& node, ThreadId thread) override;
   [[nodiscard]] std::vector<filesystem::UnloadedTable> list_unloaded_tables() const override;
-  void observe_listing(const Node& directory, ThreadId thread) override {
-    placeholders_.observe_listing(directory, thread);
+  Task<FileStatus> prepare_listing(NodePointer directory, ThreadId thread) override {
+    placeholders_.observe_listing(*directory, thread);
+    co_return FileStatus();
   }
   Task<> prepare_open(NodePointer ref_root) override {
     return placeholders_.wait_for_handover(std::move(ref_root));

@@ -181,6 +181,7 @@ Task<FileStatus> FileWriter::sync_node(Inode inode, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer node, tree_.find_node(inode));
   if (node->is_new && co_await editor_.check_node_writable(node)) editor_.convert_to_part(*node);
   Policy* policy = state_.policies.find_policy(*node);
+  if (policy != nullptr) CO_RETURN_IF_ERROR(co_await policy->prepare_sync(node));
   Node& ref_root = node->get_ref_root();
   if (ref_root.write_error != 0) co_return make_errno(ref_root.write_error);
   if (policy == nullptr || !node->is_linked()) co_return FileStatus();

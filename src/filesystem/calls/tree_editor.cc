@@ -147,7 +147,7 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
       entry = entries.begin();
       continue;
     }
-    const Policy* policy = state_.policies.find_policy(*directory);
+    Policy* policy = state_.policies.find_policy(*directory);
     if (policy == nullptr || (node && node->is_followed) ||
         (!directory->get_ref_root().is_plain_directory() &&
          directory->get_ref_root().is_followed)) {
@@ -170,8 +170,9 @@ Task<FileStatus> TreeEditor::check_writable(std::vector<ChangedEntry> entries) {
       if (status == make_errno(EROFS) && is_append_suspended({directory, name, node}) &&
           runtime_.get_time() < deadline) {
         co_await runtime_.sleep_for(kHandoverPollInterval);
-      } else {
-        CO_RETURN_IF_ERROR(status);
+      } else if (!status) {
+        policy->observe_refused_change(*directory, node.get());
+        co_return status;
       }
       entry = entries.begin();
     }

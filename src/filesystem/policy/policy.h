@@ -17,6 +17,8 @@ class Member;
 
 namespace blobpool::filesystem {
 
+class TableAccessCache;
+
 /// From prepare_rename() or check_removal(), it makes the call succeed without a further change.
 inline constexpr int kCallIsComplete = EALREADY;
 
@@ -89,6 +91,7 @@ struct PolicyContext {
   Member& member;
   Journal& journal;
   CommitBarrier wait_for_commits;
+  const TableAccessCache& access;
 };
 
 struct PolicyTraits {
@@ -119,6 +122,9 @@ class Policy {
   [[nodiscard]] const PolicyTraits& get_traits() const { return traits_; }
 
   [[nodiscard]] virtual std::vector<UnloadedTable> list_unloaded_tables() const { return {}; }
+  /// The last process that has started as the engine, or kExitedProcess. It must end with the
+  /// mount, because it would go on serving the state that it has loaded.
+  [[nodiscard]] virtual ProcessId get_engine_process() const { return kExitedProcess; }
 
   /// Returns nullopt if the ref root stays in memory.
   [[nodiscard]] virtual std::optional<RefLocation> locate_ref(const Node& ref_root) const = 0;
@@ -252,8 +258,13 @@ class Policy {
   virtual Durability observe_removal(Node& /*node*/, ThreadId /*thread*/) {
     return Durability::deferred;
   }
-  /// Called before the entries are read, and may add some.
-  virtual void observe_listing(const Node& /*directory*/, ThreadId /*thread*/) {}
+  /// Called when a change in `directory` fails, because its table is not known to be writable.
+  /// `node` is what the entry has or would have, or null.
+  virtual void observe_refused_change(const Node& /*directory*/, const Node* /*node*/) {}
+  /// Awaited before the entries are read. May add some, or refuse the listing.
+  virtual Task<FileStatus> prepare_listing(NodePointer /*directory*/, ThreadId /*thread*/) {
+    co_return FileStatus();
+  }
   /// Awaited before a file with a ref of its own is opened.
   virtual Task<> prepare_open(NodePointer /*ref_root*/) { co_return; }
   virtual void observe_open(Node& /*node*/, ThreadId /*thread*/) {}
@@ -261,6 +272,8 @@ class Policy {
                                    std::string_view /*bytes*/) {
     return Durability::deferred;
   }
+  /// May read `node`, and refuse its fsync.
+  virtual Task<FileStatus> prepare_sync(NodePointer /*node*/) { co_return FileStatus(); }
   virtual Durability observe_sync(Node& /*ref_root*/) { return Durability::immediate; }
   /// May read `node`, and refuse its rename.
   virtual Task<FileStatus> prepare_rename(NodePointer /*node*/, NodePointer /*new_parent*/,
@@ -270,6 +283,9 @@ class Policy {
   virtual Durability observe_rename(const CompletedRename& /*rename*/) {
     return Durability::immediate;
   }
+  /// Called before the rename of the entry `name` of `directory` fails.
+  virtual void observe_failed_rename(Node& /*directory*/, std::string_view /*name*/,
+                                     ThreadId /*thread*/) {}
   /// Awaited after the commit, if any, of a rename or a successful fsync of `node`.
   virtual Task<> prepare_reply(NodePointer /*node*/) { co_return; }
 

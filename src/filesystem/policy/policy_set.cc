@@ -81,6 +81,13 @@ std::vector<UnloadedTable> PolicySet::list_unloaded_tables() const {
   return tables;
 }
 
+ProcessId PolicySet::get_engine_process() const {
+  for (const auto& policy : std::views::values(registered_)) {
+    if (policy->get_engine_process() != kExitedProcess) return policy->get_engine_process();
+  }
+  return kExitedProcess;
+}
+
 Task<Status> PolicySet::check_handover(std::vector<std::string> tables) {
   for (const auto& [name, policy] : registered_)
     CO_RETURN_IF_ERROR(co_await policy->check_handover(tables));

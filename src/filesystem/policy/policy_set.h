@@ -25,6 +25,7 @@ class PolicySet {
   /// Returns nullopt if the ref is not shown.
   std::optional<RefPath> find_ref_path(const VisibleChange& change);
   [[nodiscard]] std::vector<UnloadedTable> list_unloaded_tables() const;
+  [[nodiscard]] ProcessId get_engine_process() const;
   Task<Status> check_handover(std::vector<std::string> tables);
 
   /// Whether an entry of the root with this name belongs to the file system itself.

@@ -231,6 +231,9 @@ Task<Status> Promoter::hand_over(HandoverRequest request) {
   std::erase_if(plan,
                 [this](const Handover& handover) { return handover.old_writer != own_name_; });
   if (plan.empty()) co_return Status();
+  if (const auto listener = listener_) {
+    CO_RETURN_IF_ERROR(co_await listener->check_handover(list_own_tables(plan)));
+  }
   co_return co_await run_with_frozen_tables(plan, [&]() -> Task<Status> {
     if (const auto listener = listener_) {
       CO_RETURN_IF_ERROR(co_await listener->drain_tables(list_own_tables(plan)));
