@@ -331,6 +331,10 @@ FileSystemStatistics FileSystem::get_statistics() const {
           .refused_call_count = outages_.get_refused_call_count()};
 }
 
+Task<std::uint64_t> FileSystem::fetch_disk_cache_size() {
+  co_return (co_await uploads_.member.get_status()).statistics.blobs.disk_cache_bytes;
+}
+
 Task<FileResult<NodeStatus>> FileSystem::find_entry(EntryName entry, ThreadId thread) {
   CO_ASSIGN_OR_RETURN(const NodePointer directory,
                       co_await editor_.load_directory(entry.directory, thread));

@@ -134,6 +134,8 @@ class FileSystem {
   /// The error for which the file system has stopped. All changes then fail with EIO.
   [[nodiscard]] const Status& get_status() const { return log_.get_status(); }
   [[nodiscard]] FileSystemStatistics get_statistics() const;
+  /// The bytes that the member would evict now to make space for the spool.
+  Task<std::uint64_t> fetch_disk_cache_size();
   void set_refused_paths(std::set<std::string> paths) {
     state_.refused_paths.get_mutable() = std::move(paths);
   }

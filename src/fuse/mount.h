@@ -22,8 +22,6 @@ struct MountOptions {
   std::uint64_t memory_limit = 0;
   /// The name of a user who may use the mount besides this process's, or empty.
   std::string other_user;
-  /// The cached bytes that yield to the spool. Called on the mount's thread.
-  std::function<std::uint64_t()> get_evictable_bytes = [] { return 0; };
   std::vector<filesystem::PolicyRegistration> policies;
   /// How long calls wait for the next process. Zero ends the mount with this one.
   Duration resume_timeout{};

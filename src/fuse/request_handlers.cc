@@ -245,12 +245,13 @@ void rename_entry(fuse_req_t request, fuse_ino_t directory, const char* name,
 // A part must fit in the spool until its commit, so the spool's free space is what limits a merge.
 Task<FileStatus> get_space(fuse_req_t request) {
   RequestContext& context = get_context(request);
+  const std::uint64_t cache_size = co_await context.file_system.fetch_disk_cache_size();
   struct statvfs space{};
   if (::statvfs(context.options.spool_directory.c_str(), &space) != 0) {
     co_return filesystem::make_errno(errno);
   }
-  const std::uint64_t evictable_block_count = std::min(
-      context.options.get_evictable_bytes() / space.f_frsize, space.f_blocks - space.f_bfree);
+  const std::uint64_t evictable_block_count =
+      std::min(cache_size / space.f_frsize, space.f_blocks - space.f_bfree);
   space.f_bfree += evictable_block_count;
   space.f_bavail += evictable_block_count;
   space.f_namemax = NAME_MAX;

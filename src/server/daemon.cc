@@ -175,7 +175,6 @@ Status Daemon::start_member() {
   if (!options_.clickhouse.url.empty()) options_.member.failover_engine = engine;
   ASSIGN_OR_RETURN(member_, Member::open(options_.store, options_.member));
   if (options_.mount_directory.empty()) return {};
-  const auto get_evictable_bytes = [this] { return disk_monitor_.get_evictable_bytes(); };
   ASSIGN_OR_RETURN(auto run_query, make_query_runner(query_thread_, options_.clickhouse));
   ASSIGN_OR_RETURN(
       mount_,
@@ -183,7 +182,6 @@ Status Daemon::start_member() {
                                     options_.member.state_directory,
                                     get_memory_shares(options_).mount,
                                     options_.mount_user,
-                                    get_evictable_bytes,
                                     {clickhouse::make_policy_registration(std::move(run_query))},
                                     options_.mount_resume_timeout}));
   if (options_.clickhouse.url.empty()) return {};

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from harness import BLOB_PREFIX, map_in_parallel, wait_until
-from mount_support import publish_part, read_files
+from mount_support import get_metric, publish_part, read_files
 from raw_api import list_problem_kinds
 from s3_support import MIB
 
@@ -38,6 +38,19 @@ def member(cluster):
 
 def get_free_bytes(directory):
     return shutil.disk_usage(directory).free
+
+
+def test_statfs_counts_the_current_size_of_the_cache(member):
+    for index in range(8):
+        files = {"a": random.Random(index).randbytes(4 * MIB)}
+        member.client.insert_part("events", f"p{index}", files)
+        assert member.client.read_part("events", f"p{index}") == files
+        wait_until(
+            lambda size=(index + 1) * 4 * MIB: get_metric(member, "disk_cache_bytes") >= size,
+            "the cache has the part",
+            interval=0.002,
+        )
+        assert get_free_bytes(member.mount) > DISK_SIZE - MIB
 
 
 def test_cache_yields_its_space_to_the_mount(cluster, member):

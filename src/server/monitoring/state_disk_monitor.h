@@ -15,7 +15,6 @@ class StateDiskMonitor {
 
   /// Both are thread-safe.
   void set_evictable_bytes(std::uint64_t byte_count) { evictable_bytes_ = byte_count; }
-  [[nodiscard]] std::uint64_t get_evictable_bytes() const { return evictable_bytes_; }
 
   /// The writes of a mount need the disk, so its problem is critical with `has_mount`.
   Task<std::optional<HealthProblem>> find_problem(bool has_mount);
