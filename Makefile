@@ -107,8 +107,11 @@ test-models: toolchain
 	@if [ -n "$$CI" ] || command -v spin > /dev/null; then nice spec/check.sh; \
 	else echo "SKIPPED: the protocol models, because spin is not installed; see CONTRIBUTING.md"; fi
 
+# Status 5 means that PYTEST_OPTIONS selects no test of that phase.
 test-system: build test-tools
-	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --maxschedchunk 1 $(PYTEST_OPTIONS)
+	pytest --quiet --numprocesses $(SYSTEM_TEST_JOBS) --maxschedchunk 1 --phase shared $(PYTEST_OPTIONS) \
+	  || [ $$? = 5 ]
+	pytest --quiet --numprocesses 2 --phase exhausting $(PYTEST_OPTIONS) || [ $$? = 5 ]
 
 # The system tests on other projects' stores. Ceph comes from Debian; see CONTRIBUTING.md.
 STORES ?= minio ceph seaweedfs

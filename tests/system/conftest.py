@@ -31,6 +31,11 @@ CLUSTERS_KEY = pytest.StashKey[list[Cluster | Fleet]]()
 
 def pytest_addoption(parser):
     parser.addoption(
+        "--phase",
+        choices=["shared", "exhausting"],
+        help="run only the tests without, or only those with, the marker `exhausting`",
+    )
+    parser.addoption(
         "--store",
         choices=list(THIRD_PARTY_STORES),
         help="run the tests that start a cluster on this store, unless they need the emulator",
@@ -45,8 +50,13 @@ def pytest_configure():
     os.environ.update(environment)
 
 
-def pytest_collection_modifyitems(items):
+def pytest_collection_modifyitems(config, items):
     """Starts the long tests first. A worker takes two tests at a time, so they alternate."""
+    if phase := config.getoption("phase"):
+        is_exhausting = phase == "exhausting"
+        items[:] = [
+            item for item in items if bool(item.get_closest_marker("exhausting")) == is_exhausting
+        ]
     long_items = [item for item in items if item.get_closest_marker("long")]
     for index, item in enumerate(long_items):
         items.remove(item)
