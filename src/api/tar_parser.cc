@@ -20,6 +20,8 @@ namespace {
 constexpr std::int64_t kEndMarkerSize = 1024;
 // Leaves room for a directory entry beside each file.
 constexpr std::size_t kMaxEntryCount = 2 * kMaxFilesPerPart + 1;
+// libarchive keeps an entry's sparse map in memory, at up to eight times its size in the tar.
+constexpr std::int64_t kMaxEntryHeaderSize = 2 * kMiB;
 
 /// libarchive's tar reader is not recursive and uses a few KiB. The other pages of a pooled buffer
 /// never become resident, while those from malloc usually are already.
@@ -104,9 +106,16 @@ class TarParser::Fiber {
 
   static la_ssize_t read_block(archive* /*archive*/, void* context, const void** block) {
     auto& fiber = *static_cast<Fiber*>(context);
+    fiber.has_refused_input_ =
+        fiber.is_header_too_large(static_cast<std::int64_t>(fiber.received_size_));
+    if (fiber.has_refused_input_) return -1;
     fiber.receive_input();
     *block = fiber.input_.data();
     return static_cast<la_ssize_t>(fiber.input_.size());
+  }
+
+  [[nodiscard]] bool is_header_too_large(std::int64_t end_offset) const {
+    return header_offset_ && end_offset - *header_offset_ > kMaxEntryHeaderSize;
   }
 
   Status parse_archive() {
@@ -116,7 +125,15 @@ class TarParser::Fiber {
     }
     for (std::size_t entry_count = 0; entry_count <= kMaxEntryCount; ++entry_count) {
       archive_entry* entry = nullptr;
+      header_offset_ = archive_filter_bytes(archive_.get(), 0);
       const int code = archive_read_next_header(archive_.get(), &entry);
+      if (has_refused_input_ || is_header_too_large(archive_filter_bytes(archive_.get(), 0))) {
+        return make_error(ErrorCode::too_large,
+                          "a tar entry's header and sparse map exceed max_size={} bytes; create "
+                          "the tar without --sparse",
+                          kMaxEntryHeaderSize);
+      }
+      header_offset_.reset();
       if (code == ARCHIVE_EOF) return check_end_of_archive();
       // In the "C" locale libarchive warns about a non-ASCII pax name and keeps its bytes. In a
       // UTF-8 locale it would normalize them.
@@ -223,6 +240,9 @@ class TarParser::Fiber {
   /// Every received byte from this offset on is zero.
   std::size_t nonzero_end_offset_ = 0;
   bool has_input_ended_ = false;
+  /// Set while libarchive reads the header that begins there.
+  std::optional<std::int64_t> header_offset_;
+  bool has_refused_input_ = false;
   std::uint64_t hole_bytes_ = 0;
   std::vector<TarEvent> events_;
   Status status_;

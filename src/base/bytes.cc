@@ -10,6 +10,10 @@
 namespace blobpool {
 namespace {
 
+// A segment costs about 128 bytes besides its content, and a sender chooses the sizes of a body's.
+constexpr std::size_t kMinAverageSegmentSize = 512;
+constexpr std::size_t kMaxSmallSegmentCount = 64;
+
 struct ByteCollector final : ByteConsumer {
   Task<Status> append_bytes(Bytes bytes) override {
     content.append(std::move(bytes));
@@ -34,6 +38,9 @@ void ByteChain::append(Bytes bytes) {
   if (bytes.empty()) return;
   size_ += bytes.size();
   segments_.push_back(std::move(bytes));
+  if (segments_.size() > kMaxSmallSegmentCount + (size_ / kMinAverageSegmentSize)) {
+    segments_ = {copy_bytes()};
+  }
 }
 
 void ByteChain::append(const ByteChain& chain) {

@@ -1,5 +1,7 @@
 #include "http/message_reader.h"
 
+#include <absl/strings/match.h>
+
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/error.hpp>
 
@@ -32,6 +34,7 @@ using boost::beast::string_view;
 // Body bytes that arrive in the same read as the header are copied, so that read is small.
 constexpr std::size_t kHeaderReadSize = 8 * kKiB;
 constexpr std::size_t kDelimitedReadSize = 256 * kKiB;
+constexpr std::size_t kFieldOverhead = 2 * sizeof(std::string);
 
 std::unexpected<Error> make_truncation_error() {
   return make_error(ErrorCode::storage_unavailable,
@@ -54,8 +57,9 @@ class BeastParser final : public MessageParser, private beast_http::basic_parser
     input.consume(this->put(input.cdata(), error));
     if (!error || error == beast_http::error::need_more) return {};
     if (error == beast_http::error::header_limit) {
-      return make_error(ErrorCode::too_large, "the HTTP header exceeds max_header_size={} bytes",
-                        kMaxHeaderSize);
+      return make_error(ErrorCode::too_large,
+                        "the HTTP header exceeds max_header_size={} bytes or max_field_count={}",
+                        kMaxHeaderSize, kMaxHeaderFieldCount);
     }
     return make_error(ErrorCode::invalid_argument, "malformed HTTP message: {}", error.message());
   }
@@ -82,8 +86,16 @@ class BeastParser final : public MessageParser, private beast_http::basic_parser
     header.status = status;
     version_ = version;
   }
-  void on_field_impl(beast_http::field /*field*/, string_view name, string_view value,
-                     error_code& /*error*/) override {
+  void on_field_impl(beast_http::field field, string_view name, string_view value,
+                     error_code& error) override {
+    if (header.headers.get_fields().size() >= kMaxHeaderFieldCount) {
+      error = beast_http::error::header_limit;
+    }
+    // Beast decodes no other coding, and assumes that a request with one has no body.
+    if (kIsRequest && field == beast_http::field::transfer_encoding &&
+        !absl::EqualsIgnoreCase(value, "chunked")) {
+      error = beast_http::error::bad_transfer_encoding;
+    }
     header.headers.add(name, value);
   }
   void on_header_impl(error_code& /*error*/) override {
@@ -111,6 +123,14 @@ class BeastParser final : public MessageParser, private beast_http::basic_parser
 
 }  // namespace
 
+std::size_t get_header_memory_size(std::string_view target, const Headers& headers) {
+  std::size_t size = target.size();
+  for (const auto& [name, value] : headers.get_fields()) {
+    size += kFieldOverhead + name.size() + value.size();
+  }
+  return size;
+}
+
 MessageReader::MessageReader(Connection& connection) : connection_(connection) {}
 
 MessageReader::~MessageReader() = default;
@@ -134,9 +154,18 @@ Task<Result<MessageHeader>> MessageReader::read_header(std::unique_ptr<MessagePa
   body_buffer_offset_ = 0;
   if (input_.capacity() > 2 * kHeaderReadSize) input_.shrink_to_fit();
   for (std::size_t received_size = input_.size();;) {
-    CO_RETURN_IF_ERROR(parser_->parse_input(input_));
+    if (const Status status = parser_->parse_input(input_); !status) {
+      // The connection stays open for the error reply, and no limit counts it meanwhile.
+      parser_->header = {};
+      input_.clear();
+      release_buffers();
+      co_return std::unexpected(status.error());
+    }
     if (parser_->is_header_complete()) break;
-    if (received_size >= kHeaderReadSize && on_large_header) std::exchange(on_large_header, {})();
+    const std::size_t overhead = kFieldOverhead * parser_->header.headers.get_fields().size();
+    if (received_size + overhead >= kLargeHeaderSize && on_large_header) {
+      std::exchange(on_large_header, {})();
+    }
     CO_ASSIGN_OR_RETURN(const std::size_t size, co_await fill_input(kHeaderReadSize));
     if (size == 0) co_return make_truncation_error();
     received_size += size;
@@ -233,6 +262,8 @@ Task<Result<std::size_t>> MessageReader::read_sized_body(std::span<char> buffer)
 /// Reads from a body that is chunked, or that ends with the connection.
 Task<Result<Bytes>> MessageReader::read_delimited_body() {
   CO_RETURN_IF_ERROR(co_await parse_delimited_body(Duration::max()));
+  // The capacity includes the chunk headers, which no limit of the consumer counts.
+  if (parser_->body.capacity() > 2 * parser_->body.size()) parser_->body.shrink_to_fit();
   co_return Bytes(std::exchange(parser_->body, {}));
 }
 

@@ -13,6 +13,10 @@ namespace blobpool::http {
 
 // A target may name many parts of 1,024 bytes each, percent-encoded.
 inline constexpr std::uint32_t kMaxHeaderSize = 256 * kKiB;
+// 2 KiB of S3 user metadata have fewer fields.
+inline constexpr std::size_t kMaxHeaderFieldCount = 1200;
+/// A header whose get_header_memory_size() is at least this counts against LargeHeaderLimit.
+inline constexpr std::size_t kLargeHeaderSize = 8 * kKiB;
 // Large enough to amortize its allocation, and small enough for a slice to keep it alive.
 inline constexpr std::uint64_t kBodyBufferSize = kMiB;
 
@@ -27,16 +31,19 @@ struct MessageHeader {
   bool is_keep_alive = false;
 };
 
+std::size_t get_header_memory_size(std::string_view target, const Headers& headers);
+
 class MessageParser;
 
 /// Reads successive messages from a connection. A malformed message is `invalid_argument`, a
-/// header above kMaxHeaderSize is `too_large`, and other failures are `storage_unavailable`.
+/// header above kMaxHeaderSize or kMaxHeaderFieldCount is `too_large`, and other failures are
+/// `storage_unavailable`.
 class MessageReader {
  public:
   explicit MessageReader(Connection& connection);
   ~MessageReader();
 
-  /// Calls `on_large_header` once if the header is still incomplete after 8 KiB.
+  /// Calls `on_large_header` once if the header is still incomplete at kLargeHeaderSize.
   Task<Result<MessageHeader>> read_request_header(std::function<void()> on_large_header = {});
   /// Skips interim (1xx) responses.
   Task<Result<MessageHeader>> read_response_header(bool is_head_request);

@@ -132,6 +132,15 @@ Task<ServerResponse> ServerSession::call_handler(MessageHeader header, ReplyWrit
     is_continue_expected_ = body.is_continue_expected();
     if (!reader_.is_body_complete()) reader_.release_buffers();
   };
+  SharedSemaphore::Permit header_memory;
+  if (const std::size_t size = get_header_memory_size(header.target, header.headers);
+      size >= kLargeHeaderSize) {
+    header_memory = context_.large_headers->try_acquire_memory(size);
+    if (!header_memory) {
+      co_return make_error_response(
+          503, {ErrorCode::overloaded, "too many requests with large headers are running"});
+    }
+  }
   ServerRequest request{
       .method = std::move(header.method),
       .target = std::move(header.target),

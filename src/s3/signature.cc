@@ -1,9 +1,10 @@
 #include "s3/signature.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
+
+#include <map>
 
 #include "base/errors.h"
 #include "base/hashing.h"
@@ -28,15 +29,16 @@ std::string make_canonical_query(const http::QueryParameters& parameters) {
   return query;
 }
 
-std::string make_canonical_value(const http::Headers& headers, std::string_view name) {
-  std::vector<std::string> values;
-  for (const auto& [field_name, value] : headers.get_fields()) {
-    if (!absl::EqualsIgnoreCase(field_name, name)) continue;
+/// Returns the values of each lower-case field name.
+std::map<std::string, std::vector<std::string>> make_canonical_values(
+    const http::Headers& headers) {
+  std::map<std::string, std::vector<std::string>> values;
+  for (const auto& [name, value] : headers.get_fields()) {
     const std::vector<std::string_view> words =
         absl::StrSplit(value, absl::ByAnyChar(" \t"), absl::SkipEmpty());
-    values.push_back(fmt::to_string(fmt::join(words, " ")));
+    values[absl::AsciiStrToLower(name)].push_back(fmt::to_string(fmt::join(words, " ")));
   }
-  return fmt::to_string(fmt::join(values, ","));
+  return values;
 }
 
 }  // namespace
@@ -45,9 +47,11 @@ std::string make_canonical_request(std::string_view method, const http::Target& 
                                    const http::Headers& headers,
                                    std::span<const std::string> signed_headers,
                                    std::string_view payload_hash) {
+  auto values = make_canonical_values(headers);
   std::string canonical_headers;
   for (const std::string& name : signed_headers) {
-    canonical_headers += fmt::format("{}:{}\n", name, make_canonical_value(headers, name));
+    canonical_headers +=
+        fmt::format("{}:{}\n", name, fmt::join(values[absl::AsciiStrToLower(name)], ","));
   }
   return fmt::format("{}\n{}\n{}\n{}\n{}\n{}", method, http::encode_path(target.path),
                      make_canonical_query(target.parameters), canonical_headers,

@@ -7,6 +7,7 @@
 
 #include "base/hashing.h"
 #include "http/fields.h"
+#include "http/message_reader.h"
 
 namespace blobpool::s3 {
 namespace {
@@ -84,11 +85,19 @@ Reply<> check_timestamp(const SignatureFields& fields, WallTime now) {
 
 // An unsigned x-amz-copy-source, for example, would let a presigned PUT read any object.
 Reply<> check_signed_headers(const http::Headers& headers, const std::vector<std::string>& names) {
+  // The canonical request has a field's value once for each occurrence of its name.
+  std::set<std::string> distinct_names;
+  for (const std::string& name : names) {
+    if (!distinct_names.insert(absl::AsciiStrToLower(name)).second ||
+        distinct_names.size() > http::kMaxHeaderFieldCount) {
+      return make_malformed_error("SignedHeaders has a repeated name, or too many names");
+    }
+  }
   for (const auto& [name, value] : headers.get_fields()) {
     const bool must_be_signed = absl::EqualsIgnoreCase(name, "host") ||
                                 (absl::StartsWithIgnoreCase(name, "x-amz-") &&
                                  !absl::EqualsIgnoreCase(name, "x-amz-content-sha256"));
-    if (must_be_signed && !std::ranges::contains(names, absl::AsciiStrToLower(name))) {
+    if (must_be_signed && !distinct_names.contains(absl::AsciiStrToLower(name))) {
       return make_error(ErrorCode::unauthorized, "header={} is not signed", name);
     }
   }

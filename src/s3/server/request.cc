@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "http/fields.h"
+#include "http/message_reader.h"
 
 namespace blobpool::s3 {
 namespace {
@@ -40,10 +41,14 @@ Reply<WriteCondition> parse_condition(Action action, const http::Headers& header
 
 // A client that asks for one of these relies on it, so it must not be ignored.
 Reply<> refuse_unsupported_protection(const http::Headers& headers) {
-  if (headers.find("x-amz-server-side-encryption-customer-algorithm")) {
+  if (headers.find("x-amz-write-offset-bytes")) return make_unsupported_error("an append");
+  if (headers.find("x-amz-rename-source")) return make_unsupported_error("RenameObject");
+  if (headers.find("x-amz-server-side-encryption-customer-algorithm") ||
+      headers.find("x-amz-copy-source-server-side-encryption-customer-algorithm")) {
     return make_unsupported_error("encryption with a customer's key");
   }
   if (headers.find("x-amz-object-lock-mode") ||
+      headers.find("x-amz-object-lock-retain-until-date") ||
       headers.find("x-amz-object-lock-legal-hold") == "ON" ||
       absl::EqualsIgnoreCase(headers.find("x-amz-bucket-object-lock-enabled").value_or(""),
                              "true")) {
@@ -94,6 +99,10 @@ Reply<> add_query_headers(const http::Target& target, http::Headers& headers) {
       return make_error(ErrorCode::invalid_argument, "{} has two different values", name);
     }
     headers.set(name, value);
+    if (headers.get_fields().size() > http::kMaxHeaderFieldCount) {
+      return make_error(ErrorCode::invalid_argument, "the query exceeds max_field_count={}",
+                        http::kMaxHeaderFieldCount);
+    }
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <boost/scope/scope_exit.hpp>
 
 #include "base/log.h"
+#include "http/message_reader.h"
 #include "server/follow_rules.h"
 #include "server/routes/routes.h"
 
@@ -51,12 +52,22 @@ Task<ApiResult> change_follow_rules(const ApiRequest& request, std::atomic<bool>
 }
 
 Task<ApiResult> get_table_access(const ApiRequest& request) {
-  CO_ASSIGN_OR_RETURN(const TableAccess access,
-                      co_await request.member.get_table_access(request.variables.at("table")));
+  const std::string& table = request.variables.at("table");
+  if (const std::string position = request.get_parameter("min_position"); !position.empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await request.member.list_parts(table, {.min_position = position, .limit = 1}));
+  }
+  CO_ASSIGN_OR_RETURN(const TableAccess access, co_await request.member.get_table_access(table));
   co_return make_json_response({{"writer", access.writer}, {"is_writable", access.is_writable}});
 }
 
 Task<ApiResult> answer_peer(const ApiRequest& request) {
+  // Otherwise a client without a token could hold the memory of all large headers.
+  if (get_header_memory_size(request.message.target, request.message.headers) >=
+      http::kLargeHeaderSize) {
+    co_return make_error(ErrorCode::too_large, "a peer message's header exceeds max_size={} bytes",
+                         http::kLargeHeaderSize);
+  }
   CO_ASSIGN_OR_RETURN(Bytes message, co_await request.read_body(kMaxPeerMessageSize));
   CO_ASSIGN_OR_RETURN(Bytes reply, co_await request.member.handle_peer_message(std::move(message)));
   co_return make_response("application/octet-stream", std::move(reply));
@@ -66,7 +77,7 @@ Task<ApiResult> answer_peer(const ApiRequest& request) {
 
 void add_replication_routes(Router& router) {
   router.add_route({"GET", "/v1/follows", list_follow_rules});
-  router.add_route({"GET", "/v1/tables/{table}/access", get_table_access});
+  router.add_route({"GET", "/v1/tables/{table}/access", get_table_access, {"min_position"}});
   const auto is_changing = std::make_shared<std::atomic<bool>>(false);
   for (const char* method : {"PUT", "POST", "DELETE"}) {
     router.add_route({method, "/v1/follows", [is_changing](const ApiRequest& request) {
