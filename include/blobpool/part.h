@@ -109,8 +109,13 @@ class PartWriter : public ByteConsumer {
   /// Appends all files of `part` to the current file, without copying bytes.
   virtual Task<Status> append_staged_part(std::shared_ptr<const StagedPart> part) = 0;
   /// Appends a file of a committed part to the current file, without copying bytes.
-  virtual Task<Status> append_stored_file(std::string table, std::string part,
-                                          std::string path) = 0;
+  Task<Status> append_stored_file(std::string table, std::string part, std::string path) {
+    return append_stored_version(std::move(table), std::move(part), std::move(path), std::nullopt);
+  }
+  /// As append_stored_file(), but fails with `precondition_failed` if the part's content hash
+  /// differs from a given `content_hash`.
+  virtual Task<Status> append_stored_version(std::string table, std::string part, std::string path,
+                                             std::optional<Hash> content_hash) = 0;
   /// Adds, without copying bytes, each file of a committed part that has not been written and is
   /// not in `removed_paths`. Call it last. Fails with `not_found` if the part is absent. The writer
   /// can then keep another part's files instead, or finish and repeat a committed request.

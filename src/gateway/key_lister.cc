@@ -22,7 +22,7 @@ class KeyLister {
   KeyLister(Member& member, const std::string& table, const s3::ListQuery& query)
       : member_(member), table_(table), query_(query), builder_(query) {}
 
-  /// Fails with `not_found` if a listed part is dropped before its manifest is read.
+  /// Fails with `not_found` if a listed part is dropped or replaced before its manifest is read.
   Task<Result<s3::ListPage>> read_page() {
     CO_RETURN_IF_ERROR(co_await add_preceding_parts());
     ListOptions options{.prefix = query_.prefix, .limit = query_.max_key_count + 1};
@@ -72,10 +72,10 @@ class KeyLister {
         pending_.try_emplace(part.name + '/');
       } else if (part.is_conflicted) {
         for (const std::string& origin : part.origins) {
-          CO_RETURN_IF_ERROR(co_await add_files(part.name, {.origin = origin}));
+          CO_RETURN_IF_ERROR(co_await add_files(part, {.origin = origin}));
         }
       } else {
-        manifest_reads.push_back(add_files(part.name, {}));
+        manifest_reads.push_back(add_files(part, {}));
       }
     }
     for (const Status& status : co_await await_all(std::move(manifest_reads)))
@@ -88,11 +88,14 @@ class KeyLister {
            directory.find(query_.delimiter, query_.prefix.size()) != std::string::npos;
   }
 
-  Task<Status> add_files(std::string part, ReadOptions options) {
-    CO_ASSIGN_OR_RETURN(const auto reader, co_await member_.open_part(table_, part, options));
+  Task<Status> add_files(PartInfo part, ReadOptions options) {
+    CO_ASSIGN_OR_RETURN(const auto reader, co_await member_.open_part(table_, part.name, options));
+    if (!part.is_conflicted && reader->get_info().content_hash != part.content_hash) {
+      co_return make_error(ErrorCode::not_found, "part={} was replaced", part.name);
+    }
     std::size_t added_count = 0;
     for (const FileInfo& file : reader->list_files()) {
-      std::string key = fmt::format("{}/{}", part, file.path);
+      std::string key = fmt::format("{}/{}", part.name, file.path);
       if (key < builder_.get_lower_bound() || !key.starts_with(query_.prefix)) continue;
       pending_.try_emplace(std::move(key), describe_file(reader->get_info(), file));
       if (query_.delimiter.empty() && ++added_count > query_.max_key_count) break;

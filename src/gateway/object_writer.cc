@@ -31,6 +31,14 @@ Status check_write(const PartInfo* current, const s3::WriteCondition& condition,
   return make_error(ErrorCode::conflict, "a later write to the key has overtaken this one");
 }
 
+/// The member copies the part's current version, which must be the one whose ETag the copy gets.
+Task<Status> append_stored_file(PartWriter& writer, const StoredFile& file) {
+  const Status status = co_await writer.append_stored_version(file.table, file.part.name, file.path,
+                                                              file.part.content_hash);
+  if (!has_error(status, ErrorCode::precondition_failed)) co_return status;
+  co_return make_error(ErrorCode::overloaded, "source={} changed during the copy", file.part.name);
+}
+
 }  // namespace
 
 Task<Reply<s3::ContentPointer>> ObjectWriter::stage_content(ByteSource& source) {
@@ -51,14 +59,24 @@ Task<Reply<WallTime>> ObjectWriter::put_object(const s3::ObjectWrite& write,
   InsertOperation insert{.table = write.name.bucket, .part = write.name.key, .is_overwrite = true};
   CO_ASSIGN_OR_RETURN(insert.content, co_await join_pieces(write.pieces));
   s3::ObjectInfo info = write.info;
-  info.last_modified = get_system_wall_time();
+  // All attempts to complete one upload are the same request.
+  if (write.upload_id.empty()) info.last_modified = get_system_wall_time();
   insert.attributes = s3::encode_attributes(info);
   if (insert.attributes.size() > kMaxAttributesSize) {
     co_return s3::make_service_error(
         400, "MetadataTooLarge", "the stored header fields exceed {} bytes", kMaxAttributesSize);
   }
-  CO_RETURN_IF_ERROR(
-      co_await commit_in_order(std::move(insert), write.condition, std::move(ticket)));
+  const auto* source = dynamic_cast<const StoredFile*>(write.pieces.front().get());
+  const bool reads_key =
+      source != nullptr && source->table == insert.table && source->part.name == insert.part;
+  CO_RETURN_IF_ERROR(co_await commit_in_order(insert, write.condition, std::move(ticket), reads_key,
+                                              write.upload_id));
+  if (source == nullptr) co_return info.last_modified;
+  // Only the reply to a copy has the time, which the commit has set.
+  const Result<PartInfo> part = co_await member_.find_part(insert.table, insert.part, {});
+  if (part && part->attributes == insert.attributes) {
+    co_return std::max(info.last_modified, part->modified_at);
+  }
   co_return info.last_modified;
 }
 
@@ -98,21 +116,10 @@ Task<Reply<std::shared_ptr<const StagedPart>>> ObjectWriter::join_pieces(
   co_return part;
 }
 
-// The member copies the part's current version, which must be the one whose ETag the copy gets.
-Task<Status> ObjectWriter::append_stored_file(PartWriter& writer, const StoredFile& file) {
-  CO_RETURN_IF_ERROR(co_await writer.append_stored_file(file.table, file.part.name, file.path));
-  CO_ASSIGN_OR_RETURN(const auto current,
-                      co_await find_part_if_present(member_, file.table, file.part.name));
-  if (current && current->content_hash == file.part.content_hash &&
-      current->attributes == file.part.attributes) {
-    co_return Status();
-  }
-  co_return make_error(ErrorCode::overloaded, "source={} changed during the copy", file.part.name);
-}
-
 template <typename KeyOperation>
 Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCondition condition,
-                                            WriteOrder::Ticket ticket) {
+                                            WriteOrder::Ticket ticket, bool reads_key,
+                                            std::string idempotency_key) {
   // The precondition checks a part with the key's own name, which may be conflicted.
   CO_ASSIGN_OR_RETURN(const auto part,
                       co_await find_part_if_present(member_, operation.table, operation.part));
@@ -130,11 +137,12 @@ Task<Reply<>> ObjectWriter::commit_in_order(KeyOperation operation, s3::WriteCon
   operation.precondition = [condition, ticket](const PartInfo* current) {
     return check_write(current, condition, ticket);
   };
-  CommitRequest request{.is_in_burst = true};
+  CommitRequest request{.idempotency_key = idempotency_key, .is_in_burst = true};
   request.operations.emplace_back(std::move(operation));
   ticket.begin_commit();
   const Result<CommitResult> result = co_await member_.commit(std::move(request));
-  ticket.end_commit(result && !condition.is_present());
+  const bool has_applied = result && (idempotency_key.empty() || result->has_created_part);
+  ticket.end_commit(has_applied && !condition.is_present() && !reads_key);
 
   if (has_error(result, ErrorCode::conflict) && !condition.is_present()) {
     if (co_await ticket.wait_until_overwritten()) co_return Reply<>();

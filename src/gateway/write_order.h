@@ -17,7 +17,7 @@ namespace blobpool::gateway {
 class WriteOrder {
   struct KeyState {
     /// The greatest arrival numbers that have entered a transaction, and that have durably replaced
-    /// or deleted the object without a condition.
+    /// or deleted the object whatever its content was.
     std::atomic<std::uint64_t> applied_number = 0;
     std::atomic<std::uint64_t> overwritten_number = 0;
     std::atomic<int> pending_commit_count = 0;

@@ -12,6 +12,10 @@ void PartBases::add_base(RefName name, std::optional<Hash> content_hash,
   bases_.push_back({std::move(name), content_hash, std::move(arguments)});
 }
 
+void PartBases::add_derived_file(const std::string& path, const ManifestFile& base_file) {
+  derived_chunks_[path].insert_range(base_file.chunks | std::views::transform(&Chunk::hash));
+}
+
 Status PartBases::check_unchanged(TransactionBuilder& builder, const TableWriters& writers) const {
   for (const Base& base : bases_) {
     ASSIGN_OR_RETURN(const Ref current,
@@ -27,7 +31,14 @@ Status PartBases::check_unchanged(TransactionBuilder& builder, const TableWriter
 std::uint64_t PartBases::compute_call_checksum(const Manifest& manifest) const {
   Manifest written;
   for (const ManifestFile& file : manifest.files) {
-    if (!derived_paths_.contains(file.path)) written.files.push_back(file);
+    const auto derived = derived_chunks_.find(file.path);
+    const bool is_derived = derived != derived_chunks_.end();
+    std::multiset<Hash> base_hashes = is_derived ? derived->second : std::multiset<Hash>();
+    ManifestFile remainder{.path = file.path};
+    for (const Chunk& chunk : file.chunks) {
+      if (base_hashes.extract(chunk.hash).empty()) remainder.chunks.push_back(chunk);
+    }
+    if (!is_derived || !remainder.chunks.empty()) written.files.push_back(std::move(remainder));
   }
   std::uint64_t checksum = compute_checksum(compute_content_hash(written).get_view());
   for (const Base& base : bases_) {

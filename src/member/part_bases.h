@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -18,8 +19,8 @@ class PartBases {
   /// next read then replaces this one. `arguments` are the call's others, such as the removed
   /// paths.
   void add_base(RefName name, std::optional<Hash> content_hash, std::vector<std::string> arguments);
-  /// Records that the content of the staged file `path` depends on a base.
-  void add_derived_file(std::string path) { derived_paths_.insert(std::move(path)); }
+  /// Records that the staged file `path` has the chunks of `base_file`.
+  void add_derived_file(const std::string& path, const ManifestFile& base_file);
 
   [[nodiscard]] bool is_empty() const { return bases_.empty(); }
 
@@ -38,7 +39,7 @@ class PartBases {
   };
 
   std::vector<Base> bases_;
-  std::set<std::string> derived_paths_;
+  std::map<std::string, std::multiset<Hash>> derived_chunks_;
 };
 
 }  // namespace blobpool

@@ -73,13 +73,14 @@ class BufferedPartWriter final : public PartWriter {
     });
   }
 
-  Task<Status> append_stored_file(std::string table, std::string part, std::string path) override {
+  Task<Status> append_stored_version(std::string table, std::string part, std::string path,
+                                     std::optional<Hash> content_hash) override {
     co_return co_await flush_and_run([&]() -> Task<Status> {
       CO_ASSIGN_OR_RETURN(const auto base,
-                          co_await load_base({table, part}, {path, current_path_}));
-      bases_.add_derived_file(current_path_);
+                          co_await load_base({table, part}, {path, current_path_}, content_hash));
       const auto& [manifest, evidence] = base;
       CO_ASSIGN_OR_RETURN(const std::size_t index, find_file_index(*manifest, {table, part}, path));
+      bases_.add_derived_file(current_path_, manifest->files[index]);
       co_return co_await uploader_->append_stored_file(manifest->files[index], evidence);
     });
   }
@@ -93,7 +94,7 @@ class BufferedPartWriter final : public PartWriter {
       const auto& [manifest, evidence] = base;
       for (const ManifestFile& file : manifest->files) {
         if (removed.contains(file.path) || uploader_->has_file(file.path)) continue;
-        bases_.add_derived_file(file.path);
+        bases_.add_derived_file(file.path, file);
         CO_RETURN_IF_ERROR(uploader_->begin_file(file.path));
         CO_RETURN_IF_ERROR(co_await uploader_->append_stored_file(file, evidence));
       }
@@ -235,7 +236,7 @@ class BufferedPartWriter final : public PartWriter {
   /// Returns the manifest of a committed part, and the evidence for its blobs. For `arguments`, see
   /// PartBases::add_base().
   Task<Result<std::pair<std::shared_ptr<const Manifest>, Generation>>> load_base(
-      RefName name, std::vector<std::string> arguments) {
+      RefName name, std::vector<std::string> arguments, std::optional<Hash> content_hash = {}) {
     CO_RETURN_IF_ERROR(check_part_name(name.first, name.second));
     CO_ASSIGN_OR_RETURN(const CommittedRef found, co_await commit_queue_->find_committed_ref(name));
     CO_RETURN_IF_ERROR(services_.follower.get_table_availability(
@@ -243,6 +244,10 @@ class BufferedPartWriter final : public PartWriter {
     bases_.add_base(name, std::nullopt, arguments);
     CO_ASSIGN_OR_RETURN(const Ref ref,
                         select_ref(services_.follower.get_table_writers(), name, found.refs));
+    if (content_hash && ref.content_hash != *content_hash) {
+      co_return make_error(ErrorCode::precondition_failed, "part={} has content_hash={}",
+                           name.second, ref.content_hash.to_hex());
+    }
     CO_ASSIGN_OR_RETURN(auto manifest, co_await load_part_manifest(services_, name, ref));
     bases_.add_base(name, ref.content_hash, std::move(arguments));
     co_return std::pair(std::move(manifest), found.evidence);

@@ -17,6 +17,14 @@ struct ListQuery {
   /// Exclusive.
   std::string start_after;
   std::size_t max_key_count = kMaxListKeyCount;
+
+  /// Empty if `key` has no delimiter after the prefix.
+  [[nodiscard]] std::string_view find_common_prefix(std::string_view key) const {
+    if (delimiter.empty()) return {};
+    const std::size_t offset = key.find(delimiter, prefix.size());
+    if (offset == std::string_view::npos) return {};
+    return key.substr(0, offset + delimiter.size());
+  }
 };
 
 struct ListEntry {
@@ -39,7 +47,7 @@ class ListPageBuilder {
     page_.next_start_after = query_.start_after;
     if (query_.start_after.starts_with(query_.prefix) && !query_.start_after.empty()) {
       // The common prefix of `start_after` does not sort after it, so its keys are omitted.
-      const std::string group(find_common_prefix(query_.start_after));
+      const std::string group(query_.find_common_prefix(query_.start_after));
       lower_bound_ = group.empty() ? query_.start_after + '\0' : group + kGroupEnd;
     } else {
       lower_bound_ = std::max(query_.prefix, query_.start_after);
@@ -57,7 +65,7 @@ class ListPageBuilder {
       page_.is_truncated = true;
       return false;
     }
-    const std::string_view group = find_common_prefix(key);
+    const std::string_view group = query_.find_common_prefix(key);
     if (group.empty()) {
       page_.objects.push_back({std::string(key), {info.size, info.etag, info.last_modified}});
     } else {
@@ -74,13 +82,6 @@ class ListPageBuilder {
  private:
   /// Keys are UTF-8, in which this byte never occurs.
   static constexpr char kGroupEnd = '\xff';
-
-  [[nodiscard]] std::string_view find_common_prefix(std::string_view key) const {
-    if (query_.delimiter.empty()) return {};
-    const std::size_t offset = key.find(query_.delimiter, query_.prefix.size());
-    if (offset == std::string_view::npos) return {};
-    return key.substr(0, offset + query_.delimiter.size());
-  }
 
   ListQuery query_;
   std::string lower_bound_;

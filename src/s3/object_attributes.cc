@@ -32,7 +32,8 @@ Result<ObjectInfo> describe_object(const PartInfo& part) {
                       lines[0], kCurrentVersion);
   }
   const WallTime time(WallTime::duration(http::parse_decimal(lines[2]).value_or(0)));
-  ObjectInfo info{part.byte_count, std::string(lines[1]), time};
+  // A restore, rename or relink copies the attributes. A ref of format version 1 has no time.
+  ObjectInfo info{part.byte_count, std::string(lines[1]), std::max(time, part.modified_at)};
   for (const std::string_view line : std::span(lines).subspan(kFixedLineCount)) {
     const std::pair<std::string, std::string> field = absl::StrSplit(line, absl::MaxSplits(':', 1));
     info.metadata.push_back(field);

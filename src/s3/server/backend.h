@@ -39,6 +39,8 @@ struct ObjectWrite {
   /// The backend stamps `last_modified` unless it is set.
   ObjectInfo info;
   WriteCondition condition;
+  /// Of the multipart upload that the write completes, or empty.
+  std::string upload_id;
 };
 
 struct KeyDelete {

@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
@@ -120,6 +121,31 @@ http::ServerResponse make_completion_response(const Request& request, std::strin
   return reply.make_response();
 }
 
+Task<Response> commit_upload(RequestContext context) {
+  const Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(const MultipartUpload upload,
+                      context.uploads.begin_completion(request.name, get_upload_id(request)));
+  const absl::Cleanup end_completion = [&] {
+    context.uploads.end_completion(request.name, upload.id);
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<OpenObject> parts, select_parts(request, upload));
+  CO_ASSIGN_OR_RETURN(const Metadata checksums,
+                      verify_object_checksum(request.headers, upload.checksum_scheme, parts));
+  CO_RETURN_IF_ERROR(co_await check_key_unchanged(context, upload));
+  // As on Amazon S3, Last-Modified is the time at which the upload began.
+  ObjectInfo info{0, combine_etags(parts), upload.creation_time, upload.metadata};
+  info.metadata.append_range(checksums);
+  add_part_layout(parts, info.metadata);
+  std::vector<ContentPointer> pieces;
+  for (const OpenObject& part : parts) {
+    info.size += part.info.size;
+    pieces.push_back(part.content);
+  }
+  CO_RETURN_IF_ERROR(co_await commit_write(context, std::move(pieces), info));
+  context.uploads.record_completion(request.name, upload.id, info.etag);
+  co_return make_completion_response(request, info.etag, checksums);
+}
+
 }  // namespace
 
 Task<Response> create_upload(RequestContext context) {
@@ -157,27 +183,11 @@ Task<Response> copy_part(RequestContext context) {
 
 Task<Response> complete_upload(RequestContext context) {
   const Request& request = context.request;
-  if (const auto etag = context.uploads.find_completion(request.name, get_upload_id(request))) {
-    co_return make_completion_response(request, *etag);
-  }
-  CO_ASSIGN_OR_RETURN(const MultipartUpload upload,
-                      context.uploads.get_upload(request.name, get_upload_id(request)));
-  CO_ASSIGN_OR_RETURN(const std::vector<OpenObject> parts, select_parts(request, upload));
-  CO_ASSIGN_OR_RETURN(const Metadata checksums,
-                      verify_object_checksum(request.headers, upload.checksum_scheme, parts));
-  CO_RETURN_IF_ERROR(co_await check_key_unchanged(context, upload));
-  // As on Amazon S3, Last-Modified is the time at which the upload began.
-  ObjectInfo info{0, combine_etags(parts), upload.creation_time, upload.metadata};
-  info.metadata.append_range(checksums);
-  add_part_layout(parts, info.metadata);
-  std::vector<ContentPointer> pieces;
-  for (const OpenObject& part : parts) {
-    info.size += part.info.size;
-    pieces.push_back(part.content);
-  }
-  CO_RETURN_IF_ERROR(co_await commit_write(context, std::move(pieces), info));
-  context.uploads.record_completion(request.name, upload.id, info.etag);
-  co_return make_completion_response(request, info.etag, checksums);
+  Response response = co_await commit_upload(context);
+  if (response) co_return response;
+  const auto etag = context.uploads.find_completion(request.name, get_upload_id(request));
+  if (!etag) co_return response;
+  co_return make_completion_response(request, *etag);
 }
 
 Task<Response> abort_upload(RequestContext context) {
@@ -222,27 +232,39 @@ Task<Response> list_uploads(RequestContext context) {
                       request.parse_count("max-uploads", kMaxListKeyCount, kMaxListKeyCount));
   const std::string key_marker = request.get_parameter("key-marker");
   const std::string id_marker = request.get_parameter("upload-id-marker");
-  std::vector<MultipartUpload> uploads =
-      context.uploads.list_uploads({request.name.bucket, request.get_parameter("prefix")});
-  std::erase_if(uploads, [&](const MultipartUpload& upload) {
-    return upload.name.key < key_marker ||
-           (upload.name.key == key_marker && (id_marker.empty() || upload.id <= id_marker));
-  });
+  const ListQuery query{request.get_parameter("prefix"), request.get_parameter("delimiter")};
+  // An entry without an id is a common prefix.
+  std::vector<MultipartUpload> entries;
+  for (MultipartUpload& entry : context.uploads.list_uploads({request.name.bucket, query.prefix})) {
+    std::string& key = entry.name.key;
+    if (const std::size_t size = query.find_common_prefix(key).size(); size > 0) {
+      key.resize(size);
+      entry.id.clear();
+      if (!entries.empty() && entries.back().name.key == key) continue;
+    }
+    if (key > key_marker || (key == key_marker && !id_marker.empty() && entry.id > id_marker)) {
+      entries.push_back(std::move(entry));
+    }
+  }
   const XmlReply reply("ListMultipartUploadsResult");
   XmlElement root = reply.get_root();
   root.add_text("Bucket", request.name.bucket)
       .add_number("MaxUploads", max_count)
-      .add_flag("IsTruncated", uploads.size() > max_count);
-  uploads.resize(std::min<std::size_t>(uploads.size(), max_count));
-  for (const MultipartUpload& upload : uploads) {
-    root.add_element("Upload")
-        .add_text("Key", upload.name.key)
-        .add_text("UploadId", upload.id)
-        .add_time("Initiated", upload.creation_time);
+      .add_flag("IsTruncated", entries.size() > max_count);
+  entries.resize(std::min<std::size_t>(entries.size(), max_count));
+  if (!entries.empty()) {
+    root.add_text("NextKeyMarker", entries.back().name.key)
+        .add_text("NextUploadIdMarker", entries.back().id);
   }
-  if (!uploads.empty()) {
-    root.add_text("NextKeyMarker", uploads.back().name.key)
-        .add_text("NextUploadIdMarker", uploads.back().id);
+  for (const MultipartUpload& entry : entries) {
+    if (entry.id.empty()) {
+      root.add_element("CommonPrefixes").add_text("Prefix", entry.name.key);
+      continue;
+    }
+    root.add_element("Upload")
+        .add_text("Key", entry.name.key)
+        .add_text("UploadId", entry.id)
+        .add_time("Initiated", entry.creation_time);
   }
   co_return reply.make_response();
 }

@@ -44,9 +44,25 @@ Reply<> MultipartUploads::put_part(const ObjectName& name, const std::string& id
 
 Reply<> MultipartUploads::remove_upload(const ObjectName& name, const std::string& id) {
   const std::scoped_lock lock(mutex_);
-  RETURN_IF_ERROR(find_upload(name, id));
+  ASSIGN_OR_RETURN(const MultipartUpload* upload, find_upload(name, id));
+  if (upload->running_completion_count > 0) {
+    return make_error(ErrorCode::overloaded, "upload_id={} is being completed", id);
+  }
   uploads_.erase({name, id});
   return {};
+}
+
+Reply<MultipartUpload> MultipartUploads::begin_completion(const ObjectName& name,
+                                                          const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  ASSIGN_OR_RETURN(MultipartUpload * upload, find_upload(name, id));
+  ++upload->running_completion_count;
+  return *upload;
+}
+
+void MultipartUploads::end_completion(const ObjectName& name, const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto upload = find_upload(name, id)) --(*upload)->running_completion_count;
 }
 
 void MultipartUploads::record_completion(const ObjectName& name, const std::string& id,

@@ -27,6 +27,7 @@ struct MultipartUpload {
   std::map<std::uint32_t, OpenObject> parts;
   /// The key was written or deleted after the upload was created.
   bool has_key_changed = false;
+  std::size_t running_completion_count = 0;
 };
 
 /// The unfinished multipart uploads of one service. They live in memory only. Thread-safe.
@@ -44,7 +45,12 @@ class MultipartUploads {
   Reply<MultipartUpload> get_upload(const ObjectName& name, const std::string& id);
   Reply<> put_part(const ObjectName& name, const std::string& id, std::uint32_t number,
                    OpenObject part);
+  /// Fails with `overloaded` while a completion runs, which may still create the object.
   Reply<> remove_upload(const ObjectName& name, const std::string& id);
+  /// After a success, call end_completion().
+  Reply<MultipartUpload> begin_completion(const ObjectName& name, const std::string& id);
+
+  void end_completion(const ObjectName& name, const std::string& id);
 
   /// Removes the upload, if it still exists, and remembers the ETag of its object.
   void record_completion(const ObjectName& name, const std::string& id, std::string etag);

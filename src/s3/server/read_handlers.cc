@@ -18,7 +18,10 @@ std::unexpected<ServiceError> make_condition_error(const UnmetCondition& conditi
 }
 
 // A malformed Range header is ignored, as RFC 9110 permits and Amazon S3 does.
-Reply<std::optional<ByteRange>> select_range(const http::Headers& headers, std::uint64_t size) {
+Reply<std::optional<ByteRange>> select_range(const http::Headers& headers, const ObjectInfo& info) {
+  // A date never matches, because two versions can have the same second.
+  if (headers.find("If-Range").value_or(info.etag) != info.etag) return std::nullopt;
+  const std::uint64_t size = info.size;
   const std::optional<std::string_view> header = headers.find("Range");
   const std::optional<http::RangeRequest> requested = header.and_then(http::parse_range);
   if (!requested) return std::nullopt;
@@ -65,7 +68,7 @@ Task<Response> get_object(RequestContext context) {
   CO_ASSIGN_OR_RETURN(const std::optional<ByteRange> selected,
                       request.target.find_parameter("partNumber")
                           ? select_part(request, info, response.headers)
-                          : select_range(request.headers, info.size));
+                          : select_range(request.headers, info));
   add_metadata_headers(request, info.metadata, !selected, response.headers);
   if (selected && selected->length > 0) {
     response.status = 206;

@@ -39,8 +39,10 @@ Task<Reply<OpenObject>> stage_payload(RequestContext context, Payload& payload) 
 
 Task<Reply<WallTime>> commit_write(RequestContext context, std::vector<ContentPointer> pieces,
                                    ObjectInfo info) {
-  const ObjectWrite write{context.request.name, std::move(pieces), std::move(info),
-                          context.request.condition};
+  const Request& request = context.request;
+  const ObjectWrite write{
+      request.name, std::move(pieces), std::move(info), request.condition,
+      request.action == Action::complete_upload ? request.get_parameter("uploadId") : ""};
   CO_ASSIGN_OR_RETURN(const WallTime last_modified, co_await context.backend.commit_object(write));
   context.uploads.record_key_change(write.name);
   co_return last_modified;
